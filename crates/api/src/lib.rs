@@ -1,0 +1,1 @@
+//! What a client and its own peer say to each other.

@@ -1,0 +1,1 @@
+//! One replicated state machine: log, membership and recovery.

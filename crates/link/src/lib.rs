@@ -1,0 +1,1 @@
+//! One peer's links to the others: liveness, detours and the uplink.

@@ -1,0 +1,1 @@
+//! The Kademlia overlay: routing table and lookups.

@@ -1,0 +1,1 @@
+//! A whole Driftmoor peer, without any I/O.

@@ -1,0 +1,1 @@
+//! The game: a cell's state, actions, events and ticks.

@@ -1,0 +1,66 @@
+//! One encoding, postcard, for messages and records alike.
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Bytes that are not the value that they were expected to be.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the bytes are malformed, or were written by another version")]
+pub struct Malformed;
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let buffer = Vec::with_capacity(size.expect("our types all serialise"));
+    postcard::to_extend(value, buffer).expect("our types all serialise").into()
+}
+
+/// Decodes a value that must fill `bytes` exactly.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Malformed),
+    }
+}
+
+/// Gives a 32-byte newtype its text form (hex, as in JSON) and its binary form (the bytes).
+macro_rules! hex_bytes {
+    ($name:ident) => {
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.pad(&data_encoding::HEXLOWER.encode(&self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{self:.8}")
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = crate::Malformed;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let bytes = data_encoding::HEXLOWER.decode(text.as_bytes()).map_err(|_| crate::Malformed)?;
+                bytes.try_into().map(Self).map_err(|_| crate::Malformed)
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, s: S) -> Result<S::Ok, S::Error> {
+                if s.is_human_readable() { s.collect_str(self) } else { self.0.serialize(s) }
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(d: D) -> Result<Self, D::Error> {
+                if d.is_human_readable() {
+                    String::deserialize(d)?.parse().map_err(|_| serde::de::Error::custom("expected 64 hex digits"))
+                } else {
+                    <[u8; 32]>::deserialize(d).map(Self)
+                }
+            }
+        }
+    };
+}
+pub(crate) use hex_bytes;

@@ -1,0 +1,89 @@
+//! Who is who: a peer, and the player at it, are one Ed25519 key.
+
+use std::net::SocketAddr;
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+
+use crate::codec::hex_bytes;
+
+/// A peer's public key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, TS)]
+#[ts(type = "string")]
+pub struct PeerId(pub [u8; 32]);
+hex_bytes!(PeerId);
+
+/// A player is known by the key of the peer that they play through.
+pub type PlayerId = PeerId;
+
+impl PeerId {
+    /// Whether this peer signed `message` for `purpose`.
+    pub fn signed(&self, purpose: &str, message: &[u8], signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_components(signature.0, signature.1);
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(&bind(purpose, message), &signature).is_ok())
+    }
+}
+
+/// A peer, and where it was last known to listen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, TS)]
+pub struct Contact {
+    pub id: PeerId,
+    pub addr: SocketAddr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature([u8; 32], [u8; 32]);
+
+/// A peer's private key.
+#[derive(Clone)]
+pub struct Identity(SigningKey);
+
+impl Identity {
+    pub fn from_secret(secret: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&secret))
+    }
+
+    pub fn secret(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    pub fn id(&self) -> PeerId {
+        PeerId(self.0.verifying_key().to_bytes())
+    }
+
+    /// Signs `message`. The signature is good for no other `purpose`.
+    pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
+        let signature = self.0.sign(&bind(purpose, message));
+        Signature(*signature.r_bytes(), *signature.s_bytes())
+    }
+}
+
+fn bind(purpose: &str, message: &[u8]) -> [u8; 32] {
+    *blake3::Hasher::new().update(purpose.as_bytes()).update(&[0]).update(message).finalize().as_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signature_holds_for_one_signer_message_and_purpose() {
+        let (ada, bob) = (Identity::from_secret([1; 32]), Identity::from_secret([2; 32]));
+        let signature = ada.sign("trade", b"an axe");
+        assert!(ada.id().signed("trade", b"an axe", &signature));
+        assert!(!bob.id().signed("trade", b"an axe", &signature));
+        assert!(!ada.id().signed("trade", b"a boat", &signature));
+        assert!(!ada.id().signed("drop", b"an axe", &signature));
+    }
+
+    #[test]
+    fn an_id_is_hex_in_json_and_32_bytes_on_the_wire() {
+        let id = PeerId([0xab; 32]);
+        let json = serde_json::to_string(&id).unwrap();
+        assert_eq!(json, format!("\"{}\"", "ab".repeat(32)));
+        assert_eq!(serde_json::from_str::<PeerId>(&json).unwrap(), id);
+        assert_eq!(crate::encode(&id).len(), 32);
+    }
+}

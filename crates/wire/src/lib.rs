@@ -1,0 +1,32 @@
+//! The words that every part of Driftmoor shares: ids, keys, time, packets and their encoding.
+//!
+//! Each layer defines its own messages beside the code that handles them. This crate fixes how they become bytes
+//! ([`encode`]), and the version that covers them all ([`WIRE_VERSION`]).
+
+mod blob;
+mod codec;
+mod ids;
+mod keys;
+mod packet;
+mod planted;
+mod time;
+mod world;
+
+pub use blob::{Blob, ChunkRef, Data, Hash};
+pub use bytes::Bytes;
+pub use codec::{Malformed, decode, encode};
+/// A seeded generator. The core draws all its randomness from one that its shell hands it.
+pub use fastrand::Rng;
+pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};
+pub use keys::{Contact, Identity, PeerId, PlayerId, Signature};
+pub use packet::{Lane, Packet};
+pub use planted::{Bug, Planted};
+/// Hash tables without a random seed, so that iterating one repeats from run to run.
+pub use rustc_hash::{FxHashMap as Map, FxHashSet as Set};
+pub use time::Time;
+pub use world::{BadInvite, Invite, World};
+
+/// Raised whenever a message between peers changes its encoding or meaning.
+pub const WIRE_VERSION: u16 = 1;
+/// Raised whenever a record in the data folder changes its encoding or meaning.
+pub const DISK_VERSION: u16 = 1;

@@ -1,0 +1,114 @@
+//! What makes a world, and how to get into one.
+
+use std::fmt;
+use std::str::FromStr;
+
+use data_encoding::BASE32_DNSSEC;
+use serde::{Deserialize, Serialize};
+
+use crate::{CellId, Contact, Hash, PlayerId, WIRE_VERSION, decode, encode};
+
+/// Fixed when a world is founded.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct World {
+    /// Known only to those who were invited.
+    pub secret: [u8; 32],
+    /// The islands are generated from this.
+    pub seed: u64,
+    /// Cells in a row. The last row may be short.
+    pub width: u32,
+    pub cells: u32,
+}
+
+impl World {
+    /// A world of `cells` cells, as near to square as it can be.
+    pub fn new(secret: [u8; 32], seed: u64, cells: u32) -> Self {
+        let root = cells.isqrt();
+        Self { secret, seed, width: root + u32::from(root * root < cells), cells }
+    }
+
+    /// A public name, from which the secret cannot be learned.
+    pub fn id(&self) -> Hash {
+        Hash::of(&encode(&("driftmoor world", self)))
+    }
+
+    pub fn contains(&self, cell: CellId) -> bool {
+        cell.0 < self.cells
+    }
+}
+
+impl fmt::Debug for World {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "World({:?})", self.id())
+    }
+}
+
+/// All that a newcomer needs: the world, some of its peers, and whom to start beside.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    pub world: World,
+    pub inviter: PlayerId,
+    /// Where the inviter was. It serves if the inviter cannot be asked.
+    pub cell: CellId,
+    /// The inviter first, then others in case the inviter has left.
+    pub contacts: Vec<Contact>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadInvite {
+    #[error("this is not an invite: one starts with \"{PREFIX}\". Ask a player to run `driftmoor invite`")]
+    NotAnInvite,
+    #[error("this invite is damaged or cut short. Copy the whole of it again")]
+    Damaged,
+    #[error("this invite is for protocol version {0}, and this program speaks {WIRE_VERSION}. Use the same release")]
+    OtherVersion(u16),
+}
+
+const PREFIX: &str = "driftmoor-";
+const CHECKSUM: usize = 4;
+
+impl fmt::Display for Invite {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = [&WIRE_VERSION.to_le_bytes(), &encode(self)[..]].concat();
+        bytes.extend_from_slice(&Hash::of(&bytes).0[..CHECKSUM]);
+        write!(f, "{PREFIX}{}", BASE32_DNSSEC.encode(&bytes))
+    }
+}
+
+impl FromStr for Invite {
+    type Err = BadInvite;
+
+    fn from_str(text: &str) -> Result<Self, BadInvite> {
+        let text = text.trim().strip_prefix(PREFIX).ok_or(BadInvite::NotAnInvite)?;
+        let bytes = BASE32_DNSSEC.decode(text.as_bytes()).map_err(|_| BadInvite::Damaged)?;
+        let (bytes, checksum) = bytes.split_last_chunk::<CHECKSUM>().ok_or(BadInvite::Damaged)?;
+        let (version, body) = bytes.split_first_chunk().ok_or(BadInvite::Damaged)?;
+        if !Hash::of(bytes).0.starts_with(checksum) {
+            return Err(BadInvite::Damaged);
+        }
+        match u16::from_le_bytes(*version) {
+            WIRE_VERSION => {}
+            other => return Err(BadInvite::OtherVersion(other)),
+        }
+        let sound = |invite: &Self| invite.world.width > 0 && invite.world.contains(invite.cell);
+        decode(body).ok().filter(sound).ok_or(BadInvite::Damaged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PeerId;
+
+    #[test]
+    fn an_invite_survives_pasting_and_no_part_of_one_passes() {
+        let inviter = Contact { id: PeerId([7; 32]), addr: "127.0.0.1:4000".parse().unwrap() };
+        let world = World::new([1; 32], 2, 200_000);
+        let invite = Invite { world, inviter: inviter.id, cell: CellId(9), contacts: vec![inviter] };
+        let text = invite.to_string();
+        assert_eq!(format!(" {text}\n").parse(), Ok(invite));
+        for cut in 0..text.len() {
+            assert!(text[..cut].parse::<Invite>().is_err());
+        }
+    }
+}
