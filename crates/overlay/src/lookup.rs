@@ -1,0 +1,152 @@
+//! One walk towards a key: whom to ask next, and when to stop.
+
+use wire::{CellId, Contact};
+
+use crate::{Distance, Key};
+
+/// A lookup has converged when the closest this many peers that it knows of have answered.
+pub const CLOSEST: usize = 20;
+/// On the way, the closest this many candidates are asked at once, and the quickest answer leads on.
+const WIDTH: usize = 3;
+/// Among the peers closest to a cell's key, a fifth to a half are its hosts, so more are asked at once.
+const WIDTH_AMONG_HOSTS: usize = 5;
+/// Once a host has answered, the caller is most likely about to finish the lookup.
+const WIDTH_ONCE_FOUND: usize = 1;
+/// Stops a lookup that is being led on for ever, or knows only the dead.
+const MAX_ASKED: usize = 160;
+/// Farther candidates are forgotten.
+const MAX_UNASKED: usize = 2 * CLOSEST;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LookupId(pub u64);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Goal {
+    /// The peer's own key, so that it and its neighbours meet.
+    Join,
+    Peers,
+    Cell(CellId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Progress {
+    Unasked,
+    Asked,
+    Slow,
+    Failed,
+    Answered,
+    /// Answered, with a value.
+    Hosts,
+}
+
+impl Progress {
+    fn has_answered(self) -> bool {
+        matches!(self, Self::Answered | Self::Hosts)
+    }
+}
+
+struct Candidate {
+    distance: Distance,
+    contact: Contact,
+    progress: Progress,
+}
+
+pub(crate) struct Lookup {
+    pub id: LookupId,
+    pub key: Key,
+    pub goal: Goal,
+    /// Closest first. A peer that has moved may be here under two addresses.
+    candidates: Vec<Candidate>,
+    asked: usize,
+}
+
+impl Lookup {
+    pub fn new(id: LookupId, key: Key, goal: Goal) -> Self {
+        Self { id, key, goal, candidates: Vec::new(), asked: 0 }
+    }
+
+    pub fn consider(&mut self, contacts: impl Iterator<Item = (Distance, Contact)>) {
+        for (distance, contact) in contacts {
+            let place = self.candidates.partition_point(|known| known.distance < distance);
+            let mut same_peer = self.candidates[place..].iter().take_while(|known| known.distance == distance);
+            if !same_peer.any(|known| known.contact == contact || known.progress.has_answered()) {
+                self.candidates.insert(place, Candidate { distance, contact, progress: Progress::Unasked });
+            }
+        }
+        let mut unasked = 0;
+        self.candidates.retain(|candidate| {
+            unasked += usize::from(candidate.progress == Progress::Unasked);
+            candidate.progress != Progress::Unasked || unasked <= MAX_UNASKED
+        });
+    }
+
+    pub fn note(&mut self, contact: Contact, progress: Progress) {
+        if progress.has_answered() {
+            self.candidates.retain(|other| other.contact.id != contact.id || other.contact == contact);
+        }
+        if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.contact == contact) {
+            candidate.progress = progress;
+        }
+    }
+
+    fn count(&self, wanted: impl Fn(Progress) -> bool) -> usize {
+        self.candidates.iter().filter(|candidate| wanted(candidate.progress)).count()
+    }
+
+    pub fn answers(&self) -> usize {
+        self.count(Progress::has_answered)
+    }
+
+    /// Whether there are too few candidates left to converge.
+    pub fn is_starved(&self) -> bool {
+        self.count(|progress| !matches!(progress, Progress::Slow | Progress::Failed)) < CLOSEST
+    }
+
+    /// Picks the peers to ask now. Within `radius` of the key lie about as many peers as a table has neighbours.
+    ///
+    /// Only the closest candidates hold the lookup's width: a query that has been overtaken blocks nothing.
+    pub fn pick(&mut self, radius: Option<Distance>) -> Vec<Contact> {
+        let width = self.width(radius);
+        let hopeful = self.candidates.iter_mut().filter(|c| !matches!(c.progress, Progress::Slow | Progress::Failed));
+        let front = hopeful.take(CLOSEST).filter(|candidate| !candidate.progress.has_answered()).take(width);
+        let picked = front.filter(|candidate| candidate.progress == Progress::Unasked).take(MAX_ASKED - self.asked);
+        let picked: Vec<Contact> = picked
+            .map(|candidate| {
+                candidate.progress = Progress::Asked;
+                candidate.contact
+            })
+            .collect();
+        self.asked += picked.len();
+        picked
+    }
+
+    fn width(&self, radius: Option<Distance>) -> usize {
+        let is_near = |candidate: &Candidate| radius.is_some_and(|radius| candidate.distance <= radius);
+        let Some(best) = self.candidates.iter().find(|candidate| candidate.progress.has_answered()) else {
+            // Remembered peers may be mostly dead: double the width for as long as all are silent.
+            return WIDTH + self.count(|progress| matches!(progress, Progress::Slow | Progress::Failed));
+        };
+        let is_converging = self.candidates.iter().take(WIDTH).any(|candidate| candidate.progress.has_answered());
+        match self.goal {
+            Goal::Cell(_) if self.count(|progress| progress == Progress::Hosts) > 0 => WIDTH_ONCE_FOUND,
+            Goal::Cell(_) if is_converging || self.candidates.get(WIDTH).is_some_and(is_near) => WIDTH_AMONG_HOSTS,
+            // All the closest must be asked in the end, so once they are known there is no reason to wait.
+            Goal::Join | Goal::Peers if is_converging || is_near(best) => CLOSEST,
+            _ => WIDTH,
+        }
+    }
+
+    /// Whether nothing that is worth waiting for is in flight. Call it after [`pick`](Self::pick).
+    pub fn has_converged(&self) -> bool {
+        // Any peer can stand in for a slow one, unless the slow one may be the only host in reach.
+        let waits_for_slow = matches!(self.goal, Goal::Cell(_)) || self.answers() < CLOSEST;
+        let is_awaited = |progress| progress == Progress::Asked || (waits_for_slow && progress == Progress::Slow);
+        let progress = self.candidates.iter().map(|candidate| candidate.progress);
+        !progress.filter(|&progress| progress.has_answered() || is_awaited(progress)).take(CLOSEST).any(is_awaited)
+    }
+
+    pub fn closest(&self) -> Vec<Contact> {
+        let answered = self.candidates.iter().filter(|candidate| candidate.progress.has_answered());
+        answered.take(CLOSEST).map(|candidate| candidate.contact).collect()
+    }
+}

@@ -1,0 +1,39 @@
+//! What overlays say to each other.
+
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Contact, encode};
+
+use crate::Key;
+
+/// A little over [`CLOSEST`](crate::CLOSEST), since some will be dead. So many IPv4 contacts fill a datagram.
+pub(crate) const MAX_CONTACTS: usize = 22;
+
+/// Pairs an answer with its query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nonce(pub(crate) u32);
+
+/// Any message may be lost, repeated or late.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message<V> {
+    /// Whom do you know near `key`, and do you host `cell`?
+    Query { nonce: Nonce, key: Key, cell: Option<CellId> },
+    /// The closest first.
+    Answer { nonce: Nonce, contacts: Vec<Contact>, value: Option<V> },
+}
+
+impl<V: Serialize> Message<V> {
+    /// No message encodes to more, unless its value alone does. It leaves room in a datagram for an envelope.
+    pub const MAX_LEN: usize = 900;
+
+    /// An answer with as many of `contacts` as fit.
+    pub(crate) fn answer(nonce: Nonce, mut contacts: Vec<Contact>, value: Option<V>) -> Self {
+        const HEADER: usize = 8;
+        let value_len = value.as_ref().map_or(0, |value| encode(value).len());
+        let mut len = HEADER + value_len;
+        contacts.retain(|contact| {
+            len += if contact.addr.is_ipv4() { 40 } else { 52 };
+            len <= Self::MAX_LEN
+        });
+        Self::Answer { nonce, contacts, value }
+    }
+}

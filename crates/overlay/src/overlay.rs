@@ -1,0 +1,241 @@
+//! One peer's overlay: it answers queries and drives lookups.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+use wire::{CellId, Contact, PeerId, Rng, Time};
+
+use crate::lookup::{CLOSEST, Goal, Lookup, Progress};
+use crate::message::{MAX_CONTACTS, Nonce};
+use crate::queries::{Purpose, Queries, Query, Stage};
+use crate::table::Table;
+use crate::upkeep::Upkeep;
+use crate::{Key, LookupId, Message};
+
+/// Beyond either bound, a new lookup is done at once and has found nothing.
+const MAX_LOOKUPS: usize = 128;
+const MAX_QUERIES: usize = 2048;
+/// Queries go unanswered while this many outputs wait to be polled.
+const MAX_OUTPUTS: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output<V> {
+    /// Send this, best effort.
+    Send { to: Contact, message: Message<V> },
+    /// A peer says that it hosts the cell.
+    Found { lookup: LookupId, from: Contact, value: V },
+    /// The last word on a lookup that was not finished by hand: the closest peers that answered, closest first.
+    Done { lookup: LookupId, closest: Vec<Contact> },
+}
+
+/// One peer's part in the overlay. `V` is what a host tells about a cell.
+pub struct Overlay<V> {
+    pub(crate) table: Table,
+    pub(crate) queries: Queries,
+    pub(crate) upkeep: Upkeep,
+    pub(crate) rng: Rng,
+    lookups: Vec<Lookup>,
+    last_lookup: LookupId,
+    outputs: VecDeque<Output<V>>,
+}
+
+impl<V: Serialize> Overlay<V> {
+    /// Starts to join through `known`: an invite's contacts, or the [`contacts`](Self::contacts) of the last run.
+    pub fn new(me: PeerId, known: Vec<Contact>, mut rng: Rng, now: Time) -> Self {
+        let mut table = Table::new(me);
+        for &contact in &known {
+            table.insert(contact, now);
+        }
+        for contact in known {
+            // It may be the only one alive.
+            if contact.id != me && table.get(contact.id).is_none_or(|entry| entry.contact != contact) {
+                table.add_absent(contact, &mut rng);
+            }
+        }
+        let mut overlay = Self {
+            upkeep: Upkeep::new(now, &mut rng),
+            table,
+            queries: Queries::new(),
+            rng,
+            lookups: Vec::new(),
+            last_lookup: LookupId(0),
+            outputs: VecDeque::new(),
+        };
+        overlay.join(now);
+        overlay
+    }
+
+    /// Takes a message from an authenticated peer. `hosted` tells what this peer knows of a cell that it hosts.
+    pub fn receive(&mut self, now: Time, from: Contact, message: Message<V>, hosted: impl FnOnce(CellId) -> Option<V>) {
+        match message {
+            Message::Query { nonce, key, cell } if self.outputs.len() < MAX_OUTPUTS => {
+                let closest = self.table.closest(key, MAX_CONTACTS + 1).map(|(_, contact)| contact);
+                let contacts = closest.filter(|contact| contact.id != from.id).take(MAX_CONTACTS).collect();
+                let message = Message::answer(nonce, contacts, cell.and_then(hosted));
+                self.outputs.push_back(Output::Send { to: from, message });
+                self.heard(now, from);
+            }
+            Message::Answer { nonce, contacts, value } if contacts.len() <= MAX_CONTACTS => {
+                let Some(query) = self.queries.answered(now, from.id, nonce) else { return };
+                self.heard(now, from);
+                match query.purpose {
+                    Purpose::Lookup(lookup) => self.take_answer(now, lookup, query.to, &contacts, value),
+                    Purpose::Check | Purpose::Meet | Purpose::Retry => self.meet(now, &contacts),
+                }
+            }
+            Message::Query { .. } | Message::Answer { .. } => {}
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        if self.queries.next_due() <= now {
+            for query in self.queries.overdue(now) {
+                self.handle_overdue(now, query);
+            }
+        }
+        self.keep_up(now);
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.queries.next_due().min(self.upkeep.next_due())
+    }
+
+    pub fn poll(&mut self) -> Option<Output<V>> {
+        if self.outputs.is_empty() {
+            self.outputs.shrink_to(8);
+        }
+        self.outputs.pop_front()
+    }
+
+    /// Looks for the [`CLOSEST`] peers to `key` that answer. This peer is never among them.
+    pub fn find_peers(&mut self, now: Time, key: Key) -> LookupId {
+        self.start(now, key, Goal::Peers)
+    }
+
+    /// Looks for the hosts of `cell`, and reports each as it is met. The first may be out of date, so the lookup goes
+    /// on, gently, until it converges or is [`finish`](Self::finish)ed.
+    pub fn find_cell(&mut self, now: Time, key: Key, cell: CellId) -> LookupId {
+        self.start(now, key, Goal::Cell(cell))
+    }
+
+    /// Ends a lookup. Nothing more is reported of it.
+    pub fn finish(&mut self, lookup: LookupId) {
+        self.lookups.retain(|running| running.id != lookup);
+        self.outputs.retain(|output| match output {
+            Output::Found { lookup: of, .. } | Output::Done { lookup: of, .. } => *of != lookup,
+            Output::Send { .. } => true,
+        });
+    }
+
+    /// Notes that a peer is alive at this address. It costs a hash, so it is not meant for every packet.
+    pub fn heard(&mut self, now: Time, contact: Contact) {
+        if contact.id != self.table.me {
+            self.table.insert(contact, now);
+            self.welcome(now, contact.id);
+        }
+    }
+
+    /// Notes that a peer was found dead by other means.
+    pub fn lost(&mut self, peer: PeerId) {
+        self.table.evict(peer, &mut self.rng);
+    }
+
+    /// The closest to `key` in the table, closest first.
+    pub fn closest(&self, key: Key, count: usize) -> Vec<Contact> {
+        self.table.closest(key, count).map(|(_, contact)| contact).collect()
+    }
+
+    /// What is worth remembering on disk. The absent come last: a peer that is cut off knows nobody else.
+    pub fn contacts(&self) -> Vec<Contact> {
+        self.table.entries().iter().map(|entry| entry.contact).chain(self.table.absent().iter().copied()).collect()
+    }
+
+    /// How many contacts are believed to be alive.
+    pub fn len(&self) -> usize {
+        self.table.entries().len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Whether this peer has met its neighbours and still knows somebody, or is a founder and never knew anybody.
+    pub fn is_joined(&self) -> bool {
+        if self.is_empty() { self.table.absent().is_empty() } else { self.upkeep.has_joined() }
+    }
+
+    pub(crate) fn join(&mut self, now: Time) {
+        if !self.lookups.iter().any(|lookup| lookup.goal == Goal::Join) {
+            self.start(now, self.table.key, Goal::Join);
+        }
+    }
+
+    fn start(&mut self, now: Time, key: Key, goal: Goal) -> LookupId {
+        self.last_lookup.0 += 1;
+        let id = self.last_lookup;
+        if goal != Goal::Join && (self.lookups.len() >= MAX_LOOKUPS || self.queries.open().len() >= MAX_QUERIES) {
+            self.outputs.push_back(Output::Done { lookup: id, closest: Vec::new() });
+            return id;
+        }
+        let mut lookup = Lookup::new(id, key, goal);
+        lookup.consider(self.table.closest(key, CLOSEST));
+        self.lookups.push(lookup);
+        self.advance(now, self.lookups.len() - 1);
+        id
+    }
+
+    fn take_answer(&mut self, now: Time, id: LookupId, from: Contact, contacts: &[Contact], value: Option<V>) {
+        let Some(place) = self.lookups.iter().position(|lookup| lookup.id == id) else { return };
+        let lookup = &mut self.lookups[place];
+        let value = value.filter(|_| matches!(lookup.goal, Goal::Cell(_)));
+        lookup.note(from, if value.is_some() { Progress::Hosts } else { Progress::Answered });
+        let (key, others) = (lookup.key, contacts.iter().filter(|contact| contact.id != self.table.me));
+        lookup.consider(others.map(|&contact| (Key::of_peer(contact.id).distance(key), contact)));
+        self.outputs.extend(value.map(|value| Output::Found { lookup: id, from, value }));
+        self.advance(now, place);
+    }
+
+    fn handle_overdue(&mut self, now: Time, query: Query) {
+        let progress = if query.stage == Stage::Slow {
+            self.outputs.push_back(Output::Send { to: query.to, message: query.message() });
+            Progress::Slow
+        } else {
+            self.mourn(now, query);
+            Progress::Failed
+        };
+        if let Some(place) = self.lookups.iter().position(|lookup| query.purpose == Purpose::Lookup(lookup.id)) {
+            self.lookups[place].note(query.to, progress);
+            self.advance(now, place);
+        }
+    }
+
+    fn advance(&mut self, now: Time, place: usize) {
+        let lookup = &mut self.lookups[place];
+        let (id, key, goal) = (lookup.id, lookup.key, lookup.goal);
+        if lookup.is_starved() {
+            lookup.consider(self.table.closest(key, usize::MAX));
+        }
+        if lookup.is_starved() && lookup.answers() == 0 {
+            // With nobody else to turn to, the absent are worth a try.
+            lookup.consider(self.table.absent().iter().map(|&it| (Key::of_peer(it.id).distance(key), it)));
+        }
+        let cell = if let Goal::Cell(cell) = goal { Some(cell) } else { None };
+        for to in lookup.pick(self.table.radius()) {
+            self.ask(now, to, key, cell, Purpose::Lookup(id));
+        }
+        if self.lookups[place].has_converged() {
+            let closest = self.lookups.swap_remove(place).closest();
+            match goal {
+                Goal::Join => self.settle_in(now, closest.len()),
+                Goal::Peers | Goal::Cell(_) => self.outputs.push_back(Output::Done { lookup: id, closest }),
+            }
+        }
+    }
+
+    pub(crate) fn ask(&mut self, now: Time, to: Contact, key: Key, cell: Option<CellId>, purpose: Purpose) {
+        let (nonce, due) = (Nonce(self.rng.u32(..)), now + self.queries.patience());
+        let query = Query { nonce, to, key, cell, purpose, stage: Stage::Fresh, sent: now, due };
+        self.outputs.push_back(Output::Send { to, message: query.message() });
+        self.queries.add(query);
+    }
+}

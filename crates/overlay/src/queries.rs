@@ -1,0 +1,120 @@
+//! The queries in flight, and how long to wait for them.
+
+use std::time::Duration;
+
+use wire::{CellId, Contact, PeerId, Time};
+
+use crate::message::Nonce;
+use crate::{Key, LookupId, Message};
+
+/// Before anything is measured: a handshake and a query across a continent.
+const FIRST_GUESS: Duration = Duration::from_millis(150);
+/// Answers over warm connections must not make every handshake look slow.
+const MIN_PATIENCE: Duration = Duration::from_millis(150);
+const MAX_PATIENCE: Duration = Duration::from_secs(2);
+/// A slow query is given up after this and twice the patience more: time to recover a lost handshake packet.
+const GRACE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Lookup(LookupId),
+    /// Is this contact of the table alive, and whom does it know for the gaps?
+    Check,
+    /// Is this peer, which another named and the table wants, alive?
+    Meet,
+    /// Is this absent contact back?
+    Retry,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Fresh,
+    /// Sent a second time. Nothing waits for it, but its answer still counts.
+    Slow,
+    Failed,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Query {
+    pub nonce: Nonce,
+    pub to: Contact,
+    pub key: Key,
+    pub cell: Option<CellId>,
+    pub purpose: Purpose,
+    pub stage: Stage,
+    pub sent: Time,
+    pub due: Time,
+}
+
+impl Query {
+    pub fn message<V>(&self) -> Message<V> {
+        Message::Query { nonce: self.nonce, key: self.key, cell: self.cell }
+    }
+}
+
+pub(crate) struct Queries {
+    open: Vec<Query>,
+    earliest: Time,
+    /// TCP's estimator, over all peers at once: most are asked only once, so there is nothing to know about each.
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl Queries {
+    pub fn new() -> Self {
+        Self { open: Vec::new(), earliest: Time::NEVER, mean: FIRST_GUESS, deviation: FIRST_GUESS / 2 }
+    }
+
+    pub fn open(&self) -> &[Query] {
+        &self.open
+    }
+
+    pub fn next_due(&self) -> Time {
+        self.earliest
+    }
+
+    /// How long an answer may take before its query is slow.
+    pub fn patience(&self) -> Duration {
+        (self.mean + 3 * self.deviation).clamp(MIN_PATIENCE, MAX_PATIENCE)
+    }
+
+    pub fn add(&mut self, query: Query) {
+        self.earliest = self.earliest.min(query.due);
+        self.open.push(query);
+    }
+
+    /// Closes the query that this answers, if there is one.
+    pub fn answered(&mut self, now: Time, from: PeerId, nonce: Nonce) -> Option<Query> {
+        let place = self.open.iter().position(|query| query.nonce == nonce && query.to.id == from)?;
+        let query = self.open.swap_remove(place);
+        // One straggler says little about the next peer.
+        let took = (now - query.sent).min(self.patience());
+        self.deviation = (7 * self.deviation + self.mean.abs_diff(took)) / 8;
+        self.mean = (7 * self.mean + took) / 8;
+        self.tidy();
+        Some(query)
+    }
+
+    /// Moves each query that is due to its next stage, and returns them.
+    pub fn overdue(&mut self, now: Time) -> Vec<Query> {
+        let mut overdue = Vec::new();
+        let give_up = now + GRACE + 2 * self.patience();
+        self.open.retain_mut(|query| {
+            if query.due <= now {
+                query.stage = if query.stage == Stage::Fresh { Stage::Slow } else { Stage::Failed };
+                query.due = give_up;
+                overdue.push(*query);
+            }
+            query.stage != Stage::Failed
+        });
+        self.tidy();
+        overdue
+    }
+
+    fn tidy(&mut self) {
+        self.earliest = self.open.iter().map(|query| query.due).min().unwrap_or(Time::NEVER);
+        if self.open.is_empty() {
+            self.open.shrink_to(4);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! The routing table: who is believed to be alive, and who used to be.
+
+use wire::{Contact, PeerId, Rng, Time};
+
+use crate::key::{Distance, Key, Slot};
+
+/// So many nearest peers are kept whatever their slots: enough to know all the closest to any key nearby.
+pub(crate) const NEIGHBOURS: usize = 32;
+/// The absent contacts kept beside a healthy table. Churn alone takes about a quarter of an hour to renew them.
+const ABSENT: usize = 32;
+/// As the table shrinks, the absent may grow until both hold this many, so a peer that is cut off forgets little.
+const REMEMBERED: usize = 128;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Entry {
+    pub distance: Distance,
+    pub contact: Contact,
+    /// When it last spoke, or upkeep last turned to it.
+    pub checked: Time,
+}
+
+/// Holds the [`NEIGHBOURS`] nearest contacts and one for each [`Slot`] beyond them, which bounds it.
+pub(crate) struct Table {
+    pub me: PeerId,
+    pub key: Key,
+    /// Nearest first.
+    entries: Vec<Entry>,
+    /// The next to retry is last.
+    absent: Vec<Contact>,
+}
+
+impl Table {
+    pub fn new(me: PeerId) -> Self {
+        Self { me, key: Key::of_peer(me), entries: Vec::new(), absent: Vec::new() }
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn absent(&self) -> &[Contact] {
+        &self.absent
+    }
+
+    pub fn distance_to(&self, peer: PeerId) -> Distance {
+        self.key.distance(Key::of_peer(peer))
+    }
+
+    /// How far the neighbours reach, unless the world is so small that everybody is one.
+    pub fn radius(&self) -> Option<Distance> {
+        self.entries.get(NEIGHBOURS - 1).map(|entry| entry.distance)
+    }
+
+    pub fn is_near(&self, distance: Distance) -> bool {
+        self.radius().is_none_or(|radius| distance <= radius)
+    }
+
+    fn rank(&self, distance: Distance) -> usize {
+        self.entries.partition_point(|entry| entry.distance < distance)
+    }
+
+    fn is_taken(&self, slot: Slot) -> bool {
+        self.entries.get(self.rank(slot.0)).is_some_and(|entry| entry.distance.slot() == slot)
+    }
+
+    /// Whether a peer at this distance would be a new entry. A contact that lives is never displaced from its slot,
+    /// so a flood of strangers cannot wash the table out.
+    pub fn wants(&self, distance: Distance) -> bool {
+        let is_new = self.entries.get(self.rank(distance)).is_none_or(|entry| entry.distance != distance);
+        distance != Distance(0) && is_new && (self.is_near(distance) || !self.is_taken(distance.slot()))
+    }
+
+    /// The empty slots beyond the neighbours, nearest first.
+    pub fn gaps(&self) -> impl Iterator<Item = Slot> {
+        self.radius().into_iter().flat_map(Slot::beyond).filter(|&slot| !self.is_taken(slot))
+    }
+
+    pub fn get(&self, peer: PeerId) -> Option<&Entry> {
+        self.entries.get(self.rank(self.distance_to(peer))).filter(|entry| entry.contact.id == peer)
+    }
+
+    /// Adds or refreshes a contact, if there is a place for it.
+    pub fn insert(&mut self, contact: Contact, checked: Time) {
+        let distance = self.distance_to(contact.id);
+        let (rank, entry) = (self.rank(distance), Entry { distance, contact, checked });
+        if let Some(known) = self.entries.get_mut(rank).filter(|known| known.contact.id == contact.id) {
+            *known = entry;
+        } else if self.wants(distance) {
+            reserve_a_few(&mut self.entries);
+            self.entries.insert(rank, entry);
+            // Whoever has just ceased to be a neighbour stays only if it is alone in its slot.
+            let slot_at = |rank: usize| self.entries.get(rank).map(|entry| entry.distance.slot());
+            if let Some(slot) = slot_at(NEIGHBOURS)
+                && [slot_at(NEIGHBOURS - 1), slot_at(NEIGHBOURS + 1)].contains(&Some(slot))
+            {
+                self.entries.remove(NEIGHBOURS);
+            }
+        }
+    }
+
+    /// Moves a contact from the table to the absent.
+    pub fn evict(&mut self, peer: PeerId, rng: &mut Rng) {
+        if let Some(rank) = self.entries.iter().position(|entry| entry.contact.id == peer) {
+            let entry = self.entries.remove(rank);
+            self.add_absent(entry.contact, rng);
+        }
+    }
+
+    /// Room is made at random, so a few of the long absent outlast any amount of churn: they may be across a split.
+    pub fn add_absent(&mut self, contact: Contact, rng: &mut Rng) {
+        self.take_absent(contact.id);
+        while self.absent.len() >= REMEMBERED.saturating_sub(self.entries.len()).max(ABSENT) {
+            self.absent.remove(rng.usize(..self.absent.len()));
+        }
+        self.absent.shrink_to(self.absent.len() + ABSENT);
+        reserve_a_few(&mut self.absent);
+        self.absent.push(contact);
+    }
+
+    /// Whether the peer was absent. It no longer is.
+    pub fn take_absent(&mut self, peer: PeerId) -> bool {
+        let place = self.absent.iter().position(|contact| contact.id == peer);
+        place.map(|place| self.absent.remove(place)).is_some()
+    }
+
+    /// The absent take turns, the latest to fall silent first.
+    pub fn next_absent(&mut self) -> Option<Contact> {
+        let contact = *self.absent.last()?;
+        self.absent.rotate_right(1);
+        Some(contact)
+    }
+
+    /// The contacts closest to `key`, closest first, each with its distance from `key`.
+    pub fn closest(&self, key: Key, count: usize) -> impl Iterator<Item = (Distance, Contact)> {
+        let distances = self.entries.iter().map(|entry| self.key.at(entry.distance).distance(key));
+        let mut ranks: Vec<(Distance, usize)> = distances.zip(0..).collect();
+        if count < ranks.len() {
+            ranks.select_nth_unstable(count);
+            ranks.truncate(count);
+        }
+        ranks.sort_unstable();
+        ranks.into_iter().map(|(distance, rank)| (distance, self.entries[rank].contact))
+    }
+}
+
+/// Doubling would waste up to half of a table's memory.
+fn reserve_a_few<T>(list: &mut Vec<T>) {
+    if list.len() == list.capacity() {
+        list.reserve_exact(8);
+    }
+}

@@ -1,0 +1,167 @@
+//! Keeps the table true: checks the quiet, fills the gaps and retries the absent.
+//!
+//! All of it runs at a slow, steady pace, and speeds up only on evidence. A check that fails earns two more checks,
+//! and an absent contact that returns earns two more retries. Either dies out at once under ordinary churn, and
+//! sweeps the whole table in seconds when more than half of it has changed.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use wire::{Contact, PeerId, Rng, Time};
+
+use crate::queries::{Purpose, Query};
+use crate::table::{Entry, NEIGHBOURS};
+use crate::{Distance, Key, Overlay};
+
+/// One check and one retry in each round. With their handshakes they are most of the cost of upkeep.
+const ROUND: Duration = Duration::from_secs(6);
+/// How many more checks a failed check earns, and how many more retries a return.
+const EARNED: usize = 2;
+/// Neighbours are checked this many times as often as the rest: every lookup nearby ends among them.
+const NEIGHBOUR_URGENCY: u32 = 3;
+/// So many returns within a round or two mean that the network has healed, and the neighbours may have changed.
+const RETURNS_TO_REJOIN: u32 = 2;
+/// Upkeep's queries in flight, which bounds its bursts.
+const MAX_IN_FLIGHT: usize = 16;
+/// The peers to meet from one answer. Each of their answers names more.
+const MAX_MET: usize = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Joining,
+    /// The last attempt to join reached nobody.
+    Alone,
+    Joined,
+}
+
+pub(crate) struct Upkeep {
+    standing: Standing,
+    next_round: Time,
+    /// Absent contacts that came back. It is halved in each round.
+    returns: u32,
+}
+
+impl Upkeep {
+    pub fn new(now: Time, rng: &mut Rng) -> Self {
+        // Peers that start together must not stay in step.
+        Self { standing: Standing::Joining, next_round: now + ROUND * rng.u32(1..=1000) / 1000, returns: 0 }
+    }
+
+    pub fn next_due(&self) -> Time {
+        self.next_round
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.standing == Standing::Joined
+    }
+}
+
+impl<V: Serialize> Overlay<V> {
+    pub(crate) fn keep_up(&mut self, now: Time) {
+        if now < self.upkeep.next_round {
+            return;
+        }
+        self.upkeep.next_round = now + ROUND;
+        if self.upkeep.returns >= RETURNS_TO_REJOIN {
+            self.upkeep.returns = 0;
+            self.join(now);
+        }
+        self.upkeep.returns /= 2;
+        self.check(now, 1);
+        // A peer that knows nobody has nothing else to spend its packets on.
+        self.retry(now, if self.is_empty() { MAX_IN_FLIGHT / 2 } else { 1 });
+    }
+
+    /// A lookup of this peer's own key has ended.
+    pub(crate) fn settle_in(&mut self, now: Time, answers: usize) {
+        self.upkeep.standing = if answers == 0 { Standing::Alone } else { Standing::Joined };
+        self.check(now, self.table.gaps().count().div_ceil(8));
+    }
+
+    /// A peer has spoken.
+    pub(crate) fn welcome(&mut self, now: Time, peer: PeerId) {
+        if self.table.take_absent(peer) {
+            self.upkeep.returns = self.upkeep.returns.saturating_add(1);
+            self.retry(now, EARNED);
+        }
+        if self.upkeep.standing == Standing::Alone {
+            self.upkeep.standing = Standing::Joining;
+            self.join(now);
+        }
+    }
+
+    /// A query has failed.
+    pub(crate) fn mourn(&mut self, now: Time, query: Query) {
+        match self.table.get(query.to.id) {
+            // It has spoken since, or the address was hearsay.
+            Some(entry) if entry.checked > query.sent || entry.contact != query.to => {}
+            Some(_) => {
+                self.table.evict(query.to.id, &mut self.rng);
+                self.check(now, if query.purpose == Purpose::Check { EARNED } else { 0 });
+            }
+            // Others will go on naming a peer that only this one cannot reach.
+            None if query.purpose == Purpose::Meet => self.table.add_absent(query.to, &mut self.rng),
+            None => {}
+        }
+    }
+
+    /// Asks those of `named` that the table wants to speak for themselves.
+    pub(crate) fn meet(&mut self, now: Time, named: &[Contact]) {
+        let mut met = 0;
+        for &contact in named {
+            let distance = self.table.distance_to(contact.id);
+            if met < MAX_MET
+                && self.table.wants(distance)
+                && !self.table.absent().contains(&contact)
+                && !self.is_meeting_a_rival(distance)
+                && self.may_ask(contact)
+            {
+                self.ask(now, contact, self.question_for(distance), None, Purpose::Meet);
+                met += 1;
+            }
+        }
+    }
+
+    fn is_meeting_a_rival(&self, distance: Distance) -> bool {
+        let mut meetings = self.queries.open().iter().filter(|query| query.purpose == Purpose::Meet);
+        !self.table.is_near(distance) && meetings.any(|it| self.table.distance_to(it.to.id).slot() == distance.slot())
+    }
+
+    fn check(&mut self, now: Time, count: usize) {
+        for _ in 0..count {
+            let urgency = |(rank, entry): &(usize, &Entry)| {
+                (now - entry.checked) * if *rank < NEIGHBOURS { NEIGHBOUR_URGENCY } else { 1 }
+            };
+            let Some((_, &entry)) = self.table.entries().iter().enumerate().max_by_key(urgency) else { return };
+            if !self.may_ask(entry.contact) {
+                return;
+            }
+            self.table.insert(entry.contact, now);
+            self.ask(now, entry.contact, self.question_for(entry.distance), None, Purpose::Check);
+        }
+    }
+
+    fn retry(&mut self, now: Time, count: usize) {
+        for _ in 0..count {
+            if let Some(contact) = self.table.next_absent().filter(|&contact| self.may_ask(contact)) {
+                self.ask(now, contact, self.table.key, None, Purpose::Retry);
+            }
+        }
+    }
+
+    fn may_ask(&self, contact: Contact) -> bool {
+        let open = self.queries.open();
+        open.iter().filter(|query| !matches!(query.purpose, Purpose::Lookup(_))).count() < MAX_IN_FLIGHT
+            && open.iter().all(|query| query.to != contact)
+    }
+
+    /// The most useful key to ask of the peer at `distance`. A neighbour knows other neighbours. Any other peer knows
+    /// its own part of the space best, and the parts beyond it as well as this peer ought to.
+    fn question_for(&self, distance: Distance) -> Key {
+        let mut gaps = self.table.gaps().filter(|gap| gap.0.depth() <= distance.depth());
+        match gaps.next() {
+            Some(gap) if !self.table.is_near(distance) => self.table.key.at(gap.0),
+            _ => self.table.key,
+        }
+    }
+}
