@@ -1,0 +1,149 @@
+//! What a player may ask for, and why the answer may be no.
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{CellId, Data, PlayerId};
+
+use crate::limits::{MAX_CARRIED, MAX_CHESTS, MAX_CRAFTS, MAX_TRADED};
+use crate::{BuildingId, Design, Direction, ItemId, Kind, NodeId, OfferId, Slot, Spot};
+
+/// Nothing is ever too far away: an action takes effect at once, and the avatar walks over by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// A waypoint in the open sky means the shore on the way to it.
+    Walk {
+        to: Spot,
+    },
+    /// With no `node`, from the nearest that has something.
+    Gather {
+        node: Option<NodeId>,
+    },
+    /// Uses up the ingredients now. The item is ready after its recipe's ticks.
+    Craft {
+        kind: Kind,
+    },
+    /// With no `at`, where the avatar stands. The inscription goes into the logbook.
+    Build {
+        design: Design,
+        at: Option<Spot>,
+        inscription: Data,
+    },
+    Drop {
+        item: ItemId,
+    },
+    PickUp {
+        item: ItemId,
+    },
+    Put {
+        chest: BuildingId,
+        item: ItemId,
+    },
+    Take {
+        chest: BuildingId,
+        item: ItemId,
+    },
+    /// Replaces the player's earlier offer. With no `to`, anybody may accept. It wants kinds, not items, because
+    /// what others carry is private.
+    Offer {
+        to: Option<PlayerId>,
+        give: Vec<ItemId>,
+        want: Vec<Kind>,
+    },
+    /// Swaps both sides at once. Naming the offer means that its terms cannot be changed under the player's hand.
+    Accept {
+        from: Slot,
+        offer: OfferId,
+    },
+    /// Withdraws the player's own offer.
+    Cancel {
+        offer: OfferId,
+    },
+    Say {
+        text: String,
+    },
+    /// Adds to the island's logbook.
+    Write {
+        data: Data,
+    },
+    /// Replaces the island's mural.
+    Paint {
+        data: Data,
+    },
+    Cross {
+        direction: Direction,
+    },
+    Sail {
+        cell: CellId,
+    },
+}
+
+impl Action {
+    /// Whether the player may have lost an item afterwards. Such an action must be signed.
+    pub fn parts_with_items(&self) -> bool {
+        use Action::*;
+        match self {
+            Craft { .. } | Build { .. } | Drop { .. } | Put { .. } | Offer { .. } | Accept { .. } => true,
+            Walk { .. } | Gather { .. } | PickUp { .. } | Take { .. } | Cancel { .. } => false,
+            Say { .. } | Write { .. } | Paint { .. } | Cross { .. } | Sail { .. } => false,
+        }
+    }
+
+    pub fn is_crossing(&self) -> bool {
+        matches!(self, Self::Cross { .. } | Self::Sail { .. })
+    }
+}
+
+/// Why an action is against the rules, in words for the player.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, TS, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Breach {
+    #[error("you are not on this island")]
+    NotHere,
+    #[error("there is no such node on this island")]
+    NoSuchNode,
+    #[error("nothing is left to gather there. It grows back within a minute")]
+    Depleted,
+    #[error("you can carry only {MAX_CARRIED} things. Build with some, or put them in a chest")]
+    SatchelFull,
+    #[error("that cannot be crafted. Gather it, or trade for it")]
+    NoRecipe,
+    #[error("you do not have all that this takes")]
+    MissingItems,
+    #[error("you are already crafting {MAX_CRAFTS} things. Wait for one to finish")]
+    HandsFull,
+    #[error("you are not carrying that")]
+    NotCarried,
+    #[error("that is no longer there")]
+    Gone,
+    #[error("there is no such chest on this island")]
+    NoSuchChest,
+    #[error("that chest is full")]
+    ChestFull,
+    #[error("an island has room for only {MAX_CHESTS} chests. Share one, or build on another island")]
+    TooManyChests,
+    #[error("an offer needs something in it: up to {MAX_TRADED} things on each side, and none twice")]
+    BadOffer,
+    #[error("there is no such other player on this island")]
+    NoSuchPartner,
+    #[error("that offer no longer stands")]
+    NoSuchOffer,
+    #[error("that offer is meant for somebody else")]
+    NotYourOffer,
+    #[error("the other player cannot carry that much")]
+    PartnerFull,
+    #[error("that is empty")]
+    Empty,
+    #[error("that is too long. Shorten it")]
+    TooLong,
+    #[error("chat is one line of plain text, without control characters")]
+    Unprintable,
+    #[error("this island's logbook is full. Write on another island")]
+    LogbookFull,
+    #[error("there is only open sky that way")]
+    EdgeOfWorld,
+    #[error("you are already there")]
+    AlreadyThere,
+    #[error("a crossing takes two cells, and cannot be done by one alone")]
+    NeedsTransfer,
+}

@@ -1,0 +1,140 @@
+//! A player's body in the world, and what it carries.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{PlayerId, Tick};
+
+use crate::limits::{MAX_CARRIED, MAX_NAME};
+use crate::{Event, Item, ItemId, Kind};
+
+/// Names a present avatar within one cell in a byte or two, where its key would take 32. It is given to another
+/// once the avatar has left or departed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, TS)]
+pub struct Slot(pub u16);
+
+/// An avatar between two cells.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Avatar {
+    pub(crate) player: PlayerId,
+    pub(crate) name: String,
+    pub(crate) items: Vec<Item>,
+}
+
+impl Avatar {
+    /// An empty-handed avatar. Its name is what is printable of `name` and fits, or else is made from the key.
+    pub fn new(player: PlayerId, name: &str) -> Self {
+        let mut name: String = name.trim().chars().filter(|c| printable(*c)).take(MAX_NAME).collect();
+        name.truncate(name.floor_char_boundary(MAX_NAME));
+        let name = match name.trim() {
+            "" => format!("Drifter {player:.4}"),
+            name => name.to_owned(),
+        };
+        Self { player, name, items: Vec::new() }
+    }
+
+    pub fn player(&self) -> PlayerId {
+        self.player
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn items(&self) -> &[Item] {
+        &self.items
+    }
+}
+
+/// Whether a character is safe to show to others: it cannot drive a terminal, break a line or reverse the text.
+pub(crate) fn printable(c: char) -> bool {
+    !c.is_control() && !matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// What one player carries. Only that player is shown it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Satchel {
+    /// In the order in which they came.
+    pub items: Vec<Item>,
+    pub crafts: Vec<Craft>,
+}
+
+/// An item that is made and owned, but cannot be used before `ready`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Craft {
+    pub item: Item,
+    pub ready: Tick,
+}
+
+impl Satchel {
+    /// Keeps the satchel of the avatar in slot `me` current, until that avatar has left or departed.
+    pub fn apply(&mut self, me: Slot, tick: Tick, event: &Event) {
+        match event {
+            Event::Traded { with, got, gave, .. } if *with == me => {
+                self.remove(got);
+                self.items.extend(gave);
+            }
+            _ if event.subject() != Some(me) => {}
+            Event::Gathered { item, .. } | Event::PickedUp { item, .. } | Event::Took { item, .. } => {
+                self.items.push(*item);
+            }
+            Event::CraftBegun { item, used, .. } => {
+                self.remove(used);
+                let ticks = item.kind.recipe().map_or(0, |recipe| recipe.ticks);
+                self.crafts.push(Craft { item: *item, ready: Tick(tick.0.saturating_add(ticks.into())) });
+            }
+            Event::Crafted { item, .. } => {
+                self.crafts.retain(|craft| craft.item != *item);
+                self.items.push(*item);
+            }
+            Event::Traded { got, gave, .. } => {
+                self.remove(gave);
+                self.items.extend(got);
+            }
+            // A journey, or a night's rest, is time enough for any craft.
+            Event::Left { .. } | Event::Departed { .. } => self.items.extend(self.crafts.drain(..).map(|c| c.item)),
+            _ => self.remove(event.parted_with()),
+        }
+    }
+
+    /// Every item, finished or not.
+    pub fn all(&self) -> impl Iterator<Item = Item> + '_ {
+        self.items.iter().copied().chain(self.crafts.iter().map(|craft| craft.item))
+    }
+
+    pub fn get(&self, id: ItemId) -> Option<Item> {
+        self.items.iter().copied().find(|item| item.id == id)
+    }
+
+    pub fn count(&self, kind: Kind) -> usize {
+        self.items.iter().filter(|item| item.kind == kind).count()
+    }
+
+    /// How many more items fit.
+    pub fn room(&self) -> usize {
+        MAX_CARRIED.saturating_sub(self.items.len() + self.crafts.len())
+    }
+
+    /// The items that the rules would take for one of each of `kinds`, and for `any` more: the oldest of each kind,
+    /// then whatever there is most of, raw before crafted.
+    pub fn pick(&self, kinds: &[Kind], any: u8) -> Option<Vec<Item>> {
+        let mut rest = self.items.clone();
+        let mut picked = Vec::with_capacity(kinds.len() + usize::from(any));
+        for kind in kinds {
+            picked.push(rest.remove(rest.iter().position(|item| item.kind == *kind)?));
+        }
+        for _ in 0..any {
+            let plenty = |kind| rest.iter().filter(|item| item.kind == kind).count();
+            let index = (0..rest.len()).min_by_key(|&index| (Reverse(plenty(rest[index].kind)), rest[index].kind))?;
+            picked.push(rest.remove(index));
+        }
+        Some(picked)
+    }
+
+    fn remove(&mut self, items: &[Item]) {
+        if !items.is_empty() {
+            self.items.retain(|item| !items.contains(item));
+        }
+    }
+}

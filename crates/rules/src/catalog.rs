@@ -1,0 +1,227 @@
+//! What can be found, made and built, read once from `data/catalog.toml`.
+//!
+//! An entry is named by its position in postcard and by its id in JSON. Decoding refuses one that is not in the
+//! catalog, so a [`Kind`], [`Biome`] or [`Design`] that exists can always be looked up.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use ts_rs::TS;
+use wire::Hash;
+
+use crate::limits::RULES_VERSION;
+
+const SOURCE: &str = include_str!("../data/catalog.toml");
+
+static CATALOG: LazyLock<Catalog> =
+    LazyLock::new(|| toml::from_str::<File>(SOURCE).expect("data/catalog.toml is well formed").resolve());
+
+pub fn catalog() -> &'static Catalog {
+    &CATALOG
+}
+
+pub fn recipes() -> &'static [Recipe] {
+    &CATALOG.recipes
+}
+
+/// The same for two peers only if they play by the same rules. Comments and line endings do not count.
+pub fn fingerprint() -> Hash {
+    static FINGERPRINT: LazyLock<Hash> = LazyLock::new(|| Hash::of(&wire::encode(&(RULES_VERSION, catalog()))));
+    *FINGERPRINT
+}
+
+macro_rules! entry {
+    ($(#[$doc:meta])* $name:ident, $info:ident, $list:ident, $what:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, TS)]
+        #[ts(type = "string")]
+        pub struct $name(pub(crate) u8);
+
+        impl $name {
+            pub fn all() -> impl ExactSizeIterator<Item = Self> + Clone {
+                (0..CATALOG.$list.len() as u8).map(Self)
+            }
+
+            pub fn info(self) -> &'static $info {
+                &CATALOG.$list[usize::from(self.0)]
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = String;
+
+            fn from_str(id: &str) -> Result<Self, String> {
+                Self::all().find(|entry| entry.info().id == id).ok_or_else(|| {
+                    let known: Vec<_> = Self::all().map(|entry| entry.info().id.as_str()).collect();
+                    format!("there is no such {}. Choose from: {}", $what, known.join(", "))
+                })
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&self.info().id)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, s: S) -> Result<S::Ok, S::Error> {
+                if s.is_human_readable() { s.serialize_str(&self.info().id) } else { s.serialize_u8(self.0) }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(d: D) -> Result<Self, D::Error> {
+                if d.is_human_readable() {
+                    return String::deserialize(d)?.parse().map_err(D::Error::custom);
+                }
+                let index = u8::deserialize(d)?;
+                let known = usize::from(index) < CATALOG.$list.len();
+                known.then_some(Self(index)).ok_or_else(|| D::Error::custom(concat!("no such ", $what)))
+            }
+        }
+    };
+}
+
+entry! {
+    /// What an item is, such as `"driftwood"`.
+    Kind, KindInfo, kinds, "item"
+}
+entry! {
+    /// What an island is like, such as `"meadow"`.
+    Biome, BiomeInfo, biomes, "biome"
+}
+entry! {
+    /// What a building is, such as `"cairn"`.
+    Design, DesignInfo, designs, "building"
+}
+
+impl Kind {
+    pub fn recipe(self) -> Option<&'static Recipe> {
+        recipes().iter().find(|recipe| recipe.makes == self)
+    }
+}
+
+impl Design {
+    pub fn is_chest(self) -> bool {
+        self.info().holds > 0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Catalog {
+    pub kinds: Vec<KindInfo>,
+    pub recipes: Vec<Recipe>,
+    pub biomes: Vec<BiomeInfo>,
+    pub designs: Vec<DesignInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct KindInfo {
+    pub id: String,
+    pub name: String,
+    pub about: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Recipe {
+    pub makes: Kind,
+    pub cost: Cost,
+    pub ticks: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct BiomeInfo {
+    pub id: String,
+    pub name: String,
+    pub resources: Vec<Kind>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct DesignInfo {
+    pub id: String,
+    pub name: String,
+    pub about: String,
+    pub cost: Cost,
+    /// Items that fit inside. Only a chest has any.
+    pub holds: u8,
+    /// On a full island, the building of least rank crumbles first.
+    pub rank: u8,
+}
+
+/// What a craft or a building uses up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Cost {
+    /// One item of each, so a kind appears as often as it is needed.
+    pub kinds: Vec<Kind>,
+    /// And this many more, of whatever the player has most.
+    pub any: u8,
+}
+
+impl Cost {
+    /// How many items it takes.
+    pub fn count(&self) -> usize {
+        self.kinds.len() + usize::from(self.any)
+    }
+}
+
+/// The catalog as it is written, with ids where [`Catalog`] has positions.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    items: Vec<Row>,
+    biomes: Vec<Row>,
+    designs: Vec<Row>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Row {
+    id: String,
+    name: String,
+    about: String,
+    from: BTreeMap<String, usize>,
+    any: u8,
+    ticks: u32,
+    resources: Vec<String>,
+    holds: u8,
+    rank: u8,
+}
+
+impl File {
+    fn resolve(self) -> Catalog {
+        let kind = |id: &String| {
+            let index = self.items.iter().position(|row| row.id == *id).and_then(|index| index.try_into().ok());
+            Kind(index.unwrap_or_else(|| panic!("data/catalog.toml uses {id:?}, which is not among its items")))
+        };
+        let cost = |row: &Row| Cost {
+            kinds: row.from.iter().flat_map(|(id, count)| std::iter::repeat_n(kind(id), *count)).collect(),
+            any: row.any,
+        };
+        let item = |row: &Row| KindInfo { id: row.id.clone(), name: row.name.clone(), about: row.about.clone() };
+        let recipe = |row: &Row| Recipe { makes: kind(&row.id), cost: cost(row), ticks: row.ticks.max(1) };
+        let biome = |row: &Row| BiomeInfo {
+            id: row.id.clone(),
+            name: row.name.clone(),
+            resources: row.resources.iter().map(kind).collect(),
+        };
+        let design = |row: &Row| {
+            let KindInfo { id, name, about } = item(row);
+            DesignInfo { id, name, about, cost: cost(row), holds: row.holds, rank: row.rank }
+        };
+        Catalog {
+            kinds: self.items.iter().map(item).collect(),
+            recipes: self.items.iter().filter(|row| !row.from.is_empty()).map(recipe).collect(),
+            biomes: self.biomes.iter().map(biome).collect(),
+            designs: self.designs.iter().map(design).collect(),
+        }
+    }
+}

@@ -1,0 +1,280 @@
+//! A cell's whole state, and every way in which it changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, CellId, ChunkRef, Data, PlayerId, Tick, World};
+
+use crate::decide::Turn;
+use crate::grid::{Grid, mix};
+use crate::limits::MAX_PRESENT;
+use crate::logbook::{self, OpenPage};
+use crate::{
+    Action, Avatar, Breach, BuildingId, Direction, Event, Inscription, Item, Ledger, Place, Satchel, Slot, Spot, View,
+    Who,
+};
+
+/// What a change to a cell leaves for its host to do.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Effects {
+    /// To be sent to the watchers, in order.
+    pub events: Vec<(Tick, Event)>,
+    /// To be stored: the cell keeps only their names.
+    pub sealed: Vec<(ChunkRef, Bytes)>,
+}
+
+/// One island and all that is on it. The same calls in the same order always give the same cell and effects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cell {
+    grid: Grid,
+    tick: Tick,
+    view: View,
+    residents: BTreeMap<PlayerId, Resident>,
+    /// The crafts in progress, soonest first, so that time passes without a look at any avatar.
+    due: BTreeSet<(Tick, Slot, Item)>,
+    open_page: OpenPage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Resident {
+    name: String,
+    satchel: Satchel,
+    presence: Presence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Presence {
+    Present(Slot),
+    Absent(Spot),
+}
+
+impl Cell {
+    pub fn new(world: &World, id: CellId) -> Self {
+        Self {
+            grid: Grid::of(world),
+            tick: Tick(0),
+            view: View::untouched(world, id),
+            residents: BTreeMap::new(),
+            due: BTreeSet::new(),
+            open_page: OpenPage::default(),
+        }
+    }
+
+    /// Gives a cell its starting contents. There is no event, so nobody may be watching yet.
+    pub fn furnish(&mut self, pages: Vec<ChunkRef>, mural: Option<ChunkRef>) {
+        self.view.pages = pages;
+        self.view.mural = mural;
+    }
+
+    pub fn id(&self) -> CellId {
+        self.view.cell
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    /// The next tick at which [`advance`](Self::advance) has an event to give.
+    pub fn next_due(&self) -> Option<Tick> {
+        self.due.first().map(|(tick, ..)| *tick)
+    }
+
+    /// Lets time pass. One long step gives the same cell and events as many short ones.
+    pub fn advance(&mut self, to: Tick, out: &mut Effects) {
+        while let Some(&(ready, who, item)) = self.due.first().filter(|(ready, ..)| *ready <= to && self.tick < to) {
+            self.due.pop_first();
+            self.emit_at(ready, Event::Crafted { who, item }, out);
+        }
+        self.tick = self.tick.max(to);
+    }
+
+    /// Does any action but a crossing. It gives exactly one event, or else changes nothing.
+    pub fn act(&mut self, player: PlayerId, action: &Action, out: &mut Effects) -> Result<(), Breach> {
+        let mut event = Turn::of(self, player)?.decide(action)?;
+        match (&mut event, action) {
+            (Event::Built { building, sealed, .. }, Action::Build { inscription, .. }) => {
+                *sealed = self.inscribe(player, Some(*building), inscription, out);
+            }
+            (Event::Wrote { sealed, .. }, Action::Write { data }) => *sealed = self.inscribe(player, None, data, out),
+            (Event::Painted { mural, .. }, Action::Paint { data }) => out.sealed.push((*mural, data.0.clone())),
+            _ => {}
+        }
+        self.emit(event, out);
+        Ok(())
+    }
+
+    /// Where a crossing leads, or `None` if the action is not one.
+    pub fn destination(&self, player: PlayerId, action: &Action) -> Option<Result<CellId, Breach>> {
+        let to = match *action {
+            Action::Cross { direction } => self.grid.neighbour(self.id(), direction),
+            Action::Sail { cell } => self.grid.contains(cell).then_some(cell),
+            _ => return None,
+        };
+        Some(match to {
+            _ if !self.is_present(player) => Err(Breach::NotHere),
+            None => Err(Breach::EdgeOfWorld),
+            Some(to) if to == self.id() => Err(Breach::AlreadyThere),
+            Some(to) => Ok(to),
+        })
+    }
+
+    /// Whether one more avatar is welcome, beside `reserved` that are on their way. It is only advice.
+    pub fn has_room(&self, reserved: usize) -> bool {
+        self.present_count().saturating_add(reserved) < MAX_PRESENT
+    }
+
+    /// Takes an avatar out of the cell, present or not, with all that it owns. Its crafts finish on the way.
+    pub fn depart(&mut self, player: PlayerId, to: CellId, out: &mut Effects) -> Option<Avatar> {
+        let items = self.residents.get(&player)?.satchel.all().map(|item| item.id).collect();
+        self.forget_crafts(player);
+        self.emit(Event::Departed { slot: self.slot_of(player), player, to, items }, out);
+        let Resident { name, satchel, .. } = self.residents.remove(&player)?;
+        Some(Avatar { player, name, items: satchel.all().collect() })
+    }
+
+    /// Takes an avatar in: next to `beside` if that player's is here, or else on the shore that faces `from`.
+    ///
+    /// The avatar has already left its last cell, so this never fails. If all 65,536 slots are taken it arrives
+    /// absent, and if its player somehow has an avatar here already, that one is given its things.
+    pub fn arrive(&mut self, avatar: Avatar, from: CellId, beside: Option<PlayerId>, present: bool, out: &mut Effects) {
+        let Avatar { player, name, items } = avatar;
+        let shore = Direction::ALL.into_iter().find(|side| self.grid.neighbour(self.id(), *side) == Some(from));
+        let anchor = beside.and_then(|friend| self.spot_of(friend)).or(shore.map(Spot::landing));
+        let luck = player.0.iter().fold(self.tick.0 as u32, |luck, byte| mix(luck, (*byte).into()));
+        let at = anchor.unwrap_or(Spot::CENTRE).near(10, luck);
+
+        let slot = self.slot_of(player).or_else(|| self.view.vacancy().filter(|_| present));
+        let presence = slot.map_or(Presence::Absent(at), Presence::Present);
+        let newcomer = Resident { name, satchel: Satchel::default(), presence };
+        let resident = self.residents.entry(player).or_insert(newcomer);
+        resident.presence = presence;
+        resident.satchel.items.extend(&items);
+        let (name, items) = (resident.name.clone(), items.iter().map(|item| item.id).collect());
+        self.emit(Event::Arrived { slot, player, name, at, from, items }, out);
+    }
+
+    /// Shows or hides an avatar as its player comes and goes. There is an event only if that changes anything.
+    pub fn set_present(&mut self, player: PlayerId, present: bool, out: &mut Effects) {
+        let (Some(resident), Some(at)) = (self.residents.get(&player), self.spot_of(player)) else { return };
+        let (event, presence) = match (resident.presence, present) {
+            (Presence::Present(slot), false) => (Event::Left { slot, player }, Presence::Absent(at)),
+            (Presence::Absent(_), true) => {
+                let Some(slot) = self.view.vacancy() else { return };
+                (Event::Returned { slot, player, name: resident.name.clone(), at }, Presence::Present(slot))
+            }
+            _ => return,
+        };
+        self.forget_crafts(player);
+        self.emit(event, out);
+        self.residents.entry(player).and_modify(|resident| resident.presence = presence);
+    }
+
+    /// Whether this player's avatar is in the cell, present or not.
+    pub fn holds(&self, player: PlayerId) -> bool {
+        self.residents.contains_key(&player)
+    }
+
+    pub fn is_present(&self, player: PlayerId) -> bool {
+        self.slot_of(player).is_some()
+    }
+
+    pub fn present_count(&self) -> usize {
+        self.view.present as usize
+    }
+
+    pub fn slot_of(&self, player: PlayerId) -> Option<Slot> {
+        match self.residents.get(&player)?.presence {
+            Presence::Present(slot) => Some(slot),
+            Presence::Absent(_) => None,
+        }
+    }
+
+    pub fn view(&self) -> View {
+        self.view.clone()
+    }
+
+    /// The view, without a copy.
+    pub fn as_view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn satchel(&self, player: PlayerId) -> Option<Satchel> {
+        self.as_satchel(player).cloned()
+    }
+
+    /// A satchel, without a copy.
+    pub fn as_satchel(&self, player: PlayerId) -> Option<&Satchel> {
+        self.residents.get(&player).map(|resident| &resident.satchel)
+    }
+
+    /// The logbook's newest entries, which are in no chunk yet.
+    pub fn open_page(&self) -> Data {
+        self.open_page.data()
+    }
+
+    /// The chunks that belong to this cell, and must be kept with it.
+    pub fn chunks(&self) -> impl Iterator<Item = ChunkRef> + '_ {
+        self.view.pages.iter().copied().chain(self.view.mural)
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        let carried = self.residents.iter().flat_map(|(player, resident)| {
+            resident.satchel.all().map(|item| (item, Place::Avatar(Who::Player(*player))))
+        });
+        let dropped = self.view.ground.iter().map(|litter| (litter.item, Place::Ground));
+        let stored =
+            self.view.chests().flat_map(|chest| chest.items.iter().map(|item| (*item, Place::Chest(chest.id))));
+        Ledger {
+            avatars: self.residents.keys().copied().collect(),
+            items: carried.chain(dropped).chain(stored).collect(),
+            pages: self.view.pages.clone(),
+            open_page: self.open_page(),
+            mural: self.view.mural,
+        }
+    }
+
+    fn spot_of(&self, player: PlayerId) -> Option<Spot> {
+        match self.residents.get(&player)?.presence {
+            Presence::Present(slot) => self.view.figure(slot).map(|figure| figure.walk.at(self.tick)),
+            Presence::Absent(at) => Some(at),
+        }
+    }
+
+    /// Writes in the logbook, and names the page if that sealed one.
+    fn inscribe(&mut self, by: PlayerId, on: Option<BuildingId>, data: &Data, out: &mut Effects) -> Option<ChunkRef> {
+        let by = self.residents.get(&by).filter(|_| !data.0.is_empty())?.name.clone();
+        let page = self.open_page.write(&Inscription { tick: self.tick, by, on, data: data.clone() })?;
+        let name = logbook::name_of(&page);
+        out.sealed.push((name, page));
+        Some(name)
+    }
+
+    /// Unschedules the crafts of an avatar that is about to give up its slot, which finishes them.
+    fn forget_crafts(&mut self, player: PlayerId) {
+        if let Some(Resident { satchel, presence: Presence::Present(slot), .. }) = self.residents.get(&player) {
+            for craft in &satchel.crafts {
+                self.due.remove(&(craft.ready, *slot, craft.item));
+            }
+        }
+    }
+
+    fn emit(&mut self, event: Event, out: &mut Effects) {
+        self.emit_at(self.tick, event, out);
+    }
+
+    /// The one way in which the view, and the satchels of those in it, change.
+    fn emit_at(&mut self, tick: Tick, event: Event, out: &mut Effects) {
+        let partner = if let Event::Traded { with, .. } = event { Some(with) } else { None };
+        for slot in event.subject().into_iter().chain(partner) {
+            let Some(resident) = self.view.player_at(slot).and_then(|key| self.residents.get_mut(&key)) else {
+                continue;
+            };
+            resident.satchel.apply(slot, tick, &event);
+            if let Event::CraftBegun { .. } = event {
+                self.due.extend(resident.satchel.crafts.last().map(|craft| (craft.ready, slot, craft.item)));
+            }
+        }
+        self.view.apply(tick, &event);
+        out.events.push((tick, event));
+    }
+}

@@ -1,0 +1,167 @@
+//! The rules proper: the event that an action earns, or its breach.
+//!
+//! Deciding only reads the cell, which is why a breach can change nothing.
+
+use wire::{Data, PlayerId, Tick};
+
+use crate::avatar::printable;
+use crate::item::distinct;
+use crate::limits::{MAX_CRAFTS, MAX_DATA, MAX_INSCRIPTION, MAX_SAY, MAX_TRADED};
+use crate::{
+    Action, Breach, BuildingId, Cell, Cost, Design, Event, Item, ItemId, Kind, Node, NodeId, OfferId, Satchel, Slot,
+    Spot, View, logbook,
+};
+
+/// A cell as one present player faces it.
+pub(crate) struct Turn<'a> {
+    cell: &'a Cell,
+    view: &'a View,
+    tick: Tick,
+    player: PlayerId,
+    who: Slot,
+    at: Spot,
+    satchel: &'a Satchel,
+}
+
+impl<'a> Turn<'a> {
+    pub fn of(cell: &'a Cell, player: PlayerId) -> Result<Self, Breach> {
+        let (view, tick) = (cell.as_view(), cell.tick());
+        let who = cell.slot_of(player).ok_or(Breach::NotHere)?;
+        let at = view.figure(who).ok_or(Breach::NotHere)?.walk.at(tick);
+        let satchel = cell.as_satchel(player).ok_or(Breach::NotHere)?;
+        Ok(Self { cell, view, tick, player, who, at, satchel })
+    }
+
+    /// An event's `sealed` is left empty, for the cell to fill in when it writes the page.
+    pub fn decide(&self, action: &Action) -> Result<Event, Breach> {
+        let who = self.who;
+        match action {
+            Action::Walk { to } => Ok(Event::Walked { who, to: to.ashore() }),
+            Action::Gather { node } => self.gather(*node),
+            Action::Craft { kind } => self.craft(*kind),
+            Action::Build { design, at, inscription } => self.build(*design, *at, inscription),
+            Action::Drop { item } => {
+                Ok(Event::Dropped { who, item: self.carried(*item)?, blown_away: self.view.next_to_blow_away() })
+            }
+            Action::PickUp { item } => {
+                let item = self.lift(self.view.ground.iter().map(|litter| litter.item), *item)?;
+                Ok(Event::PickedUp { who, item })
+            }
+            Action::Put { chest, item } => {
+                require(self.view.chest(*chest).ok_or(Breach::NoSuchChest)?.room() > 0, Breach::ChestFull)?;
+                Ok(Event::Put { who, chest: *chest, item: self.carried(*item)? })
+            }
+            Action::Take { chest, item } => {
+                let contents = &self.view.chest(*chest).ok_or(Breach::NoSuchChest)?.items;
+                Ok(Event::Took { who, chest: *chest, item: self.lift(contents.iter().copied(), *item)? })
+            }
+            Action::Offer { to, give, want } => self.offer(*to, give, want),
+            Action::Accept { from, offer } => self.accept(*from, *offer),
+            Action::Cancel { offer } => {
+                require(self.view.offer(who, self.tick).is_some_and(|own| own.id == *offer), Breach::NoSuchOffer)?;
+                Ok(Event::Cancelled { who, offer: *offer })
+            }
+            Action::Say { text } => sayable(text).map(|()| Event::Said { who, text: text.clone() }),
+            Action::Write { data } => {
+                fits(data.0.len(), MAX_DATA)?;
+                require(!self.view.logbook_is_full(), Breach::LogbookFull)?;
+                Ok(Event::Wrote { who, len: data.0.len() as u32, sealed: None })
+            }
+            Action::Paint { data } => {
+                fits(data.0.len(), MAX_DATA)?;
+                Ok(Event::Painted { who, mural: logbook::name_of(&data.0) })
+            }
+            Action::Cross { .. } | Action::Sail { .. } => Err(Breach::NeedsTransfer),
+        }
+    }
+
+    fn gather(&self, asked: Option<NodeId>) -> Result<Event, Breach> {
+        let stocked = |node: &Node| node.stock(self.tick, self.view.present) > 0;
+        let (id, node) = match asked {
+            Some(id) => (id, self.view.nodes.get(usize::from(id.0)).ok_or(Breach::NoSuchNode)?),
+            None => {
+                let nodes = (0..=u8::MAX).map(NodeId).zip(&self.view.nodes).filter(|(_, node)| stocked(node));
+                nodes.min_by_key(|(_, node)| node.at.distance(self.at)).ok_or(Breach::Depleted)?
+            }
+        };
+        require(stocked(node), Breach::Depleted)?;
+        require(self.satchel.room() > 0, Breach::SatchelFull)?;
+        Ok(Event::Gathered { who: self.who, node: id, item: self.view.next_item(node.kind) })
+    }
+
+    fn craft(&self, kind: Kind) -> Result<Event, Breach> {
+        let used = self.pay(&kind.recipe().ok_or(Breach::NoRecipe)?.cost)?;
+        require(self.satchel.crafts.len() < MAX_CRAFTS, Breach::HandsFull)?;
+        Ok(Event::CraftBegun { who: self.who, item: self.view.next_item(kind), used })
+    }
+
+    fn build(&self, design: Design, at: Option<Spot>, inscription: &Data) -> Result<Event, Breach> {
+        require(inscription.0.len() <= MAX_INSCRIPTION, Breach::TooLong)?;
+        require(inscription.0.is_empty() || !self.view.logbook_is_full(), Breach::LogbookFull)?;
+        require(self.view.has_room_for(design), Breach::TooManyChests)?;
+        Ok(Event::Built {
+            who: self.who,
+            building: BuildingId(self.view.serial),
+            design,
+            at: at.unwrap_or(self.at).ashore(),
+            used: self.pay(&design.info().cost)?,
+            inscription: inscription.clone(),
+            crumbled: self.view.next_to_crumble(),
+            sealed: None,
+        })
+    }
+
+    fn offer(&self, to: Option<PlayerId>, give: &[ItemId], want: &[Kind]) -> Result<Event, Breach> {
+        require(fair_size(give.len(), want.len()), Breach::BadOffer)?;
+        let give = give.iter().map(|id| self.carried(*id)).collect::<Result<Vec<_>, _>>()?;
+        require(distinct(&give), Breach::BadOffer)?;
+        let partner = |to| self.cell.slot_of(to).filter(|slot| *slot != self.who).ok_or(Breach::NoSuchPartner);
+        let to = to.map(partner).transpose()?;
+        Ok(Event::Offered { who: self.who, offer: OfferId(self.view.serial), to, give, want: want.to_vec() })
+    }
+
+    fn accept(&self, from: Slot, id: OfferId) -> Result<Event, Breach> {
+        let offer = self.view.offer(from, self.tick).filter(|offer| offer.id == id).ok_or(Breach::NoSuchOffer)?;
+        require(from != self.who && offer.is_for(self.player), Breach::NotYourOffer)?;
+        // The offerer still has these, or the offer would have been withdrawn.
+        let got = offer.give.clone();
+        let gave = self.satchel.pick(&offer.want, 0).ok_or(Breach::MissingItems)?;
+        let partner = self.view.player_at(from).and_then(|key| self.cell.as_satchel(key)).ok_or(Breach::NoSuchOffer)?;
+        require(self.satchel.room() + gave.len() >= got.len(), Breach::SatchelFull)?;
+        require(partner.room() + got.len() >= gave.len(), Breach::PartnerFull)?;
+        Ok(Event::Traded { who: self.who, with: from, offer: id, got, gave })
+    }
+
+    fn carried(&self, id: ItemId) -> Result<Item, Breach> {
+        self.satchel.get(id).ok_or(Breach::NotCarried)
+    }
+
+    fn pay(&self, cost: &Cost) -> Result<Vec<Item>, Breach> {
+        self.satchel.pick(&cost.kinds, cost.any).ok_or(Breach::MissingItems)
+    }
+
+    /// One item out of a pile, if the player can carry it.
+    fn lift(&self, mut pile: impl Iterator<Item = Item>, id: ItemId) -> Result<Item, Breach> {
+        let item = pile.find(|item| item.id == id).ok_or(Breach::Gone)?;
+        require(self.satchel.room() > 0, Breach::SatchelFull).map(|()| item)
+    }
+}
+
+pub(crate) fn require<E>(holds: bool, otherwise: E) -> Result<(), E> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+pub(crate) fn fits(len: usize, max: usize) -> Result<(), Breach> {
+    require(len > 0, Breach::Empty)?;
+    require(len <= max, Breach::TooLong)
+}
+
+pub(crate) fn sayable(text: &str) -> Result<(), Breach> {
+    fits(text.len(), MAX_SAY)?;
+    require(text.chars().all(printable), Breach::Unprintable)
+}
+
+/// A gift wants nothing and a plea gives nothing, but an offer must do one or the other.
+pub(crate) fn fair_size(give: usize, want: usize) -> bool {
+    (1..=MAX_TRADED).contains(&give.max(want))
+}

@@ -1,0 +1,196 @@
+//! What has happened in a cell.
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{CellId, ChunkRef, Data, PlayerId};
+
+use crate::{Action, BuildingId, Design, Item, ItemId, Kind, NodeId, OfferId, Slot, Spot, logbook};
+
+/// One step of a cell's history. With its tick, it is all that a watcher needs to keep a view or a satchel current.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    Walked {
+        who: Slot,
+        to: Spot,
+    },
+    Gathered {
+        who: Slot,
+        node: NodeId,
+        item: Item,
+    },
+    /// `used` are used up and `item` is made, though it is not ready yet.
+    CraftBegun {
+        who: Slot,
+        item: Item,
+        used: Vec<Item>,
+    },
+    /// The one event that time alone brings about.
+    Crafted {
+        who: Slot,
+        item: Item,
+    },
+    Built {
+        who: Slot,
+        building: BuildingId,
+        design: Design,
+        at: Spot,
+        used: Vec<Item>,
+        inscription: Data,
+        /// The building that made room for this one.
+        crumbled: Option<BuildingId>,
+        /// The page of the logbook that the inscription filled.
+        sealed: Option<ChunkRef>,
+    },
+    /// `blown_away` is the oldest thing on crowded ground, which is used up.
+    Dropped {
+        who: Slot,
+        item: Item,
+        blown_away: Option<ItemId>,
+    },
+    PickedUp {
+        who: Slot,
+        item: Item,
+    },
+    Put {
+        who: Slot,
+        chest: BuildingId,
+        item: Item,
+    },
+    Took {
+        who: Slot,
+        chest: BuildingId,
+        item: Item,
+    },
+    Offered {
+        who: Slot,
+        offer: OfferId,
+        to: Option<Slot>,
+        give: Vec<Item>,
+        want: Vec<Kind>,
+    },
+    /// `who` accepted the offer of `with`. `got` and `gave` are as `who` sees them.
+    Traded {
+        who: Slot,
+        with: Slot,
+        offer: OfferId,
+        got: Vec<Item>,
+        gave: Vec<Item>,
+    },
+    Cancelled {
+        who: Slot,
+        offer: OfferId,
+    },
+    Said {
+        who: Slot,
+        text: String,
+    },
+    /// `sealed` is the page of the logbook that the writing filled.
+    Wrote {
+        who: Slot,
+        len: u32,
+        sealed: Option<ChunkRef>,
+    },
+    Painted {
+        who: Slot,
+        mural: ChunkRef,
+    },
+    /// An avatar came from another cell, or was born. It has no slot if its player is offline.
+    Arrived {
+        slot: Option<Slot>,
+        player: PlayerId,
+        name: String,
+        at: Spot,
+        from: CellId,
+        items: Vec<ItemId>,
+    },
+    /// An avatar went to another cell. It had no slot if its player was offline.
+    Departed {
+        slot: Option<Slot>,
+        player: PlayerId,
+        to: CellId,
+        items: Vec<ItemId>,
+    },
+    /// A player came back online.
+    Returned {
+        slot: Slot,
+        player: PlayerId,
+        name: String,
+        at: Spot,
+    },
+    /// A player went offline. The avatar stays in the cell with its things, out of sight.
+    Left {
+        slot: Slot,
+        player: PlayerId,
+    },
+}
+
+impl Event {
+    /// Whose action this event answers, if it answers one. A departure answers a crossing.
+    pub fn actor(&self) -> Option<Slot> {
+        match self {
+            Self::Crafted { .. } | Self::Arrived { .. } | Self::Returned { .. } | Self::Left { .. } => None,
+            _ => self.subject(),
+        }
+    }
+
+    /// The present avatar that this event is about, whether or not it acted.
+    pub fn subject(&self) -> Option<Slot> {
+        match self {
+            Self::Walked { who, .. }
+            | Self::Gathered { who, .. }
+            | Self::CraftBegun { who, .. }
+            | Self::Crafted { who, .. }
+            | Self::Built { who, .. }
+            | Self::Dropped { who, .. }
+            | Self::PickedUp { who, .. }
+            | Self::Put { who, .. }
+            | Self::Took { who, .. }
+            | Self::Offered { who, .. }
+            | Self::Traded { who, .. }
+            | Self::Cancelled { who, .. }
+            | Self::Said { who, .. }
+            | Self::Wrote { who, .. }
+            | Self::Painted { who, .. } => Some(*who),
+            Self::Returned { slot, .. } | Self::Left { slot, .. } => Some(*slot),
+            Self::Arrived { slot, .. } | Self::Departed { slot, .. } => *slot,
+        }
+    }
+
+    /// The items that leave the actor's satchel.
+    pub(crate) fn parted_with(&self) -> &[Item] {
+        match self {
+            Self::CraftBegun { used, .. } | Self::Built { used, .. } => used,
+            Self::Dropped { item, .. } | Self::Put { item, .. } => std::slice::from_ref(item),
+            Self::Traded { gave, .. } => gave,
+            _ => &[],
+        }
+    }
+
+    /// Whether this is an event that `action` could have been answered with. Who acted is for the caller to compare.
+    pub fn answers(&self, action: &Action) -> bool {
+        match (self, action) {
+            (Self::Walked { to, .. }, Action::Walk { to: asked }) => *to == asked.ashore(),
+            (Self::Gathered { node, .. }, Action::Gather { node: asked }) => asked.is_none_or(|asked| asked == *node),
+            (Self::CraftBegun { item, .. }, Action::Craft { kind }) => item.kind == *kind,
+            (Self::Built { design, at, inscription, .. }, Action::Build { design: d, at: site, inscription: i }) => {
+                design == d && inscription == i && site.is_none_or(|site| site.ashore() == *at)
+            }
+            (Self::Dropped { item, .. }, Action::Drop { item: asked })
+            | (Self::PickedUp { item, .. }, Action::PickUp { item: asked }) => item.id == *asked,
+            (Self::Put { chest, item, .. }, Action::Put { chest: c, item: i })
+            | (Self::Took { chest, item, .. }, Action::Take { chest: c, item: i }) => chest == c && item.id == *i,
+            (Self::Offered { to, give, want, .. }, Action::Offer { to: t, give: g, want: w }) => {
+                to.is_some() == t.is_some() && give.iter().map(|item| &item.id).eq(g) && want == w
+            }
+            (Self::Traded { with, offer, .. }, Action::Accept { from, offer: asked }) => with == from && offer == asked,
+            (Self::Cancelled { offer, .. }, Action::Cancel { offer: asked }) => offer == asked,
+            (Self::Said { text, .. }, Action::Say { text: asked }) => text == asked,
+            (Self::Wrote { len, .. }, Action::Write { data }) => *len as usize == data.0.len(),
+            (Self::Painted { mural, .. }, Action::Paint { data }) => *mural == logbook::name_of(&data.0),
+            (Self::Departed { to, .. }, Action::Sail { cell }) => to == cell,
+            (Self::Departed { .. }, Action::Cross { .. }) => true,
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The archipelago: which cells border which, and their biomes.
+//!
+//! The map is drawn by clients too, so all arithmetic here is on 32 bits, as JavaScript's `Math.imul` and `>>>` are.
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{CellId, World};
+
+use crate::Biome;
+
+/// Cells along the side of a patch of one biome: a region to live in, with another a short walk away.
+const PATCH: u32 = 3;
+
+/// North is towards row 0, and west towards column 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    North,
+    East,
+    South,
+    West,
+}
+
+impl Direction {
+    pub const ALL: [Self; 4] = [Self::North, Self::East, Self::South, Self::West];
+}
+
+/// The shape of a world, without its secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Grid {
+    width: u32,
+    cells: u32,
+}
+
+impl Grid {
+    pub fn of(world: &World) -> Self {
+        Self { width: world.width, cells: world.cells }
+    }
+
+    pub fn contains(self, cell: CellId) -> bool {
+        cell.0 < self.cells
+    }
+
+    pub fn neighbour(self, cell: CellId, direction: Direction) -> Option<CellId> {
+        let column = cell.0.checked_rem(self.width)?;
+        let next = match direction {
+            Direction::North => cell.0.checked_sub(self.width),
+            Direction::South => cell.0.checked_add(self.width),
+            Direction::West => cell.0.checked_sub(1).filter(|_| column > 0),
+            Direction::East => cell.0.checked_add(1).filter(|_| column + 1 < self.width),
+        };
+        next.map(CellId).filter(|next| self.contains(cell) && self.contains(*next))
+    }
+}
+
+/// The cell across a border. The world does not wrap, and its last row may be short.
+pub fn neighbour(world: &World, cell: CellId, direction: Direction) -> Option<CellId> {
+    Grid::of(world).neighbour(cell, direction)
+}
+
+/// Biomes lie in square patches with ragged edges. Only the seed's low 32 bits count.
+pub fn biome_of(seed: u64, width: u32, cell: CellId) -> Biome {
+    let (seed, width) = (seed as u32, width.max(1));
+    let ragged = mix(seed, cell.0);
+    let x = (cell.0 % width).wrapping_add(ragged & 1) / PATCH;
+    let y = (cell.0 / width).wrapping_add((ragged >> 1) & 1) / PATCH;
+    // Like a chessboard's squares, patches draw in turn from the even and the odd biomes, so neighbours differ.
+    let (count, parity) = (Biome::all().len() as u32, (x ^ y) & 1);
+    let choices = (count + 1 - parity) / 2;
+    Biome((mix(mix(!seed, x), y) % choices * 2 + parity) as u8)
+}
+
+/// Scrambles two numbers into one.
+pub(crate) fn mix(a: u32, b: u32) -> u32 {
+    let mut x = a ^ b.wrapping_add(1).wrapping_mul(0x9e37_79b1);
+    x = (x ^ (x >> 16)).wrapping_mul(0x85eb_ca6b);
+    x = (x ^ (x >> 13)).wrapping_mul(0xc2b2_ae35);
+    x ^ (x >> 16)
+}

@@ -1,0 +1,49 @@
+//! Every cap and pace of the game. A change here is a change of rules: raise [`RULES_VERSION`].
+
+/// Raised whenever the same actions would give other events, or the same events another view.
+pub const RULES_VERSION: u16 = 1;
+
+/// Present avatars beyond which a cell asks travellers to stay away: over four times the largest crowd planned for.
+pub const MAX_PRESENT: usize = 4096;
+/// Bytes in a name. It is in every view and every chat line.
+pub const MAX_NAME: usize = 20;
+/// Items that an avatar carries, crafts in progress included. Their ids are in both events of every crossing.
+pub const MAX_CARRIED: usize = 40;
+/// Crafts that an avatar has in progress at once, so that a player need not wait between clicks.
+pub const MAX_CRAFTS: usize = 4;
+
+/// Steps walked in a tick: five seconds from shore to shore.
+pub const WALK_SPEED: u64 = 4;
+/// Steps from an island's centre to its shore.
+pub const ISLAND_RADIUS: i32 = 100;
+
+/// Ticks that a bare node needs to regrow in full.
+pub const REGROW_TICKS: u64 = 600;
+/// What a full node yields for each avatar present. Yield grows with the crowd, so a festival never starves.
+pub const YIELD_PER_AVATAR: u64 = 6;
+
+/// Items on the ground. One more, and the wind takes the oldest.
+pub const MAX_LITTER: usize = 24;
+/// Buildings on an island, chests included. One more, and the humblest crumbles.
+pub const MAX_BUILDINGS: usize = 40;
+/// Chests on an island. They never crumble, and their contents are in the view, so they are few.
+pub const MAX_CHESTS: usize = 6;
+
+/// Items on each side of an offer.
+pub const MAX_TRADED: usize = 8;
+/// Ticks for which an offer stands: long enough to go and gather what it asks for.
+pub const OFFER_TICKS: u64 = 1200;
+
+/// Bytes in a line of chat.
+pub const MAX_SAY: usize = 240;
+/// Lines of chat that a cell keeps.
+pub const MAX_CHAT: usize = 64;
+
+/// Bytes in a building's inscription, which every watcher is sent.
+pub const MAX_INSCRIPTION: usize = 256;
+/// Bytes in one writing or one mural: an action must fit in a packet with room to spare.
+pub const MAX_DATA: usize = 32 << 10;
+/// Bytes at which the open page is sealed. It is part of every checkpoint until then, and 35 bytes of every view after.
+pub const PAGE_BYTES: usize = 64 << 10;
+/// Bytes of sealed pages at which a logbook is full. Half an hour of the busiest festival writes about half of it.
+pub const MAX_LOGBOOK: u64 = 32 << 20;

@@ -1,0 +1,67 @@
+//! What players write on an island: the bulk of a cell.
+//!
+//! Inscriptions are appended to an open page. A full page is sealed: it becomes a chunk, the cell keeps only its
+//! name, and the rules never read it again. So the state that every replica holds in memory stays small.
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{Blob, Bytes, ChunkRef, Data, Malformed, Tick};
+
+use crate::BuildingId;
+use crate::limits::PAGE_BYTES;
+
+/// One entry of a logbook. A page is a run of these, each in postcard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Inscription {
+    pub tick: Tick,
+    /// The writer's name.
+    pub by: String,
+    /// The building that it is carved on, if any.
+    pub on: Option<BuildingId>,
+    pub data: Data,
+}
+
+/// The entries of a page, open or sealed.
+pub fn read_page(mut page: &[u8]) -> Result<Vec<Inscription>, Malformed> {
+    let mut entries = Vec::new();
+    while !page.is_empty() {
+        let (entry, rest) = postcard::take_from_bytes(page).map_err(|_| Malformed)?;
+        entries.push(entry);
+        page = rest;
+    }
+    Ok(entries)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "Data")]
+pub(crate) struct OpenPage(Vec<u8>);
+
+impl OpenPage {
+    /// Appends an entry, and hands over the page if that filled it.
+    pub fn write(&mut self, entry: &Inscription) -> Option<Bytes> {
+        self.0.extend_from_slice(&wire::encode(entry));
+        (self.0.len() >= PAGE_BYTES).then(|| std::mem::take(&mut self.0).into())
+    }
+
+    pub fn data(&self) -> Data {
+        Data(Bytes::copy_from_slice(&self.0))
+    }
+}
+
+// As `Data`, a page is copied in one piece. As a `Vec`, it would be encoded byte by byte.
+impl Serialize for OpenPage {
+    fn serialize<S: serde::Serializer>(&self, s: S) -> Result<S::Ok, S::Error> {
+        self.data().serialize(s)
+    }
+}
+
+impl From<Data> for OpenPage {
+    fn from(data: Data) -> Self {
+        Self(data.0.into())
+    }
+}
+
+/// The name that these bytes have as a chunk.
+pub(crate) fn name_of(bytes: &Bytes) -> ChunkRef {
+    Blob::Bytes(bytes.clone()).name()
+}

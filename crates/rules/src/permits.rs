@@ -1,0 +1,132 @@
+//! Judging a history from the outside: could the rules have given this event?
+//!
+//! A view does not show satchels, so whether an avatar had the items that it parts with is for the ledger to say.
+
+use wire::{ChunkRef, PlayerId, Tick};
+
+use crate::decide::{fair_size, fits, require, sayable};
+use crate::item::distinct;
+use crate::limits::{MAX_CARRIED, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, PAGE_BYTES};
+use crate::{Cost, Event, Item, ItemId, Slot, Spot, View};
+
+type Verdict = Result<(), &'static str>;
+
+impl View {
+    /// Whether `event` may come next, at `tick`, as far as public state can tell. If not, says what is wrong with it.
+    pub fn permits(&self, tick: Tick, event: &Event) -> Verdict {
+        match event {
+            Event::Arrived { slot, player, name, at, items, .. } => {
+                luggage(items)?;
+                self.permits_entry(*slot, *player, name, *at)
+            }
+            Event::Returned { slot, player, name, at } => self.permits_entry(Some(*slot), *player, name, *at),
+            Event::Departed { slot, player, to, items } => {
+                luggage(items)?;
+                require(*to != self.cell, "an avatar departed for the cell that it was in")?;
+                require(self.slot_of(*player) == *slot, "an avatar departed from a slot that was not its own")
+            }
+            Event::Left { slot, player } => {
+                require(self.player_at(*slot) == Some(*player), "an avatar left a slot that was not its own")
+            }
+            _ => {
+                let figure = event.subject().and_then(|slot| self.figure(slot)).ok_or("the actor is not present")?;
+                require(figure.walk.since <= tick, "time ran backward")?;
+                require(distinct(event.parted_with()), "one item was spent twice")?;
+                require(!event.parted_with().iter().any(|item| self.shows(item.id)), "an item was in two places")?;
+                self.permits_deed(tick, figure.player, event)
+            }
+        }
+    }
+
+    fn permits_entry(&self, slot: Option<Slot>, player: PlayerId, name: &str, at: Spot) -> Verdict {
+        require(self.slot_of(player).is_none(), "a player has two avatars")?;
+        require(slot.is_none() || slot == self.vacancy(), "an avatar was not given the lowest free slot")?;
+        require(fits(name.len(), MAX_NAME).is_ok(), "a name is empty or too long")?;
+        on_land(at)
+    }
+
+    fn permits_deed(&self, tick: Tick, actor: PlayerId, event: &Event) -> Verdict {
+        match event {
+            Event::Walked { to, .. } => on_land(*to),
+            Event::Gathered { node, item, .. } => {
+                let node = self.nodes.get(usize::from(node.0)).ok_or("there is no such node")?;
+                require(node.stock(tick, self.present) > 0, "the node was bare")?;
+                require(*item == self.next_item(node.kind), "the item is not the next that the node would give")
+            }
+            Event::CraftBegun { item, used, .. } => {
+                paid(&item.kind.recipe().ok_or("there is no such recipe")?.cost, used)?;
+                require(*item == self.next_item(item.kind), "the item does not have the next id")
+            }
+            Event::Crafted { item, .. } => {
+                let begun_here = item.id.cell == self.cell && item.id.serial < self.serial;
+                require(begun_here && item.kind.recipe().is_some(), "a craft finished that was never begun")
+            }
+            Event::Built { building, design, at, used, inscription, crumbled, sealed, .. } => {
+                paid(&design.info().cost, used)?;
+                on_land(*at)?;
+                require(building.0 == self.serial, "the building does not have the next id")?;
+                require(self.has_room_for(*design), "there was no room for another chest")?;
+                require(*crumbled == self.next_to_crumble(), "the wrong building crumbled")?;
+                match inscription.0.len() {
+                    0 => require(sealed.is_none(), "a page was sealed though nothing was written"),
+                    len => self.permits_writing(len, MAX_INSCRIPTION, *sealed),
+                }
+            }
+            Event::Dropped { blown_away, .. } => {
+                require(*blown_away == self.next_to_blow_away(), "the wrong item blew away")
+            }
+            Event::PickedUp { item, .. } => {
+                require(self.ground.iter().any(|litter| litter.item == *item), "the item was not on the ground")
+            }
+            Event::Put { chest, .. } => require(self.chest(*chest).is_some_and(|c| c.room() > 0), "no chest had room"),
+            Event::Took { chest, item, .. } => {
+                require(self.chest(*chest).is_some_and(|c| c.items.contains(item)), "the item was not in the chest")
+            }
+            Event::Offered { who, offer, to, give, want } => {
+                require(offer.0 == self.serial, "the offer does not have the next id")?;
+                require(to.is_none_or(|to| to != *who && self.figure(to).is_some()), "the offer is to nobody")?;
+                require(fair_size(give.len(), want.len()) && distinct(give), "the offer is malformed")?;
+                require(!give.iter().any(|item| self.shows(item.id)), "an item was in two places")
+            }
+            Event::Traded { who, with, offer, got, gave } => {
+                let offer = self.offer(*with, tick).filter(|open| open.id == *offer).ok_or("no such offer stood")?;
+                require(who != with && offer.is_for(actor), "the offer was meant for somebody else")?;
+                let as_offered = *got == offer.give && gave.iter().map(|item| &item.kind).eq(&offer.want);
+                require(as_offered, "the swap is not what was offered")
+            }
+            Event::Cancelled { who, offer } => {
+                require(self.offer(*who, tick).is_some_and(|open| open.id == *offer), "no such offer stood")
+            }
+            Event::Said { text, .. } => sayable(text).map_err(|_| "the line may not be said"),
+            Event::Wrote { len, sealed, .. } => self.permits_writing(*len as usize, MAX_DATA, *sealed),
+            Event::Painted { mural, .. } => fits(mural.len as usize, MAX_DATA).map_err(|_| "the mural does not fit"),
+            Event::Arrived { .. } | Event::Departed { .. } | Event::Returned { .. } | Event::Left { .. } => Ok(()),
+        }
+    }
+
+    fn permits_writing(&self, len: usize, max: usize, sealed: Option<ChunkRef>) -> Verdict {
+        require(fits(len, max).is_ok(), "the writing is empty or too long")?;
+        require(!self.logbook_is_full(), "the logbook was full")?;
+        require(sealed.is_none_or(|page| page.len as usize >= PAGE_BYTES), "a page was sealed before it was full")
+    }
+
+    /// Whether an item is in plain sight, and so in nobody's satchel.
+    fn shows(&self, id: ItemId) -> bool {
+        let stored = self.buildings.iter().flat_map(|building| &building.items);
+        self.ground.iter().map(|litter| &litter.item).chain(stored).any(|item| item.id == id)
+    }
+}
+
+fn on_land(spot: Spot) -> Verdict {
+    require(spot == spot.ashore(), "the spot is in the open sky")
+}
+
+fn paid(cost: &Cost, used: &[Item]) -> Verdict {
+    let in_kind = used.iter().zip(&cost.kinds).all(|(item, kind)| item.kind == *kind);
+    require(used.len() == cost.count() && in_kind, "what was used up is not what it costs")
+}
+
+fn luggage(items: &[ItemId]) -> Verdict {
+    require(items.len() <= MAX_CARRIED, "an avatar carries too much")?;
+    require((0..items.len()).all(|i| !items[..i].contains(&items[i])), "an avatar carries one item twice")
+}

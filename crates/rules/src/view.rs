@@ -1,0 +1,282 @@
+//! The public picture of a cell, and how an event changes it.
+//!
+//! Nothing in a view changes without an event. Clients in other languages mirror [`View::apply`], so it is kept
+//! plain: it decides nothing, and does only what the event says.
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{CellId, ChunkRef, PlayerId, Tick, World};
+
+use crate::limits::{MAX_BUILDINGS, MAX_CHAT, MAX_CHESTS, MAX_LITTER, MAX_LOGBOOK, OFFER_TICKS};
+use crate::{Biome, Design, Event, Item, ItemId, Kind, Node, Slot, Spot, Walk, biome_of};
+
+/// Names a building within its cell, for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, TS)]
+#[ts(type = "number")]
+pub struct BuildingId(pub u64);
+
+/// Names an offer within its cell, for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, TS)]
+#[ts(type = "number")]
+pub struct OfferId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct View {
+    pub cell: CellId,
+    pub biome: Biome,
+    pub nodes: Vec<Node>,
+    /// Indexed by slot. It never ends in a vacancy.
+    pub avatars: Vec<Option<Figure>>,
+    /// How many of `avatars` are filled.
+    pub present: u32,
+    /// Oldest first, as are `buildings`, `chat` and `pages`.
+    pub ground: Vec<Litter>,
+    pub buildings: Vec<Building>,
+    pub chat: Vec<Line>,
+    /// The logbook's sealed pages, which are read on demand.
+    pub pages: Vec<ChunkRef>,
+    pub mural: Option<ChunkRef>,
+    /// The number that the next item, building or offer made here will have.
+    #[ts(type = "number")]
+    pub serial: u64,
+}
+
+/// A present avatar, as others see it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Figure {
+    pub player: PlayerId,
+    pub name: String,
+    pub walk: Walk,
+    /// It may have lapsed: see [`Offer::stands`].
+    pub offer: Option<Box<Offer>>,
+}
+
+/// The items stay with the offerer until the swap. Parting with one of them withdraws the offer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Offer {
+    pub id: OfferId,
+    /// Who may accept it, if not anybody.
+    pub to: Option<PlayerId>,
+    pub give: Vec<Item>,
+    pub want: Vec<Kind>,
+    /// The first tick at which it no longer stands.
+    pub lapses: Tick,
+}
+
+impl Offer {
+    pub fn stands(&self, tick: Tick) -> bool {
+        tick < self.lapses
+    }
+
+    pub fn is_for(&self, player: PlayerId) -> bool {
+        self.to.is_none_or(|to| to == player)
+    }
+}
+
+/// An item on the ground.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Litter {
+    pub item: Item,
+    pub at: Spot,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Building {
+    pub id: BuildingId,
+    pub design: Design,
+    pub at: Spot,
+    /// Empty unless it is a chest.
+    pub items: Vec<Item>,
+}
+
+impl Building {
+    /// How many more items fit inside.
+    pub fn room(&self) -> usize {
+        usize::from(self.design.info().holds).saturating_sub(self.items.len())
+    }
+}
+
+/// A line of chat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Line {
+    pub name: String,
+    pub text: String,
+}
+
+impl View {
+    /// An island on which nobody has set foot.
+    pub(crate) fn untouched(world: &World, cell: CellId) -> Self {
+        let biome = biome_of(world.seed, world.width, cell);
+        Self {
+            cell,
+            biome,
+            nodes: Node::generate(world.seed, cell, biome),
+            avatars: Vec::new(),
+            present: 0,
+            ground: Vec::new(),
+            buildings: Vec::new(),
+            chat: Vec::new(),
+            pages: Vec::new(),
+            mural: None,
+            serial: 0,
+        }
+    }
+
+    pub fn figure(&self, slot: Slot) -> Option<&Figure> {
+        self.avatars.get(usize::from(slot.0))?.as_ref()
+    }
+
+    pub fn figures(&self) -> impl Iterator<Item = (Slot, &Figure)> {
+        (0..=u16::MAX).zip(&self.avatars).filter_map(|(slot, figure)| Some((Slot(slot), figure.as_ref()?)))
+    }
+
+    pub fn player_at(&self, slot: Slot) -> Option<PlayerId> {
+        self.figure(slot).map(|figure| figure.player)
+    }
+
+    /// This searches. A slot stays the same until its avatar leaves or departs, so it can be remembered.
+    pub fn slot_of(&self, player: PlayerId) -> Option<Slot> {
+        self.figures().find(|(_, figure)| figure.player == player).map(|(slot, _)| slot)
+    }
+
+    /// The offer of the avatar in `slot`, if it stands at `tick`.
+    pub fn offer(&self, slot: Slot, tick: Tick) -> Option<&Offer> {
+        self.figure(slot)?.offer.as_deref().filter(|offer| offer.stands(tick))
+    }
+
+    pub fn chests(&self) -> impl Iterator<Item = &Building> {
+        self.buildings.iter().filter(|building| building.design.is_chest())
+    }
+
+    pub fn chest(&self, id: BuildingId) -> Option<&Building> {
+        self.chests().find(|chest| chest.id == id)
+    }
+
+    pub fn has_room_for(&self, design: Design) -> bool {
+        !design.is_chest() || self.chests().count() < MAX_CHESTS
+    }
+
+    pub fn logbook_is_full(&self) -> bool {
+        self.pages.iter().map(|page| u64::from(page.len)).sum::<u64>() >= MAX_LOGBOOK
+    }
+
+    pub(crate) fn next_item(&self, kind: Kind) -> Item {
+        Item { id: ItemId { cell: self.cell, serial: self.serial }, kind }
+    }
+
+    /// The building that one more would displace: of those of least rank, the oldest.
+    pub(crate) fn next_to_crumble(&self) -> Option<BuildingId> {
+        let plain = self.buildings.iter().filter(|building| !building.design.is_chest());
+        let humblest = plain.min_by_key(|building| building.design.info().rank);
+        humblest.filter(|_| self.buildings.len() >= MAX_BUILDINGS).map(|building| building.id)
+    }
+
+    /// The item that one more on the ground would displace.
+    pub(crate) fn next_to_blow_away(&self) -> Option<ItemId> {
+        self.ground.first().filter(|_| self.ground.len() >= MAX_LITTER).map(|litter| litter.item.id)
+    }
+
+    /// The lowest free slot, since low slots encode shortest.
+    pub(crate) fn vacancy(&self) -> Option<Slot> {
+        self.avatars.iter().position(Option::is_none).unwrap_or(self.avatars.len()).try_into().ok().map(Slot)
+    }
+
+    /// Brings the view up to date with the cell's next event. What makes no sense in this view is passed over.
+    pub fn apply(&mut self, tick: Tick, event: &Event) {
+        let Some(slot) = event.subject() else { return };
+        let goal = self.change(slot, tick, event);
+        let Some(figure) = self.figure_mut(slot) else { return };
+        if let Some(to) = goal {
+            figure.walk = Walk { from: figure.walk.at(tick), to, since: tick };
+        }
+        let parted = event.parted_with();
+        figure.offer.take_if(|offer| !offer.stands(tick) || offer.give.iter().any(|item| parted.contains(item)));
+    }
+
+    /// Makes the change that is particular to `event`, and says where it sends the avatar in `slot`, if anywhere.
+    fn change(&mut self, slot: Slot, tick: Tick, event: &Event) -> Option<Spot> {
+        match event {
+            Event::Walked { to, .. } => return Some(*to),
+            Event::Gathered { node, item, .. } => {
+                self.serial = item.id.serial.saturating_add(1);
+                let node = self.nodes.get_mut(usize::from(node.0))?;
+                node.deplete(tick, self.present);
+                return Some(node.at);
+            }
+            Event::CraftBegun { item, .. } => self.serial = item.id.serial.saturating_add(1),
+            Event::Crafted { .. } => {}
+            Event::Built { building, design, at, crumbled, sealed, .. } => {
+                self.serial = building.0.saturating_add(1);
+                self.buildings.retain(|building| Some(building.id) != *crumbled);
+                self.buildings.push(Building { id: *building, design: *design, at: *at, items: Vec::new() });
+                self.pages.extend(sealed);
+                return Some(*at);
+            }
+            Event::Dropped { item, blown_away, .. } => {
+                let at = self.figure(slot)?.walk.at(tick);
+                self.ground.retain(|litter| Some(litter.item.id) != *blown_away);
+                self.ground.push(Litter { item: *item, at });
+            }
+            Event::PickedUp { item, .. } => {
+                let index = self.ground.iter().position(|litter| litter.item == *item)?;
+                return Some(self.ground.remove(index).at);
+            }
+            Event::Put { chest, item, .. } => {
+                let chest = self.buildings.iter_mut().find(|building| building.id == *chest)?;
+                chest.items.push(*item);
+                return Some(chest.at);
+            }
+            Event::Took { chest, item, .. } => {
+                let chest = self.buildings.iter_mut().find(|building| building.id == *chest)?;
+                chest.items.retain(|kept| kept != item);
+                return Some(chest.at);
+            }
+            Event::Offered { offer, to, give, want, .. } => {
+                self.serial = offer.0.saturating_add(1);
+                let (to, lapses) = (to.and_then(|to| self.player_at(to)), Tick(tick.0.saturating_add(OFFER_TICKS)));
+                let offer = Offer { id: *offer, to, give: give.clone(), want: want.clone(), lapses };
+                self.figure_mut(slot)?.offer = Some(Box::new(offer));
+            }
+            Event::Traded { with, .. } => {
+                let partner = self.figure_mut(*with)?;
+                partner.offer = None;
+                return Some(partner.walk.at(tick));
+            }
+            Event::Cancelled { .. } => self.figure_mut(slot)?.offer = None,
+            Event::Said { text, .. } => {
+                let name = self.figure(slot)?.name.clone();
+                if self.chat.len() >= MAX_CHAT {
+                    self.chat.remove(0);
+                }
+                self.chat.push(Line { name, text: text.clone() });
+            }
+            Event::Wrote { sealed, .. } => self.pages.extend(sealed),
+            Event::Painted { mural, .. } => self.mural = Some(*mural),
+            Event::Arrived { player, name, at, .. } | Event::Returned { player, name, at, .. } => {
+                let walk = Walk { from: *at, to: *at, since: tick };
+                self.seat(slot, Figure { player: *player, name: name.clone(), walk, offer: None });
+            }
+            Event::Departed { .. } | Event::Left { .. } => self.vacate(slot),
+        }
+        None
+    }
+
+    fn figure_mut(&mut self, slot: Slot) -> Option<&mut Figure> {
+        self.avatars.get_mut(usize::from(slot.0))?.as_mut()
+    }
+
+    fn seat(&mut self, slot: Slot, figure: Figure) {
+        let index = usize::from(slot.0);
+        self.avatars.resize(self.avatars.len().max(index + 1), None);
+        if self.avatars[index].replace(figure).is_none() {
+            self.present = self.present.saturating_add(1);
+        }
+    }
+
+    fn vacate(&mut self, slot: Slot) {
+        if self.avatars.get_mut(usize::from(slot.0)).and_then(Option::take).is_some() {
+            self.present = self.present.saturating_sub(1);
+        }
+        while self.avatars.pop_if(|figure| figure.is_none()).is_some() {}
+    }
+}
