@@ -1,0 +1,37 @@
+use rules::Breach;
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{CellId, Version};
+
+/// How an action ended.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// A majority of the cell's group has it on disk. Its event has this version.
+    Saved { cell: CellId, version: Version },
+    /// The cell considered it and it changed nothing.
+    AgainstRules { why: Breach },
+    /// It certainly was not saved.
+    Refused { why: Refusal },
+    /// It may have been saved, and may yet be. Retry with the same id to find out.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("the cell cannot reach a majority of its hosts; try again when it is no longer stale")]
+    NoMajority,
+    #[error("too many actions are waiting; slow down and try again")]
+    Overloaded,
+    #[error("the cell that you were going to does not answer; you are still where you were")]
+    DestinationUnavailable,
+    #[error("the cell that you were going to is full; you are still where you were")]
+    DestinationFull,
+    #[error("your avatar is not in play yet; try again once you can see its cell")]
+    NotInPlay,
+    #[error("this key has logged in somewhere else; restart this peer to play here again")]
+    PlayingElsewhere,
+    #[error("this id was used for a different action; choose a higher one")]
+    IdTaken,
+}

@@ -1,0 +1,66 @@
+//! A peer's account of itself.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{CellId, Epoch, Hash, PeerId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
+pub struct Status {
+    pub peer: PeerId,
+    pub world: Hash,
+    pub addr: SocketAddr,
+    /// Where the player is, once known.
+    pub cell: Option<CellId>,
+    /// Peers in the routing table.
+    pub contacts: u32,
+    /// Peers that share a group with this one, and how many of them are down.
+    pub partners: u32,
+    pub partners_down: u32,
+    /// The mean round trip to them.
+    pub round_trip_ms: Option<u32>,
+    /// Writes have stopped completing, so this peer counts as down.
+    pub disk_stalled: bool,
+    #[ts(type = "number")]
+    pub chunk_bytes: u64,
+    pub uplink: Uplink,
+    pub hosted: Vec<Hosted>,
+    /// Cells that this peer is copying in order to host them.
+    pub copying: Vec<CellId>,
+    /// Watchers that this peer passes events on to.
+    pub feeding: u32,
+}
+
+/// One cell of which this peer holds a replica.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
+pub struct Hosted {
+    pub cell: CellId,
+    pub role: Role,
+    pub epoch: Epoch,
+    pub coordinator: Option<PeerId>,
+    pub voters: Vec<PeerId>,
+    pub learners: Vec<PeerId>,
+    /// Voters that this peer can reach, itself included.
+    pub voters_up: u32,
+    pub awake: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Coordinator,
+    Follower,
+    Learner,
+    /// Restarted with a disk that it cannot prove current, and waiting for a majority of the other voters.
+    Unconfirmed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
+pub struct Uplink {
+    /// The capacity, as measured so far.
+    pub kbit: Option<u32>,
+    /// Bytes sent since the start, by kind.
+    #[ts(type = "Record<string, number>")]
+    pub sent: std::collections::BTreeMap<String, u64>,
+}

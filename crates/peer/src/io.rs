@@ -1,0 +1,171 @@
+//! The contract between the core and a shell: inputs in, effects out.
+//!
+//! A shell gives the [`Peer`](crate::Peer) any number of inputs, then calls `flush` and carries out the effects in
+//! order, then sleeps until the next input or `next_wake`.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Identity, Invite, Packet, PeerId, Planted, World};
+
+/// Everything that a peer starts from.
+pub struct Boot {
+    pub identity: Identity,
+    pub world: World,
+    /// Where others can reach this peer.
+    pub addr: SocketAddr,
+    /// The player's name, should their avatar not exist yet.
+    pub name: String,
+    pub origin: Origin,
+    /// Must differ from every other start of every peer.
+    pub entropy: u64,
+    /// All records on disk, in the order of their keys. If the log is damaged, none: never a part with a hole in it.
+    pub records: Vec<(Key, Bytes)>,
+    /// All chunks on disk. Their contents need not have been checked.
+    pub chunks: Vec<ChunkRef>,
+    /// The last mark that the shell kept for this folder, unless the machine has been rebooted since.
+    pub mark: Option<Mark>,
+    pub planted: Planted,
+}
+
+pub enum Origin {
+    /// Begin the world. A shell says this only for a world whose secret it has just drawn, and never again.
+    Found,
+    /// Reach the world through remembered peers and through this invite, which the shell keeps beside the key.
+    Invited(Invite),
+    /// Reach the world through remembered peers alone.
+    Return,
+}
+
+/// One connection to the client API.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+#[derive(Debug)]
+pub enum Input {
+    /// The transport has authenticated `from`, as a peer that knows the world's secret.
+    Packet {
+        from: Contact,
+        packet: Packet,
+    },
+    /// Every batch up to this one is durable, and this one's mark has been kept.
+    Written {
+        seq: u64,
+    },
+    /// The chunk is durable.
+    ChunkStored(Hash),
+    /// `None` if the chunk is missing or does not match its hash; the shell has then removed it.
+    ChunkRead(Hash, Option<Blob>),
+    ClientCame(ClientId),
+    Request(ClientId, api::Request),
+    ClientLeft(ClientId),
+    /// Say goodbye. [`Effect::Exit`] follows within two seconds.
+    Leave,
+}
+
+/// Writes have no way to fail. A shell whose disk is full or failing keeps trying, in order, and the core sees a stall.
+#[derive(Debug)]
+pub enum Effect {
+    /// Dial if there is no connection. Best effort.
+    Send {
+        to: Contact,
+        packet: Packet,
+    },
+    /// Drop the connection and what it holds, so that the next packet dials afresh.
+    Disconnect(PeerId),
+    Write(Batch),
+    /// Operations on one chunk happen in order. None of them may hold up a batch.
+    StoreChunk(ChunkRef, Blob),
+    ReadChunk(Hash),
+    EraseChunk(Hash),
+    Reply(ClientId, api::Reply),
+    Note(Note),
+    Exit,
+}
+
+/// Names a record. Each cell has a shelf, and the peer has one of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    pub shelf: u32,
+    pub slot: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    Put(Key, Bytes),
+    Erase { shelf: u32, slots: Range<u64> },
+}
+
+/// Edits that reach the disk in order, all or none, and after all earlier batches. Batches may share an fsync.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// Counts from 1 at each start.
+    pub seq: u64,
+    pub edits: Vec<Edit>,
+    pub mark: Mark,
+}
+
+/// How far a disk had got. Kept in memory-backed storage outside the data folder, after the fsync and before
+/// [`Input::Written`], it outlives a crash of the process and proves that the folder is no old backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark(pub [u8; 16]);
+
+/// Something worth logging or counting. Nothing in the world depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "note", rename_all = "snake_case")]
+pub enum Note {
+    /// This peer began to coordinate; `handover` if the last coordinator asked it to.
+    Elected {
+        cell: CellId,
+        epoch: Epoch,
+        handover: bool,
+    },
+    /// This peer stopped coordinating.
+    SteppedDown {
+        cell: CellId,
+        epoch: Epoch,
+    },
+    /// This peer received bytes of a cell in order to host it.
+    Copied {
+        cell: CellId,
+        bytes: u64,
+    },
+    Rare {
+        cell: CellId,
+        path: Rare,
+    },
+}
+
+/// Paths that only faults reach. The swarm fails if it never reaches one of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rare {
+    MembershipRolledBack,
+    OldDiskRefuted,
+    RestartConfirmed,
+    CoordinatorResigned,
+    LaggardSentCheckpoint,
+    RemovedMemberReturned,
+    ChunkMended,
+    TransferAborted,
+    DeliveryRepeated,
+    RetryAnsweredFromRecord,
+    StaleViewServed,
+}
+
+impl Rare {
+    pub const ALL: [Self; 11] = [
+        Self::MembershipRolledBack,
+        Self::OldDiskRefuted,
+        Self::RestartConfirmed,
+        Self::CoordinatorResigned,
+        Self::LaggardSentCheckpoint,
+        Self::RemovedMemberReturned,
+        Self::ChunkMended,
+        Self::TransferAborted,
+        Self::DeliveryRepeated,
+        Self::RetryAnsweredFromRecord,
+        Self::StaleViewServed,
+    ];
+}
