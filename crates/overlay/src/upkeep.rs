@@ -1,8 +1,8 @@
 //! Keeps the table true: checks the quiet, fills the gaps and retries the absent.
 //!
-//! All of it runs at a slow, steady pace, and speeds up only on evidence. A check that fails earns two more checks,
-//! and an absent contact that returns earns two more retries. Either dies out at once under ordinary churn, and
-//! sweeps the whole table in seconds when more than half of it has changed.
+//! All of it runs at a slow, steady pace, and speeds up only on evidence. A check that fails earns more checks, and an
+//! absent contact that returns earns more retries. Either chain dies out at once under ordinary churn, and sweeps the
+//! whole table in seconds when much of it has changed.
 
 use std::time::Duration;
 
@@ -15,8 +15,10 @@ use crate::{Distance, Key, Overlay};
 
 /// One check and one retry in each round. With their handshakes they are most of the cost of upkeep.
 const ROUND: Duration = Duration::from_secs(6);
-/// How many more checks a failed check earns, and how many more retries a return.
-const EARNED: usize = 2;
+/// The checks that a failed check earns. They multiply when over a third of the table is dead.
+const CHECKS_EARNED: usize = 3;
+/// The retries that a return earns. They multiply when over half of the absent are back.
+const RETRIES_EARNED: usize = 2;
 /// Neighbours are checked this many times as often as the rest: every lookup nearby ends among them.
 const NEIGHBOUR_URGENCY: u32 = 3;
 /// So many returns within a round or two mean that the network has healed, and the neighbours may have changed.
@@ -82,7 +84,7 @@ impl<V: Serialize> Overlay<V> {
     pub(crate) fn welcome(&mut self, now: Time, peer: PeerId) {
         if self.table.take_absent(peer) {
             self.upkeep.returns = self.upkeep.returns.saturating_add(1);
-            self.retry(now, EARNED);
+            self.retry(now, RETRIES_EARNED);
         }
         if self.upkeep.standing == Standing::Alone {
             self.upkeep.standing = Standing::Joining;
@@ -97,7 +99,7 @@ impl<V: Serialize> Overlay<V> {
             Some(entry) if entry.checked > query.sent || entry.contact != query.to => {}
             Some(_) => {
                 self.table.evict(query.to.id, &mut self.rng);
-                self.check(now, if query.purpose == Purpose::Check { EARNED } else { 0 });
+                self.check(now, if query.purpose == Purpose::Check { CHECKS_EARNED } else { 0 });
             }
             // Others will go on naming a peer that only this one cannot reach.
             None if query.purpose == Purpose::Meet => self.table.add_absent(query.to, &mut self.rng),
