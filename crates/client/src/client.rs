@@ -1,0 +1,181 @@
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::{Duration, SystemTime};
+
+use api::{Audit, Outcome, Refusal, Reply, Request, Scene, Status, Tag, WorldInfo};
+use rules::Action;
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
+use wire::{ActionId, Bytes, CellId, Hash, PlayerId};
+
+use crate::session::{Command, Session, Target, Ticket};
+use crate::{Address, Error, Sight};
+
+/// A little longer than the peer takes to answer anything.
+const PATIENCE: Duration = Duration::from_secs(13);
+/// Between retries of an action whose outcome is unknown.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Requests that wait for a connection, and replies that wait for a slow reader of [`Client::news`].
+const QUEUE: usize = 256;
+
+/// A player's hands and eyes. Clones share one connection, which is made again whenever it ends.
+#[derive(Clone)]
+pub struct Client {
+    player: PlayerId,
+    world: WorldInfo,
+    commands: mpsc::Sender<Command>,
+    sight: watch::Receiver<Sight>,
+    news: broadcast::Sender<Reply>,
+    last_action: Arc<AtomicU64>,
+    last_tag: Arc<AtomicU32>,
+}
+
+impl Client {
+    /// Connects to the peer that is running in a data folder.
+    pub async fn in_folder(folder: impl Into<PathBuf>) -> Result<Self, Error> {
+        Self::start(Target::Folder(folder.into())).await
+    }
+
+    pub async fn at(address: Address) -> Result<Self, Error> {
+        Self::start(Target::Fixed(address)).await
+    }
+
+    async fn start(target: Target) -> Result<Self, Error> {
+        let connection = target.open().await?;
+        let (player, world) = (connection.player, connection.world);
+        let (commands, inbox) = mpsc::channel(QUEUE);
+        let (seeing, sight) = watch::channel(Sight::default());
+        let news = broadcast::Sender::new(QUEUE);
+        let session = Session {
+            target,
+            commands: inbox,
+            sight: seeing,
+            news: news.clone(),
+            subscribed: false,
+            unanswered: Default::default(),
+        };
+        tokio::spawn(session.run(connection));
+        Ok(Self { player, world, commands, sight, news, last_action: Arc::default(), last_tag: Arc::default() })
+    }
+
+    pub fn player(&self) -> PlayerId {
+        self.player
+    }
+
+    pub fn world(&self) -> WorldInfo {
+        self.world
+    }
+
+    /// Subscribes, if that has not been done. What it shows of a cell never goes backward.
+    pub async fn watch(&self) -> watch::Receiver<Sight> {
+        let _ = self.commands.send(Command::Subscribe).await;
+        self.sight.clone()
+    }
+
+    /// Subscribes, and gives each of the subscription's replies from now on, once [`watch`](Self::watch) shows it.
+    pub async fn news(&self) -> broadcast::Receiver<Reply> {
+        let news = self.news.subscribe();
+        self.watch().await;
+        news
+    }
+
+    /// The player's scene, as soon as there is one.
+    pub async fn scene(&self) -> Scene {
+        self.until(|_| true).await
+    }
+
+    /// Waits, without a limit, for the player's scene to be as `wanted`.
+    pub async fn until(&self, mut wanted: impl FnMut(&Scene) -> bool) -> Scene {
+        let mut sight = self.watch().await;
+        let found = sight.wait_for(|sight| sight.in_play().is_some_and(&mut wanted)).await;
+        found.ok().and_then(|sight| sight.scene.clone()).expect("the session runs as long as any client")
+    }
+
+    /// Acts, at most once, and answers within 15 seconds.
+    pub async fn act(&self, action: Action) -> Outcome {
+        self.act_within(PATIENCE, action).await
+    }
+
+    /// Acts, at most once, and retries for as long as the outcome is unknown and `patience` lasts.
+    pub async fn act_within(&self, patience: Duration, action: Action) -> Outcome {
+        let (mut id, mut retry) = (self.next_action(), false);
+        let settle = async {
+            loop {
+                match self.ask(Ticket::Action(id), Request::Act { id, action: action.clone(), retry }).await {
+                    Ok(Reply::Outcome { outcome: Outcome::Refused { why: Refusal::IdTaken }, .. }) => {
+                        if let Ok(scene) = self.look().await {
+                            self.last_action.fetch_max(scene.last_action.0, Relaxed);
+                        }
+                        (id, retry) = (self.next_action(), false);
+                    }
+                    Ok(Reply::Outcome { outcome, .. }) if outcome != Outcome::Unknown => return outcome,
+                    _ => {
+                        retry = true;
+                        sleep(RETRY_AFTER).await;
+                    }
+                }
+            }
+        };
+        timeout(patience, settle).await.unwrap_or(Outcome::Unknown)
+    }
+
+    /// The time in microseconds, so that a player's clients need not agree on numbers, unless that has been passed.
+    fn next_action(&self) -> ActionId {
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
+        let known = self.sight.borrow().scene.as_ref().map_or(0, |scene| scene.last_action.0);
+        self.last_action.fetch_max(now.max(known), Relaxed);
+        ActionId(self.last_action.fetch_add(1, Relaxed)).next()
+    }
+
+    /// The player's cell as it is now. Unless it is marked stale, it shows every action saved so far.
+    pub async fn look(&self) -> Result<Scene, Error> {
+        let Reply::Look { scene, .. } = self.question(|tag| Request::Look { tag }).await? else { return Err(amiss()) };
+        Ok(*scene)
+    }
+
+    /// Everything that a cell holds.
+    pub async fn audit(&self, cell: CellId) -> Result<Audit, Error> {
+        let reply = self.question(|tag| Request::Audit { tag, cell }).await?;
+        let Reply::Audit { audit, .. } = reply else { return Err(amiss()) };
+        Ok(*audit)
+    }
+
+    /// A page of a cell's logbook, or its mural.
+    pub async fn read(&self, cell: CellId, hash: Hash) -> Result<Bytes, Error> {
+        let reply = self.question(|tag| Request::Read { tag, cell, hash }).await?;
+        let Reply::Read { data, .. } = reply else { return Err(amiss()) };
+        Ok(data.0)
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        let reply = self.question(|tag| Request::Status { tag }).await?;
+        let Reply::Status { status, .. } = reply else { return Err(amiss()) };
+        Ok(*status)
+    }
+
+    pub async fn invite(&self) -> Result<String, Error> {
+        let reply = self.question(|tag| Request::Invite { tag }).await?;
+        let Reply::Invite { invite, .. } = reply else { return Err(amiss()) };
+        Ok(invite)
+    }
+
+    async fn question(&self, request: impl FnOnce(Tag) -> Request) -> Result<Reply, Error> {
+        let tag = self.last_tag.fetch_add(1, Relaxed);
+        match timeout(PATIENCE, self.ask(Ticket::Question(tag), request(tag))).await.map_err(|_| Error::TimedOut)?? {
+            Reply::Error { message, .. } => Err(Error::Declined(message)),
+            reply => Ok(reply),
+        }
+    }
+
+    async fn ask(&self, ticket: Ticket, request: Request) -> Result<Reply, Error> {
+        let (asker, reply) = oneshot::channel();
+        let _ = self.commands.send(Command::Ask(ticket, request, asker)).await;
+        reply.await.map_err(|_| Error::Lost("the client is shutting down".into()))
+    }
+}
+
+fn amiss() -> Error {
+    Error::Lost("the peer answered a different question".into())
+}

@@ -1,0 +1,78 @@
+//! One WebSocket to a peer: requests out, replies in, and nothing clever.
+
+use api::{API_VERSION, Reply, Request, WorldInfo};
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::http::StatusCode;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+use wire::PlayerId;
+
+use crate::{Address, Error};
+
+/// The library clears this much before every read, and most replies are a few hundred bytes.
+const READ_BUFFER: usize = 8 << 10;
+
+type Socket = WebSocketStream<TcpStream>;
+
+/// An open connection whose `hello` has been read. Its halves may go to different tasks.
+pub struct Connection {
+    pub player: PlayerId,
+    pub world: WorldInfo,
+    pub requests: Requests,
+    pub replies: Replies,
+}
+
+pub struct Requests(SplitSink<Socket, Message>);
+
+pub struct Replies(SplitStream<Socket>);
+
+impl Connection {
+    /// Has no time limit of its own: a paused peer accepts the connection and says nothing.
+    pub async fn open(address: &Address) -> Result<Self, Error> {
+        let stream = TcpStream::connect(address.http).await.map_err(Error::NotRunning)?;
+        stream.set_nodelay(true).map_err(lost)?;
+        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
+        let socket = match client_async_with_config(address.to_string(), stream, Some(config)).await {
+            Ok((socket, _)) => socket,
+            Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => {
+                return Err(Error::BadToken);
+            }
+            Err(error) => return Err(lost(error)),
+        };
+        let (sink, stream) = socket.split();
+        let mut replies = Replies(stream);
+        match replies.recv().await? {
+            Reply::Hello { api: API_VERSION, player, world } => {
+                Ok(Self { player, world, requests: Requests(sink), replies })
+            }
+            Reply::Hello { api, .. } => Err(Error::OtherVersion(api)),
+            _ => Err(lost("it did not say hello")),
+        }
+    }
+}
+
+impl Requests {
+    pub async fn send(&mut self, request: &Request) -> Result<(), Error> {
+        self.0.send(Message::text(serde_json::to_string(request).map_err(lost)?)).await.map_err(lost)
+    }
+}
+
+impl Replies {
+    /// Loses nothing if it is cancelled.
+    pub async fn recv(&mut self) -> Result<Reply, Error> {
+        loop {
+            match self.0.next().await.transpose().map_err(lost)? {
+                Some(Message::Text(json)) => return serde_json::from_str(&json).map_err(lost),
+                Some(Message::Close(_)) | None => return Err(lost("the peer closed it")),
+                Some(_) => {}
+            }
+        }
+    }
+}
+
+fn lost(why: impl ToString) -> Error {
+    Error::Lost(why.to_string())
+}

@@ -1,0 +1,140 @@
+//! The task behind a [`Client`](crate::Client): it owns the connection, and replaces it when it ends.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use api::{Reply, Request, Tag};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
+use wire::ActionId;
+
+use crate::{Address, Connection, Error, Sight};
+
+/// A peer on the same machine that takes longer than this to say hello is paused or stuck.
+const HELLO_WITHIN: Duration = Duration::from_secs(10);
+const RECONNECT_EVERY: Duration = Duration::from_millis(100);
+
+pub enum Target {
+    /// Read afresh at each attempt, since the peer may come back on another port.
+    Folder(PathBuf),
+    Fixed(Address),
+}
+
+impl Target {
+    pub async fn open(&self) -> Result<Connection, Error> {
+        let address = match self {
+            Self::Folder(folder) => Address::in_folder(folder)?,
+            Self::Fixed(address) => address.clone(),
+        };
+        timeout(HELLO_WITHIN, Connection::open(&address)).await.map_err(|_| Error::TimedOut)?
+    }
+}
+
+pub enum Command {
+    Subscribe,
+    Ask(Ticket, Request, oneshot::Sender<Reply>),
+}
+
+/// What ties a reply to its request. Actions sort by id, which is the order in which they are sent again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ticket {
+    Action(ActionId),
+    Question(Tag),
+}
+
+impl Ticket {
+    fn of(reply: &Reply) -> Option<Self> {
+        match *reply {
+            Reply::Outcome { id, .. } => Some(Self::Action(id)),
+            Reply::Look { tag, .. }
+            | Reply::Audit { tag, .. }
+            | Reply::Read { tag, .. }
+            | Reply::Status { tag, .. }
+            | Reply::Invite { tag, .. }
+            | Reply::Error { tag: Some(tag), .. } => Some(Self::Question(tag)),
+            _ => None,
+        }
+    }
+}
+
+pub struct Session {
+    pub target: Target,
+    pub commands: mpsc::Receiver<Command>,
+    pub sight: watch::Sender<Sight>,
+    pub news: broadcast::Sender<Reply>,
+    pub subscribed: bool,
+    pub unanswered: BTreeMap<Ticket, (Request, oneshot::Sender<Reply>)>,
+}
+
+impl Session {
+    /// Runs until the last client is dropped.
+    pub async fn run(mut self, mut connection: Connection) {
+        let whose = (connection.player, connection.world);
+        while self.serve(connection).await.is_err() {
+            self.sight.send_modify(Sight::lose_touch);
+            connection = loop {
+                sleep(RECONNECT_EVERY).await;
+                match self.target.open().await {
+                    Ok(connection) if (connection.player, connection.world) == whose => break connection,
+                    _ if self.commands.is_closed() => return,
+                    _ => {}
+                }
+            };
+        }
+    }
+
+    async fn serve(&mut self, Connection { player, mut requests, mut replies, .. }: Connection) -> Result<(), Error> {
+        if self.subscribed {
+            let request = self.sight.borrow().subscription();
+            requests.send(&request).await?;
+        }
+        self.unanswered.retain(|_, (_, asker)| !asker.is_closed());
+        for (request, _) in self.unanswered.values_mut() {
+            if let Request::Act { retry, .. } = request {
+                *retry = true;
+            }
+            requests.send(request).await?;
+        }
+        loop {
+            tokio::select! {
+                command = self.commands.recv() => {
+                    let Some(command) = command else { return Ok(()) };
+                    if let Some(request) = self.accept(command) {
+                        requests.send(&request).await?;
+                    }
+                }
+                reply = replies.recv() => self.deliver(player, reply?)?,
+            }
+        }
+    }
+
+    fn accept(&mut self, command: Command) -> Option<Request> {
+        match command {
+            Command::Subscribe if self.subscribed => None,
+            Command::Subscribe => {
+                self.subscribed = true;
+                Some(self.sight.borrow().subscription())
+            }
+            Command::Ask(_, _, asker) if asker.is_closed() => None,
+            Command::Ask(ticket, request, asker) => {
+                self.unanswered.insert(ticket, (request.clone(), asker));
+                Some(request)
+            }
+        }
+    }
+
+    fn deliver(&mut self, player: wire::PlayerId, reply: Reply) -> Result<(), Error> {
+        if let Some(ticket) = Ticket::of(&reply) {
+            if let Some((_, asker)) = self.unanswered.remove(&ticket) {
+                let _ = asker.send(reply);
+            }
+            return Ok(());
+        }
+        let mut followed = Ok(());
+        self.sight.send_modify(|sight| followed = sight.follow(player, &reply));
+        followed.map_err(|_| Error::Lost("its replies were out of step".into()))?;
+        let _ = self.news.send(reply);
+        Ok(())
+    }
+}

@@ -1,0 +1,156 @@
+//! The two threads through which a running peer uses its folder, so that its event loop never waits for the disk.
+//!
+//! Neither gives up: what fails is tried again until it works, and the peer sees only a stall. Their queues are bounded
+//! by the peer, which takes on no more work while its disk is stalled.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::Path;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::thread;
+use std::time::Duration;
+
+use peer::{Batch, Input, Key, Mark};
+use wire::{Blob, Bytes, ChunkRef, Hash, PeerId, Set};
+
+use crate::error::{At, Error};
+use crate::{Chunks, Folder, Log, MarkFile};
+
+/// Soon enough that a disk with room again is back before its seats are missed for long.
+const RETRY: Duration = Duration::from_millis(200);
+
+/// What a folder held at the start: the parts of a [`peer::Boot`].
+#[derive(Debug)]
+pub struct Contents {
+    pub records: Vec<(Key, Bytes)>,
+    pub chunks: Vec<ChunkRef>,
+    pub mark: Option<Mark>,
+}
+
+/// Carries out a peer's effects on its folder. The threads end when this is dropped.
+pub struct Disk {
+    batches: Sender<Vec<Batch>>,
+    chunk_jobs: Sender<(Hash, Job)>,
+}
+
+enum Job {
+    Store(Bytes),
+    Read,
+    Erase,
+}
+
+impl Disk {
+    /// `marks` is memory-backed storage, if there is any. `done` is called, from other threads, with each completion.
+    pub fn open(
+        folder: &Folder,
+        peer: PeerId,
+        marks: Option<&Path>,
+        done: impl Fn(Input) + Clone + Send + 'static,
+    ) -> Result<(Self, Contents), Error> {
+        let folder = folder.path();
+        let mark_file = marks.map(|marks| MarkFile::open(marks, peer, folder).at(marks)).transpose()?;
+        let (log, records) = Log::open(folder)?;
+        let chunks = Chunks::of(folder);
+        let contents = Contents {
+            records: records.0.into_iter().collect(),
+            chunks: chunks.recover().and_then(|()| chunks.list()).at(folder)?,
+            mark: mark_file.as_ref().and_then(MarkFile::read),
+        };
+        let ((batches, waiting), (chunk_jobs, jobs)) = (channel(), channel());
+        let written = done.clone();
+        let named = |name: &str| thread::Builder::new().name(name.into());
+        named("log").spawn(move || keep_log(log, mark_file, &waiting, written)).at(folder)?;
+        named("chunks").spawn(move || keep_chunks(&chunks, &jobs, done)).at(folder)?;
+        Ok((Self { batches, chunk_jobs }, contents))
+    }
+
+    /// Batches that are handed over together are sure to share an fsync.
+    pub fn write(&self, batches: Vec<Batch>) {
+        let _ = self.batches.send(batches);
+    }
+
+    pub fn store_chunk(&self, hash: Hash, bytes: Bytes) {
+        let _ = self.chunk_jobs.send((hash, Job::Store(bytes)));
+    }
+
+    pub fn read_chunk(&self, hash: Hash) {
+        let _ = self.chunk_jobs.send((hash, Job::Read));
+    }
+
+    pub fn erase_chunk(&self, hash: Hash) {
+        let _ = self.chunk_jobs.send((hash, Job::Erase));
+    }
+}
+
+fn keep_log(mut log: Log, mark_file: Option<MarkFile>, waiting: &Receiver<Vec<Batch>>, done: impl Fn(Input)) {
+    while let Ok(mut batches) = waiting.recv() {
+        batches.extend(waiting.try_iter().flatten());
+        let Some(&Batch { seq, mark, .. }) = batches.last() else { continue };
+        let edits: Vec<_> = batches.into_iter().flat_map(|batch| batch.edits).collect();
+        insist("the log", || log.commit(&edits));
+        // A mark left behind would vouch for an old backup, so this may not be skipped either.
+        insist("the mark", || mark_file.as_ref().map_or(Ok(()), |file| file.keep(mark)));
+        done(Input::Written { seq });
+    }
+}
+
+fn insist(what: &str, mut write: impl FnMut() -> io::Result<()>) {
+    let Err(error) = write() else { return };
+    tracing::error!(%error, "cannot write {what}, so this peer saves nothing; make room on the disk, or replace it");
+    thread::sleep(RETRY);
+    while write().is_err() {
+        thread::sleep(RETRY);
+    }
+    tracing::info!("{what} can be written again");
+}
+
+/// A job that fails holds up only later jobs on its own chunk: on a full disk, erasing is the way out.
+fn keep_chunks(chunks: &Chunks, jobs: &Receiver<(Hash, Job)>, done: impl Fn(Input)) {
+    let mut queue = VecDeque::new();
+    let mut failed = Set::default();
+    let mut complained = false;
+    loop {
+        queue.extend(jobs.try_iter());
+        let Some((hash, job)) = next_job(&queue, &failed).and_then(|at| queue.remove(at)) else {
+            match jobs.recv_timeout(if failed.is_empty() { Duration::MAX } else { RETRY }) {
+                Ok(job) => queue.push_back(job),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            complained &= !failed.is_empty();
+            failed.clear();
+            continue;
+        };
+        match run(chunks, hash, &job) {
+            Ok(completion) => completion.into_iter().for_each(&done),
+            Err(error) => {
+                if !std::mem::replace(&mut complained, true) {
+                    tracing::error!(%error, "cannot keep a chunk; make room on the disk, or replace it");
+                }
+                failed.insert(hash);
+                queue.push_front((hash, job));
+            }
+        }
+    }
+}
+
+/// Somebody may be waiting for a read, so it passes the fsyncs of other chunks.
+fn next_job(queue: &VecDeque<(Hash, Job)>, failed: &Set<Hash>) -> Option<usize> {
+    let mut busy = failed.clone();
+    let read = queue.iter().position(|(hash, job)| busy.insert(*hash) && matches!(job, Job::Read));
+    read.or_else(|| queue.iter().position(|(hash, _)| !failed.contains(hash)))
+}
+
+fn run(chunks: &Chunks, hash: Hash, job: &Job) -> io::Result<Option<Input>> {
+    match job {
+        Job::Store(bytes) => chunks.store(hash, bytes).map(|()| Some(Input::ChunkStored(hash))),
+        Job::Erase => chunks.erase(hash).map(|()| None),
+        Job::Read => {
+            let bytes = chunks.read(hash)?;
+            if bytes.is_none() {
+                chunks.erase(hash)?;
+            }
+            Ok(Some(Input::ChunkRead(hash, bytes.map(Blob::Bytes))))
+        }
+    }
+}

@@ -1,0 +1,38 @@
+use std::io;
+use std::path::{Path, PathBuf};
+
+use wire::DISK_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{} is in use by another peer. Stop that one, or choose another folder with --dir", .0.display())]
+    InUse(PathBuf),
+    #[error("{} is damaged beyond repair. Restore it from a backup, or start afresh in another folder", .0.display())]
+    Damaged(PathBuf),
+    #[error(
+        "{} has disk format {version}, and this program reads format {DISK_VERSION}. Use the release that wrote it",
+        path.display()
+    )]
+    OtherVersion { path: PathBuf, version: u16 },
+    #[error("cannot use {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+}
+
+impl Error {
+    /// Whether the same thing may well work once the owner has made some room.
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
+pub(crate) trait At<T> {
+    /// Names the file that an I/O error is about.
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|cause| Error::Io { path: path.to_owned(), cause })
+    }
+}

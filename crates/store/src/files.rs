@@ -1,0 +1,102 @@
+//! Private files, replaced atomically, and small ones that mend themselves.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use serde::{Serialize, de::DeserializeOwned};
+use wire::DISK_VERSION;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::error::{At, Error};
+
+/// Ends the name of a file that is still being written.
+pub const DRAFT: &str = "draft";
+
+/// Options for a file that only its owner can read.
+pub fn private() -> OpenOptions {
+    let mut options = File::options();
+    options.read(true).write(true).create(true).mode(0o600);
+    options
+}
+
+pub fn create_dir(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Writes a file without waiting for the disk.
+pub fn write(path: &Path, bytes: &[u8]) -> io::Result<File> {
+    let mut file = private().truncate(true).open(path)?;
+    file.write_all(bytes)?;
+    Ok(file)
+}
+
+/// Gives `path` all of these contents or leaves it alone. The new name is durable after [`sync_dir`].
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension(DRAFT);
+    let replaced = write(&draft, bytes).and_then(|file| file.sync_data()).and_then(|()| fs::rename(&draft, path));
+    if replaced.is_err() {
+        let _ = fs::remove_file(&draft);
+    }
+    replaced
+}
+
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Three checksummed copies of a value that no other peer could give back.
+pub fn triplicate<T: Serialize>(value: &T) -> Vec<u8> {
+    let mut copy = [&DISK_VERSION.to_le_bytes(), &wire::encode(value)[..]].concat();
+    copy.extend(xxh3_64(&copy).to_le_bytes());
+    copy.repeat(3)
+}
+
+/// Reads what [`triplicate`] wrote: any sound copy, or else what most copies say of each bit.
+pub fn read_triplicate<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
+    let Some(bytes) = if_found(fs::read(path)).at(path)? else { return Ok(None) };
+    let (a, rest) = bytes.split_at(bytes.len() / 3);
+    let (b, c) = rest.split_at(a.len());
+    let vote: Vec<u8> = a.iter().zip(b).zip(c).map(|((a, b), c)| a & b | a & c | b & c).collect();
+    let sound = [a, b, c, &vote].into_iter().find_map(|copy| {
+        let (copy, checksum) = copy.split_last_chunk()?;
+        copy.split_first_chunk().filter(|_| xxh3_64(copy) == u64::from_le_bytes(*checksum))
+    });
+    let damaged = || Error::Damaged(path.to_owned());
+    let (version, body) = sound.ok_or_else(damaged)?;
+    match u16::from_le_bytes(*version) {
+        DISK_VERSION => wire::decode(body).map(Some).map_err(|_| damaged()),
+        version => Err(Error::OtherVersion { path: path.to_owned(), version }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_file_survives_a_flipped_bit_in_every_copy_but_not_the_same_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("key");
+        let sound = triplicate(&[7u8; 32]);
+        let third = sound.len() / 3;
+        let read_with_flips = |flips: [usize; 3]| {
+            let mut bytes = sound.clone();
+            (0..3).for_each(|copy| bytes[copy * third + flips[copy] % third] ^= 4);
+            write(&path, &bytes).unwrap();
+            read_triplicate::<[u8; 32]>(&path)
+        };
+        for at in 0..third {
+            assert_eq!(read_with_flips([at, at + 1, at + 2]).unwrap(), Some([7; 32]));
+            assert!(matches!(read_with_flips([at; 3]), Err(Error::Damaged(_))));
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The folder itself: who may use it, and whose it is.
+
+use std::fs::{self, File, TryLockError};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use wire::{Identity, Invite, World};
+
+use crate::error::{At, Error};
+use crate::{KEY_FILE, PROFILE_FILE, files};
+
+/// What a peer needs in order to come back. It is kept apart from the log, so that it outlives the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub world: World,
+    /// The founder has none.
+    pub invite: Option<Invite>,
+    pub name: String,
+    pub listen: SocketAddr,
+    /// What others are told, if not the address listened on.
+    pub advertise: Option<SocketAddr>,
+    pub http: SocketAddr,
+}
+
+/// A data folder that this process alone is using, until this is dropped or the process ends.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    /// Creates the folder if need be.
+    pub fn lock(path: &Path) -> Result<Self, Error> {
+        files::create_dir(path).at(path)?;
+        let path = path.canonicalize().at(path)?;
+        let lock = files::private().open(path.join("lock")).at(&path)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path, _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(Error::InUse(path)),
+            Err(TryLockError::Error(cause)) => Err(Error::Io { path, cause }),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn identity(&self) -> Result<Option<Identity>, Error> {
+        Ok(files::read_triplicate(&self.path.join(KEY_FILE))?.map(Identity::from_secret))
+    }
+
+    pub fn profile(&self) -> Result<Option<Profile>, Error> {
+        files::read_triplicate(&self.path.join(PROFILE_FILE))
+    }
+
+    pub fn save_identity(&self, identity: &Identity) -> Result<(), Error> {
+        self.save(KEY_FILE, &files::triplicate(&identity.secret()))?;
+        // The folder may be new, and a key is only as durable as the folder's own name.
+        self.path.parent().map_or(Ok(()), |parent| files::sync_dir(parent).at(parent))
+    }
+
+    pub fn save_profile(&self, profile: &Profile) -> Result<(), Error> {
+        self.save(PROFILE_FILE, &files::triplicate(profile))
+    }
+
+    /// Durably replaces a private file in the folder, unless it already has these contents.
+    pub fn save(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        let path = self.path.join(name);
+        if fs::read(&path).is_ok_and(|old| old == bytes) {
+            return Ok(());
+        }
+        files::replace(&path, bytes).and_then(|()| files::sync_dir(&self.path)).at(&path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_has_one_user_at_a_time_and_a_private_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let identity = Identity::from_secret([3; 32]);
+        let folder = Folder::lock(dir.path()).unwrap();
+        folder.save_identity(&identity).unwrap();
+        assert!(matches!(Folder::lock(dir.path()), Err(Error::InUse(_))));
+        drop(folder);
+        assert_eq!(Folder::lock(dir.path()).unwrap().identity().unwrap().unwrap().id(), identity.id());
+        assert_eq!(dir.path().join(KEY_FILE).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}

@@ -1,0 +1,38 @@
+//! A peer's data folder.
+//!
+//! | file | holds | if it is damaged |
+//! | --- | --- | --- |
+//! | `key` | the private key | mended from its own three copies |
+//! | `profile` | the world, the invite, the name and the addresses | the same |
+//! | `log` | every record ([`Log`]) | set aside as `log.damaged`; the peer starts with no records |
+//! | `chunks/HASH` | one chunk each ([`Chunks`]) | removed when it is read, and fetched again |
+//! | `lock` | nothing; a running peer holds a lock on it | |
+//!
+//! The [`Mark`](peer::Mark) lives outside the folder, in memory-backed storage ([`MarkFile`]).
+//!
+//! A peer uses the folder through [`Disk`], which does all writing on two threads of its own. Tools use it from
+//! outside: [`Seed`] writes a stopped peer's folder, and [`Tail`] reads a running one's.
+
+mod chunks;
+mod disk;
+mod error;
+mod files;
+mod folder;
+mod log;
+mod mark;
+mod records;
+mod seed;
+
+pub use chunks::Chunks;
+pub use disk::{Contents, Disk};
+pub use error::Error;
+pub use folder::{Folder, Profile};
+pub use log::{Log, News, Tail, read_records};
+pub use mark::MarkFile;
+pub use records::Records;
+pub use seed::Seed;
+
+pub const KEY_FILE: &str = "key";
+pub const PROFILE_FILE: &str = "profile";
+pub const LOG_FILE: &str = "log";
+pub const CHUNKS_DIR: &str = "chunks";

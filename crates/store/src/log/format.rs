@@ -1,0 +1,122 @@
+//! The bytes of a log. Numbers are little-endian, and checksums are XXH3.
+//!
+//! ```text
+//! file   "driftlog" | version u16 | salt u64 | checksum u64 | frame...
+//! frame  length u32 | check u32 of (salt, offset, length) | checksum u64 of the body | body: edits, in postcard
+//! ```
+//!
+//! The check ties a frame to its place in its file, so nothing that a player writes can pass for a frame, and so that
+//! a search for one costs the same small amount at every offset.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use wire::DISK_VERSION;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const MAGIC: [u8; 8] = *b"driftlog";
+/// Where the first frame begins.
+pub const START: u64 = 26;
+/// The bytes of a frame before its body.
+pub const HEAD: usize = 16;
+/// How much of a file a search holds at once.
+const WINDOW: usize = 64 << 10;
+
+/// Drawn afresh for each file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Salt(u64);
+
+/// What a file's first bytes say.
+pub enum Header {
+    Sound(Salt),
+    OtherVersion(u16),
+    Damaged,
+}
+
+impl Header {
+    pub fn read(file: &File) -> io::Result<Self> {
+        let Some(bytes) = read_array::<{ START as usize }>(file, 0)? else { return Ok(Self::Damaged) };
+        let version = u16::from_le_bytes([bytes[8], bytes[9]]);
+        let salt = Salt(u64::from_le_bytes(std::array::from_fn(|i| bytes[10 + i])));
+        Ok(match version {
+            _ if bytes[..] != salt.header_for(version) => Self::Damaged,
+            DISK_VERSION => Self::Sound(salt),
+            other => Self::OtherVersion(other),
+        })
+    }
+}
+
+impl Salt {
+    pub fn draw() -> io::Result<Self> {
+        getrandom::u64().map(Self).map_err(|error| io::Error::other(error.to_string()))
+    }
+
+    pub fn header(self) -> Vec<u8> {
+        self.header_for(DISK_VERSION)
+    }
+
+    pub fn header_for(self, version: u16) -> Vec<u8> {
+        let mut bytes = [&MAGIC[..], &version.to_le_bytes(), &self.0.to_le_bytes()].concat();
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// The frame that holds `body` at `offset`.
+    pub fn frame(self, offset: u64, body: &[u8]) -> io::Result<Vec<u8>> {
+        let len = u32::try_from(body.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
+        let checksum = xxh3_64_with_seed(body, self.0);
+        Ok([&len.to_le_bytes()[..], &self.check(offset, len), &checksum.to_le_bytes(), body].concat())
+    }
+
+    /// The body of the frame at `offset`, if a sound one is there.
+    pub fn body_at(self, file: &File, offset: u64) -> io::Result<Option<Vec<u8>>> {
+        let Some(head) = read_array::<HEAD>(file, offset)? else { return Ok(None) };
+        let Some(len) = self.length(offset, &head) else { return Ok(None) };
+        // A check can match by chance, and must not make us allocate gigabytes.
+        if len > WINDOW && len as u64 > file.metadata()?.len() {
+            return Ok(None);
+        }
+        let mut body = vec![0; len];
+        let whole = fill(file, &mut body, offset + HEAD as u64)?;
+        Ok((whole && head[8..] == xxh3_64_with_seed(&body, self.0).to_le_bytes()).then_some(body))
+    }
+
+    /// Whether a sound frame begins anywhere after `offset`.
+    pub fn any_frame_after(self, file: &File, offset: u64) -> io::Result<bool> {
+        let end = file.metadata()?.len();
+        for start in (offset + 1..end).step_by(WINDOW) {
+            let mut window = vec![0; (end - start).min((WINDOW + HEAD) as u64) as usize];
+            file.read_exact_at(&mut window, start)?;
+            for (at, head) in (start..).zip(window.array_windows::<HEAD>()) {
+                if *head != [0; HEAD] && self.length(at, head).is_some() && self.body_at(file, at)?.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn length(self, offset: u64, head: &[u8; HEAD]) -> Option<usize> {
+        let len = u32::from_le_bytes(*head.first_chunk()?);
+        (head[4..8] == self.check(offset, len)).then_some(len as usize)
+    }
+
+    fn check(self, offset: u64, len: u32) -> [u8; 4] {
+        let place = u128::from(offset) << 32 | u128::from(len);
+        (xxh3_64_with_seed(&place.to_le_bytes(), self.0) as u32).to_le_bytes()
+    }
+}
+
+/// `None` if the file ends too soon.
+pub fn read_array<const N: usize>(file: &File, offset: u64) -> io::Result<Option<[u8; N]>> {
+    let mut bytes = [0; N];
+    Ok(fill(file, &mut bytes, offset)?.then_some(bytes))
+}
+
+fn fill(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<bool> {
+    match file.read_exact_at(bytes, offset) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        other => other.map(|()| true),
+    }
+}

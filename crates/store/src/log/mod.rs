@@ -1,0 +1,207 @@
+//! The log: one file that holds all of a peer's records, as frames of edits.
+//!
+//! The first frame is a snapshot. Each later one is a commit: one write and one fsync, shared by all the batches that
+//! were waiting.
+//!
+//! **Telling a crash from damage.** A frame is written only when all before it are durable, so a sound frame vouches
+//! for everything in front of it. After each fsync an empty frame, the *seal*, is written behind the commit to vouch
+//! for that too; the next commit overwrites it. An unsound frame with nothing sound behind it was therefore torn by a
+//! crash and never acknowledged, and is dropped. Any other is damage, and then *no* record is believed: a peer with no
+//! records is safe, and one with a hole in them is not.
+//!
+//! **Compaction.** A thread of its own turns the frames so far into the snapshot of a new file. The next commit copies
+//! the few frames that came meanwhile, and renames the new file over the old.
+
+mod format;
+mod read;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
+
+use format::{HEAD, Header, START, Salt};
+use peer::{Edit, Key};
+use read::Cursor;
+pub use read::{News, Tail, read_records};
+use wire::Bytes;
+
+use crate::error::{At, Error};
+use crate::{LOG_FILE, Records, files};
+
+/// Zeros are written this far ahead, so that most fsyncs change no metadata and skip the file system's own journal.
+const ROOM_AHEAD: usize = 128 << 10;
+/// A log is compacted when it has twice its snapshot and this much more: rarely enough to cost little, and often
+/// enough that a start reads it in milliseconds.
+const SLACK: u64 = 2 << 20;
+
+pub struct Log {
+    folder: PathBuf,
+    segment: Segment,
+    compact_at: u64,
+    compaction: Option<JoinHandle<io::Result<Compacted>>>,
+    /// False from a rename until the folder has been synced.
+    name_is_durable: bool,
+}
+
+/// One log file, open for writing.
+struct Segment {
+    file: File,
+    salt: Salt,
+    /// Everything before this is durable.
+    end: u64,
+    /// Zeros have been written up to here.
+    room: u64,
+}
+
+/// A new file that holds what the old one held before `rest`.
+struct Compacted {
+    segment: Segment,
+    rest: Cursor,
+}
+
+impl Log {
+    /// Reads the log, or begins one. The records returned are durable.
+    pub fn open(folder: &Path) -> Result<(Self, Records), Error> {
+        let path = folder.join(LOG_FILE);
+        let mut found = None;
+        if let Some(file) = files::if_found(File::options().read(true).write(true).open(&path)).at(&path)? {
+            found = match Header::read(&file).at(&path)? {
+                Header::Sound(salt) => Segment::recover(file, salt).at(&path)?,
+                Header::OtherVersion(version) => return Err(Error::OtherVersion { path, version }),
+                Header::Damaged => None,
+            };
+            if found.is_none() {
+                let aside = path.with_extension("damaged");
+                fs::rename(&path, &aside).at(&path)?;
+                tracing::error!(aside = %aside.display(), "the log is damaged; starting without it, to catch up from others");
+            }
+        }
+        let (segment, records) = match found {
+            Some(found) => found,
+            None => {
+                let segment = Segment::draft(folder, Records::default()).at(&path)?;
+                fs::rename(draft_path(folder), &path).at(&path)?;
+                (segment, Records::default())
+            }
+        };
+        files::sync_dir(folder).at(folder)?;
+        let compact_at = 2 * records.0.values().map(|value| value.len() as u64).sum::<u64>() + SLACK;
+        Ok((Self { folder: folder.to_owned(), segment, compact_at, compaction: None, name_is_durable: true }, records))
+    }
+
+    /// Makes the edits durable, all or none. After an error, call it again with the same edits.
+    pub fn commit(&mut self, edits: &[Edit]) -> io::Result<()> {
+        if let Err(error) = self.compact() {
+            tracing::warn!(%error, "could not compact the log; will try again later");
+            let _ = fs::remove_file(draft_path(&self.folder));
+        }
+        if !self.name_is_durable {
+            files::sync_dir(&self.folder)?;
+            self.name_is_durable = true;
+        }
+        self.segment.append(&wire::encode(edits))
+    }
+
+    /// Begins a compaction that is due, or finishes one that is ready.
+    fn compact(&mut self) -> io::Result<()> {
+        if let Some(compaction) = self.compaction.take_if(|compaction| compaction.is_finished()) {
+            let Compacted { mut segment, mut rest } = compaction.join().map_err(|_| io::ErrorKind::Other)??;
+            let compact_at = 2 * segment.end + SLACK;
+            let mut edits = Vec::new();
+            read_exactly(&mut rest, &self.segment.file, self.segment.end, &mut edits)?;
+            if !edits.is_empty() {
+                segment.append(&wire::encode(&edits))?;
+            }
+            fs::rename(draft_path(&self.folder), self.folder.join(LOG_FILE))?;
+            (self.segment, self.compact_at, self.name_is_durable) = (segment, compact_at, false);
+        } else if self.compaction.is_none() && self.segment.end >= self.compact_at {
+            let (folder, end) = (self.folder.clone(), self.segment.end);
+            self.compact_at = end + SLACK;
+            let (file, mut rest) = (self.segment.file.try_clone()?, Cursor::start(self.segment.salt));
+            self.compaction = Some(thread::Builder::new().name("compaction".into()).spawn(move || {
+                let mut records = Records::default();
+                read_exactly(&mut rest, &file, end, &mut records)?;
+                Ok(Compacted { segment: Segment::draft(&folder, records)?, rest })
+            })?);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Log {
+    /// The next user of the folder must not meet a compaction of ours.
+    fn drop(&mut self) {
+        let _ = self.compaction.take().map(JoinHandle::join);
+    }
+}
+
+impl Segment {
+    /// A durable new file, which does not have the log's name yet.
+    fn draft(folder: &Path, records: Records) -> io::Result<Self> {
+        let salt = Salt::draw()?;
+        let bytes = snapshot(salt, records.0)?;
+        let file = files::write(&draft_path(folder), &bytes)?;
+        file.sync_data()?;
+        Ok(Self { file, salt, end: bytes.len() as u64, room: bytes.len() as u64 })
+    }
+
+    /// `None` if the file is damaged.
+    fn recover(file: File, salt: Salt) -> io::Result<Option<(Self, Records)>> {
+        let (mut cursor, mut records) = (Cursor::start(salt), Records::default());
+        cursor.read(&file, u64::MAX, &mut records)?;
+        if cursor.next == START || salt.any_frame_after(&file, cursor.next)? {
+            return Ok(None);
+        }
+        let mut segment = Self { file, salt, end: cursor.next, room: cursor.next };
+        if segment.salt.body_at(&segment.file, cursor.next)?.is_none() && cursor.last > START {
+            // With no seal, the last commit's fsync may have failed, which leaves it readable but never to be written.
+            let body = salt.body_at(&segment.file, cursor.last)?.ok_or(io::ErrorKind::InvalidData)?;
+            segment.end = cursor.last;
+            segment.append(&body)?;
+        }
+        Ok(Some((segment, records)))
+    }
+
+    /// Writes at the same place after a failure, because a failed fsync forgets what it was asked to write.
+    fn append(&mut self, body: &[u8]) -> io::Result<()> {
+        let mut frame = self.salt.frame(self.end, body)?;
+        let end = self.end + frame.len() as u64;
+        if end + HEAD as u64 > self.room {
+            frame.resize(frame.len() + ROOM_AHEAD, 0);
+        }
+        self.file.write_all_at(&frame, self.end)?;
+        self.file.sync_data()?;
+        self.room = self.room.max(self.end + frame.len() as u64);
+        self.end = end;
+        // The commit is durable whether or not this works.
+        let _ = self.file.write_all_at(&self.salt.frame(end, &[])?, end);
+        Ok(())
+    }
+}
+
+/// The bytes of a log that holds these records.
+pub(crate) fn image(records: Vec<(Key, Bytes)>) -> io::Result<Vec<u8>> {
+    snapshot(Salt::draw()?, records)
+}
+
+fn snapshot(salt: Salt, records: impl IntoIterator<Item = (Key, Bytes)>) -> io::Result<Vec<u8>> {
+    let body = wire::encode(&records.into_iter().map(|(key, value)| Edit::Put(key, value)).collect::<Vec<_>>());
+    Ok([salt.header(), salt.frame(START, &body)?].concat())
+}
+
+/// Reads frames that are known to be durable.
+fn read_exactly(cursor: &mut Cursor, file: &File, end: u64, into: &mut impl Extend<Edit>) -> io::Result<()> {
+    cursor.read(file, end, into)?;
+    if cursor.next != end {
+        return Err(io::Error::other("the disk has damaged it; restart this peer to set it aside and catch up"));
+    }
+    Ok(())
+}
+
+fn draft_path(folder: &Path) -> PathBuf {
+    folder.join(LOG_FILE).with_extension(files::DRAFT)
+}

@@ -1,0 +1,146 @@
+use proptest::prelude::*;
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+
+fn put(slot: u64, len: usize) -> Edit {
+    Edit::Put(Key { shelf: 1, slot }, vec![slot as u8 + 1; len].into())
+}
+
+fn slots(records: &Records) -> Vec<u64> {
+    records.0.keys().map(|key| key.slot).collect()
+}
+
+/// A log of three commits, its bytes up to the end of the seal, and where the last commit begins and ends.
+fn three_commits() -> (TempDir, Vec<u8>, std::ops::Range<usize>) {
+    let dir = tempdir().unwrap();
+    let (mut log, _) = Log::open(dir.path()).unwrap();
+    log.commit(&[put(0, 10)]).unwrap();
+    log.commit(&[put(1, 10)]).unwrap();
+    let start = log.segment.end as usize;
+    log.commit(&[put(2, 10), put(3, 10)]).unwrap();
+    let end = log.segment.end as usize;
+    let bytes = fs::read(dir.path().join(LOG_FILE)).unwrap()[..end + HEAD].to_vec();
+    (dir, bytes, start..end)
+}
+
+fn reopen_with(dir: &TempDir, bytes: &[u8]) -> (Log, Records) {
+    fs::write(dir.path().join(LOG_FILE), bytes).unwrap();
+    Log::open(dir.path()).unwrap()
+}
+
+#[test]
+fn a_torn_commit_is_dropped_whole_and_the_log_goes_on() {
+    let (dir, bytes, last) = three_commits();
+    for cut in last.clone() {
+        let mut only_the_end = bytes[..last.end].to_vec();
+        only_the_end[last.start..=cut].iter_mut().for_each(|byte| *byte = !*byte);
+        for torn in [&bytes[..cut], &only_the_end] {
+            let (mut log, records) = reopen_with(&dir, torn);
+            assert_eq!(slots(&records), [0, 1]);
+            log.commit(&[put(9, 1)]).unwrap();
+            assert_eq!(slots(&Log::open(dir.path()).unwrap().1), [0, 1, 9]);
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_anything_acknowledged_leaves_no_records_and_keeps_the_evidence() {
+    let (dir, bytes, last) = three_commits();
+    for at in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1 << (at % 8);
+        let (_, records) = reopen_with(&dir, &flipped);
+        if at < last.end {
+            assert_eq!(records, Records::default(), "a flip at {at} went unnoticed");
+            assert_eq!(fs::read(dir.path().join("log.damaged")).unwrap(), flipped);
+        } else {
+            assert_eq!(slots(&records), [0, 1, 2, 3], "the seal holds no data");
+        }
+    }
+}
+
+#[test]
+fn a_log_of_another_version_is_refused_and_left_alone() {
+    let dir = tempdir().unwrap();
+    let bytes = Salt::draw().unwrap().header_for(999);
+    fs::write(dir.path().join(LOG_FILE), &bytes).unwrap();
+    assert!(matches!(Log::open(dir.path()), Err(Error::OtherVersion { version: 999, .. })));
+    assert_eq!(fs::read(dir.path().join(LOG_FILE)).unwrap(), bytes);
+}
+
+#[test]
+fn a_commit_that_failed_can_be_made_again() {
+    let dir = tempdir().unwrap();
+    let (mut log, _) = Log::open(dir.path()).unwrap();
+    log.commit(&[put(0, 10)]).unwrap();
+    let read_only = File::open(dir.path().join(LOG_FILE)).unwrap();
+    let writable = std::mem::replace(&mut log.segment.file, read_only);
+    assert!(log.commit(&[put(1, 10)]).is_err());
+    log.segment.file = writable;
+    log.commit(&[put(1, 10)]).unwrap();
+    assert_eq!(slots(&Log::open(dir.path()).unwrap().1), [0, 1]);
+}
+
+#[test]
+fn compaction_shrinks_the_file_and_keeps_what_was_committed_meanwhile() {
+    let dir = tempdir().unwrap();
+    let (mut log, _) = Log::open(dir.path()).unwrap();
+    let salt = log.segment.salt;
+    let mut count = 0;
+    while log.segment.salt == salt {
+        log.commit(&[put(0, 100_000), Edit::Put(Key { shelf: 2, slot: count }, Bytes::new())]).unwrap();
+        count += 1;
+        while log.compaction.as_ref().is_some_and(|compaction| !compaction.is_finished()) {
+            thread::yield_now();
+        }
+    }
+    assert!(dir.path().join(LOG_FILE).metadata().unwrap().len() < SLACK / 2);
+    assert_eq!(Log::open(dir.path()).unwrap().1.shelf(2).len() as u64, count);
+}
+
+#[test]
+fn a_tail_notices_an_old_copy_of_the_same_file() {
+    let (dir, bytes, last) = three_commits();
+    let mut tail = Tail::of(dir.path());
+    assert_eq!(tail.poll().unwrap().edits.len(), 4);
+    assert_eq!(tail.poll().unwrap(), News::default());
+    fs::write(dir.path().join(LOG_FILE), &bytes[..last.start]).unwrap();
+    assert_eq!(tail.poll().unwrap(), News { afresh: true, edits: vec![put(0, 10), put(1, 10)] });
+}
+
+fn any_edit() -> impl Strategy<Value = Edit> {
+    prop_oneof![
+        3 => (0..20u64, 0..200_000usize).prop_map(|(slot, len)| put(slot, len)),
+        1 => (0..20u64, 0..20u64).prop_map(|(from, to)| Edit::Erase { shelf: 1, slots: from..to }),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(8))]
+
+    #[test]
+    fn restarts_and_a_tail_agree_with_the_edits(
+        steps in prop::collection::vec((prop::collection::vec(any_edit(), 0..4), prop::bool::weighted(0.1)), 60),
+    ) {
+        let dir = tempdir().unwrap();
+        let (mut log, _) = Log::open(dir.path()).unwrap();
+        let (mut tail, mut expected, mut tailed) = (Tail::of(dir.path()), Records::default(), Records::default());
+        for (edits, restart) in steps {
+            log.commit(&edits).unwrap();
+            expected.extend(edits);
+            if restart {
+                drop(log);
+                let records;
+                (log, records) = Log::open(dir.path()).unwrap();
+                prop_assert!(records == expected);
+            }
+            let news = tail.poll().unwrap();
+            if news.afresh {
+                tailed = Records::default();
+            }
+            tailed.extend(news.edits);
+            prop_assert!(tailed == expected);
+        }
+    }
+}

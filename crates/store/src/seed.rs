@@ -1,0 +1,33 @@
+use std::path::Path;
+
+use peer::{Key, Mark};
+use wire::{Bytes, Identity};
+
+use crate::error::{At, Error};
+use crate::{Chunks, KEY_FILE, LOG_FILE, MarkFile, PROFILE_FILE, Profile, files, log};
+
+/// A folder to be written from outside, ready for `driftmoor run`. Add its chunks with [`Chunks::seed`].
+pub struct Seed<'a> {
+    pub identity: &'a Identity,
+    pub profile: &'a Profile,
+    pub records: Vec<(Key, Bytes)>,
+    /// The directory that the peer will be given as `--marks`, and the mark to leave there.
+    pub mark: Option<(&'a Path, Mark)>,
+}
+
+impl Seed<'_> {
+    /// Does not wait for the disk.
+    pub fn write(self, folder: &Path) -> Result<(), Error> {
+        Chunks::of(folder).create_dir().at(folder)?;
+        let contents = [
+            (KEY_FILE, files::triplicate(&self.identity.secret())),
+            (PROFILE_FILE, files::triplicate(self.profile)),
+            (LOG_FILE, log::image(self.records).at(folder)?),
+        ];
+        for (name, bytes) in contents {
+            files::write(&folder.join(name), &bytes).at(folder)?;
+        }
+        let Some((marks, mark)) = self.mark else { return Ok(()) };
+        MarkFile::open(marks, self.identity.id(), folder).and_then(|file| file.keep(mark)).at(marks)
+    }
+}

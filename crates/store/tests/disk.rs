@@ -1,0 +1,83 @@
+//! A folder as a running peer uses it.
+
+use std::fs;
+use std::path::Path;
+use std::sync::mpsc::{Receiver, channel};
+
+use driftmoor_store::{Chunks, Contents, Disk, Folder, Profile, Seed};
+use peer::{Batch, Edit, Input, Key, Mark};
+use tempfile::tempdir;
+use wire::{Blob, Bytes, Hash, Identity, World};
+
+const KEY: Key = Key { shelf: 4, slot: 2 };
+
+fn seed(dir: &Path, marks: &Path) {
+    let addr = "127.0.0.1:0".parse().unwrap();
+    let world = World::new([1; 32], 2, 9);
+    let profile = Profile { world, invite: None, name: "Ada".into(), listen: addr, advertise: None, http: addr };
+    let records = vec![(KEY, "seeded".into())];
+    let identity = &Identity::from_secret([5; 32]);
+    Seed { identity, profile: &profile, records, mark: Some((marks, Mark([1; 16]))) }.write(dir).unwrap();
+}
+
+fn open(dir: &Path, marks: &Path) -> (Disk, Contents, Receiver<Input>) {
+    let folder = Folder::lock(dir).unwrap();
+    let (sender, done) = channel();
+    let peer = folder.identity().unwrap().unwrap().id();
+    let (disk, contents) = Disk::open(&folder, peer, Some(marks), move |input| drop(sender.send(input))).unwrap();
+    (disk, contents, done)
+}
+
+#[test]
+fn the_mark_follows_the_log_and_does_not_move_with_the_folder() {
+    let root = tempdir().unwrap();
+    let [dir, moved, marks] = ["dir", "moved", "marks"].map(|name| root.path().join(name));
+    seed(&dir, &marks);
+    let (disk, contents, done) = open(&dir, &marks);
+    assert_eq!((contents.records, contents.mark), (vec![(KEY, "seeded".into())], Some(Mark([1; 16]))));
+
+    let batch = |seq, value: &'static str| Batch {
+        seq,
+        edits: vec![Edit::Put(KEY, value.into())],
+        mark: Mark([seq as u8; 16]),
+    };
+    disk.write(vec![batch(1, "first"), batch(2, "second")]);
+    assert!(matches!(done.recv(), Ok(Input::Written { seq: 2 })));
+    let (_, contents, _) = open(&dir, &marks);
+    assert_eq!((contents.records, contents.mark), (vec![(KEY, "second".into())], Some(Mark([2; 16]))));
+
+    fs::rename(&dir, &moved).unwrap();
+    assert_eq!(open(&moved, &marks).1.mark, None);
+}
+
+#[test]
+fn a_damaged_chunk_reads_as_missing_and_is_removed() {
+    let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
+    seed(dir.path(), marks.path());
+    let (chunks, hash) = (Chunks::of(dir.path()), Hash::of(b"mural"));
+    chunks.seed(hash, b"murel").unwrap();
+    let (disk, contents, done) = open(dir.path(), marks.path());
+    assert_eq!(contents.chunks.len(), 1);
+    disk.read_chunk(hash);
+    assert!(matches!(done.recv(), Ok(Input::ChunkRead(_, None))));
+    assert_eq!(chunks.list().unwrap(), []);
+}
+
+#[test]
+fn a_chunk_that_cannot_be_stored_holds_up_only_itself_until_it_can() {
+    let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
+    seed(dir.path(), marks.path());
+    let (disk, _, done) = open(dir.path(), marks.path());
+    let [stuck, free] = [Bytes::from("stuck"), Bytes::from("free")];
+    let obstacle = Chunks::of(dir.path()).path(Hash::of(&stuck));
+    fs::create_dir(&obstacle).unwrap();
+
+    disk.store_chunk(Hash::of(&stuck), stuck.clone());
+    disk.read_chunk(Hash::of(&stuck));
+    disk.store_chunk(Hash::of(&free), free.clone());
+    assert!(matches!(done.recv(), Ok(Input::ChunkStored(hash)) if hash == Hash::of(&free)));
+
+    fs::remove_dir(&obstacle).unwrap();
+    assert!(matches!(done.recv(), Ok(Input::ChunkStored(hash)) if hash == Hash::of(&stuck)));
+    assert!(matches!(done.recv(), Ok(Input::ChunkRead(_, Some(Blob::Bytes(bytes)))) if bytes == stuck));
+}
