@@ -1,0 +1,187 @@
+//! Begins and ends each kind of `[[event]]`. Faults may overlap: a peer is well again when the last one has ended.
+
+use std::time::Duration;
+
+use wire::Time;
+
+use super::roster::Process;
+use super::who::share_of;
+use super::{Arrival, Crowd, Director, Groups, Occasion, Order, Task};
+use crate::scenario::{Degradation, DiskFate, Event, Kind, Offset};
+use crate::{Conditions, Cut, CutId, PeerNo, Shape, dice};
+
+/// Something that changes a peer's [`Conditions`] for a while.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Affliction {
+    /// A crowd's host has this uplink, be it better or worse than its own.
+    Uplink(f64),
+    Degraded(Degradation),
+    DiskFull,
+    Clock(Offset, f64),
+}
+
+impl Director {
+    pub(super) fn begin(&mut self, index: usize, round: u64, groups: &dyn Groups) {
+        let population = self.population.clone();
+        let scenario = population.scenario();
+        let event = &scenario.events[index];
+        let occasion = Occasion(dice::hash(scenario.seed, event.kind.name(), &[index as u64, round]));
+        let who = event.kind.who().map(|who| self.choose(who, occasion, groups)).unwrap_or_default();
+        let end = self.end_of(event, self.now);
+        if !matches!(event.kind, Kind::Crowd { .. }) {
+            self.orders.push(Order::Began { event: index, crowd: None });
+        }
+        match event.kind {
+            Kind::Logoff { over, silent, .. } => {
+                let silent = silent.unwrap_or(scenario.churn.silent);
+                for (at, peer) in spread(self.now, over.0, who.len()).zip(who) {
+                    self.plan_unless_settled(at, Task::Logoff { peer: Some(peer), silent });
+                    self.plan_unless_settled(self.end_of(event, at), Task::Arrive);
+                }
+            }
+            Kind::Login { share, over } => {
+                let silent = scenario.churn.silent;
+                for at in spread(self.now, over.0, share_of(share, scenario.peers.online as usize)) {
+                    self.plan_unless_settled(at, Task::Arrive);
+                    self.plan_unless_settled(self.end_of(event, at), Task::Logoff { peer: None, silent });
+                }
+            }
+            Kind::Crowd { players, over, actions_per_s, host_uplink_mbit } => {
+                let end = self.end_of(event, self.now + over.0);
+                let crowd = self.call_crowd(players, over.0, actions_per_s, end);
+                self.orders.push(Order::Began { event: index, crowd: Some(crowd.cell) });
+                if let Some(mbit) = host_uplink_mbit {
+                    self.afflict(&groups.group(crowd.cell).voters, Affliction::Uplink(mbit), occasion, end);
+                }
+            }
+            Kind::Crash { disk, .. } => who.into_iter().for_each(|peer| self.crash(peer, disk, end)),
+            Kind::Pause { .. } => who.into_iter().for_each(|peer| self.pause(peer, end)),
+            Kind::Partition { direction, links, .. } => {
+                self.cut(Cut::new(CutId(occasion.0), Shape::Partition(direction), links, &who), end);
+            }
+            Kind::Flaky { links, .. } => self.cut(Cut::new(CutId(occasion.0), Shape::Flaky, links, &who), end),
+            Kind::Degrade { to, .. } => self.afflict(&who, Affliction::Degraded(to), occasion, end),
+            Kind::DiskFull { .. } => self.afflict(&who, Affliction::DiskFull, occasion, end),
+            Kind::Clock { offset, rate, .. } => self.afflict(&who, Affliction::Clock(offset, rate), occasion, end),
+        }
+        if let Some(again) = event.every.map(|every| self.now + every.0)
+            && event.until.is_none_or(|until| again <= scenario.timed_from() + until.0)
+        {
+            self.plan_unless_settled(again, Task::Event { index, round: round + 1 });
+        }
+    }
+
+    fn end_of(&self, event: &Event, from: Time) -> Time {
+        event.lasts.map_or(Time::NEVER, |lasts| from + lasts.0).min(self.population.scenario().settles_at())
+    }
+
+    fn crash(&mut self, peer: PeerNo, disk: DiskFate, end: Time) {
+        self.roster[peer].process = match self.roster[peer].process {
+            Process::Crashed { since, until } => Process::Crashed { since, until: until.max(end) },
+            _ => Process::Crashed { since: self.now, until: end },
+        };
+        self.orders.push(Order::Crash { peer, disk });
+        self.plan(end, Task::Restart(peer));
+    }
+
+    pub(super) fn restart(&mut self, peer: PeerNo) {
+        if matches!(self.roster[peer].process, Process::Crashed { until, .. } if until <= self.now) {
+            self.start(peer, Arrival::Restarted);
+        }
+    }
+
+    fn pause(&mut self, peer: PeerNo, end: Time) {
+        match self.roster[peer].process {
+            Process::Running => self.orders.push(Order::Pause(peer)),
+            Process::Paused { until } if until < end => {}
+            _ => return,
+        }
+        self.roster[peer].process = Process::Paused { until: end };
+        self.plan(end, Task::Resume(peer));
+    }
+
+    pub(super) fn resume(&mut self, peer: PeerNo) {
+        if matches!(self.roster[peer].process, Process::Paused { until } if until <= self.now) {
+            self.roster[peer].process = Process::Running;
+            self.orders.push(Order::Resume(peer));
+        }
+    }
+
+    fn cut(&mut self, cut: Cut, end: Time) {
+        self.plan(end, Task::Mend(cut.id));
+        self.orders.push(Order::Cut(cut));
+    }
+
+    fn afflict(&mut self, who: &[PeerNo], affliction: Affliction, occasion: Occasion, end: Time) {
+        for &peer in who {
+            self.roster[peer].afflictions.push((occasion, affliction));
+            self.order_conditions(peer);
+            self.plan(end, Task::Heal(peer, occasion));
+        }
+    }
+
+    pub(super) fn heal(&mut self, peer: PeerNo, occasion: Occasion) {
+        self.roster[peer].afflictions.retain(|(cause, _)| *cause != occasion);
+        self.order_conditions(peer);
+    }
+
+    fn order_conditions(&mut self, peer: PeerNo) {
+        let mut conditions = Conditions::sound(&self.population.traits(peer));
+        let afflictions = &mut self.roster[peer].afflictions;
+        // A degraded link must stay degraded when a crowd sets its rate.
+        afflictions.sort_by_key(|(_, affliction)| !matches!(affliction, Affliction::Uplink(_)));
+        for (_, affliction) in afflictions {
+            match *affliction {
+                Affliction::Uplink(mbit) => conditions.uplink_mbit = mbit,
+                Affliction::Degraded(to) => conditions.degrade(&to),
+                Affliction::DiskFull => conditions.disk_full = true,
+                Affliction::Clock(offset, rate) => {
+                    conditions.clock_offset.micros = conditions.clock_offset.micros.saturating_add(offset.micros);
+                    conditions.clock_rate = rate;
+                }
+            }
+        }
+        self.orders.push(Order::Condition { peer, conditions });
+    }
+
+    /// Each crowd gets the least popular cell that no earlier one had.
+    fn call_crowd(&mut self, players: u32, over: Duration, actions_per_s: Option<f64>, end: Time) -> Crowd {
+        let (index, ranked) = (self.crowds.len(), self.population.popularity().ranked());
+        let crowd = Crowd {
+            cell: ranked[ranked.len() - 1 - index % ranked.len()],
+            actions_per_s: actions_per_s.unwrap_or(self.population.scenario().players.actions_per_s),
+        };
+        self.crowds.push(Some(crowd));
+        self.latest_crowd = Some(crowd.cell);
+        for at in spread(self.now, over, (players as usize).min(self.roster.members().len())) {
+            self.plan_unless_settled(at, Task::Gather { crowd: index });
+        }
+        self.plan(end, Task::Disperse { crowd: index });
+        crowd
+    }
+
+    /// Sends one more player to a crowd.
+    pub(super) fn gather(&mut self, index: usize) {
+        let rng = &mut dice::rng(self.seed(), "crowd", &[index as u64, self.now.0]);
+        if let Some(crowd) = self.crowds[index]
+            && let Some(peer) = self.roster.draw(rng, |life| life.crowd.is_none())
+        {
+            self.roster[peer].crowd = Some(index);
+            self.orders.push(Order::Gather { peer, crowd: Some(crowd) });
+        }
+    }
+
+    pub(super) fn disperse(&mut self, index: usize) {
+        for peer in self.roster.members().to_vec() {
+            if self.roster[peer].crowd.take_if(|crowd| *crowd == index).is_some() {
+                self.orders.push(Order::Gather { peer, crowd: None });
+            }
+        }
+        self.orders.extend(self.crowds[index].take().map(|crowd| Order::Dispersed(crowd.cell)));
+    }
+}
+
+/// `count` moments, evenly over a span.
+fn spread(from: Time, over: Duration, count: usize) -> impl Iterator<Item = Time> {
+    (0..count).map(move |n| from + over.mul_f64(n as f64 / count as f64))
+}

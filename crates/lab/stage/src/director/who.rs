@@ -1,0 +1,54 @@
+//! Resolves an event's `who` at the moment when it happens.
+
+use super::{Director, Group, Groups, Occasion};
+use crate::scenario::{Amount, CellChoice, Pool, Who};
+use crate::{PeerNo, dice};
+
+impl Director {
+    /// The chosen peers, in an order that has nothing to do with their numbers.
+    pub(super) fn choose(&self, who: &Who, occasion: Occasion, groups: &dyn Groups) -> Vec<PeerNo> {
+        let running = || self.roster.members().iter().copied().filter(|peer| self.roster[*peer].has_process());
+        let groups = self.groups_of(who, groups);
+        let mut pool: Vec<PeerNo> = match &who.of {
+            Pool::Peers | Pool::Oldest => running().collect(),
+            Pool::Region(name) => {
+                let regions = &self.population.scenario().network.regions;
+                running().filter(|peer| regions[self.population.traits(*peer).region].name == *name).collect()
+            }
+            Pool::Coordinators => groups.iter().filter_map(|group| group.coordinator).collect(),
+            Pool::Hosts => groups.iter().flat_map(|group| group.voters.clone()).collect(),
+            Pool::Followers => (groups.iter())
+                .flat_map(|group| group.voters.iter().copied().filter(|voter| Some(*voter) != group.coordinator))
+                .collect(),
+        };
+        pool.retain(|peer| self.roster.get(*peer).is_some_and(|life| life.is_member()));
+        pool.sort_by_cached_key(|peer| (dice::mix(occasion.0, peer.0.into()), *peer));
+        pool.dedup();
+        if who.of == Pool::Oldest {
+            pool.sort_by(|a, b| self.roster[*a].since_s.total_cmp(&self.roster[*b].since_s));
+        }
+        let voters = groups.first().map_or(0, |group| group.voters.len());
+        pool.truncate(match who.amount {
+            Amount::Share(share) => share_of(share, pool.len()),
+            Amount::Count(count) => count as usize,
+            Amount::Minority => voters.saturating_sub(1) / 2,
+            Amount::Majority => voters / 2 + 1,
+        });
+        pool
+    }
+
+    fn groups_of(&self, who: &Who, groups: &dyn Groups) -> Vec<Group> {
+        let cells = match (&who.of, who.cell) {
+            (Pool::Peers | Pool::Oldest | Pool::Region(_), _) => Vec::new(),
+            (_, None) => groups.occupied(),
+            (_, Some(CellChoice::Popular(rank))) => vec![self.population.popularity().ranked()[rank as usize - 1]],
+            (_, Some(CellChoice::Crowd)) => self.latest_crowd.into_iter().collect(),
+        };
+        cells.into_iter().map(|cell| groups.group(cell)).collect()
+    }
+}
+
+/// Rounded, but never to nobody: an event must not vanish from a small world.
+pub(super) fn share_of(share: f64, all: usize) -> usize {
+    ((share * all as f64).round() as usize).max(usize::from(share > 0.0))
+}

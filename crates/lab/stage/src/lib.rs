@@ -1,0 +1,18 @@
+//! All that a simulated run and a live one share. Nothing here does I/O or reads a clock.
+//!
+//! A [`Scenario`] is read from a file. Its [`Population`] says who every peer is, and its [`Director`] what happens
+//! to them and when. Their packets pass through a [`HomeLink`] each.
+//!
+//! Every [`wire::Time`] in this crate counts from the start of the run, warm-up included. Every random draw is keyed
+//! by the seed and by what it is for (see [`dice`]), so machines that never talk still agree on the whole play.
+
+pub mod dice;
+mod director;
+mod net;
+mod population;
+pub mod scenario;
+
+pub use director::{Arrival, Crowd, Director, GRACE, Group, Groups, Order};
+pub use net::{Conditions, Copies, Cut, CutId, Cuts, Endpoint, HomeLink, Path, Router, Shape, UDP_OVERHEAD};
+pub use population::{PeerNo, Place, Popularity, Population, Traits};
+pub use scenario::{BadScenario, Overrides, Scenario};

@@ -1,0 +1,182 @@
+//! Who the peers are and where their players like to be, all as functions of the seed.
+
+use std::f64::consts::TAU;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Identity, Rng, World};
+
+use crate::scenario::{Nat, Shares};
+use crate::{Scenario, dice};
+
+/// The lab's name for a peer. Those online at the start come first, then newcomers in order of arrival.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PeerNo(pub u32);
+
+impl PeerNo {
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl fmt::Display for PeerNo {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p{}", self.0)
+    }
+}
+
+/// Where a peer is on the network.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Place {
+    pub x_ms: f64,
+    pub y_ms: f64,
+    pub last_mile_ms: f64,
+}
+
+/// A peer's home, when nothing is wrong with it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Traits {
+    pub place: Place,
+    /// An index into the scenario's regions.
+    pub region: usize,
+    pub uplink_mbit: f64,
+    pub downlink_mbit: f64,
+    pub fsync: Duration,
+    pub nat: Nat,
+}
+
+/// Everybody who may ever take part in one run. It is cheap to clone.
+#[derive(Clone)]
+pub struct Population {
+    scenario: Arc<Scenario>,
+    world: World,
+    popularity: Arc<Popularity>,
+}
+
+impl Population {
+    pub fn new(scenario: &Scenario) -> Self {
+        let mut rng = dice::rng(scenario.seed, "world", &[]);
+        let world = World::new(secret(&mut rng), rng.u64(..) >> 11, scenario.cells());
+        let popularity = Arc::new(Popularity::new(world.cells, scenario.players.zipf, &mut rng));
+        Self { scenario: Arc::new(scenario.clone()), world, popularity }
+    }
+
+    pub fn scenario(&self) -> &Scenario {
+        &self.scenario
+    }
+
+    pub fn world(&self) -> &World {
+        &self.world
+    }
+
+    pub fn popularity(&self) -> &Popularity {
+        &self.popularity
+    }
+
+    /// The peers that make up the steady population at the start.
+    pub fn first(&self) -> impl Iterator<Item = PeerNo> + use<> {
+        (0..self.scenario.peers.online).map(PeerNo)
+    }
+
+    /// A generator for one purpose of one peer's.
+    pub fn rng(&self, purpose: &str, peer: PeerNo) -> Rng {
+        dice::rng(self.scenario.seed, purpose, &[peer.0.into()])
+    }
+
+    pub fn identity(&self, peer: PeerNo) -> Identity {
+        Identity::from_secret(secret(&mut self.rng("identity", peer)))
+    }
+
+    pub fn name(&self, peer: PeerNo) -> String {
+        peer.to_string()
+    }
+
+    /// The cell that this peer's player strays from and drifts back to.
+    pub fn haunt(&self, peer: PeerNo) -> CellId {
+        self.popularity.draw(&mut self.rng("haunt", peer))
+    }
+
+    pub fn traits(&self, peer: PeerNo) -> Traits {
+        let Scenario { peers, network, .. } = &*self.scenario;
+        let rng = &mut self.rng("traits", peer);
+        let region = dice::weighted(rng, network.regions.iter().map(|region| region.share));
+        let disc = &network.regions[region];
+        let (radius, angle) = (disc.radius_ms * rng.f64().sqrt(), TAU * rng.f64());
+        let (least, most) = network.last_mile_ms;
+        Traits {
+            place: Place {
+                x_ms: disc.x_ms + radius * angle.cos(),
+                y_ms: disc.y_ms + radius * angle.sin(),
+                last_mile_ms: least + (most - least) * rng.f64(),
+            },
+            region,
+            uplink_mbit: one_of(rng, &peers.uplink_mbit),
+            downlink_mbit: one_of(rng, &peers.downlink_mbit),
+            fsync: dice::seconds(one_of(rng, &peers.fsync_ms) / 1e3),
+            nat: one_of(rng, &peers.nat),
+        }
+    }
+}
+
+fn secret(rng: &mut Rng) -> [u8; 32] {
+    std::array::from_fn(|_| rng.u8(..))
+}
+
+fn one_of<T: Copy>(rng: &mut Rng, pairs: &Shares<T>) -> T {
+    pairs[dice::weighted(rng, pairs.iter().map(|pair| pair.0))].1
+}
+
+/// The cells in order of popularity, which falls as a power of the rank (Zipf's law).
+pub struct Popularity {
+    ranked: Vec<CellId>,
+    /// The weights of all ranks up to each.
+    running_total: Vec<f64>,
+}
+
+impl Popularity {
+    fn new(cells: u32, zipf: f64, rng: &mut Rng) -> Self {
+        let mut ranked: Vec<_> = (0..cells).map(CellId).collect();
+        rng.shuffle(&mut ranked);
+        let running_total = (1..=cells).scan(0.0, |total, rank| {
+            *total += f64::from(rank).powf(-zipf);
+            Some(*total)
+        });
+        Self { ranked, running_total: running_total.collect() }
+    }
+
+    /// The most popular first.
+    pub fn ranked(&self) -> &[CellId] {
+        &self.ranked
+    }
+
+    fn draw(&self, rng: &mut Rng) -> CellId {
+        let point = rng.f64() * self.running_total[self.ranked.len() - 1];
+        self.ranked[self.running_total.partition_point(|total| *total < point)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_busiest_cells_of_the_default_world_hold_about_315_195_and_145_players() {
+        let population = Population::new(&Scenario::default());
+        for (cell, expected) in population.popularity().ranked().iter().zip([315, 195, 145]) {
+            let players = (0..2_000_000).filter(|peer| population.haunt(PeerNo(*peer)) == *cell).count() / 50;
+            assert!(players.abs_diff(expected) < expected / 20, "{players} players, not {expected}");
+        }
+    }
+
+    #[test]
+    fn traits_come_in_their_shares_and_peers_lie_evenly_in_their_disc() {
+        let population = Population::new(&Scenario::default());
+        let share = |test: fn(Traits) -> bool| {
+            population.first().filter(|peer| test(population.traits(*peer))).count() as f64 / 40_000.0
+        };
+        assert!((share(|traits| traits.uplink_mbit == 3.0) - 0.10).abs() < 0.01);
+        assert!((share(|traits| traits.place.x_ms.hypot(traits.place.y_ms) < 10.0) - 0.25).abs() < 0.01);
+    }
+}

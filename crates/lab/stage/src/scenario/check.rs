@@ -1,0 +1,117 @@
+//! Refuses values that parse but mean nothing, each by the name of its key.
+
+use std::ops::RangeInclusive;
+
+use super::{Amount, BadScenario, CellChoice, Event, Kind, Pool, Scenario, Session};
+
+type Checked = Result<(), String>;
+
+const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+const AMOUNT: RangeInclusive<f64> = 0.0..=1e9;
+const MBIT: RangeInclusive<f64> = 0.001..=1e6;
+const RATE: RangeInclusive<f64> = 0.0..=1e4;
+
+impl Scenario {
+    pub fn check(&self) -> Result<(), BadScenario> {
+        self.check_population().map_err(BadScenario)?;
+        for (index, event) in self.events.iter().enumerate() {
+            self.check_event(event).map_err(|why| BadScenario(format!("event {}: {why}", index + 1)))?;
+        }
+        match self.expect.iter().find(|(_, bound)| bound.min.is_none() && bound.max.is_none()) {
+            Some((field, _)) => Err(BadScenario(format!("`expect.\"{field}\"` needs a `min` or a `max`"))),
+            None => Ok(()),
+        }
+    }
+
+    fn check_population(&self) -> Checked {
+        let Self { world, peers, network, churn, players, .. } = self;
+        within("world.cells_per_peer", [world.cells_per_peer], 1e-6..=1e6)?;
+        within("world.cell_kb", [world.cell_kb], AMOUNT)?;
+        within("world.cell_kb_sigma", [world.cell_kb_sigma], 0.0..=10.0)?;
+        within("world.view_kb", [world.view_kb], 0.0..=1000.0)?;
+        within("peers.online", [f64::from(peers.online)], 1.0..=1e6)?;
+        within("peers.online x world.cells_per_peer", [f64::from(self.cells())], 1.0..=1e8)?;
+        for (key, pairs, range) in [
+            ("peers.uplink_mbit", &peers.uplink_mbit, MBIT),
+            ("peers.downlink_mbit", &peers.downlink_mbit, MBIT),
+            ("peers.fsync_ms", &peers.fsync_ms, AMOUNT),
+        ] {
+            shares(key, pairs.iter().map(|pair| pair.0))?;
+            within(key, pairs.iter().map(|pair| pair.1), range)?;
+        }
+        within("peers.queue_ms", [peers.queue_ms], AMOUNT)?;
+        shares("peers.nat", peers.nat.iter().map(|pair| pair.0))?;
+        shares("network.regions", network.regions.iter().map(|region| region.share))?;
+        for region in &network.regions {
+            within("network.regions: x_ms, y_ms", [region.x_ms, region.y_ms], -1e6..=1e6)?;
+            within("network.regions: radius_ms", [region.radius_ms], AMOUNT)?;
+        }
+        within("network.last_mile_ms", [network.last_mile_ms.1], AMOUNT)?;
+        within("network.last_mile_ms", [network.last_mile_ms.0], 0.0..=network.last_mile_ms.1)?;
+        within("network.jitter_ms", [network.jitter_ms], AMOUNT)?;
+        within("network.loss", [network.loss], SHARE)?;
+        if matches!(churn.median_session, Session::Median(median) if median.as_millis() == 0) {
+            return Err("`churn.median_session` must be longer than nothing; \"never\" turns churn off".into());
+        }
+        within("churn.shape", [churn.shape], 0.05..=100.0)?;
+        within("churn.silent", [churn.silent], SHARE)?;
+        within("churn.returning", [churn.returning], SHARE)?;
+        within("players.actions_per_s", [players.actions_per_s], RATE)?;
+        within("players.zipf", [players.zipf], 0.0..=100.0)?;
+        shares("players.mix", players.mix.shares().into_iter())
+    }
+
+    fn check_event(&self, event: &Event) -> Checked {
+        if event.every.is_some_and(|every| every.0.as_millis() == 0) {
+            return Err("`every` must be longer than nothing".into());
+        }
+        if let Some(who) = event.kind.who() {
+            if let Amount::Share(share) = who.amount {
+                within("who.share", [share], SHARE)?;
+            }
+            if let Pool::Region(name) = &who.of
+                && !self.network.regions.iter().any(|region| region.name == *name)
+            {
+                return Err(format!("`who.of` names the region \"{name}\", which `network.regions` lacks"));
+            }
+            match who.cell {
+                Some(CellChoice::Popular(rank)) => within("who.cell", [rank.into()], 1.0..=self.cells().into())?,
+                Some(CellChoice::Crowd) if !self.events.iter().any(|e| matches!(e.kind, Kind::Crowd { .. })) => {
+                    return Err("`who.cell` is \"crowd\", but no event gathers one".into());
+                }
+                _ => {}
+            }
+        }
+        match event.kind {
+            Kind::Logoff { silent, .. } => within("silent", silent, SHARE),
+            Kind::Login { share, .. } => within("share", [share], 0.0..=1e4),
+            Kind::Crowd { actions_per_s, host_uplink_mbit, .. } => {
+                within("actions_per_s", actions_per_s, RATE)?;
+                within("host_uplink_mbit", host_uplink_mbit, MBIT)
+            }
+            Kind::Partition { links, .. } | Kind::Flaky { links, .. } => within("links", [links], SHARE),
+            Kind::Degrade { to, .. } => {
+                within("uplink_mbit", to.uplink_mbit, MBIT)?;
+                within("delay_ms", to.delay_ms, AMOUNT)?;
+                within("fsync_ms", to.fsync_ms, AMOUNT)?;
+                within("loss", to.loss, SHARE)?;
+                within("duplicate", to.duplicate, SHARE)?;
+                within("reorder", to.reorder, SHARE)
+            }
+            Kind::Clock { rate, .. } => within("rate", [rate], 0.001..=1000.0),
+            Kind::Crash { .. } | Kind::Pause { .. } | Kind::DiskFull { .. } => Ok(()),
+        }
+    }
+}
+
+fn within(key: &str, values: impl IntoIterator<Item = f64>, range: RangeInclusive<f64>) -> Checked {
+    match values.into_iter().find(|value| !range.contains(value)) {
+        Some(value) => Err(format!("`{key}` is {value}, and must be from {} to {}", range.start(), range.end())),
+        None => Ok(()),
+    }
+}
+
+fn shares(key: &str, shares: impl Iterator<Item = f64> + Clone) -> Checked {
+    within(key, shares.clone(), AMOUNT)?;
+    if shares.sum::<f64>() > 0.0 { Ok(()) } else { Err(format!("`{key}` needs a share above 0")) }
+}

@@ -1,0 +1,134 @@
+//! What goes wrong, when, and to whom.
+
+use serde::{Deserialize, Serialize};
+
+use super::table::EventTable;
+use super::{Offset, Span};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "EventTable", into = "EventTable")]
+pub struct Event {
+    /// From the end of the warm-up.
+    pub at: Span,
+    /// Written `for`. Without it, the event lasts until the run settles.
+    pub lasts: Option<Span>,
+    pub every: Option<Span>,
+    pub until: Option<Span>,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Kind {
+    Logoff { who: Who, over: Span, silent: Option<f64> },
+    Login { share: f64, over: Span },
+    Crowd { players: u32, over: Span, actions_per_s: Option<f64>, host_uplink_mbit: Option<f64> },
+    Crash { who: Who, disk: DiskFate },
+    Pause { who: Who },
+    Partition { who: Who, direction: Direction, links: f64 },
+    Flaky { who: Who, links: f64 },
+    Degrade { who: Who, to: Degradation },
+    DiskFull { who: Who },
+    Clock { who: Who, offset: Offset, rate: f64 },
+}
+
+/// What a crashed peer finds when it starts again. All but `Kept` are reboots too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskFate {
+    #[default]
+    Kept,
+    UnsyncedLost,
+    /// Only the key is left.
+    Empty,
+    /// As when the run began, or the peer arrived.
+    Old,
+    /// Flipped bits.
+    Corrupt,
+}
+
+/// Which packets a partition stops, as seen by those who are cut off.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Both,
+    In,
+    Out,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Degradation {
+    pub uplink_mbit: Option<f64>,
+    pub delay_ms: Option<f64>,
+    pub fsync_ms: Option<f64>,
+    pub loss: Option<f64>,
+    pub duplicate: Option<f64>,
+    pub reorder: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Who {
+    pub of: Pool,
+    pub cell: Option<CellChoice>,
+    pub amount: Amount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Pool {
+    Peers,
+    Coordinators,
+    Hosts,
+    Followers,
+    Oldest,
+    Region(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CellChoice {
+    /// The most popular cell is the first.
+    Popular(u32),
+    /// The latest crowd's.
+    Crowd,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Amount {
+    Share(f64),
+    Count(u32),
+    /// The largest minority of the cell's group.
+    Minority,
+    /// Its smallest majority.
+    Majority,
+}
+
+impl Kind {
+    /// As a file writes it.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Logoff { .. } => "logoff",
+            Self::Login { .. } => "login",
+            Self::Crowd { .. } => "crowd",
+            Self::Crash { .. } => "crash",
+            Self::Pause { .. } => "pause",
+            Self::Partition { .. } => "partition",
+            Self::Flaky { .. } => "flaky",
+            Self::Degrade { .. } => "degrade",
+            Self::DiskFull { .. } => "disk_full",
+            Self::Clock { .. } => "clock",
+        }
+    }
+
+    pub fn who(&self) -> Option<&Who> {
+        match self {
+            Self::Login { .. } | Self::Crowd { .. } => None,
+            Self::Logoff { who, .. }
+            | Self::Crash { who, .. }
+            | Self::Pause { who }
+            | Self::Partition { who, .. }
+            | Self::Flaky { who, .. }
+            | Self::Degrade { who, .. }
+            | Self::DiskFull { who }
+            | Self::Clock { who, .. } => Some(who),
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! A scenario file: a population, its network, what its players do and what goes wrong. See `docs/SCENARIOS.md`.
+
+mod check;
+mod event;
+mod span;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use event::{Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Pool, Who};
+use serde::{Deserialize, Serialize};
+pub use span::{Offset, Session, Span};
+use wire::Time;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadScenario(pub String);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub about: String,
+    pub seed: u64,
+    /// Checked for promises, but not timed.
+    pub warmup: Span,
+    pub duration: Span,
+    /// Faults are healed, nobody acts or leaves, and then every cell is audited.
+    pub settle: Span,
+    pub world: World,
+    pub peers: Peers,
+    pub network: Network,
+    pub churn: Churn,
+    pub players: Players,
+    #[serde(rename = "event", skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<Event>,
+    /// Bounds on the report's fields, by their dotted names.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub expect: BTreeMap<String, Bound>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct World {
+    pub cells_per_peer: f64,
+    pub cell_kb: f64,
+    pub cell_kb_sigma: f64,
+    pub view_kb: f64,
+    pub start: Start,
+}
+
+/// How the world comes to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Start {
+    /// Every cell is on its hosts' disks when the run begins.
+    Seeded,
+    /// Peer 0 founds an empty world, and the others are invited during the first half of the warm-up.
+    Founded,
+}
+
+/// `[share, value]` pairs.
+pub type Shares<T> = Vec<(f64, T)>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Peers {
+    pub online: u32,
+    pub uplink_mbit: Shares<f64>,
+    pub downlink_mbit: Shares<f64>,
+    pub queue_ms: f64,
+    pub fsync_ms: Shares<f64>,
+    pub nat: Shares<Nat>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Nat {
+    Open,
+    /// One outside port for all destinations, open only to those that were sent to.
+    Cone,
+    /// Another outside port for each destination.
+    Symmetric,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    pub regions: Vec<Region>,
+    pub last_mile_ms: (f64, f64),
+    pub jitter_ms: f64,
+    pub loss: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Region {
+    pub name: String,
+    pub share: f64,
+    pub x_ms: f64,
+    pub y_ms: f64,
+    pub radius_ms: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Churn {
+    pub median_session: Session,
+    pub shape: f64,
+    pub silent: f64,
+    pub returning: f64,
+    pub min_offline: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Players {
+    pub actions_per_s: f64,
+    pub zipf: f64,
+    pub mix: Mix,
+}
+
+/// The share of each kind of action. A kind that a file's mix leaves out has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Mix {
+    pub walk: f64,
+    pub gather: f64,
+    pub craft: f64,
+    pub build: f64,
+    pub trade: f64,
+    pub say: f64,
+    pub cross: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bound {
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+}
+
+/// What the command line changes in a file.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    pub peers: Option<u32>,
+    pub seed: Option<u64>,
+    pub duration: Option<Span>,
+    pub cell_kb: Option<f64>,
+}
+
+impl Scenario {
+    pub fn parse(text: &str, overrides: Overrides) -> Result<Self, BadScenario> {
+        let mut scenario: Self = toml::from_str(text).map_err(|error| BadScenario(error.to_string()))?;
+        scenario.peers.online = overrides.peers.unwrap_or(scenario.peers.online);
+        scenario.seed = overrides.seed.unwrap_or(scenario.seed);
+        scenario.duration = overrides.duration.unwrap_or(scenario.duration);
+        scenario.world.cell_kb = overrides.cell_kb.unwrap_or(scenario.world.cell_kb);
+        scenario.check()?;
+        Ok(scenario)
+    }
+
+    /// A file that parses to this scenario.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a scenario is plain data")
+    }
+
+    pub fn cells(&self) -> u32 {
+        ((f64::from(self.peers.online) * self.world.cells_per_peer).round() as u32).max(1)
+    }
+
+    /// When the warm-up ends. An event's `at` counts from here.
+    pub fn timed_from(&self) -> Time {
+        Time(0) + self.warmup.0
+    }
+
+    pub fn settles_at(&self) -> Time {
+        self.timed_from() + self.duration.0
+    }
+
+    pub fn ends_at(&self) -> Time {
+        self.settles_at() + self.settle.0
+    }
+
+    /// Whether any peer may be restarted from a copy of its first disk, which must then be kept.
+    pub fn needs_old_disks(&self) -> bool {
+        self.events.iter().any(|event| matches!(event.kind, Kind::Crash { disk: DiskFate::Old, .. }))
+    }
+}
+
+impl Mix {
+    /// In the order of the fields.
+    pub fn shares(&self) -> [f64; 7] {
+        [self.walk, self.gather, self.craft, self.build, self.trade, self.say, self.cross]
+    }
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            about: String::new(),
+            seed: 1,
+            warmup: Span::secs(60),
+            duration: Span::secs(600),
+            settle: Span::secs(120),
+            world: World::default(),
+            peers: Peers::default(),
+            network: Network::default(),
+            churn: Churn::default(),
+            players: Players::default(),
+            events: Vec::new(),
+            expect: BTreeMap::new(),
+        }
+    }
+}
+
+impl Default for World {
+    fn default() -> Self {
+        Self { cells_per_peer: 5.0, cell_kb: 2000.0, cell_kb_sigma: 0.3, view_kb: 16.0, start: Start::Seeded }
+    }
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self {
+            online: 40_000,
+            uplink_mbit: vec![(0.10, 3.0), (0.80, 10.0), (0.10, 17.0)],
+            downlink_mbit: vec![(1.0, 50.0)],
+            queue_ms: 200.0,
+            fsync_ms: vec![(0.85, 3.0), (0.15, 25.0)],
+            nat: vec![(1.0, Nat::Open)],
+        }
+    }
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self { regions: vec![Region::default()], last_mile_ms: (3.0, 12.0), jitter_ms: 2.0, loss: 0.001 }
+    }
+}
+
+impl Default for Region {
+    fn default() -> Self {
+        Self { name: "home".into(), share: 1.0, x_ms: 0.0, y_ms: 0.0, radius_ms: 20.0 }
+    }
+}
+
+impl Default for Churn {
+    fn default() -> Self {
+        Self {
+            median_session: Session::Median(Duration::from_secs(45 * 60)),
+            shape: 1.0,
+            silent: 0.6,
+            returning: 0.0,
+            min_offline: Span::secs(600),
+        }
+    }
+}
+
+impl Default for Players {
+    fn default() -> Self {
+        let mix = Mix { walk: 0.55, gather: 0.20, craft: 0.06, build: 0.04, trade: 0.05, say: 0.07, cross: 0.03 };
+        Self { actions_per_s: 1.0, zipf: 0.7, mix }
+    }
+}
