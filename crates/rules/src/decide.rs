@@ -17,7 +17,6 @@ pub(crate) struct Turn<'a> {
     cell: &'a Cell,
     view: &'a View,
     tick: Tick,
-    player: PlayerId,
     who: Slot,
     at: Spot,
     satchel: &'a Satchel,
@@ -29,7 +28,7 @@ impl<'a> Turn<'a> {
         let who = cell.slot_of(player).ok_or(Breach::NotHere)?;
         let at = view.figure(who).ok_or(Breach::NotHere)?.walk.at(tick);
         let satchel = cell.as_satchel(player).ok_or(Breach::NotHere)?;
-        Ok(Self { cell, view, tick, player, who, at, satchel })
+        Ok(Self { cell, view, tick, who, at, satchel })
     }
 
     /// An event's `sealed` is left empty, for the cell to fill in when it writes the page.
@@ -122,7 +121,7 @@ impl<'a> Turn<'a> {
 
     fn accept(&self, from: Slot, id: OfferId) -> Result<Event, Breach> {
         let offer = self.view.offer(from, self.tick).filter(|offer| offer.id == id).ok_or(Breach::NoSuchOffer)?;
-        require(from != self.who && offer.is_for(self.player), Breach::NotYourOffer)?;
+        require(from != self.who && offer.is_for(self.who), Breach::NotYourOffer)?;
         // The offerer still has these, or the offer would have been withdrawn.
         let got = offer.give.clone();
         let gave = self.satchel.pick(&offer.want, 0).ok_or(Breach::MissingItems)?;

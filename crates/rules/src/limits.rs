@@ -20,7 +20,7 @@ pub const ISLAND_RADIUS: i32 = 100;
 /// Ticks that a bare node needs to regrow in full.
 pub const REGROW_TICKS: u64 = 600;
 /// What a full node yields for each avatar present. Yield grows with the crowd, so a festival never starves.
-pub const YIELD_PER_AVATAR: u64 = 6;
+pub const YIELD_PER_AVATAR: u64 = 10;
 
 /// Items on the ground. One more, and the wind takes the oldest.
 pub const MAX_LITTER: usize = 24;

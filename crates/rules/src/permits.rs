@@ -33,7 +33,7 @@ impl View {
                 require(figure.walk.since <= tick, "time ran backward")?;
                 require(distinct(event.parted_with()), "one item was spent twice")?;
                 require(!event.parted_with().iter().any(|item| self.shows(item.id)), "an item was in two places")?;
-                self.permits_deed(tick, figure.player, event)
+                self.permits_deed(tick, event)
             }
         }
     }
@@ -45,7 +45,7 @@ impl View {
         on_land(at)
     }
 
-    fn permits_deed(&self, tick: Tick, actor: PlayerId, event: &Event) -> Verdict {
+    fn permits_deed(&self, tick: Tick, event: &Event) -> Verdict {
         match event {
             Event::Walked { to, .. } => on_land(*to),
             Event::Gathered { node, item, .. } => {
@@ -90,7 +90,7 @@ impl View {
             }
             Event::Traded { who, with, offer, got, gave } => {
                 let offer = self.offer(*with, tick).filter(|open| open.id == *offer).ok_or("no such offer stood")?;
-                require(who != with && offer.is_for(actor), "the offer was meant for somebody else")?;
+                require(who != with && offer.is_for(*who), "the offer was meant for somebody else")?;
                 let as_offered = *got == offer.give && gave.iter().map(|item| &item.kind).eq(&offer.want);
                 require(as_offered, "the swap is not what was offered")
             }

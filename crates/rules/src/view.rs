@@ -55,8 +55,8 @@ pub struct Figure {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Offer {
     pub id: OfferId,
-    /// Who may accept it, if not anybody.
-    pub to: Option<PlayerId>,
+    /// Who may accept it, if not anybody. It is withdrawn when that avatar gives up its slot.
+    pub to: Option<Slot>,
     pub give: Vec<Item>,
     pub want: Vec<Kind>,
     /// The first tick at which it no longer stands.
@@ -68,8 +68,8 @@ impl Offer {
         tick < self.lapses
     }
 
-    pub fn is_for(&self, player: PlayerId) -> bool {
-        self.to.is_none_or(|to| to == player)
+    pub fn is_for(&self, slot: Slot) -> bool {
+        self.to.is_none_or(|to| to == slot)
     }
 }
 
@@ -233,8 +233,8 @@ impl View {
             }
             Event::Offered { offer, to, give, want, .. } => {
                 self.serial = offer.0.saturating_add(1);
-                let (to, lapses) = (to.and_then(|to| self.player_at(to)), Tick(tick.0.saturating_add(OFFER_TICKS)));
-                let offer = Offer { id: *offer, to, give: give.clone(), want: want.clone(), lapses };
+                let lapses = Tick(tick.0.saturating_add(OFFER_TICKS));
+                let offer = Offer { id: *offer, to: *to, give: give.clone(), want: want.clone(), lapses };
                 self.figure_mut(slot)?.offer = Some(Box::new(offer));
             }
             Event::Traded { with, .. } => {
@@ -276,6 +276,9 @@ impl View {
     fn vacate(&mut self, slot: Slot) {
         if self.avatars.get_mut(usize::from(slot.0)).and_then(Option::take).is_some() {
             self.present = self.present.saturating_sub(1);
+        }
+        for figure in self.avatars.iter_mut().flatten() {
+            figure.offer.take_if(|offer| offer.to == Some(slot));
         }
         while self.avatars.pop_if(|figure| figure.is_none()).is_some() {}
     }
