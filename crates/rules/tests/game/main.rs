@@ -1,0 +1,9 @@
+//! The game, through its public face.
+
+mod formats;
+mod histories;
+mod island;
+mod judging;
+mod making;
+mod trading;
+mod travel;
