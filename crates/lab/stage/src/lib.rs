@@ -1,7 +1,8 @@
 //! All that a simulated run and a live one share. Nothing here does I/O or reads a clock.
 //!
 //! A [`Scenario`] is read from a file. Its [`Population`] says who every peer is, and its [`Director`] what happens
-//! to them and when. Their packets pass through a [`HomeLink`] each.
+//! to them and when. They begin with the disks of a [`StartingWorld`], their packets pass through a [`HomeLink`] each,
+//! and at each of them sits a [`Player`].
 //!
 //! Every [`wire::Time`] in this crate counts from the start of the run, warm-up included. Every random draw is keyed
 //! by the seed and by what it is for (see [`dice`]), so machines that never talk still agree on the whole play.
@@ -9,10 +10,14 @@
 pub mod dice;
 mod director;
 mod net;
+mod player;
 mod population;
 pub mod scenario;
+mod start;
 
 pub use director::{Arrival, Crowd, Director, GRACE, Group, Groups, Order};
 pub use net::{Conditions, Copies, Cut, CutId, Cuts, Endpoint, HomeLink, Path, Router, Shape, UDP_OVERHEAD};
+pub use player::{Move, Player, Sight};
 pub use population::{PeerNo, Place, Popularity, Population, Traits};
 pub use scenario::{BadScenario, Overrides, Scenario};
+pub use start::{Page, StartingCell, StartingDisk, StartingWorld};

@@ -114,6 +114,11 @@ impl Director {
         std::mem::take(&mut self.orders)
     }
 
+    /// A number for a peer that the caller starts by itself, and that takes no part in churn or events.
+    pub fn enrol(&mut self) -> PeerNo {
+        self.roster.enrol()
+    }
+
     fn perform(&mut self, task: Task, groups: &dyn Groups) {
         match task {
             Task::Found => self.start(PeerNo(0), Arrival::Founder),

@@ -1,0 +1,195 @@
+//! A world in which every cell already exists, as it lies on its peers' disks when a run begins.
+
+use std::net::SocketAddr;
+
+use overlay::{Directory, Key, ideal_table};
+use peer::genesis::{self, GROUP_SIZE, NEIGHBOURHOOD, SeededCell};
+use peer::{Mark, stored};
+use rayon::prelude::*;
+use rules::limits::PAGE_BYTES;
+use rules::{Avatar, Cell, Effects, Ledger};
+use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Map, MemberId, PlayerId};
+
+use crate::{PeerNo, Population, dice};
+
+/// One chunk of a cell's starting contents: a page of its logbook, or its mural.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Page {
+    seed: u64,
+    pub cell: CellId,
+    pub index: u32,
+    pub len: u32,
+}
+
+impl Page {
+    /// Random bytes that no peer can compress or derive.
+    pub fn bytes(&self) -> Bytes {
+        let mut bytes = vec![0; self.len as usize];
+        self.hasher().finalize_xof().fill(&mut bytes);
+        bytes.into()
+    }
+
+    /// A name for it that does not take making its bytes.
+    pub fn stand_in(&self) -> ChunkRef {
+        ChunkRef { hash: Hash(self.hasher().finalize().into()), len: self.len }
+    }
+
+    fn hasher(&self) -> blake3::Hasher {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.seed.to_le_bytes()).update(&self.cell.0.to_le_bytes()).update(&self.index.to_le_bytes());
+        hasher
+    }
+}
+
+pub struct StartingCell {
+    pub voters: Vec<(MemberId, PeerNo)>,
+    pub chunks: Vec<(ChunkRef, Page)>,
+    pub ledger: Ledger,
+    seeded: SeededCell,
+}
+
+impl StartingCell {
+    pub fn bytes(&self) -> u64 {
+        self.chunks.iter().map(|(chunk, _)| u64::from(chunk.len)).sum()
+    }
+
+    /// The group, as its voters' disks have it.
+    pub fn group(&self) -> stored::Group {
+        let records = self.seeded.records(self.voters[0].0);
+        records.iter().find_map(|(key, value)| stored::group(*key, value)).expect("a replica records its group").1
+    }
+}
+
+pub struct StartingDisk {
+    /// In the order of their keys.
+    pub records: Vec<(peer::Key, Bytes)>,
+    pub mark: Mark,
+    pub chunks: Vec<(ChunkRef, Page)>,
+    /// The overlay's table, which the records hold too.
+    pub contacts: Vec<Contact>,
+}
+
+pub struct StartingWorld {
+    population: Population,
+    contacts: Vec<Contact>,
+    directory: Directory,
+    cells: Vec<StartingCell>,
+    /// By peer.
+    seats: Vec<Vec<(CellId, MemberId)>>,
+}
+
+impl StartingWorld {
+    /// `name` is called once for each chunk, from several threads.
+    pub fn new(
+        population: &Population,
+        address: impl Fn(PeerNo) -> SocketAddr + Sync,
+        name: impl Fn(Page) -> ChunkRef + Sync,
+    ) -> Self {
+        let world = population.world();
+        let peers: Vec<_> = population.first().collect();
+        let contact = |peer: &PeerNo| Contact { id: population.identity(*peer).id(), addr: address(*peer) };
+        let contacts: Vec<_> = peers.par_iter().map(contact).collect();
+        let directory = Directory::new(&contacts);
+        let (groups, seats) = place(population, &contacts, &directory);
+
+        let mut residents = vec![Vec::new(); groups.len()];
+        let mut homed = vec![Vec::new(); groups.len()];
+        for peer in peers {
+            let (player, haunt) = (contacts[peer.index()].id, population.haunt(peer));
+            residents[haunt.0 as usize].push(Avatar::new(player, &population.name(peer)));
+            homed[genesis::home_of(world, player).0 as usize].push((player, haunt));
+        }
+
+        let cells = (0..world.cells, groups, residents, homed).into_par_iter().map(|(id, voters, avatars, homed)| {
+            let id = CellId(id);
+            let chunks: Vec<_> = pages(population, id).into_iter().map(|page| (name(page), page)).collect();
+            let mut game = Cell::new(world, id);
+            let of_kind = |mural| chunks.iter().filter(move |(_, page)| (page.index == MURAL) == mural).map(|c| c.0);
+            game.furnish(of_kind(false).collect(), of_kind(true).next());
+            let players: Vec<PlayerId> = avatars.iter().map(Avatar::player).collect();
+            for avatar in avatars {
+                game.arrive(avatar, id, None, false, &mut Effects::default());
+            }
+            let members: Vec<_> = voters.iter().map(|(member, peer)| (*member, contacts[peer.index()])).collect();
+            let ledger = game.ledger();
+            StartingCell { seeded: SeededCell::new(world, game, &players, &homed, &members), voters, chunks, ledger }
+        });
+        Self { population: population.clone(), cells: cells.collect(), contacts, directory, seats }
+    }
+
+    /// By cell number.
+    pub fn cells(&self) -> &[StartingCell] {
+        &self.cells
+    }
+
+    /// By peer number.
+    pub fn contacts(&self) -> &[Contact] {
+        &self.contacts
+    }
+
+    pub fn disk(&self, peer: PeerNo) -> StartingDisk {
+        let me = self.contacts[peer.index()].id;
+        let contacts = ideal_table(me, &self.directory, &mut self.population.rng("table", peer));
+        let (mut records, mark) = genesis::peer_records(&contacts);
+        let mut chunks = Vec::new();
+        for (cell, member) in &self.seats[peer.index()] {
+            let cell = &self.cells[cell.0 as usize];
+            records.extend(cell.seeded.records(*member));
+            chunks.extend(&cell.chunks);
+        }
+        records.sort_unstable_by_key(|(key, _)| *key);
+        StartingDisk { records, mark, chunks, contacts }
+    }
+}
+
+/// The index of the page that is a cell's mural.
+const MURAL: u32 = 0;
+
+/// The mural is the `view_kb` that a client needs at once, and pages hold the rest of the cell's size.
+fn pages(population: &Population, cell: CellId) -> Vec<Page> {
+    let (seed, world) = (population.scenario().seed, &population.scenario().world);
+    let (luck, sigma) = (dice::normal(&mut dice::rng(seed, "size", &[cell.0.into()])), world.cell_kb_sigma);
+    let total = (1e3 * world.cell_kb * (sigma * luck - sigma * sigma / 2.0).exp()) as usize;
+    let mural = (1e3 * world.view_kb) as usize;
+    let rest = (mural..total).step_by(PAGE_BYTES).map(|start| PAGE_BYTES.min(total - start));
+    let pages = (MURAL..).zip([mural].into_iter().chain(rest));
+    pages.filter(|(_, len)| *len > 0).map(|(index, len)| Page { seed, cell, index, len: len as u32 }).collect()
+}
+
+type Voters = Vec<(MemberId, PeerNo)>;
+type Seats = Vec<(CellId, MemberId)>;
+
+/// Gives each cell the least loaded of the peers closest to its key, as the peers themselves would.
+fn place(population: &Population, contacts: &[Contact], directory: &Directory) -> (Vec<Voters>, Vec<Seats>) {
+    let world = population.world();
+    let numbers: Map<_, _> = contacts.iter().map(|contact| contact.id).zip(population.first()).collect();
+    let near = |cell| -> Vec<PeerNo> {
+        let closest = directory.closest(Key::of_cell(world, CellId(cell)), NEIGHBOURHOOD);
+        closest.iter().map(|contact| numbers[&contact.id]).collect()
+    };
+    let neighbourhoods: Vec<_> = (0..world.cells).into_par_iter().map(near).collect();
+    let mut seats = vec![Seats::new(); contacts.len()];
+    let mut rng = dice::rng(population.scenario().seed, "members", &[]);
+    let groups = (0..).map(CellId).zip(neighbourhoods).map(|(cell, mut near)| {
+        near.sort_by_key(|peer| seats[peer.index()].len());
+        let voters: Voters = near.iter().take(GROUP_SIZE).map(|peer| (MemberId::draw(&mut rng), *peer)).collect();
+        voters.iter().for_each(|(member, peer)| seats[peer.index()].push((cell, *member)));
+        voters
+    });
+    (groups.collect(), seats)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Scenario;
+
+    #[test]
+    fn cells_have_their_mean_size_with_a_mural_of_the_size_of_the_view() {
+        let population = Population::new(&Scenario::default());
+        let cells: Vec<_> = (0..10_000).map(|cell| pages(&population, CellId(cell))).collect();
+        let total: u64 = cells.iter().flatten().map(|page| u64::from(page.len)).sum();
+        assert!((total / 10_000).abs_diff(2_000_000) < 20_000);
+        assert!(cells.iter().all(|pages| (pages[0].index, pages[0].len) == (MURAL, 16_000)));
+    }
+}
