@@ -1,0 +1,223 @@
+//! `driftmoor act`: from words to an action, and from its outcome to an exit code.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::str::FromStr;
+use std::time::Duration;
+
+use api::{Outcome, Scene};
+use client::Client;
+use rules::{Action, Breach, BuildingId, Design, Direction, Item, ItemId, Kind, NodeId, OfferId, Spot};
+use tokio::time::{Instant, timeout_at};
+use wire::{CellId, Data, PlayerId};
+
+use super::{complain, print};
+
+pub const EXIT_CODES: &str = "A THING is a kind, like `plank`, or an item's id from `driftmoor look`, like 12.345.\n\n\
+    Answers within 15 s, and exits with\n  \
+    0  saved\n  \
+    1  against the rules\n  \
+    2  usage\n  \
+    3  refused: certainly not saved\n  \
+    4  unknown: it may have been saved";
+/// The promised fifteen seconds, less some for starting and stopping on a busy machine.
+const ANSWER_WITHIN: Duration = Duration::from_secs(13);
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// Say something to everybody on the island
+    Say {
+        #[arg(required = true)]
+        text: Vec<String>,
+    },
+    /// Walk to a spot. The island's centre is 128 128
+    Walk { x: u8, y: u8 },
+    /// Gather from a node, by default the nearest that has something
+    Gather { node: Option<u8> },
+    /// Craft an item from what you carry
+    Craft { kind: Kind },
+    /// Build something where you stand
+    Build {
+        design: Design,
+        /// Words for the island's logbook
+        #[arg(default_value = "")]
+        inscription: String,
+    },
+    /// Drop something
+    Drop { thing: Thing },
+    /// Pick something up
+    #[command(alias = "pickup")]
+    PickUp { thing: Thing },
+    /// Put something into a chest
+    Put { chest: u64, thing: Thing },
+    /// Take something from a chest
+    Take { chest: u64, thing: Thing },
+    /// Offer a trade, in place of any earlier offer
+    Offer {
+        #[arg(long, value_name = "THING", num_args = 1..)]
+        give: Vec<Thing>,
+        #[arg(long, value_name = "KIND", num_args = 1..)]
+        want: Vec<Kind>,
+        /// The only player who may accept: a name, or the start of a key
+        #[arg(long, value_name = "PLAYER")]
+        to: Option<String>,
+    },
+    /// Accept an offer, by its number in `driftmoor look`
+    Accept { offer: u64 },
+    /// Withdraw your offer
+    Cancel,
+    /// Write in the island's logbook
+    Write {
+        #[arg(required = true)]
+        text: Vec<String>,
+    },
+    /// Replace the island's mural with the contents of a file
+    Paint { file: PathBuf },
+    /// Cross to the island to the north, east, south or west
+    Cross {
+        #[arg(value_parser = direction)]
+        direction: Direction,
+    },
+    /// Sail to any island, by its cell's number
+    Sail { cell: u32 },
+}
+
+#[derive(Clone, Copy)]
+pub enum Thing {
+    This(ItemId),
+    Any(Kind),
+}
+
+impl FromStr for Thing {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.parse().map(Self::This).or_else(|_| text.parse().map(Self::Any))
+    }
+}
+
+fn direction(text: &str) -> Result<Direction, &'static str> {
+    serde_json::from_value(text.into()).map_err(|_| "choose from: north, east, south, west")
+}
+
+/// Why no action was sent.
+enum Unsent {
+    Breach(Breach),
+    Usage(String),
+    Unreachable(client::Error),
+}
+
+pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    let prepare = async {
+        let client = Client::in_folder(dir).await.map_err(Unsent::Unreachable)?;
+        Ok((verb.resolve(&client).await?, client))
+    };
+    let outcome = match timeout_at(deadline, prepare).await.unwrap_or(Err(Unsent::Unreachable(client::Error::TimedOut)))
+    {
+        Ok((action, client)) => client.act_within(deadline - Instant::now(), action).await,
+        Err(Unsent::Breach(why)) => Outcome::AgainstRules { why },
+        Err(Unsent::Usage(why)) => {
+            complain(&why);
+            return 2.into();
+        }
+        Err(Unsent::Unreachable(why)) => {
+            complain(&format!("nothing was done: {why}"));
+            return 3.into();
+        }
+    };
+    let (code, words) = match outcome {
+        Outcome::Saved { cell, version } => (0, format!("Saved, as version {version} of cell {cell}.")),
+        Outcome::AgainstRules { why } => (1, format!("Against the rules: {why}.")),
+        Outcome::Refused { why } => (3, format!("Refused: {why}.")),
+        Outcome::Unknown => (4, "Unknown: it may have been saved, or may yet be. Check with `driftmoor look`.".into()),
+    };
+    print(&if json { serde_json::json!({ "outcome": outcome }).to_string() } else { words });
+    code.into()
+}
+
+impl Verb {
+    /// Looks around only if the words need it.
+    async fn resolve(self, client: &Client) -> Result<Action, Unsent> {
+        let look = async || client.look().await.map_err(Unsent::Unreachable);
+        let find = async |thing, among: &dyn Fn(&Scene) -> Vec<Item>, lack| match thing {
+            Thing::This(id) => Ok(id),
+            Thing::Any(_) => take(&mut among(&look().await?), thing).ok_or(Unsent::Breach(lack)),
+        };
+        let carried = |scene: &Scene| scene.satchel.items.clone();
+        Ok(match self {
+            Self::Say { text } => Action::Say { text: text.join(" ") },
+            Self::Walk { x, y } => Action::Walk { to: Spot { x, y } },
+            Self::Gather { node } => Action::Gather { node: node.map(NodeId) },
+            Self::Craft { kind } => Action::Craft { kind },
+            Self::Build { design, inscription } => {
+                Action::Build { design, at: None, inscription: Data(inscription.into()) }
+            }
+            Self::Drop { thing } => Action::Drop { item: find(thing, &carried, Breach::NotCarried).await? },
+            Self::PickUp { thing } => {
+                let ground = |scene: &Scene| scene.view.ground.iter().map(|litter| litter.item).collect();
+                Action::PickUp { item: find(thing, &ground, Breach::Gone).await? }
+            }
+            Self::Put { chest, thing } => {
+                Action::Put { chest: BuildingId(chest), item: find(thing, &carried, Breach::NotCarried).await? }
+            }
+            Self::Take { chest, thing } => {
+                let chest = BuildingId(chest);
+                let inside = |scene: &Scene| scene.view.chest(chest).map(|c| c.items.clone()).unwrap_or_default();
+                Action::Take { chest, item: find(thing, &inside, Breach::Gone).await? }
+            }
+            Self::Offer { give, want, to } => {
+                let scene = look().await?;
+                let mut items = carried(&scene);
+                let give = give.into_iter().map(|thing| take(&mut items, thing)).collect::<Option<_>>();
+                let to = to.map(|name| player_called(&scene, &name)).transpose()?;
+                Action::Offer { to, give: give.ok_or(Unsent::Breach(Breach::NotCarried))?, want }
+            }
+            Self::Accept { offer } => {
+                let (Scene { view, tick, .. }, offer) = (look().await?, OfferId(offer));
+                let mut slots = view.figures().map(|(slot, _)| slot);
+                let from = slots.find(|slot| view.offer(*slot, tick).is_some_and(|found| found.id == offer));
+                Action::Accept { from: from.ok_or(Unsent::Breach(Breach::NoSuchOffer))?, offer }
+            }
+            Self::Cancel => {
+                let Scene { view, tick, .. } = look().await?;
+                let offer = view.slot_of(client.player()).and_then(|me| view.offer(me, tick));
+                Action::Cancel { offer: offer.ok_or(Unsent::Breach(Breach::NoSuchOffer))?.id }
+            }
+            Self::Write { text } => Action::Write { data: within_limit(text.join(" ").into_bytes())? },
+            Self::Paint { file } => {
+                let mut bytes = Vec::new();
+                let limit = rules::limits::MAX_DATA as u64 + 1;
+                let read = std::fs::File::open(&file).and_then(|file| file.take(limit).read_to_end(&mut bytes));
+                read.map_err(|error| Unsent::Usage(format!("cannot read {}: {error}", file.display())))?;
+                Action::Paint { data: within_limit(bytes)? }
+            }
+            Self::Cross { direction } => Action::Cross { direction },
+            Self::Sail { cell } => Action::Sail { cell: CellId(cell) },
+        })
+    }
+}
+
+fn within_limit(bytes: Vec<u8>) -> Result<Data, Unsent> {
+    if bytes.len() > rules::limits::MAX_DATA { Err(Unsent::Breach(Breach::TooLong)) } else { Ok(Data(bytes.into())) }
+}
+
+fn take(items: &mut Vec<Item>, thing: Thing) -> Option<ItemId> {
+    let at = items.iter().position(|item| match thing {
+        Thing::This(id) => item.id == id,
+        Thing::Any(kind) => item.kind == kind,
+    });
+    Some(items.remove(at?).id)
+}
+
+/// Anybody can take any name, so one that fits two players is refused.
+fn player_called(scene: &Scene, name: &str) -> Result<PlayerId, Unsent> {
+    let figures = scene.view.figures().map(|(_, figure)| figure);
+    let mut fitting = figures.filter(|figure| figure.name == name || figure.player.to_string().starts_with(name));
+    match (fitting.next(), fitting.next()) {
+        (Some(figure), None) => Ok(figure.player),
+        (None, _) => Err(Unsent::Breach(Breach::NoSuchPartner)),
+        _ => Err(Unsent::Usage(format!("more than one player here fits {name:?}. Use a key from `driftmoor look`"))),
+    }
+}

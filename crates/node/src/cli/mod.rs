@@ -1,0 +1,126 @@
+//! The `driftmoor` command. `new`, `join` and `run` are the peer; the others are clients of a running one.
+
+mod act;
+mod look;
+mod status;
+mod text;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{CommandFactory, Parser, Subcommand};
+use client::Client;
+
+use crate::host::{Options, Start, host};
+
+/// Driftmoor: a world of drifting islands, hosted by nobody but its players.
+#[derive(Parser)]
+#[command(name = "driftmoor", version, max_term_width = 110)]
+struct Cli {
+    /// The data folder: your key, and your share of the world [default: ~/.local/share/driftmoor]
+    #[arg(long, global = true, value_name = "D", env = "DRIFTMOOR_DIR")]
+    dir: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Found a world, and host it in the foreground
+    New {
+        /// How many islands it has. One that nobody has entered costs nothing
+        #[arg(long, value_name = "N", default_value_t = 200_000)]
+        #[arg(value_parser = clap::value_parser!(u32).range(1..=MAX_CELLS))]
+        cells: u32,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Join a world, and host it in the foreground
+    Join {
+        /// What `driftmoor invite` printed for a player of that world
+        invite: String,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Come back to the folder's world, on the same addresses unless others are given
+    Run(Options),
+    /// Print an invite. Whoever has it can join, and starts beside you
+    Invite,
+    /// Show how this peer is doing, and what it hosts
+    Status {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show the island that you are on, and what you carry
+    Look {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Do something
+    #[command(after_help = act::EXIT_CODES, subcommand_value_name = "ACTION", subcommand_help_heading = "Actions")]
+    Act {
+        /// Print the outcome as JSON
+        #[arg(long, global = true)]
+        json: bool,
+        #[command(subcommand)]
+        verb: act::Verb,
+    },
+    /// Print a script that completes these commands in your shell
+    Completions { shell: clap_complete::Shell },
+}
+
+/// Leaves the numbers above for the peer's own use.
+const MAX_CELLS: i64 = 1 << 30;
+
+pub fn main() -> ExitCode {
+    let cli = Cli::parse();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(cli))).unwrap_or_else(|error| {
+        complain(&format!("{error:#}"));
+        ExitCode::FAILURE
+    })
+}
+
+async fn run(Cli { dir, command }: Cli) -> Result<ExitCode> {
+    let dir = dir.or_else(default_dir).context("there is no home directory. Name a data folder with --dir")?;
+    match command {
+        Command::New { cells, options } => host(&dir, Start::New { cells }, options).await?,
+        Command::Join { invite, options } => host(&dir, Start::Join(Box::new(invite.parse()?)), options).await?,
+        Command::Run(options) => host(&dir, Start::Run, options).await?,
+        Command::Invite => print(&Client::in_folder(dir).await?.invite().await?),
+        Command::Status { json } => {
+            let status = Client::in_folder(dir).await?.status().await?;
+            print(&if json { serde_json::to_string(&status)? } else { status::describe(&status) });
+        }
+        Command::Look { json } => {
+            let client = Client::in_folder(dir).await?;
+            let (scene, player) = (client.look().await?, client.player());
+            print(&if json { look::json(&scene, player).to_string() } else { look::describe(&scene, player) });
+        }
+        Command::Act { json, verb } => return Ok(act::act(&dir, verb, json).await),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "driftmoor", &mut script);
+            print(&String::from_utf8_lossy(&script));
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn default_dir() -> Option<PathBuf> {
+    let data = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from).filter(|dir| dir.is_absolute());
+    Some(data.or_else(|| Some(std::env::home_dir()?.join(".local/share")))?.join("driftmoor"))
+}
+
+/// Unlike `println!`, does not panic when the reader has gone, as `head` does.
+fn print(text: &str) {
+    let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
+}
+
+fn complain(message: &str) {
+    let _ = writeln!(std::io::stderr(), "error: {}", text::plain(message));
+}

@@ -1,0 +1,63 @@
+//! `driftmoor status`.
+
+use api::{Hosted, Role, Status};
+
+use super::text::{Sheet, bytes, list};
+
+/// Cells listed by name. A peer may host hundreds, and `--json` has them all.
+const MAX_LISTED: usize = 12;
+
+pub fn describe(status: &Status) -> String {
+    let mut sheet = Sheet::default();
+    sheet.section("Peer", [status.peer.to_string()]);
+    sheet.section("World", [format!("{:.8}, reached at {}", status.world, status.addr)]);
+    sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
+
+    let Status { contacts, partners, partners_down, .. } = status;
+    let round_trip = status.round_trip_ms.map(|ms| format!(", {ms} ms away")).unwrap_or_default();
+    sheet.section("Network", [format!("{contacts} contacts; {partners} partners{round_trip}, {partners_down} down")]);
+
+    let capacity = status.uplink.kbit.map(|kbit| format!("{:.1} Mbit/s", f64::from(kbit) / 1e3));
+    let sent = status.uplink.sent.iter().filter(|(_, sent)| **sent > 0);
+    let sent = list(sent.map(|(kind, sent)| format!("{kind} {}", bytes(*sent))));
+    sheet.section("Uplink", [capacity.unwrap_or("not measured yet".into()), format!("sent: {sent}")]);
+
+    let stalled = "STALLED: this peer saves nothing. Make room on the disk, or replace it";
+    let disk = [format!("{} of chunks", bytes(status.chunk_bytes))];
+    sheet.section("Disk", disk.into_iter().chain(status.disk_stalled.then(|| stalled.into())));
+    sheet.section("Copying", (!status.copying.is_empty()).then(|| format!("cells {}", list(&status.copying))));
+    sheet.section("Relaying", (status.feeding > 0).then(|| format!("events to {} watchers", status.feeding)));
+
+    let mut hosted: Vec<_> = status.hosted.iter().collect();
+    hosted.sort_by_key(|hosted| (trouble(hosted).is_none(), !hosted.awake, hosted.cell));
+    let coordinated = hosted.iter().filter(|hosted| hosted.role == Role::Coordinator).count();
+    let total = format!("{} cells, coordinating {coordinated}", hosted.len());
+    let more = (hosted.len() > MAX_LISTED).then(|| format!("and {} more", hosted.len() - MAX_LISTED));
+    sheet.section("Hosting", [total].into_iter().chain(hosted.iter().take(MAX_LISTED).map(|h| row(h))).chain(more));
+
+    if hosted.iter().any(|hosted| hosted.role == Role::Unconfirmed) {
+        sheet.line("");
+        sheet.line(
+            "An unconfirmed replica has restarted and cannot prove that its disk is no old backup. It votes again",
+        );
+        sheet.line(
+            "once a majority of the other voters has answered, so after a reboot a cell may need one more voter.",
+        );
+    }
+    sheet.0
+}
+
+fn row(hosted: &Hosted) -> String {
+    let Hosted { cell, epoch, voters_up, .. } = hosted;
+    let role = format!("{:?}", hosted.role).to_lowercase();
+    let state = trouble(hosted).unwrap_or(if hosted.awake { "awake" } else { "asleep" });
+    format!("cell {cell:<7} {role:<12} epoch {epoch:<4} {voters_up}/{} voters up  {state}", hosted.voters.len())
+}
+
+fn trouble(hosted: &Hosted) -> Option<&'static str> {
+    match hosted.role {
+        Role::Unconfirmed => Some("waiting to be confirmed"),
+        _ if 2 * hosted.voters_up as usize <= hosted.voters.len() => Some("NO MAJORITY"),
+        _ => None,
+    }
+}

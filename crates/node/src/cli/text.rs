@@ -1,0 +1,49 @@
+//! Small helps for output that people read.
+
+/// Text from another player, with nothing left in it that could drive a terminal, break a line or reverse the text.
+/// The rules refuse such text, but a terminal should not depend on the honesty of a cell's hosts.
+pub fn plain(text: &str) -> String {
+    let harmful = |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    text.replace(harmful, "\u{fffd}")
+}
+
+/// Lines under labels, in two columns.
+#[derive(Default)]
+pub struct Sheet(pub String);
+
+impl Sheet {
+    pub fn line(&mut self, line: &str) {
+        self.0.extend([&plain(line), "\n"]);
+    }
+
+    /// Writes nothing if there are no rows.
+    pub fn section(&mut self, mut label: &str, rows: impl IntoIterator<Item = String>) {
+        for row in rows {
+            self.line(&format!("{:<10} {row}", std::mem::take(&mut label)));
+        }
+    }
+}
+
+pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "nothing".into() } else { items.join(", ") }
+}
+
+pub fn bytes(count: u64) -> String {
+    match count {
+        ..1_000_000 => format!("{:.1} kB", count as f64 / 1e3),
+        _ => format!("{:.1} MB", count as f64 / 1e6),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_row_can_carry_a_terminal_code() {
+        let mut sheet = Sheet::default();
+        sheet.section("Chat", ["\x1b[2J\u{9b}1m\r\u{202e}héllo\n".to_owned()]);
+        assert_eq!(sheet.0.replace('\u{fffd}', "?"), "Chat       ?[2J?1m??héllo?\n");
+    }
+}

@@ -1,0 +1,162 @@
+//! The one thread that owns the peer.
+//!
+//! A turn takes in everything that is ready, flushes the peer once, and sends. It never waits in order to batch: when
+//! the peer is idle a turn handles one input at once, and under load the batches grow by themselves.
+
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use peer::{ClientId, Effect, Input, Peer};
+use store::Disk;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, sleep_until};
+use wire::{Blob, Map, Time};
+
+use crate::http::Outbox;
+use crate::logging::LogFormat;
+use crate::sockets::Udp;
+use crate::transport::{Counters, MTU, Transport};
+
+/// Inputs of each kind in one turn, so that a flood of one starves neither the other nor the timers.
+const MAX_TURN: usize = 512;
+/// The peer says goodbye sooner than this. Should it not, the process still ends within the promised two seconds.
+const LEAVE_WITHIN: Duration = Duration::from_millis(1900);
+/// The longest sleep, where nothing has asked to be woken.
+const NAP: Duration = Duration::from_secs(60);
+
+/// What other tasks and threads tell the event loop.
+pub enum Mail {
+    Input(Input),
+    ClientCame(ClientId, Outbox),
+    Counters(oneshot::Sender<Counters>),
+}
+
+pub fn mailbox() -> (mpsc::Sender<Mail>, mpsc::Receiver<Mail>) {
+    mpsc::channel(MAX_TURN)
+}
+
+/// The peer's own time.
+#[derive(Clone, Copy)]
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn at(self, instant: Instant) -> Time {
+        Time::default() + (instant - self.0)
+    }
+}
+
+pub struct EventLoop {
+    pub peer: Peer,
+    pub clock: Clock,
+    pub transport: Transport,
+    pub udp: Udp,
+    pub disk: Disk,
+    pub clients: Map<ClientId, Outbox>,
+    pub log: LogFormat,
+}
+
+impl EventLoop {
+    /// Runs until the peer has said goodbye.
+    pub async fn run(mut self, mut mailbox: mpsc::Receiver<Mail>) {
+        let (mut effects, mut mail) = (Vec::new(), Vec::new());
+        let mut timer = pin!(sleep(Duration::ZERO));
+        loop {
+            // Input comes before timers, or a peer that wakes from a pause would give up on those who have answered.
+            let now = Instant::now();
+            let flooded = self.receive(now) == MAX_TURN;
+            mail.drain(..).for_each(|mail| self.open(now, mail));
+            self.peer.flush(self.clock.at(now), &mut effects);
+            let exit = effects.iter().any(|effect| matches!(effect, Effect::Exit));
+            let now = Instant::now();
+            self.carry_out(now, &mut effects);
+            self.transport.flush(now, |to, datagram| self.udp.send(to, datagram));
+            if exit {
+                return;
+            }
+
+            let peer_wake = now + NAP.min(self.peer.next_wake() - self.clock.at(now));
+            let wake = self.transport.next_wake().map_or(peer_wake, |wake| wake.min(peer_wake));
+            if flooded || wake <= now {
+                // There is more to do at once, but the clients' tasks must have their turn too.
+                tokio::task::yield_now().await;
+            } else {
+                timer.as_mut().reset(wake.into());
+                tokio::select! {
+                    Some(first) = mailbox.recv() => mail.push(first),
+                    () = self.udp.readable() => {}
+                    () = &mut timer => {}
+                }
+            }
+            mail.extend(std::iter::from_fn(|| mailbox.try_recv().ok()).take(MAX_TURN));
+        }
+    }
+
+    /// Says how many datagrams it took.
+    fn receive(&mut self, now: Instant) -> usize {
+        let (mut buffer, mut count) = ([0; MTU as usize], 0);
+        while count < MAX_TURN
+            && let Some((from, len)) = self.udp.receive(&mut buffer)
+        {
+            self.transport.receive(now, from, &buffer[..len]);
+            count += 1;
+        }
+        for (from, packet) in self.transport.arrived() {
+            self.peer.handle(self.clock.at(now), Input::Packet { from, packet });
+        }
+        count
+    }
+
+    fn open(&mut self, now: Instant, mail: Mail) {
+        let input = match mail {
+            Mail::Input(input) => input,
+            Mail::ClientCame(client, outbox) => {
+                self.clients.insert(client, outbox);
+                Input::ClientCame(client)
+            }
+            Mail::Counters(asker) => return asker.send(self.transport.counters()).unwrap_or(()),
+        };
+        if let Input::ClientLeft(client) = input {
+            self.clients.remove(&client);
+        }
+        self.peer.handle(self.clock.at(now), input);
+    }
+
+    fn carry_out(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let mut batches = Vec::new();
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Send { to, packet } => self.transport.send(now, to, &packet),
+                Effect::Disconnect(peer) => self.transport.disconnect(now, peer),
+                Effect::Write(batch) => batches.push(batch),
+                Effect::StoreChunk(chunk, Blob::Bytes(bytes)) => self.disk.store_chunk(chunk.hash, bytes),
+                Effect::StoreChunk(_, Blob::StandIn(_)) => unreachable!("only the simulator makes stand-ins"),
+                Effect::ReadChunk(hash) => self.disk.read_chunk(hash),
+                Effect::EraseChunk(hash) => self.disk.erase_chunk(hash),
+                Effect::Reply(client, reply) => self.clients.get(&client).map_or((), |outbox| outbox.push(&reply)),
+                Effect::Note(note) => self.log.note(note),
+                Effect::Exit => {}
+            }
+        }
+        if !batches.is_empty() {
+            self.disk.write(batches);
+        }
+    }
+}
+
+/// On SIGTERM or Ctrl-C, asks the peer to leave. Ends when its time to do so is up, or at a second Ctrl-C.
+pub fn leave_on_signal(mail: mpsc::Sender<Mail>) -> Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        let deadline = Instant::now() + LEAVE_WITHIN;
+        tracing::info!("handing over to other peers, and leaving");
+        let _ = mail.send(Mail::Input(Input::Leave)).await;
+        tokio::select! { () = sleep_until(deadline.into()) => {}, _ = interrupt.recv() => {} }
+    })
+}

@@ -1,0 +1,207 @@
+//! From `driftmoor new`, `join` or `run` to a running peer.
+//!
+//! All that can be refused is checked before the folder is given a world, so a start that fails leaves nothing behind.
+
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use client::{Address, URL_FILE};
+use peer::{Boot, Origin, Peer};
+use store::{Disk, Folder, MarkFile, Profile};
+use tokio::sync::{mpsc, oneshot};
+use wire::{Hash, Identity, Invite, Map, Planted, World};
+
+use crate::event_loop::{self, Clock, EventLoop, Mail};
+use crate::logging::LogFormat;
+use crate::sockets::{self, Udp};
+use crate::transport::Transport;
+use crate::{http, random};
+
+/// Time for a first dial to fail.
+const LONELY_AFTER: Duration = Duration::from_secs(4);
+const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
+
+pub enum Start {
+    New { cells: u32 },
+    Join(Box<Invite>),
+    Run,
+}
+
+/// Addresses and the name are remembered, and need be given only to change them.
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where to listen for other peers (UDP). Port 0 picks a free one [default: as last time, or 0.0.0.0:0]
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<SocketAddr>,
+    /// The address that other peers are told, such as a port forwarded by your router [default: the one listened on]
+    #[arg(long, value_name = "ADDR")]
+    advertise: Option<SocketAddr>,
+    /// Where to serve the game and the client API. Loopback only [default: as last time, or 127.0.0.1:0]
+    #[arg(long, value_name = "ADDR", value_parser = loopback)]
+    http: Option<SocketAddr>,
+    /// What others see you as. It is fixed when your avatar is born
+    #[arg(long)]
+    name: Option<String>,
+    /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: /dev/shm]
+    #[arg(long, value_name = "DIR", env = "DRIFTMOOR_MARKS")]
+    marks: Option<PathBuf>,
+    /// The form of the log on standard error
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+fn loopback(text: &str) -> Result<SocketAddr, String> {
+    let addr: SocketAddr = text.parse().map_err(|_| "an address looks like 127.0.0.1:7471")?;
+    if !addr.ip().is_loopback() {
+        return Err("whoever reaches this address plays as you, so it must be a loopback one, like 127.0.0.1".into());
+    }
+    Ok(addr)
+}
+
+/// Hosts in the foreground, until a signal.
+pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
+    options.log_format.install();
+    if matches!(start, Start::Run) && !dir.join(store::PROFILE_FILE).exists() {
+        bail!(no_world(dir));
+    }
+    let folder = Folder::lock(dir)?;
+    let (remembered, identity) = (folder.profile()?, folder.identity()?);
+    if identity.is_none() && remembered.is_some() {
+        bail!("{} has lost its key. Restore it from a backup, or join afresh in another folder", dir.display());
+    }
+    let identity = identity.unwrap_or_else(|| Identity::from_secret(random()));
+    let (mut profile, origin) = choose_world(dir, start, remembered)?;
+
+    let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
+    let (listener, http) = sockets::bind_http(options.http.unwrap_or(profile.http))?;
+    profile.advertise = options.advertise.or(profile.advertise.filter(|_| udp.addr == profile.listen));
+    profile.name = options.name.unwrap_or(profile.name);
+    (profile.listen, profile.http) = (udp.addr, http);
+    let invited_by = profile.invite.iter().flat_map(|invite| &invite.contacts).map(|contact| contact.addr);
+    let invited_by: Vec<_> = invited_by.collect();
+    let addr = profile.advertise.unwrap_or_else(|| udp.reachable_at(invited_by.first().copied()));
+    // The same after a restart, so that an open page can reconnect.
+    let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", &identity.secret())));
+    let address = Address { http, token };
+
+    let (mail, mailbox) = event_loop::mailbox();
+    let marks = options.marks.or_else(MarkFile::default_dir);
+    let (disk, contents) = once_there_is_room(|| {
+        folder.save_identity(&identity)?;
+        folder.save_profile(&profile)?;
+        folder.save(URL_FILE, format!("{address}\n").as_bytes())?;
+        let mail = mail.clone();
+        let done = move |input| mail.blocking_send(Mail::Input(input)).unwrap_or(());
+        Disk::open(&folder, identity.id(), marks.as_deref(), done)
+    })?;
+
+    let transport = Transport::new(&identity, &profile.world)?;
+    let clock = Clock::start();
+    let boot = Boot {
+        identity: identity.clone(),
+        world: profile.world,
+        addr,
+        name: profile.name,
+        origin,
+        entropy: u64::from_le_bytes(random()),
+        records: contents.records,
+        chunks: contents.chunks,
+        mark: contents.mark,
+        planted: Planted::default(),
+    };
+    let peer = Peer::boot(clock.at(Instant::now()), boot).context("use the release that wrote this folder")?;
+
+    let out_of_time = tokio::spawn(event_loop::leave_on_signal(mail.clone())?);
+    greet(dir, &identity, &profile.world, addr, &address);
+    tokio::spawn(warn_if_alone(invited_by, mail.clone()));
+    tokio::spawn(http::serve(listener, address.token, mail));
+    let event_loop = EventLoop { peer, clock, transport, udp, disk, clients: Map::default(), log: options.log_format };
+    let ended = tokio::select! { ended = tokio::spawn(event_loop.run(mailbox)) => ended, ended = out_of_time => ended };
+    // The disk's threads may still be writing, so the folder stays locked until the process is gone.
+    std::mem::forget(folder);
+    Ok(ended?)
+}
+
+fn choose_world(dir: &Path, start: Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {
+    let fresh = |world, invite| {
+        let [listen, http] = [Ipv4Addr::UNSPECIFIED, Ipv4Addr::LOCALHOST].map(|ip| SocketAddr::from((ip, 0)));
+        Profile { world, invite, name: String::new(), listen, advertise: None, http }
+    };
+    let shown = dir.display();
+    let profile = match (start, remembered) {
+        (Start::Run, None) => bail!(no_world(dir)),
+        (Start::Run, Some(profile)) => profile,
+        (Start::New { .. }, Some(_)) => {
+            bail!("{shown} already holds a world. Come back to it with `driftmoor run`, or choose another --dir")
+        }
+        (Start::New { .. } | Start::Join(_), None) if dir.join(store::LOG_FILE).exists() => {
+            bail!("{shown} holds a log but has lost its profile. Restore that from a backup, or choose another --dir")
+        }
+        (Start::New { cells }, None) => {
+            // A seed must survive JSON, whose numbers have 53 bits.
+            let world = World::new(random(), u64::from_le_bytes(random()) >> 11, cells);
+            return Ok((fresh(world, None), Origin::Found));
+        }
+        (Start::Join(invite), Some(profile)) if profile.world != invite.world => {
+            bail!("{shown} belongs to another world than this invite. Choose another --dir to join it")
+        }
+        (Start::Join(invite), Some(profile)) => Profile { invite: Some(*invite), ..profile },
+        (Start::Join(invite), None) => fresh(invite.world, Some(*invite)),
+    };
+    let origin = profile.invite.clone().map_or(Origin::Return, Origin::Invited);
+    Ok((profile, origin))
+}
+
+fn no_world(dir: &Path) -> String {
+    format!("{} holds no world. Found one with `driftmoor new`, or join one with `driftmoor join`", dir.display())
+}
+
+fn once_there_is_room<T>(mut attempt: impl FnMut() -> Result<T, store::Error>) -> Result<T, store::Error> {
+    let mut said = false;
+    loop {
+        match attempt() {
+            Err(error) if error.is_disk_full() => {
+                if !std::mem::replace(&mut said, true) {
+                    tracing::error!("{error}. Waiting for room on the disk");
+                }
+                std::thread::sleep(FULL_DISK_RETRY);
+            }
+            result => return result,
+        }
+    }
+}
+
+fn greet(dir: &Path, identity: &Identity, world: &World, addr: SocketAddr, address: &Address) {
+    let _ = writeln!(
+        std::io::stdout(),
+        "Peer {:.8} is hosting world {:.8} at {addr}. Ctrl-C hands over and leaves.\n\n  \
+         Play:             {}\n  \
+         Invite a friend:  driftmoor invite --dir {}\n",
+        identity.id(),
+        world.id(),
+        address.page(),
+        dir.display(),
+    );
+}
+
+/// The peer keeps trying, since its friends may only be late or the network down.
+async fn warn_if_alone(invited_by: Vec<SocketAddr>, mail: mpsc::Sender<Mail>) -> Option<()> {
+    let handshakes = async || {
+        tokio::time::sleep(LONELY_AFTER).await;
+        let (asker, counters) = oneshot::channel();
+        mail.send(Mail::Counters(asker)).await.ok()?;
+        Some(counters.await.ok()?.handshakes)
+    };
+    if !invited_by.is_empty() && handshakes().await? == 0 {
+        tracing::warn!(
+            "none of the peers in the invite answers ({invited_by:?}). Still trying. Check that one of them is \
+             running and that UDP can reach it, or ask for a new invite"
+        );
+        while handshakes().await? == 0 {}
+        tracing::info!("a peer has answered");
+    }
+    Some(())
+}

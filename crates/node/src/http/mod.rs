@@ -1,0 +1,37 @@
+//! What the peer serves on loopback: the client API, the game's page, `/healthz` and `/metrics`.
+
+mod clients;
+mod guard;
+mod health;
+mod socket;
+
+use std::sync::Arc;
+
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use axum::{Router, middleware};
+use clients::Clients;
+pub use clients::Outbox;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+use crate::event_loop::Mail;
+
+pub async fn serve(listener: TcpListener, token: String, mail: mpsc::Sender<Mail>) {
+    let router = Router::new()
+        .route("/api", get(socket::upgrade).layer(middleware::from_fn_with_state(token.into(), guard::token)))
+        .route("/healthz", get(health::healthz))
+        .route("/metrics", get(health::metrics))
+        .fallback(page)
+        .layer(middleware::from_fn(guard::same_origin))
+        .with_state(Arc::new(Clients::new(mail)));
+    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+    if let Err(error) = axum::serve(listener, router).await {
+        tracing::error!(%error, "the client API has stopped; restart this peer to play again");
+    }
+}
+
+/// Every other path. It needs no token, because it is the same for everybody.
+async fn page() -> &'static str {
+    "This is a Driftmoor peer. Play with `driftmoor look` and `driftmoor act`.\n"
+}

@@ -1,0 +1,26 @@
+//! The real shell around a [`peer::Peer`]: sockets, a data folder, clocks and a command line.
+//!
+//! ```text
+//!   other peers <-- UDP --> transport <--+                +--> log thread    } store
+//!                                        +-- event loop --+
+//!   clients <-- WebSocket --> http <-----+     (Peer)     +--> chunk thread  }
+//! ```
+//!
+//! Everything but the disk runs on one thread, so a packet or an action reaches the peer without a handover. The shell
+//! decides nothing about the world: all that it does, the simulator's shell does too, in its own way.
+
+pub mod cli;
+mod event_loop;
+mod host;
+mod http;
+mod logging;
+mod sockets;
+pub mod transport;
+
+/// Bytes from the operating system's generator.
+fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    let generator = ring::rand::SystemRandom::new();
+    ring::rand::SecureRandom::fill(&generator, &mut bytes).expect("the operating system has random numbers");
+    bytes
+}

@@ -1,0 +1,98 @@
+//! Binding the two sockets, and naming the address at which others can reach us.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+use anyhow::{Result, anyhow};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+/// Ports chosen for the player are remembered, so they come from below the range that the kernel hands out to any
+/// program that happens to want one while the peer is away.
+const CHOSEN_PORTS: Range<u16> = 20_000..32_000;
+/// What arrives while the event loop is busy waits here. The kernel may grant less.
+const SOCKET_BUFFER: usize = 2 << 20;
+
+/// The one UDP socket for all other peers.
+pub struct Udp {
+    socket: AsyncFd<UdpSocket>,
+    pub addr: SocketAddr,
+}
+
+impl Udp {
+    pub fn bind(addr: SocketAddr) -> Result<Self> {
+        let (socket, addr) = bind(addr, "--listen", UdpSocket::bind)?;
+        socket.set_nonblocking(true)?;
+        let options = socket2::SockRef::from(&socket);
+        let _ = options.set_recv_buffer_size(SOCKET_BUFFER).and(options.set_send_buffer_size(SOCKET_BUFFER));
+        // Tokio's own UDP socket also asks to be woken for writing, which would happen after every send.
+        #[expect(deprecated, reason = "it is unsound only for a type that does not own its descriptor")]
+        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
+        Ok(Self { socket, addr })
+    }
+
+    pub async fn readable(&self) {
+        let _ = self.socket.readable().await;
+    }
+
+    /// The next datagram's sender and length, if one is waiting. It asks the kernel, because after a pause the runtime
+    /// fires its timers before it has learned what arrived meanwhile.
+    pub fn receive(&self, buffer: &mut [u8]) -> Option<(SocketAddr, usize)> {
+        let (len, mut from) = match self.socket.get_ref().recv_from(buffer) {
+            Ok(received) => received,
+            Err(error) => return self.socket.try_io(Interest::READABLE, |_| Err(error)).ok(),
+        };
+        from.set_ip(from.ip().to_canonical());
+        Some((from, len))
+    }
+
+    /// A datagram that the kernel will not take is lost like any other.
+    pub fn send(&self, mut to: SocketAddr, datagram: &[u8]) {
+        if let (IpAddr::V6(_), IpAddr::V4(ip)) = (self.addr.ip(), to.ip()) {
+            to.set_ip(ip.to_ipv6_mapped().into());
+        }
+        if let Err(error) = self.socket.get_ref().send_to(datagram, to) {
+            tracing::debug!(%to, %error, "could not send a datagram");
+        }
+    }
+
+    /// The socket's own address or, if it listens on all, the one from which this machine would reach `towards`.
+    pub fn reachable_at(&self, towards: Option<SocketAddr>) -> SocketAddr {
+        if !self.addr.ip().is_unspecified() {
+            return self.addr;
+        }
+        // Connecting a UDP socket only looks up a route. This address, reserved for examples, finds the default one.
+        let towards = towards.unwrap_or(SocketAddr::from(([192, 0, 2, 1], 9)));
+        let source =
+            UdpSocket::bind((self.addr.ip(), 0)).and_then(|probe| probe.connect(towards).and(probe.local_addr()));
+        SocketAddr::new(
+            source.map_or(Ipv4Addr::LOCALHOST.into(), |source| source.ip().to_canonical()),
+            self.addr.port(),
+        )
+    }
+}
+
+pub fn bind_http(addr: SocketAddr) -> Result<(tokio::net::TcpListener, SocketAddr)> {
+    let (listener, addr) = bind(addr, "--http", TcpListener::bind)?;
+    listener.set_nonblocking(true)?;
+    Ok((listener.try_into()?, addr))
+}
+
+/// Port 0 asks for any free one.
+fn bind<S>(wanted: SocketAddr, flag: &str, open: fn(SocketAddr) -> io::Result<S>) -> Result<(S, SocketAddr)> {
+    let mut tries = 0..100;
+    loop {
+        let any = CHOSEN_PORTS.start + u16::from_le_bytes(crate::random()) % CHOSEN_PORTS.len() as u16;
+        let mut addr = wanted;
+        addr.set_port(if wanted.port() == 0 { any } else { wanted.port() });
+        return match open(addr) {
+            Ok(socket) => Ok((socket, addr)),
+            Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
+                Err(anyhow!("cannot listen on {addr}: {error}. Choose another address with {flag}"))
+            }
+            Err(_) if wanted.port() == 0 && tries.next().is_some() => continue,
+            Err(_) => Err(anyhow!("{addr} is in use by another program. Stop it, or choose another port with {flag}")),
+        };
+    }
+}

@@ -1,0 +1,223 @@
+//! Who may connect. Three things are settled inside the ordinary handshake, with no byte or round trip added:
+//!
+//! - **Identity.** Each side's certificate is its raw Ed25519 key (RFC 7250), and a dialler checks that it is the one
+//!   that it dialled.
+//! - **The world.** What each side signs is not the TLS transcript but its hash, keyed by the world's secret. Only a
+//!   holder of both the key and the secret can make that signature, and it is good for this one connection. A dial's
+//!   first connection id also carries a tag from the secret, so that a stranger costs no signature and gets no answer.
+//! - **The release.** The application protocol names the wire version and the rules.
+
+use std::fmt;
+use std::sync::Arc;
+
+use data_encoding::BASE32_DNSSEC;
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    ClientConfig, Connection, ConnectionError, ConnectionId, EndpointConfig, RandomConnectionIdGenerator, ServerConfig,
+    TransportErrorCode,
+};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, ring as provider};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::{CertifiedKey, Signer, SigningKey};
+use rustls::{AlertDescription, CertificateError, DigitallySignedStruct, Error, SignatureScheme};
+use wire::{Identity, PeerId, WIRE_VERSION, World};
+
+use super::tuning;
+
+/// What DER puts in front of a bare Ed25519 public key.
+const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const PURPOSE: &str = "driftmoor handshake";
+
+/// What two peers must agree on in order to talk.
+pub fn release() -> String {
+    format!("driftmoor/{WIRE_VERSION}/{:.12}", rules::fingerprint())
+}
+
+/// A peer's key, and its proof of having been invited.
+#[derive(Clone)]
+pub struct Credentials {
+    identity: Identity,
+    world_key: [u8; 32],
+}
+
+impl Credentials {
+    pub fn new(identity: &Identity, world: &World) -> Self {
+        Self { identity: identity.clone(), world_key: blake3::derive_key("driftmoor world key", &wire::encode(world)) }
+    }
+
+    pub fn endpoint_config(&self) -> EndpointConfig {
+        // The same after a restart, so that the first packet of a forgotten connection is answered by a valid reset.
+        let reset_key = blake3::derive_key("driftmoor stateless reset", &self.identity.secret());
+        let mut config = EndpointConfig::new(Arc::new(ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &reset_key)));
+        // All of a restarted peer's partners need a reset at once, and one is shorter than the packet that it answers.
+        config.min_reset_interval(std::time::Duration::ZERO);
+        config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(tuning::CONNECTION_ID_LEN)));
+        config
+    }
+
+    /// How to dial, and how to answer.
+    pub fn configs(&self, release: &str) -> anyhow::Result<(ClientConfig, ServerConfig)> {
+        #[expect(deprecated, reason = "a post-quantum key exchange would double the bytes of every handshake")]
+        let crypto = Arc::new(CryptoProvider {
+            cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![provider::kx_group::X25519],
+            ..provider::default_provider()
+        });
+        let ours = Arc::new(self.clone());
+        let certificate = [KEY_PREFIX, &self.identity.id().0].concat();
+        let key = Arc::new(CertifiedKey::new(vec![certificate.into()], ours.clone()));
+
+        let mut dial = rustls::ClientConfig::builder_with_provider(crypto.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(ours.clone())
+            .with_client_cert_resolver(Arc::new(rustls::client::AlwaysResolvesClientRawPublicKeys::new(key.clone())));
+        dial.alpn_protocols = vec![release.into()];
+        dial.enable_sni = false;
+        dial.resumption = rustls::client::Resumption::disabled();
+
+        let mut answer = rustls::ServerConfig::builder_with_provider(crypto)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(ours.clone())
+            .with_cert_resolver(Arc::new(rustls::server::AlwaysResolvesServerRawPublicKeys::new(key)));
+        answer.alpn_protocols = vec![release.into()];
+        answer.send_tls13_tickets = 0;
+
+        let mut dial = ClientConfig::new(Arc::new(QuicClientConfig::try_from(dial)?));
+        dial.transport_config(tuning::transport());
+        dial.initial_dst_cid_provider(Arc::new(move || ours.knock(crate::random())));
+        let mut answer = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(answer)?));
+        answer.transport_config(tuning::transport());
+        Ok((dial, answer))
+    }
+
+    /// Whether a dial's first connection id was made by a peer of this world. An eavesdropper can repeat one, and then
+    /// fails at the signature.
+    pub fn knows_knock(&self, id: &ConnectionId) -> bool {
+        id.first_chunk().is_some_and(|nonce| self.knock(*nonce) == *id)
+    }
+
+    fn knock(&self, nonce: [u8; 8]) -> ConnectionId {
+        ConnectionId::new(&[&nonce, &self.keyed(&nonce)[..8]].concat())
+    }
+
+    fn keyed(&self, message: &[u8]) -> [u8; 32] {
+        blake3::keyed_hash(&self.world_key, message).into()
+    }
+
+    fn verify(&self, transcript: &[u8], key: &CertificateDer, signed: &DigitallySignedStruct) -> Verdict {
+        let signature = wire::decode(signed.signature()).map_err(|_| CertificateError::BadSignature)?;
+        let sound = key_in(key)?.signed(PURPOSE, &self.keyed(transcript), &signature);
+        sound.then(HandshakeSignatureValid::assertion).ok_or(CertificateError::BadSignature.into())
+    }
+}
+
+/// The name under which a peer is dialled. It reaches our own verifier, and is not sent.
+pub fn name_of(peer: PeerId) -> String {
+    format!("{}.peer", BASE32_DNSSEC.encode(&peer.0))
+}
+
+/// Who is at the other end of a finished handshake.
+pub fn peer_of(connection: &Connection) -> Option<PeerId> {
+    let keys = connection.crypto_session().peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
+    key_in(keys.first()?).ok()
+}
+
+/// Whether a handshake failed, on either side, because the releases differ.
+pub fn releases_differ(error: &ConnectionError) -> bool {
+    let mismatch = TransportErrorCode::crypto(AlertDescription::NoApplicationProtocol.into());
+    match error {
+        ConnectionError::TransportError(error) => error.code == mismatch,
+        ConnectionError::ConnectionClosed(close) => close.error_code == mismatch,
+        _ => false,
+    }
+}
+
+fn key_in(certificate: &CertificateDer) -> Result<PeerId, CertificateError> {
+    let key = certificate.strip_prefix(KEY_PREFIX).and_then(|key| key.try_into().ok());
+    key.map(PeerId).ok_or(CertificateError::BadEncoding)
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Credentials({:?})", self.identity.id())
+    }
+}
+
+impl SigningKey for Credentials {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
+        offered.contains(&self.scheme()).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> rustls::SignatureAlgorithm {
+        rustls::SignatureAlgorithm::ED25519
+    }
+}
+
+impl Signer for Credentials {
+    fn sign(&self, transcript: &[u8]) -> Result<Vec<u8>, Error> {
+        Ok(wire::encode(&self.identity.sign(PURPOSE, &self.keyed(transcript))).into())
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
+}
+
+type Verdict = Result<HandshakeSignatureValid, Error>;
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! verifies_raw_keys {
+    () => {
+        fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Verdict {
+            Err(rustls::PeerIncompatible::Tls13RequiredForQuic.into())
+        }
+
+        fn verify_tls13_signature(&self, text: &[u8], key: &CertificateDer, signed: &DigitallySignedStruct) -> Verdict {
+            self.verify(text, key, signed)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![self.scheme()]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for Credentials {
+    verifies_raw_keys!();
+
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        dialled: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let same = dialled.to_str() == name_of(key_in(key)?);
+        same.then(ServerCertVerified::assertion).ok_or(CertificateError::NotValidForName.into())
+    }
+}
+
+impl ClientCertVerifier for Credentials {
+    verifies_raw_keys!();
+
+    fn root_hint_subjects(&self) -> &[rustls::DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(key_in(key).map(|_| ClientCertVerified::assertion())?)
+    }
+}

@@ -1,0 +1,286 @@
+//! Real QUIC over an imaginary network, in virtual time.
+
+use std::collections::VecDeque;
+
+use wire::{Blob, Rng};
+
+use super::tuning::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT};
+use super::*;
+
+const ONE_WAY: Duration = Duration::from_millis(30);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn world() -> World {
+    World::new([9; 32], 1, 100)
+}
+
+fn identity(peer: usize) -> Identity {
+    Identity::from_secret([peer as u8; 32])
+}
+
+fn contact(peer: usize) -> Contact {
+    Contact { id: identity(peer).id(), addr: SocketAddr::from(([10, 0, 0, 1], 1000 + peer as u16)) }
+}
+
+fn packet(lane: Lane, number: u8, len: usize) -> Packet {
+    Packet { lane, head: vec![number].into(), body: Blob::Bytes(vec![number; len].into()) }
+}
+
+struct Network {
+    now: Instant,
+    peers: Vec<Transport>,
+    /// When it arrives, from whom, where, and what.
+    in_flight: VecDeque<(Instant, usize, SocketAddr, Vec<u8>)>,
+    got: Vec<Vec<(Contact, Packet)>>,
+    loss: f64,
+    rng: Rng,
+}
+
+impl Network {
+    fn of(count: usize) -> Self {
+        let peers = (0..count).map(|peer| Transport::new(&identity(peer), &world()).unwrap()).collect();
+        let (got, rng) = (vec![Vec::new(); count], Rng::with_seed(1));
+        Self { now: Instant::now(), peers, in_flight: VecDeque::new(), got, loss: 0.0, rng }
+    }
+
+    fn connected() -> Self {
+        let mut network = Self::of(2);
+        network.say(0, 1, 0);
+        network.run(SECOND);
+        assert_eq!(network.numbers(1), [0]);
+        network
+    }
+
+    fn send(&mut self, from: usize, to: Contact, packet: &Packet) {
+        self.peers[from].send(self.now, to, packet);
+    }
+
+    fn say(&mut self, from: usize, to: usize, number: u8) {
+        self.send(from, contact(to), &packet(Lane::Prompt, number, 0));
+    }
+
+    /// The first byte of each packet that a peer has got since this was last asked.
+    fn numbers(&mut self, peer: usize) -> Vec<u8> {
+        self.got[peer].drain(..).map(|(_, packet)| packet.head[0]).collect()
+    }
+
+    fn datagrams(&self) -> u64 {
+        self.peers.iter().map(|peer| peer.counters.datagrams_sent).sum()
+    }
+
+    fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        loop {
+            while let Some((_, from, to, datagram)) = self.in_flight.pop_front_if(|(at, ..)| *at <= self.now) {
+                if let Some(peer) = self.peers.get_mut(usize::from(to.port() - 1000)) {
+                    peer.receive(self.now, contact(from).addr, &datagram);
+                }
+            }
+            for (index, peer) in self.peers.iter_mut().enumerate() {
+                self.got[index].extend(peer.arrived());
+                peer.flush(self.now, |to, datagram| {
+                    assert!(datagram.len() <= MTU.into());
+                    if self.rng.f64() >= self.loss {
+                        self.in_flight.push_back((self.now + ONE_WAY, index, to, datagram.to_vec()));
+                    }
+                });
+            }
+            if self.now == end {
+                return;
+            }
+            let wakes = self.peers.iter().filter_map(Transport::next_wake);
+            self.now = wakes.chain(self.in_flight.front().map(|(at, ..)| *at)).fold(end, Instant::min).max(self.now);
+        }
+    }
+}
+
+#[test]
+fn packets_of_every_lane_leave_one_round_trip_after_a_dial_and_name_their_sender() {
+    let mut network = Network::of(2);
+    let packets = [packet(Lane::Probe, 1, 10), packet(Lane::Prompt, 2, 10), packet(Lane::Bulk, 3, 10)];
+    packets.iter().for_each(|packet| network.send(0, contact(1), packet));
+    network.run(3 * ONE_WAY);
+    assert_eq!(network.got[1], packets.map(|packet| (contact(0), packet)));
+}
+
+#[test]
+fn packets_of_one_flush_share_a_datagram_and_a_reply_carries_the_acknowledgment() {
+    let mut network = Network::connected();
+    let before = network.datagrams();
+    (1..=5).for_each(|number| network.say(0, 1, number));
+    network.run(ONE_WAY + Duration::from_millis(5));
+    network.say(1, 0, 6);
+    network.run(SECOND);
+    assert_eq!((network.numbers(1), network.numbers(0)), (vec![1, 2, 3, 4, 5], vec![6]));
+    assert_eq!(network.datagrams() - before, 3, "the request, the reply, and the reply's acknowledgment");
+}
+
+#[test]
+fn loss_costs_a_stream_neither_packets_nor_order_and_does_not_slow_a_packet_train() {
+    let mut network = Network::connected();
+    network.loss = 0.05;
+    for number in 0..50 {
+        network.send(0, contact(1), &packet(Lane::Bulk, number, 40_000));
+        network.run(ONE_WAY);
+    }
+    network.loss = 0.0;
+    network.run(5 * SECOND);
+    assert_eq!(network.numbers(1), Vec::from_iter(0..50));
+
+    network.send(0, contact(1), &packet(Lane::Bulk, 99, 25_000));
+    network.run(ONE_WAY);
+    assert_eq!(network.numbers(1), [99]);
+}
+
+#[test]
+fn a_prompt_packet_passes_bulk() {
+    let mut network = Network::connected();
+    network.send(0, contact(1), &packet(Lane::Bulk, 1, 20_000));
+    network.say(0, 1, 2);
+    network.run(SECOND);
+    assert_eq!(network.numbers(1), [2, 1]);
+}
+
+#[test]
+fn simultaneous_diallers_lose_nothing_and_settle_on_one_connection() {
+    let mut network = Network::of(2);
+    for number in 0..40 {
+        network.say(0, 1, number);
+        network.say(1, 0, number);
+        network.run(SECOND / 2);
+    }
+    for peer in 0..2 {
+        assert_eq!(network.numbers(peer), Vec::from_iter(0..40));
+        assert_eq!((network.peers[peer].counters().handshakes, network.peers[peer].counters().connections), (2, 1));
+    }
+}
+
+#[test]
+fn a_restarted_peer_resets_a_forgotten_connection_in_one_round_trip() {
+    for (survivor, restarted) in [(0, 1), (1, 0)] {
+        let mut network = Network::connected();
+        network.peers[restarted] = Transport::new(&identity(restarted), &world()).unwrap();
+        network.say(survivor, restarted, 1);
+        network.run(2 * ONE_WAY);
+        network.say(survivor, restarted, 2);
+        network.run(3 * ONE_WAY);
+        assert_eq!(network.numbers(restarted), [2]);
+    }
+}
+
+#[test]
+fn a_restarted_peer_that_dials_is_answered_on_the_new_connection() {
+    for (survivor, restarted) in [(0, 1), (1, 0)] {
+        let mut network = Network::connected();
+        for number in 0..10 {
+            network.peers[restarted] = Transport::new(&identity(restarted), &world()).unwrap();
+            network.say(restarted, survivor, number);
+            network.run(3 * ONE_WAY);
+            network.say(survivor, restarted, number);
+            network.run(ONE_WAY);
+            assert_eq!((network.numbers(0), network.numbers(1)), (vec![number], vec![number]));
+            assert!(network.peers[survivor].routes[&contact(restarted).id].connections.len() <= MAX_PER_PEER);
+        }
+    }
+}
+
+#[test]
+fn a_packet_sent_just_as_a_connection_idles_out_arrives() {
+    for early in (0..20).map(|step| step * SECOND / 10) {
+        let mut network = Network::connected();
+        network.run(IDLE_TIMEOUT - early);
+        network.say(0, 1, 1);
+        network.run(SECOND);
+        assert_eq!(network.numbers(1), [1]);
+    }
+}
+
+#[test]
+fn a_stranger_to_the_world_gets_no_answer() {
+    let mut network = Network::of(2);
+    network.peers[0] = Transport::new(&identity(0), &World { secret: [8; 32], ..world() }).unwrap();
+    network.say(0, 1, 1);
+    network.run(5 * SECOND);
+    assert_eq!((network.peers[1].counters().datagrams_sent, network.numbers(1)), (0, vec![]));
+}
+
+#[test]
+fn a_stranger_that_gets_past_the_knock_fails_the_handshake_on_either_side() {
+    for stranger in 0..2 {
+        let mut network = Network::of(2);
+        network.peers[stranger] = Transport::new(&identity(stranger), &World { secret: [8; 32], ..world() }).unwrap();
+        // The answering side now checks knocks, though nothing else, by the dialler's secret.
+        network.peers[1].credentials = network.peers[0].credentials.clone();
+        network.say(0, 1, 1);
+        network.run(5 * SECOND);
+        assert!(network.peers[1].counters().datagrams_sent > 0);
+        assert!(network.peers.iter().all(|peer| peer.counters().handshakes == 0));
+    }
+}
+
+#[test]
+fn another_peer_at_the_dialled_address_gets_nothing_and_is_not_dialled_for_each_packet() {
+    let mut network = Network::of(2);
+    for _ in 0..10 {
+        network.send(0, Contact { id: identity(7).id(), ..contact(1) }, &packet(Lane::Prompt, 1, 0));
+        network.run(ONE_WAY);
+    }
+    assert_eq!((network.peers[0].counters().dials, network.peers[1].counters().handshakes), (1, 0));
+}
+
+#[test]
+fn a_stale_address_does_not_hold_up_a_fresh_one() {
+    let mut network = Network::of(2);
+    network.send(0, Contact { addr: contact(7).addr, ..contact(1) }, &packet(Lane::Prompt, 1, 0));
+    network.say(0, 1, 2);
+    network.run(3 * ONE_WAY);
+    assert_eq!(network.numbers(1), [1, 2]);
+}
+
+#[test]
+fn peers_of_different_releases_both_say_so() {
+    let mut network = Network::of(2);
+    network.peers[0] = Transport::of_release(&identity(0), &world(), "driftmoor/0/older".into()).unwrap();
+    network.say(0, 1, 1);
+    network.run(SECOND);
+    assert!(network.peers.iter().all(|peer| peer.complained.is_some() && peer.counters().handshakes == 0));
+}
+
+#[test]
+fn nothing_is_kept_for_a_peer_that_never_answers_or_stops() {
+    let is_bare = |peer: &Transport| {
+        peer.connections.is_empty()
+            && peer.routes.is_empty()
+            && peer.timers.is_empty()
+            && peer.endpoint.open_connections() == 0
+    };
+    let mut network = Network::of(1);
+    network.say(0, 1, 1);
+    network.run(HANDSHAKE_TIMEOUT);
+    assert!(is_bare(&network.peers[0]));
+
+    let mut network = Network::connected();
+    network.loss = 1.0;
+    (0..45).for_each(|_| network.send(0, contact(1), &packet(Lane::Bulk, 1, 100_000)));
+    assert_eq!(network.peers[0].counters().dials, 2, "the connection overflowed, and was replaced");
+    network.run(2 * IDLE_TIMEOUT);
+    assert!(network.peers.iter().all(is_bare));
+}
+
+#[test]
+fn garbage_and_damaged_datagrams_change_nothing() {
+    let mut network = Network::connected();
+    network.say(0, 1, 1);
+    network.run(Duration::ZERO);
+    let genuine = network.in_flight[0].3.clone();
+    for _ in 0..10_000 {
+        let mut datagram = genuine.clone();
+        match network.rng.bool() {
+            true => datagram[network.rng.usize(..genuine.len())] ^= network.rng.u8(1..),
+            false => datagram = (0..network.rng.usize(..1500)).map(|_| network.rng.u8(..)).collect(),
+        }
+        network.peers[1].receive(network.now, contact(7).addr, &datagram);
+    }
+    network.run(SECOND);
+    assert_eq!((network.numbers(1), network.peers[1].counters().connections), (vec![1], 1));
+}
