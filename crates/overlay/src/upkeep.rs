@@ -14,7 +14,7 @@ use crate::table::{Entry, NEIGHBOURS};
 use crate::{Distance, Key, Overlay};
 
 /// One check and one retry in each round. With their handshakes they are most of the cost of upkeep.
-const ROUND: Duration = Duration::from_secs(6);
+const ROUND: Duration = Duration::from_secs(7);
 /// The checks that a failed check earns. They multiply when over a third of the table is dead.
 const CHECKS_EARNED: usize = 3;
 /// The retries that a return earns. They multiply when over half of the absent are back.
