@@ -1,0 +1,55 @@
+//! Small, exhaustive models of the two protocols whose mistakes could not be undone.
+//!
+//! - [`transfer`]: an avatar crosses between cells, and is in exactly one of them at every moment.
+//! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
+//!
+//! Each model names its *guards*, and can run with any one of them removed. The tests show that it holds with all of
+//! them and fails without each. The models share no code with the peer: they check the rules, and the lab checks the
+//! code. `journal/model-checking.md` tells the counterexamples and what is left out.
+
+pub mod restart;
+pub mod transfer;
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+/// A model that can be explored on many threads.
+pub trait Checkable:
+    Model<State: Hash + Debug + Clone + Eq + Send + Sync, Action: Debug + Clone + Eq> + Send + Sync
+{
+}
+
+impl Checkable for restart::Restarts {}
+impl Checkable for transfer::Transfers {}
+
+/// Explores every state, and prints how many there are.
+///
+/// # Panics
+///
+/// If a promise is broken, or if something that ought to be possible never happens.
+pub fn verify(model: impl Checkable + 'static) {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+    let checker = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    for promise in checker.model().properties().iter().filter(|it| it.expectation == Expectation::Always) {
+        if let Some(path) = checker.discovery(promise.name) {
+            panic!("\"{}\" is broken by {:#?}", promise.name, path.into_actions());
+        }
+    }
+    checker.assert_properties();
+    println!("{}: {} states", std::thread::current().name().unwrap_or_default(), checker.unique_state_count());
+}
+
+/// Finds steps that break `promise`, and prints them under `title`.
+///
+/// # Panics
+///
+/// If the promise holds.
+pub fn refute(title: impl Debug, model: impl Checkable + 'static, promise: &'static str) {
+    let checker = model.checker().finish_when(HasDiscoveries::AnyOf([promise].into())).spawn_bfs().join();
+    let path = checker.discovery(promise).unwrap_or_else(|| panic!("{title:?}: \"{promise}\" holds after all"));
+    let holds = checker.model().property(promise).condition;
+    let steps = path.into_vec().into_iter().take_while(|(state, _)| holds(checker.model(), state));
+    println!("{title:?} breaks \"{promise}\": {:?}", steps.filter_map(|(_, step)| step).collect::<Vec<_>>());
+}

@@ -1,0 +1,189 @@
+//! What each step does. `None` means that it cannot happen now.
+
+use super::log::{Entry, MEMBERS};
+use super::{Guard, MemberId, Members, NEW, Process, ProcessId, Restarts, Role, State, Step, X};
+
+fn member(process: ProcessId) -> MemberId {
+    if process == NEW { X } else { process }
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+impl Process {
+    fn follow(&mut self, epoch: u8) {
+        self.has_voted &= epoch == self.epoch;
+        (self.role, self.epoch) = (Role::Follower, epoch);
+    }
+}
+
+impl Restarts {
+    pub(super) fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        match step {
+            Step::Vote { candidate, voter, epoch } => self.vote(state, candidate, voter, epoch),
+            Step::Append { coordinator, follower, index } => self.append(state, coordinator, follower, index),
+            Step::Commit { coordinator, index } => self.commit(state, coordinator, index),
+            Step::ProposeChange { coordinator } => self.propose_change(&mut state.processes[coordinator]),
+            Step::CopyDisk => self.copy_disk(state),
+            Step::Ask(answerer) => self.ask(state, answerer),
+            Step::Adopt(donor) => self.adopt(state, donor),
+            Step::Confirm => self.confirm(&mut state.processes[NEW]),
+        }
+    }
+
+    fn has(&self, guard: Guard) -> bool {
+        self.without != Some(guard)
+    }
+
+    fn voters(&self, process: &Process) -> Members {
+        self.configurations[usize::from(process.log.at(process.commit).changes)]
+    }
+
+    /// The applied configuration, and those after it in the log.
+    fn configurations_of(&self, process: &Process) -> &[Members] {
+        &self.configurations[process.log.at(process.commit).changes.into()..=process.log.last().changes.into()]
+    }
+
+    /// Carries a message's crash vector. The old life's messages are dropped wherever the new one is known, and it
+    /// stops when it hears of it, which is no different from its taking no more steps.
+    fn carry(&self, state: &mut State, from: ProcessId, to: ProcessId) -> Option<()> {
+        let knows = |process: ProcessId| state.processes[process].knows_new_life;
+        require(!(from == X && knows(to) || to == X && knows(from)))?;
+        if knows(from) && (from == NEW || self.has(Guard::CrashVector)) {
+            self.learn_of_new_life(&mut state.processes[to]);
+        }
+        Some(())
+    }
+
+    fn learn_of_new_life(&self, process: &mut Process) {
+        if !std::mem::replace(&mut process.knows_new_life, true) && self.has(Guard::VoidOldLife) {
+            match &mut process.role {
+                Role::Coordinator { matched } => matched[X] = 0,
+                Role::Candidate { .. } => process.role = Role::Follower,
+                _ => {}
+            }
+        }
+    }
+
+    fn vote(&self, state: &mut State, candidate: ProcessId, voter: ProcessId, epoch: u8) -> Option<()> {
+        let (asker, asked) = (state.processes[candidate], state.processes[voter]);
+        let voters = self.voters(&asker);
+        require(voters.contains(member(candidate)) && voters.contains(member(voter)))?;
+        require(epoch > asked.epoch || (epoch == asked.epoch && !asked.has_voted))?;
+        require(asker.log.position() >= asked.log.position())?;
+        require(epoch > asker.epoch || matches!(asker.role, Role::Candidate { .. }))?;
+        if epoch > asker.epoch {
+            let role = Role::Candidate { votes: Members::of(&[member(candidate)]) };
+            state.processes[candidate] = Process { role, epoch, has_voted: true, ..asker };
+        }
+        state.processes[voter] = Process { role: Role::Follower, epoch, has_voted: true, ..asked };
+        self.carry(state, candidate, voter)?;
+        self.carry(state, voter, candidate)?;
+
+        let asker = &mut state.processes[candidate];
+        if let Role::Candidate { votes } = &mut asker.role {
+            *votes = votes.with(member(voter));
+            if voters.has_majority(|voter| votes.contains(voter)) {
+                asker.role = Role::Coordinator { matched: [0; MEMBERS] };
+                asker.log.push(Entry { epoch, ..asker.log.last() });
+                state.elected[usize::from(epoch)] += 1;
+            }
+        }
+        Some(())
+    }
+
+    fn append(&self, state: &mut State, coordinator: ProcessId, follower: ProcessId, index: u8) -> Option<()> {
+        let sender = state.processes[coordinator];
+        require(sender.epoch >= state.processes[follower].epoch)?;
+        require(self.configurations_of(&sender).iter().any(|voters| voters.contains(member(follower))))?;
+        self.carry(state, coordinator, follower)?;
+        self.carry(state, follower, coordinator)?;
+
+        let (receiver, entries) = (&mut state.processes[follower], sender.log.prefix(index));
+        receiver.follow(sender.epoch);
+        if !receiver.log.starts_with(&entries) {
+            receiver.log = entries;
+        }
+        receiver.commit = receiver.commit.max(sender.commit.min(index));
+        let Role::Coordinator { matched } = &mut state.processes[coordinator].role else { return None };
+        matched[member(follower)] = matched[member(follower)].max(index);
+        Some(())
+    }
+
+    fn commit(&self, state: &mut State, coordinator: ProcessId, index: u8) -> Option<()> {
+        let process = &mut state.processes[coordinator];
+        let Role::Coordinator { matched } = process.role else { return None };
+        require(index > process.commit && process.log.at(index).epoch == process.epoch)?;
+        require(self.voters(process).has_majority(|voter| voter == member(coordinator) || matched[voter] >= index))?;
+        process.commit = index;
+        if !self.voters(process).contains(member(coordinator)) {
+            process.role = Role::Follower;
+        }
+        if process.committed().starts_with(&state.history) {
+            state.history = process.committed();
+        }
+        Some(())
+    }
+
+    fn propose_change(&self, process: &mut Process) -> Option<()> {
+        let changes = process.log.last().changes + 1;
+        require(self.configurations_of(process).len() == 1 && usize::from(changes) < self.configurations.len())?;
+        process.log.push(Entry { epoch: process.epoch, changes });
+        Some(())
+    }
+
+    fn copy_disk(&self, state: &mut State) -> Option<()> {
+        let unconfirmed = Role::Unconfirmed { accepted: Members::default(), best: (0, 0), epoch: 0 };
+        let role = if self.has(Guard::Confirmation) { unconfirmed } else { Role::Follower };
+        state.processes[NEW] = Process { role, knows_new_life: true, ..state.processes[X] };
+        Some(())
+    }
+
+    fn ask(&self, state: &mut State, answerer: MemberId) -> Option<()> {
+        require(self.configurations_of(&state.processes[NEW]).iter().any(|voters| voters.contains(answerer)))?;
+        self.carry(state, NEW, answerer)?;
+        let answer = state.processes[answerer];
+        let Role::Unconfirmed { accepted, best, epoch } = &mut state.processes[NEW].role else { return None };
+        require(!accepted.contains(answerer))?;
+        (*accepted, *best, *epoch) =
+            (accepted.with(answerer), answer.log.position().max(*best), answer.epoch.max(*epoch));
+        Some(())
+    }
+
+    /// The donor's log may have changed since it answered.
+    fn adopt(&self, state: &mut State, donor: MemberId) -> Option<()> {
+        let (given, new) = (state.processes[donor], &mut state.processes[NEW]);
+        let committed = new.committed();
+        let Role::Unconfirmed { accepted, epoch, .. } = &mut new.role else { return None };
+        require(self.has(Guard::AdoptLog) && accepted.contains(donor) && given.log.position() > new.log.position())?;
+        require(given.log.starts_with(&committed) || !self.has(Guard::KeepCommitted))?;
+        (new.log, *epoch) = (given.log, given.epoch.max(*epoch));
+        if self.has(Guard::AdoptCommit) {
+            new.commit = new.commit.max(given.commit);
+        }
+        Some(())
+    }
+
+    fn confirm(&self, new: &mut Process) -> Option<()> {
+        let Role::Unconfirmed { accepted, best, epoch } = new.role else { return None };
+        let configurations = if self.has(Guard::LaterConfigurations) { usize::MAX } else { 1 };
+        let is_enough = |&voters: &Members| voters.count(|voter| accepted.contains(voter)) >= self.needed(voters);
+        require(self.configurations_of(new).iter().take(configurations).all(is_enough))?;
+        require(new.log.position() >= best || !self.has(Guard::AdoptLog))?;
+        let epoch = if self.has(Guard::AdoptEpoch) { epoch } else { new.log.last().epoch };
+        new.follow(epoch.max(new.epoch));
+        new.has_voted |= self.has(Guard::AlreadyVoted);
+        Some(())
+    }
+
+    /// How many of `voters` must accept the new life.
+    fn needed(&self, voters: Members) -> usize {
+        let others = voters.count(|voter| voter != X);
+        match self.without {
+            Some(Guard::OthersOnly) => voters.len() / 2 + 1 - usize::from(voters.contains(X)),
+            Some(Guard::FullMajority) => others / 2 + 1,
+            _ => others.min(voters.len() / 2 + 1),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Makes states that have the same future count as one. Without this, five voters are out of reach.
+
+use std::hash::{Hash, Hasher};
+
+use super::log::MEMBERS;
+use super::{NEW, Process, Role, State, X};
+
+impl State {
+    pub(super) fn forget_what_cannot_matter(&mut self) {
+        for (id, Process { role, epoch, log, commit, .. }) in self.processes.iter_mut().enumerate() {
+            if let Role::Coordinator { matched } = role {
+                // An acknowledgment serves only to commit a new entry of the coordinator's own epoch.
+                for index in matched.iter_mut().filter(|index| **index <= *commit || log.at(**index).epoch != *epoch) {
+                    *index = 0;
+                }
+            } else if id != X && id != NEW {
+                // A bystander's commit index serves only to say which configuration it has applied.
+                while *commit > 0 && log.at(*commit - 1).changes == log.at(*commit).changes {
+                    *commit -= 1;
+                }
+            }
+        }
+    }
+}
+
+/// The checker tells states apart by their hashes, so this hashes interchangeable members in a sorted order.
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let mut order: [usize; MEMBERS] = std::array::from_fn(|member| member);
+        let portraits = order.map(|member| (self.kinds[member], self.portrait(member)));
+        order[X + 1..].sort_unstable_by_key(|&member| portraits[member]);
+        for id in order.into_iter().chain([NEW]) {
+            let Process { role, .. } = self.processes[id];
+            hasher.write(&self.processes[id].outline());
+            hasher.write(&order.map(|member| role.regard_for(member)));
+        }
+        hasher.write(&self.history.bytes());
+        hasher.write(&self.elected);
+    }
+}
+
+impl State {
+    /// A member as it is, and as the others regard it, with nobody's number in it.
+    fn portrait(&self, member: usize) -> (u128, u32) {
+        let regard = |process: &Process| u32::from(process.role.regard_for(member)) << (4 * process.role.rank());
+        (u128::from_le_bytes(self.processes[member].outline()), self.processes.iter().map(regard).sum())
+    }
+}
+
+impl Process {
+    /// All of a process but its regard for the members.
+    fn outline(&self) -> [u8; 16] {
+        let Self { role, epoch, has_voted, log, commit, knows_new_life } = *self;
+        let (best, heard) = if let Role::Unconfirmed { best, epoch, .. } = role { (best, epoch) } else { ((0, 0), 0) };
+        let fields = [role.rank(), epoch, has_voted.into(), commit, knows_new_life.into(), best.0, best.1, heard];
+        let mut outline = [0; 16];
+        outline.iter_mut().zip(fields.into_iter().chain(log.bytes())).for_each(|(byte, field)| *byte = field);
+        outline
+    }
+}
+
+impl Role {
+    fn rank(self) -> u8 {
+        match self {
+            Self::Stopped => 0,
+            Self::Unconfirmed { .. } => 1,
+            Self::Follower => 2,
+            Self::Candidate { .. } => 3,
+            Self::Coordinator { .. } => 4,
+        }
+    }
+
+    fn regard_for(self, member: usize) -> u8 {
+        match self {
+            Self::Unconfirmed { accepted: members, .. } | Self::Candidate { votes: members } => {
+                members.contains(member).into()
+            }
+            Self::Coordinator { matched } => matched[member],
+            Self::Stopped | Self::Follower => 0,
+        }
+    }
+}

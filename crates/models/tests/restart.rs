@@ -1,0 +1,135 @@
+//! The restart rule holds while a group changes, and needs every one of its guards. Member 0 is the one that restarts.
+
+use driftmoor_models::restart::{
+    Appends, Guard, Members, NOTHING_LOST, ONE_COORDINATOR, ONE_HISTORY, ProcessId, Restarts, Step,
+};
+use driftmoor_models::{refute, verify};
+
+const TWO: Members = Members::of(&[0, 1]);
+const THREE: Members = Members::of(&[0, 1, 2]);
+const FOUR: Members = Members::of(&[0, 1, 2, 3]);
+const FIVE: Members = Members::of(&[0, 1, 2, 3, 4]);
+
+const fn vote(candidate: ProcessId, voter: ProcessId, epoch: u8) -> Step {
+    Step::Vote { candidate, voter, epoch }
+}
+
+/// Member 1 is the coordinator in every opening.
+const fn append(follower: ProcessId, index: u8) -> Step {
+    Step::Append { coordinator: 1, follower, index }
+}
+
+const fn commit(index: u8) -> Step {
+    Step::Commit { coordinator: 1, index }
+}
+
+const PROPOSE: Step = Step::ProposeChange { coordinator: 1 };
+
+const fn scene(configurations: &'static [Members], opening: &'static [Step]) -> Restarts {
+    Restarts { configurations, opening, last_epoch: 2, appends: Appends::AnyPart, without: None }
+}
+
+const THREE_VOTERS: Restarts = Restarts { last_epoch: 3, ..scene(&[THREE], &[]) };
+/// The least group in which a member can be confirmed behind its coordinator's back.
+const FIVE_VOTERS: Restarts = scene(&[FIVE], &[]);
+const TWO_BECOME_THREE: Restarts = Restarts { last_epoch: 3, ..scene(&[TWO, THREE], &[]) };
+const THREE_BECOME_FOUR: Restarts = scene(&[THREE, FOUR], &[vote(1, 2, 1)]);
+const FOUR_SHED_ONE: Restarts = Restarts { appends: Appends::Whole, ..scene(&[FOUR, THREE], &[]) };
+
+/// A change is committed, and only the coordinator knows.
+#[rustfmt::skip]
+const SHEDDING: &[Step] = &[
+    vote(1, 2, 1), vote(1, 3, 1), append(0, 1), append(2, 1), append(3, 1), append(4, 1), commit(1),
+    PROPOSE, append(2, 2), append(3, 2), commit(2),
+];
+const FIVE_SHED_ONE: Restarts = Restarts { appends: Appends::Whole, ..scene(&[FIVE, FOUR], SHEDDING) };
+const FIVE_SHED_THE_RESTARTED: Restarts =
+    Restarts { configurations: &[FIVE, Members::of(&[1, 2, 3, 4])], ..FIVE_SHED_ONE };
+
+/// Member 0 has missed two changes.
+const TWO_PROMOTIONS: Restarts = Restarts {
+    appends: Appends::Whole,
+    ..scene(
+        &[THREE, FOUR, FIVE],
+        &[vote(1, 2, 1), PROPOSE, append(2, 2), commit(2), PROPOSE, append(2, 3), append(3, 3), commit(3)],
+    )
+};
+
+/// Figure 8 of the Raft paper: member 4 has a dead entry of epoch 2, and member 0 only a committed one of epoch 1.
+#[rustfmt::skip]
+const FIGURE_EIGHT: Restarts = Restarts {
+    last_epoch: 4,
+    ..scene(&[FIVE], &[
+        vote(1, 2, 1), vote(1, 3, 1), vote(4, 2, 2), vote(4, 3, 2), vote(1, 2, 3), vote(1, 3, 3),
+        append(2, 2), append(3, 2), commit(2), append(0, 1),
+    ])
+};
+
+#[test]
+fn a_steady_group_keeps_one_history() {
+    verify(THREE_VOTERS);
+    verify(FIVE_VOTERS);
+}
+
+#[test]
+fn a_group_that_sheds_keeps_one_history() {
+    verify(FOUR_SHED_ONE);
+    verify(FIVE_SHED_ONE);
+    verify(FIVE_SHED_THE_RESTARTED);
+}
+
+#[test]
+fn a_group_that_grows_keeps_one_history() {
+    verify(TWO_BECOME_THREE);
+    verify(THREE_BECOME_FOUR);
+    verify(TWO_PROMOTIONS);
+}
+
+#[test]
+fn a_dead_entry_of_a_later_epoch_replaces_nothing_committed() {
+    verify(FIGURE_EIGHT);
+}
+
+fn needs(guard: Guard, scene: Restarts, promise: &'static str) {
+    refute(guard, Restarts { without: Some(guard), ..scene }, promise);
+}
+
+#[test]
+fn without_enough_confirmations_a_saved_entry_is_lost() {
+    needs(Guard::Confirmation, THREE_VOTERS, NOTHING_LOST);
+    needs(Guard::OthersOnly, THREE_VOTERS, NOTHING_LOST);
+    needs(Guard::LaterConfigurations, TWO_BECOME_THREE, NOTHING_LOST);
+}
+
+#[test]
+fn a_majority_of_the_others_is_too_few_when_a_group_has_just_become_even() {
+    needs(Guard::FullMajority, FIVE_SHED_ONE, ONE_COORDINATOR);
+    needs(Guard::FullMajority, THREE_BECOME_FOUR, ONE_COORDINATOR);
+}
+
+#[test]
+fn without_the_crash_vector_the_old_life_still_counts() {
+    // The first election is over, so what counts wrongly is an acknowledgment and not a vote.
+    const ELECTED: Restarts = scene(&[FIVE], &[vote(1, 2, 1), vote(1, 3, 1)]);
+    needs(Guard::CrashVector, ELECTED, NOTHING_LOST);
+    needs(Guard::VoidOldLife, ELECTED, NOTHING_LOST);
+}
+
+#[test]
+fn without_adopting_a_log_with_care_the_history_forks() {
+    needs(Guard::AdoptLog, THREE_VOTERS, ONE_HISTORY);
+    needs(Guard::KeepCommitted, FIGURE_EIGHT, ONE_HISTORY);
+    needs(Guard::AdoptCommit, TWO_PROMOTIONS, ONE_COORDINATOR);
+}
+
+#[test]
+fn without_giving_up_the_highest_epoch_a_member_votes_twice() {
+    needs(Guard::AdoptEpoch, THREE_VOTERS, ONE_COORDINATOR);
+    needs(Guard::AlreadyVoted, THREE_VOTERS, ONE_COORDINATOR);
+}
+
+/// The limit of the rule: there are too few others to ask.
+#[test]
+fn an_old_disk_is_not_survived_as_three_become_two() {
+    refute("three become two", scene(&[THREE, TWO], &[]), ONE_COORDINATOR);
+}
