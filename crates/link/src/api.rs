@@ -120,3 +120,21 @@ pub enum Output {
     /// The peer has booted again since we last heard from it.
     Restarted(PeerId),
 }
+
+/// The choices that `journal/` compares. The default is what was chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// How long a partner may be silent, on average, before it is probed.
+    pub quiet: Duration,
+    /// Whether to tell others of a suspect. If not, each partner must find out alone.
+    pub alarms: bool,
+    /// Whether paced classes wait for the uplink. If not, they leave as fast as the transport takes them.
+    pub pacing: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        // With 28 partners out of phase, somebody probes a peer every tenth of a second, for ten packets a second.
+        Self { quiet: Duration::from_secs(3), alarms: true, pacing: true }
+    }
+}

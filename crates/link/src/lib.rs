@@ -1,91 +1,176 @@
 //! One peer's links to the others: liveness, detours and the uplink.
+//!
+//! [`Links`] stands between a peer's core and its transport. The core hands it messages of any size for any peer, and
+//! it answers three questions so that nothing above has to:
+//!
+//! - **Who is alive?** Peers that the core [holds](Links::hold) are *partners*. A silent partner is probed now and
+//!   then (`liveness`), and one that misses a probe gets an `inquiry`, which ends in [`Health::Up`] or
+//!   [`Health::Down`]. The first to notice raises an [alarm](Links::alarm), and the others check for themselves.
+//! - **Which way?** Where a pair cannot talk, a third peer forwards (`detour`) what it can neither read nor forge
+//!   (`seal`). A peer that only we cannot reach is not down.
+//! - **When?** A home router has one deep queue, and whatever waits in it delays everything behind. So the `uplink`
+//!   keeps that queue short and does the waiting here, by [`Class`]. Long messages go in paced pieces (`bulk`,
+//!   `reassembly`), at a rate that the `gauge` learns.
+//!
+//! Delivery is best effort: a message reaches each boot of its receiver at most once, and every protocol above has a
+//! retry of its own. [`Health`] is a hint about time. No promise may rest on it.
+//!
+//! There is no I/O here. After each call, [`poll`](Links::poll) until it returns nothing, and call
+//! [`tick`](Links::tick) at [`next_wake`](Links::next_wake).
 
 mod api;
+mod bucket;
+mod bulk;
+mod detour;
+mod frame;
+mod gauge;
+mod inquiry;
+mod link;
+mod liveness;
+mod messages;
+mod reassembly;
+mod rtt;
+mod seal;
+mod table;
+mod uplink;
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub use api::{Class, Condition, Health, MAX_MESSAGE, Output, Usage, Vitals};
-use wire::{Blob, Bytes, Contact, Identity, Lane, Map, Packet, PeerId, Rng, Time};
+pub use api::{Class, Condition, Health, MAX_MESSAGE, Output, Tuning, Usage, Vitals};
+use wire::{Contact, Identity, PeerId, Rng, Time};
+
+use crate::bulk::Bulk;
+use crate::detour::Detours;
+use crate::frame::{Boot, Serial};
+use crate::link::Link;
+use crate::liveness::Liveness;
+use crate::table::{Slot, Table};
+use crate::uplink::Uplink;
+
+/// Several times the largest crowd. Beyond this, strangers are ignored until some are forgotten.
+const MAX_LINKS: usize = 8192;
 
 /// Everything between one peer and its transport.
 pub struct Links {
-    heard: Map<PeerId, SocketAddr>,
-    vitals: Vitals,
-    outputs: VecDeque<Output>,
+    me: PeerId,
+    /// The last serial that was used.
+    serial: Serial,
+    tuning: Tuning,
+    rng: Rng,
+    table: Table,
+    liveness: Liveness,
+    detours: Detours,
+    uplink: Uplink,
+    bulk: Bulk,
+    /// The memory taken by messages that have partly arrived.
+    reassembling: usize,
 }
 
 impl Links {
-    pub fn new(_identity: Identity, _rng: Rng, _now: Time) -> Self {
-        Self { heard: Map::default(), vitals: Vitals::default(), outputs: VecDeque::new() }
+    /// `rng` must differ from boot to boot: the boot id, and with it every nonce, is drawn from it.
+    pub fn new(identity: Identity, rng: Rng, now: Time) -> Self {
+        Self::tuned(identity, rng, now, Tuning::default())
     }
 
-    pub fn send(&mut self, _now: Time, to: &Contact, class: Class, head: Bytes, body: Blob) {
-        let lane = if class.is_paced() { Lane::Bulk } else { Lane::Prompt };
-        self.outputs.push_back(Output::Transmit { to: *to, packet: Packet { lane, head, body } });
+    pub fn tuned(identity: Identity, mut rng: Rng, now: Time, tuning: Tuning) -> Self {
+        Self {
+            me: identity.id(),
+            serial: Serial { boot: Boot(rng.u64(..)), number: 0 },
+            tuning,
+            rng,
+            table: Table::new(),
+            liveness: Liveness::default(),
+            detours: Detours::new(&identity),
+            uplink: Uplink::new(now),
+            bulk: Bulk::new(),
+            reassembling: 0,
+        }
     }
 
-    pub fn receive(&mut self, _now: Time, from: Contact, packet: Packet) {
-        self.heard.insert(from.id, from.addr);
-        self.outputs.push_back(Output::Message { from, head: packet.head, body: packet.body });
+    /// Does whatever is due. It is harmless to call early.
+    pub fn tick(&mut self, now: Time) {
+        self.notice_lateness(now);
+        while let Some(slot) = self.table.due(now) {
+            self.attend(now, slot);
+        }
+        self.uplink.drain(now);
+        if self.bulk.next_wake() <= now {
+            self.pump(now);
+        }
     }
-
-    pub fn tick(&mut self, _now: Time) {}
 
     pub fn next_wake(&self) -> Time {
-        Time::NEVER
+        self.table.next_wake().min(self.uplink.next_wake()).min(self.bulk.next_wake())
     }
 
     pub fn poll(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        self.uplink.outputs.pop_front()
     }
 
-    pub fn hold(&mut self, _now: Time, _contact: Contact) {}
-
-    pub fn release(&mut self, _peer: PeerId) {}
-
-    pub fn check(&mut self, _now: Time, _contact: Contact) {}
-
-    pub fn alarm(&mut self, _now: Time, _suspect: PeerId, _tell: &[Contact]) {}
-
-    pub fn health(&self, _peer: PeerId) -> Health {
-        Health::Up
+    /// A peer that is not a partner is forgotten, and so up again, half a minute after it was last used or heard.
+    pub fn health(&self, peer: PeerId) -> Health {
+        self.table.get(peer).map_or(Health::Up, |link| link.health)
     }
 
+    /// Whether it has been heard at all since we began to keep track of it.
     pub fn heard(&self, peer: PeerId) -> bool {
-        self.heard.contains_key(&peer)
+        self.table.get(peer).is_some_and(|link| link.heard_at.is_some())
     }
 
-    pub fn rtt(&self, _peer: PeerId) -> Option<Duration> {
-        None
+    /// The smoothed round trip by the present route.
+    pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
+        self.table.get(peer)?.rtt.mean()
     }
 
-    pub fn is_direct(&self, _peer: PeerId) -> bool {
-        true
+    /// False while a third peer forwards for us.
+    pub fn is_direct(&self, peer: PeerId) -> bool {
+        self.table.get(peer).is_none_or(Link::is_direct)
     }
 
+    /// The best address that we know: where it was last heard from, while that works.
     pub fn addr(&self, peer: PeerId) -> Option<SocketAddr> {
-        self.heard.get(&peer).copied()
+        self.table.get(peer).map(|link| link.contact.addr)
     }
 
-    pub fn vitals(&self, _peer: PeerId) -> Option<Vitals> {
-        None
+    pub fn vitals(&self, peer: PeerId) -> Option<Vitals> {
+        Some(self.table.get(peer)?.card?.vitals)
     }
 
     pub fn own_vitals(&self) -> Vitals {
-        self.vitals
+        Vitals {
+            condition: self.liveness.condition,
+            remoteness_ms: self.liveness.remoteness.millis(),
+            uplink_kbit: self.uplink.gauge.known_kbit(),
+            spare_kbit: self.uplink.spare_kbit(),
+        }
     }
 
-    pub fn set_condition(&mut self, _now: Time, condition: Condition) {
-        self.vitals.condition = condition;
-    }
-
-    pub fn backlog(&self, _class: Class) -> usize {
-        0
+    /// The bytes of this class that have yet to leave.
+    pub fn backlog(&self, class: Class) -> usize {
+        self.uplink.backlog(class) + self.bulk.backlog(class)
     }
 
     pub fn usage(&self) -> Usage {
-        Usage::default()
+        let gauge = &self.uplink.gauge;
+        Usage { uplink_kbit: gauge.known_kbit(), queue_delay: gauge.queue_delay(), ..self.uplink.usage }
+    }
+
+    fn next_serial(&mut self) -> Serial {
+        self.serial.number += 1;
+        self.serial
+    }
+
+    /// The link to `contact`, begun if need be and if there is room.
+    fn link_to(&mut self, now: Time, contact: &Contact) -> Option<Slot> {
+        self.table
+            .find(contact.id)
+            .or_else(|| (contact.id != self.me && self.table.len() < MAX_LINKS).then(|| self.begin_link(now, *contact)))
+    }
+
+    fn begin_link(&mut self, now: Time, contact: Contact) -> Slot {
+        let slot = self.table.insert(Link::new(now, contact, self.tuning.quiet));
+        self.rearm(now, slot);
+        slot
     }
 }

@@ -1,0 +1,137 @@
+//! What we know of one other peer.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use wire::{Contact, PeerId, Time};
+
+use crate::Health;
+use crate::detour::{Retry, Route, Sealing};
+use crate::frame::{Boot, Card};
+use crate::inquiry::Inquiry;
+use crate::reassembly::Arrivals;
+use crate::rtt::Rtt;
+use crate::seal::Seen;
+
+/// The transport closes a connection that has been idle for about 15 s. After this long, allow for a handshake.
+const COLD_AFTER: Duration = Duration::from_secs(14);
+
+pub enum Watch {
+    Calm,
+    Asking(Box<Inquiry>),
+    /// The inquiry failed.
+    Lost,
+}
+
+pub struct Link {
+    /// The address is the one that we dial: where it was last heard from, if it ever was.
+    pub contact: Contact,
+    /// Another address that somebody gave for it. It gets its turn when the first one fails.
+    pub rumour: Option<SocketAddr>,
+    /// It is a partner while this is above zero.
+    pub holds: u32,
+    pub boot: Option<Boot>,
+    pub card: Option<Card>,
+
+    pub watch: Watch,
+    /// As last reported.
+    pub health: Health,
+    pub heard_at: Option<Time>,
+    pub heard_directly_at: Option<Time>,
+    /// When the layers above last sent to it or asked after it.
+    pub used_at: Time,
+    /// How long it may be silent before it is probed.
+    pub quiet: Duration,
+    /// When it is probed however busy it is, for its vitals and its round trip.
+    pub refresh_at: Time,
+    /// It lost a probe without being dead, so until this time one miss means nothing.
+    pub lossy_until: Time,
+
+    pub route: Route,
+    /// When the route was last chosen or proved.
+    pub route_at: Time,
+    /// Present while the direct route is given up.
+    pub retry: Option<Retry>,
+    pub rtt: Rtt,
+    /// A probe that was sent before this time may have waited for a handshake, or has been answered already.
+    pub timed_from: Time,
+    /// Its part in our remoteness, in microseconds.
+    pub counted: Option<u32>,
+
+    pub sealing: Option<Box<Sealing>>,
+    pub seen: Seen,
+    pub arrivals: Arrivals,
+}
+
+impl Link {
+    pub fn new(now: Time, contact: Contact, quiet: Duration) -> Self {
+        Self {
+            contact,
+            rumour: None,
+            holds: 0,
+            boot: None,
+            card: None,
+            watch: Watch::Calm,
+            health: Health::Up,
+            heard_at: None,
+            heard_directly_at: None,
+            used_at: now,
+            quiet,
+            refresh_at: now,
+            lossy_until: now,
+            route: Route::Direct,
+            route_at: Time::default(),
+            retry: None,
+            rtt: Rtt::default(),
+            timed_from: now,
+            counted: None,
+            sealing: None,
+            seen: Seen::default(),
+            arrivals: Arrivals::default(),
+        }
+    }
+
+    pub fn id(&self) -> PeerId {
+        self.contact.id
+    }
+
+    pub fn is_partner(&self) -> bool {
+        self.holds > 0
+    }
+
+    pub fn is_calm(&self) -> bool {
+        matches!(self.watch, Watch::Calm)
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self.watch, Watch::Lost)
+    }
+
+    pub fn is_direct(&self) -> bool {
+        self.route == Route::Direct
+    }
+
+    /// Whether a probe has gone unanswered since it was last heard.
+    pub fn is_doubted(&self) -> bool {
+        match &self.watch {
+            Watch::Calm => false,
+            Watch::Asking(inquiry) => inquiry.has_missed(),
+            Watch::Lost => true,
+        }
+    }
+
+    /// Whether the transport may have to dial before a packet can go to it directly.
+    pub fn is_cold(&self, now: Time) -> bool {
+        self.heard_directly_at.is_none_or(|heard| now - heard > COLD_AFTER)
+    }
+
+    pub fn is_silent_for(&self, now: Time, span: Duration) -> bool {
+        self.heard_at.is_none_or(|heard| now - heard >= span)
+    }
+
+    pub fn note_rumour(&mut self, addr: SocketAddr) {
+        if addr != self.contact.addr {
+            self.rumour = Some(addr);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The way of a message out, and of a packet in.
+
+use std::time::Duration;
+
+use wire::{Blob, Bytes, Contact, Lane, Packet, Time};
+
+use crate::detour::Route;
+use crate::frame::{self, Frame, MAX_WRAPPING};
+use crate::inquiry::Cause;
+use crate::link::Watch;
+use crate::table::Slot;
+use crate::uplink::Cargo;
+use crate::{Class, Links, MAX_MESSAGE, Output};
+
+/// Somebody whom we keep sending to, and who never has cause to answer, is probed this often.
+const MAX_MONOLOGUE: Duration = Duration::from_secs(10);
+
+impl Links {
+    /// Sends a message of up to [`MAX_MESSAGE`] bytes to another peer.
+    pub fn send(&mut self, now: Time, to: &Contact, class: Class, head: Bytes, body: Blob) {
+        let len = head.len() + body.len();
+        let Some(slot) = self.link_to(now, to).filter(|_| len <= MAX_MESSAGE) else {
+            self.uplink.usage.dropped += 1;
+            return;
+        };
+        let link = &mut self.table[slot];
+        link.note_rumour(to.addr);
+        // A lookup asks many peers once each, some of them dead, and does not need any one of them.
+        if class != Class::Lookup {
+            link.used_at = now;
+            if !link.is_calm() {
+                self.rearm(now, slot);
+            } else if link.boot.is_none() || link.is_silent_for(now, MAX_MONOLOGUE) {
+                self.inquire(now, slot, Cause::Doubt);
+            }
+        }
+        if class.is_paced() || len > Packet::MAX_LEN - MAX_WRAPPING {
+            return self.send_paced(now, slot, class, head, body);
+        }
+        let packet = match &self.table[slot].watch {
+            Watch::Asking(inquiry) if inquiry.would_keep(len) => {
+                let packet = Frame::Numbered(self.next_serial()).carrying(Lane::Prompt, &head, body);
+                if let Watch::Asking(inquiry) = &mut self.table[slot].watch {
+                    inquiry.keep(class, packet.clone());
+                }
+                packet
+            }
+            _ => Frame::Message.carrying(Lane::Prompt, &head, body),
+        };
+        self.transmit(now, slot, Cargo::Prompt(class), packet);
+    }
+
+    /// Takes a packet from the transport, which vouches for `from`.
+    pub fn receive(&mut self, now: Time, from: Contact, mut packet: Packet) {
+        let Some(frame) = frame::take(&mut packet.head) else { return };
+        let Some(slot) = self.link_to(now, &from) else { return };
+        self.hear_directly(now, slot, from.addr);
+        match frame {
+            Frame::Forward { to, errand } => self.forward(now, slot, to, errand, packet),
+            Frame::Forwarded { from: sender } => _ = self.unseal(now, from, sender, packet),
+            Frame::Train { stamp, left } => self.time_train(now, slot, stamp, left),
+            Frame::Spread { stamp, packets, micros } => self.take_spread(now, slot, stamp, packets, micros),
+            frame => self.dispatch(now, slot, Route::Direct, frame, packet),
+        }
+    }
+
+    /// Handles the frames that may come by any route.
+    pub(crate) fn dispatch(&mut self, now: Time, slot: Slot, came: Route, frame: Frame, carried: Packet) {
+        match frame {
+            Frame::Message => self.deliver(slot, carried.head, carried.body),
+            Frame::Numbered(serial) => {
+                self.note_boot(now, slot, serial.boot);
+                if self.table[slot].seen.admit(serial.number) {
+                    self.deliver(slot, carried.head, carried.body);
+                }
+            }
+            Frame::Ping { card, stamp, quiet_ms } => {
+                self.note_card(now, slot, card);
+                self.take_turn(now, slot, quiet_ms);
+                self.pong(now, slot, came, stamp);
+            }
+            Frame::Pong { card, stamp } => {
+                self.note_card(now, slot, card);
+                self.take_pong(now, slot, came, stamp);
+            }
+            Frame::Notice(card) => self.note_card(now, slot, card),
+            Frame::Alarm(suspect) => self.take_alarm(now, suspect),
+            Frame::Piece(piece) => self.take_piece(now, slot, piece, carried),
+            Frame::Receipt { number, progress, stamp } => self.take_receipt(now, slot, number, progress, stamp),
+            // To have been heard is all that it is for.
+            Frame::Witness => {}
+            // These mean nothing through a forwarder.
+            Frame::Forward { .. } | Frame::Forwarded { .. } | Frame::Train { .. } | Frame::Spread { .. } => {}
+        }
+    }
+
+    pub(crate) fn deliver(&mut self, slot: Slot, head: Bytes, body: Blob) {
+        self.uplink.outputs.push_back(Output::Message { from: self.table[slot].contact, head, body });
+    }
+}

@@ -1,0 +1,109 @@
+//! All the links, and one timer for each.
+//!
+//! Timers are lazy. Hearing a peer only notes the time; when its timer fires, the link works out what is really due.
+
+use std::collections::BTreeSet;
+use std::ops::{Index, IndexMut};
+
+use wire::{Map, PeerId, Time};
+
+use crate::link::Link;
+
+/// A link's place in the table. It is good until the link's own timer removes it, so none is kept between calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slot(u32);
+
+pub struct Table {
+    slots: Map<PeerId, Slot>,
+    links: Vec<Option<Box<Link>>>,
+    wakes: Vec<Time>,
+    vacant: Vec<Slot>,
+    timers: BTreeSet<(Time, Slot)>,
+    next_wake: Time,
+}
+
+impl Table {
+    pub fn new() -> Self {
+        Self {
+            slots: Map::default(),
+            links: Vec::new(),
+            wakes: Vec::new(),
+            vacant: Vec::new(),
+            timers: BTreeSet::new(),
+            next_wake: Time::NEVER,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn find(&self, peer: PeerId) -> Option<Slot> {
+        self.slots.get(&peer).copied()
+    }
+
+    pub fn get(&self, peer: PeerId) -> Option<&Link> {
+        self.find(peer).map(|slot| &self[slot])
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Link)> {
+        (0..).zip(&self.links).filter_map(|(n, link)| Some((Slot(n), link.as_deref()?)))
+    }
+
+    pub fn select(&self, wanted: impl Fn(&Link) -> bool) -> Vec<Slot> {
+        self.iter().filter(|(_, link)| wanted(link)).map(|(slot, _)| slot).collect()
+    }
+
+    pub fn insert(&mut self, link: Link) -> Slot {
+        let slot = self.vacant.pop().unwrap_or_else(|| {
+            self.links.push(None);
+            self.wakes.push(Time::NEVER);
+            Slot(self.links.len() as u32 - 1)
+        });
+        self.slots.insert(link.id(), slot);
+        self.links[slot.0 as usize] = Some(Box::new(link));
+        slot
+    }
+
+    pub fn remove(&mut self, slot: Slot) {
+        self.set_timer(slot, Time::NEVER);
+        self.slots.remove(&self[slot].id());
+        self.links[slot.0 as usize] = None;
+        self.vacant.push(slot);
+    }
+
+    pub fn set_timer(&mut self, slot: Slot, at: Time) {
+        let before = std::mem::replace(&mut self.wakes[slot.0 as usize], at);
+        if before == at {
+            return;
+        }
+        self.timers.remove(&(before, slot));
+        if at != Time::NEVER {
+            self.timers.insert((at, slot));
+        }
+        self.next_wake = self.timers.first().map_or(Time::NEVER, |&(at, _)| at);
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.next_wake
+    }
+
+    /// A link whose timer has fired. The caller must set that timer again, or remove the link.
+    pub fn due(&self, now: Time) -> Option<Slot> {
+        if self.next_wake > now { None } else { self.timers.first().map(|&(_, slot)| slot) }
+    }
+}
+
+impl Index<Slot> for Table {
+    type Output = Link;
+
+    fn index(&self, slot: Slot) -> &Link {
+        self.links[slot.0 as usize].as_deref().expect("no slot outlives its link")
+    }
+}
+
+impl IndexMut<Slot> for Table {
+    fn index_mut(&mut self, slot: Slot) -> &mut Link {
+        self.links[slot.0 as usize].as_deref_mut().expect("no slot outlives its link")
+    }
+}

@@ -1,0 +1,171 @@
+use driftmoor_link::{Class, Health, Tuning};
+use wire::{Blob, Bytes, Rng};
+
+use crate::net::{Net, ms, stand_in};
+
+/// Whether a message from `a` reaches `b` once, and the reply too.
+fn can_talk(net: &mut Net, a: usize, b: usize) -> bool {
+    [(a, b), (b, a)].into_iter().all(|(from, to)| {
+        let before = net.inbox(to).len();
+        net.send(from, to, Class::Vote, "hello", Blob::default());
+        net.run(ms(400));
+        net.inbox(to).len() == before + 1
+    })
+}
+
+/// Three peers, of whom 0 and 1 talk through 2.
+fn chain(seed: u64) -> Net {
+    let mut net = Net::settled(3, seed);
+    net.cut(0, 1);
+    net.run(ms(10_000));
+    net
+}
+
+#[test]
+fn a_cut_pair_talks_through_a_third_peer_until_the_cut_heals() {
+    let mut net = chain(1);
+    assert!(can_talk(&mut net, 0, 1) && !net.is_direct(0, 1) && !net.is_direct(1, 0));
+    let detour = 2 * (net.distance(0, 2) + net.distance(2, 1));
+    assert!(net.nodes[0].links.rtt(net.id(1)).unwrap().abs_diff(detour) < ms(20));
+
+    net.cuts.clear();
+    net.run(ms(25_000));
+    assert!(can_talk(&mut net, 0, 1) && net.is_direct(0, 1) && net.is_direct(1, 0));
+    assert_eq!(net.reports(Health::Down), 0);
+}
+
+#[test]
+fn a_pair_that_is_cut_one_way_takes_a_detour_too() {
+    let mut net = Net::settled(5, 2);
+    net.cuts.insert((0, 1));
+    net.run(ms(10_000));
+    assert!((0..20).all(|_| can_talk(&mut net, 0, 1)));
+    assert_eq!(net.reports(Health::Down), 0);
+}
+
+#[test]
+fn a_peer_that_loses_half_its_links_is_not_down() {
+    for seed in 0..10 {
+        let mut net = Net::settled(29, seed);
+        (1..15).for_each(|n| net.cut(0, n));
+        net.run(ms(5000));
+        assert!((1..15).all(|n| can_talk(&mut net, 0, n)));
+        assert_eq!(net.reports(Health::Down), 0);
+    }
+}
+
+#[test]
+fn everybody_talks_through_the_only_peer_that_is_still_connected() {
+    for count in [5, 9, 20] {
+        let mut net = Net::settled(count, 3);
+        let pairs: Vec<_> = (1..count).flat_map(|a| (1..a).map(move |b| (a, b))).collect();
+        pairs.iter().for_each(|&(a, b)| net.cut(a, b));
+        net.run(ms(8000));
+        assert!(pairs.iter().all(|&(a, b)| net.health(a, b) != Health::Down && can_talk(&mut net, a, b)));
+    }
+}
+
+#[test]
+fn a_detour_outlives_its_forwarder() {
+    let mut net = Net::settled(6, 4);
+    net.cut(0, 1);
+    for forwarder in 2..5 {
+        net.run(ms(5000));
+        net.kill(forwarder);
+    }
+    net.run(ms(5000));
+    assert!(can_talk(&mut net, 0, 1));
+    assert_eq!(net.reported(0, 1, Health::Down), None);
+}
+
+#[test]
+fn a_death_is_noticed_through_a_detour() {
+    let mut net = chain(5);
+    net.kill(1);
+    net.run(ms(5000));
+    assert_eq!(net.health(0, 1), Health::Down);
+}
+
+#[test]
+fn first_words_to_a_stranger_beyond_a_cut_arrive_in_order_within_a_second() {
+    let mut net = Net::strangers(6, 6, Tuning::default());
+    net.form((0..5).collect());
+    net.cut(0, 5);
+    net.run(ms(10_000));
+    net.send(0, 5, Class::Commit, "one", Blob::default());
+    net.send(0, 5, Class::Commit, "two", Blob::default());
+    net.send(0, 5, Class::View, "three", stand_in(16_000));
+    net.run(ms(1000));
+    assert!(net.inbox(5).iter().map(|(_, head, _)| head).eq(["one", "two", "three"]));
+    assert!(can_talk(&mut net, 5, 0));
+}
+
+#[test]
+fn no_message_arrives_twice_however_routes_change() {
+    let mut net = Net::settled(5, 7);
+    let mut rng = Rng::with_seed(7);
+    for n in 0..6000_u32 {
+        if n % 40 == 0 {
+            net.cuts = (0..rng.usize(..5)).map(|_| (rng.usize(..3), rng.usize(..3))).collect();
+        }
+        let (class, len) = if n % 10 == 0 { (Class::Repair, 20_000) } else { (Class::Commit, 0) };
+        let body = Blob::Bytes(n.to_le_bytes().repeat(len / 4).into());
+        net.send(0, 1, class, n.to_le_bytes().to_vec(), body);
+        net.run(ms(50));
+    }
+    let inbox = net.inbox(1);
+    let distinct: wire::Set<_> = inbox.iter().map(|(_, head, _)| head).collect();
+    assert!(distinct.len() == inbox.len() && inbox.len() > 4000 && net.nodes[3].links.usage().forwarded > 0);
+    assert!(inbox.iter().all(|(_, head, body)| *body == Blob::Bytes(head.repeat(body.len() / 4).into())));
+}
+
+#[test]
+fn a_long_message_survives_a_cut_halfway() {
+    let mut net = Net::settled(4, 8);
+    net.nodes[2].kbit = 3000;
+    net.nodes[3].kbit = 3000;
+    let body = Blob::Bytes((0..2_000_000).map(|_| net.rng.u8(..)).collect());
+    net.send(0, 1, Class::Repair, "chunk", body.clone());
+    net.run(ms(1000));
+    net.cut(0, 1);
+    net.run(ms(25_000));
+    assert!(matches!(&net.inbox(1)[..], [(_, _, arrived)] if *arrived == body));
+}
+
+#[test]
+fn a_forwarder_can_neither_read_nor_replay() {
+    const SECRET: &[u8] = b"the treasure is under the oak";
+    let mut net = chain(9);
+    net.tap = Some((1, Vec::new()));
+    net.send(0, 1, Class::Commit, SECRET, Blob::Bytes(SECRET.into()));
+    net.send(0, 1, Class::View, SECRET, Blob::Bytes(SECRET.into()));
+    net.run(ms(5000));
+    assert_eq!(net.inbox(1).len(), 2);
+    let (_, recorded) = net.tap.take().unwrap();
+    let shows = |bytes: &Bytes| bytes.windows(SECRET.len()).any(|window| window == SECRET);
+    assert!(!recorded.iter().any(|(_, p)| shows(&p.head) || matches!(&p.body, Blob::Bytes(body) if shows(body))));
+
+    // At once, after the sender has restarted, and after the receiver has.
+    for restarted in [None, Some(0), Some(1)] {
+        restarted.inspect(|&n| net.restart(n));
+        net.run(ms(5000));
+        assert!(can_talk(&mut net, 0, 1));
+        net.forget();
+        for (from, packet) in recorded.clone() {
+            let from = net.nodes[from].contact;
+            net.with(1, |links, now| links.receive(now, from, packet));
+        }
+        assert_eq!(net.nodes[1].log, []);
+    }
+}
+
+#[test]
+fn a_forwarder_gives_only_part_of_its_uplink() {
+    let mut net = chain(10);
+    net.forget();
+    for _ in 0..5000 {
+        net.send(0, 1, Class::Event, "flood", stand_in(1500));
+        net.run(ms(2));
+    }
+    assert!((0.15..0.3).contains(&net.nodes[2].share(ms(10_000))));
+}

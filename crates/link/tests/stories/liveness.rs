@@ -1,0 +1,188 @@
+use driftmoor_link::{Class, Condition, Health, Output, Tuning};
+use wire::{Blob, Contact, Time};
+
+use crate::net::{Net, ms, quantile};
+
+#[test]
+fn all_partners_learn_of_a_silent_death_in_about_a_second() {
+    let slowest = (0..11).map(|seed| {
+        let mut net = Net::settled(29, seed);
+        let died = net.now;
+        net.kill(0);
+        net.run(ms(2000));
+        assert_eq!(net.reports(Health::Down), 28);
+        (1..29).map(|n| net.reported(n, 0, Health::Down).unwrap() - died).max().unwrap()
+    });
+    assert!(quantile(slowest.collect(), 0.5) < ms(1200));
+}
+
+#[test]
+fn watching_28_partners_costs_under_15_packets_a_second() {
+    let mut net = Net::settled(29, 1);
+    net.run(ms(120_000));
+    assert!(net.nodes.iter().all(|node| node.sent.len() < 15 * 120));
+}
+
+#[test]
+fn nobody_is_reported_down_when_one_packet_in_twenty_is_lost() {
+    let mut net = Net::settled(29, 2);
+    net.nodes.iter_mut().for_each(|node| node.loss = 0.05);
+    net.run(ms(300_000));
+    assert_eq!(net.reports(Health::Down), 0);
+    assert!(net.nodes.iter().all(|node| node.sent.len() < 20 * 300));
+}
+
+#[test]
+fn nobody_is_reported_down_when_routers_suddenly_fill() {
+    let mut net = Net::settled(29, 3);
+    for other_kbit in [12_000, 0].repeat(10) {
+        net.nodes[..6].iter_mut().for_each(|node| node.other_kbit = other_kbit);
+        net.run(ms(10_000));
+    }
+    assert_eq!(net.nodes[0].router_wait(1.0), ms(200));
+    assert_eq!(net.reports(Health::Down), 0);
+}
+
+#[test]
+fn a_peer_that_wakes_from_a_pause_accuses_nobody_and_is_soon_up_again() {
+    let mut net = Net::settled(12, 4);
+    net.pause(0, ms(7000));
+    net.run(ms(7000));
+    assert!((1..12).all(|n| net.health(n, 0) == Health::Down));
+    net.run(ms(3000));
+    assert!((1..12).all(|n| net.health(n, 0) == Health::Up));
+    net.run(ms(10_000));
+    assert!((1..12).all(|n| net.reported(0, n, Health::Down).is_none() && net.is_direct(0, n)));
+}
+
+#[test]
+fn a_peer_that_is_cut_off_is_slower_to_accuse_but_does_and_recovers_when_the_cut_heals() {
+    let mut net = Net::settled(12, 5);
+    (1..12).for_each(|n| net.cut(0, n));
+    net.run(ms(30_000));
+    for n in 1..12 {
+        assert!(net.reported(0, n, Health::Down).unwrap() > net.reported(n, 0, Health::Down).unwrap());
+    }
+    net.cuts.clear();
+    net.run(ms(4000));
+    assert!((1..12).all(|n| net.health(0, n) == Health::Up && net.health(n, 0) == Health::Up));
+}
+
+#[test]
+fn a_peer_that_can_send_but_not_hear_ends_up_down() {
+    let mut net = Net::settled(9, 6);
+    net.cuts.extend((1..9).map(|n| (n, 0)));
+    for _ in 0..100 {
+        (1..9).for_each(|n| net.send(0, n, Class::Commit, "append", Blob::default()));
+        net.run(ms(100));
+    }
+    assert!((1..9).all(|n| net.health(0, n) == Health::Down && net.health(n, 0) == Health::Down));
+}
+
+#[test]
+fn one_of_two_peers_notices_the_others_death() {
+    let mut net = Net::settled(2, 7);
+    net.kill(1);
+    net.run(ms(4500));
+    assert_eq!(net.health(0, 1), Health::Down);
+}
+
+#[test]
+fn a_restart_is_reported_before_anything_that_the_new_boot_says() {
+    let mut net = Net::settled(5, 8);
+    net.restart(0);
+    net.send(0, 1, Class::Vote, "hello", Blob::default());
+    net.run(ms(300));
+    let restarted = Output::Restarted(net.id(0));
+    assert!((1..5).all(|n| net.nodes[n].log.iter().filter(|(_, output)| *output == restarted).count() == 1));
+    let position = |wanted: &dyn Fn(&Output) -> bool| net.nodes[1].log.iter().position(|(_, output)| wanted(output));
+    assert!(position(&|output| *output == restarted) < position(&|output| matches!(output, Output::Message { .. })));
+}
+
+#[test]
+fn the_address_that_a_peer_was_heard_from_beats_an_old_contact() {
+    let mut net = Net::settled(3, 9);
+    let old = net.nodes[0].contact;
+    net.nodes[0].contact.addr.set_port(9);
+    net.restart(0);
+    net.run(ms(500));
+    net.with(1, |links, now| links.send(now, &old, Class::Vote, "found you".into(), Blob::default()));
+    net.run(ms(100));
+    assert_eq!(net.inbox(0).len(), 1);
+}
+
+#[test]
+fn a_second_address_is_tried_when_the_first_fails() {
+    let mut net = Net::strangers(2, 10, Tuning::default());
+    let right = net.nodes[1].contact;
+    net.with(0, |links, now| {
+        links.hold(now, Contact { addr: ([127, 0, 0, 1], 9).into(), ..right });
+        links.hold(now, right);
+    });
+    net.run(ms(5000));
+    assert!(net.nodes[0].links.heard(right.id));
+}
+
+#[test]
+fn a_change_of_condition_reaches_all_partners_at_once() {
+    let mut net = Net::settled(9, 11);
+    net.with(0, |links, now| links.set_condition(now, Condition::Leaving));
+    let (told, leaving) = (net.now, Output::Condition { peer: net.id(0), condition: Condition::Leaving });
+    net.run(ms(20_000));
+    for node in &net.nodes[1..] {
+        let news: Vec<_> = node.log.iter().filter(|(_, output)| matches!(output, Output::Condition { .. })).collect();
+        assert!(matches!(news[..], [(at, output)] if *output == leaving && *at - told < ms(100)));
+    }
+}
+
+#[test]
+fn remoteness_is_the_mean_round_trip_to_partners() {
+    let net = Net::settled(12, 12);
+    let truth = (1..12).map(|n| 2 * net.distance(0, n)).sum::<std::time::Duration>() / 11;
+    let told = net.nodes[1].links.vitals(net.id(0)).unwrap().remoteness_ms;
+    assert!(ms(told.into()).abs_diff(truth) < ms(6), "{told} against {truth:?}");
+}
+
+#[test]
+fn a_stranger_is_probed_only_on_request_and_is_forgotten() {
+    let mut net = Net::strangers(2, 13, Tuning::default());
+    net.send(0, 1, Class::Lookup, "who?", Blob::default());
+    net.run(ms(10_000));
+    assert!(net.nodes[1].links.heard(net.id(0)) && net.nodes[1].sent.is_empty());
+
+    net.kill(1);
+    let stranger = net.nodes[1].contact;
+    net.with(0, |links, now| links.check(now, stranger));
+    net.run(ms(3000));
+    assert_eq!(net.health(0, 1), Health::Down);
+    net.run(ms(40_000));
+    assert_eq!((net.nodes[0].links.addr(stranger.id), net.nodes[0].links.next_wake()), (None, Time::NEVER));
+}
+
+#[test]
+fn a_peer_is_watched_until_its_last_hold_is_released() {
+    let mut net = Net::strangers(2, 14, Tuning::default());
+    let other = net.nodes[1].contact;
+    net.with(0, |links, now| {
+        links.hold(now, other);
+        links.hold(now, other);
+        links.release(other.id);
+    });
+    net.run(ms(60_000));
+    assert!(net.nodes[0].links.heard(other.id));
+    net.with(0, |links, _| links.release(other.id));
+    net.run(ms(60_000));
+    assert!(!net.nodes[0].links.heard(other.id));
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    let story = || {
+        let mut net = Net::settled(9, 15);
+        net.cut(1, 2);
+        net.kill(0);
+        net.run(ms(10_000));
+        net.nodes.into_iter().map(|node| (node.log, node.sent)).collect::<Vec<_>>()
+    };
+    assert_eq!(story(), story());
+}

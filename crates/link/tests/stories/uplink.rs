@@ -1,0 +1,158 @@
+use driftmoor_link::{Class, MAX_MESSAGE, Tuning};
+use wire::{Blob, Bytes, Packet};
+
+use crate::net::{Net, ms, stand_in};
+
+/// A group in which peer 0 has such an uplink, ten seconds after it met.
+fn with_uplink(kbit: u64, count: usize) -> Net {
+    let mut net = Net::strangers(count, kbit, Tuning::default());
+    net.nodes[0].kbit = kbit;
+    net.form((0..count).collect());
+    net.run(ms(10_000));
+    net.forget();
+    net
+}
+
+fn start_copying(net: &mut Net, to: usize) {
+    (0..30).for_each(|_| net.send(0, to, Class::Repair, "chunk", stand_in(1 << 20)));
+}
+
+#[test]
+fn a_prompt_message_leaves_at_once_with_one_byte_added() {
+    let mut net = Net::settled(2, 1);
+    net.tap = Some((1, Vec::new()));
+    net.send(0, 1, Class::Event, "hello", Blob::default());
+    assert_eq!(net.nodes[0].sent.len(), 1);
+    net.run(ms(100));
+    assert_eq!(net.tap.unwrap().1[0].1.size(), "hello".len() + 1);
+}
+
+#[test]
+fn messages_of_every_size_and_class_arrive_whole() {
+    let mut net = Net::settled(2, 2);
+    let sizes = [(0, 0), (1, 0), (0, 1), (9000, 0), (4560, 4560), (7, Packet::MAX_LEN), (300_000, 20_000)];
+    for class in Class::ALL {
+        for (head, body) in sizes {
+            let [head, body]: [Bytes; 2] = [head, body].map(|len| (0..len).map(|_| net.rng.u8(..)).collect());
+            net.forget();
+            net.send(0, 1, class, head.clone(), Blob::Bytes(body.clone()));
+            net.run(ms(2000));
+            assert_eq!(
+                net.inbox(1).into_iter().map(|(_, h, b)| (h, b)).collect::<Vec<_>>(),
+                [(head, Blob::Bytes(body))]
+            );
+            assert_eq!(net.nodes[0].links.backlog(class), 0);
+        }
+    }
+}
+
+#[test]
+fn the_longest_message_arrives_and_a_longer_one_is_dropped() {
+    let mut net = Net::settled(2, 3);
+    net.send(0, 1, Class::Repair, "", stand_in(MAX_MESSAGE + 1));
+    net.send(0, 1, Class::Repair, "", stand_in(MAX_MESSAGE));
+    net.run(ms(60_000));
+    assert!(matches!(&net.inbox(1)[..], [(_, _, body)] if *body == stand_in(MAX_MESSAGE)));
+    assert_eq!(net.nodes[0].links.usage().dropped, 1);
+}
+
+#[test]
+fn an_idle_peer_learns_its_capacity_within_ten_seconds() {
+    for (kbit, count) in [2000, 3000, 10_000, 17_000].into_iter().flat_map(|kbit| [(kbit, 2), (kbit, 9)]) {
+        let learned = with_uplink(kbit, count).nodes[0].links.own_vitals().uplink_kbit;
+        assert!(kbit.abs_diff(learned.into()) < kbit * 15 / 100, "{learned} of {kbit}");
+    }
+}
+
+#[test]
+fn copying_takes_over_half_the_uplink_and_leaves_the_router_nearly_empty() {
+    for kbit in [2000, 3000, 10_000, 17_000] {
+        let mut net = with_uplink(kbit, 9);
+        start_copying(&mut net, 1);
+        net.run(ms(10_000));
+        let (share, wait) = (net.nodes[0].share(ms(10_000)), net.nodes[0].router_wait(0.99));
+        assert!((0.5..0.65).contains(&share) && wait < ms(10), "{share} of {kbit}, {wait:?}");
+    }
+}
+
+#[test]
+fn copying_slows_down_when_the_uplink_does_and_recovers_with_it() {
+    let mut net = with_uplink(10_000, 9);
+    start_copying(&mut net, 1);
+    net.run(ms(2000));
+    net.nodes[0].kbit = 2000;
+    net.run(ms(4000));
+    net.forget();
+    net.run(ms(10_000));
+    assert!((0.3..0.65).contains(&net.nodes[0].share(ms(10_000))) && net.nodes[0].router_wait(0.95) < ms(10));
+
+    net.nodes[0].kbit = 10_000;
+    net.run(ms(70_000));
+    assert!(net.nodes[0].links.own_vitals().uplink_kbit > 8500);
+}
+
+#[test]
+fn copying_yields_to_somebody_elses_upload() {
+    let mut net = with_uplink(10_000, 9);
+    start_copying(&mut net, 1);
+    net.run(ms(2000));
+    net.nodes[0].other_kbit = 10_500;
+    net.run(ms(3000));
+    net.forget();
+    net.run(ms(10_000));
+    assert!(net.nodes[0].share(ms(10_000)) < 0.1);
+}
+
+#[test]
+fn copying_does_not_yield_to_the_receivers_queue() {
+    let mut net = with_uplink(10_000, 9);
+    net.nodes[1].other_kbit = 10_100;
+    net.run(ms(5000));
+    (0..30).for_each(|n| net.send(0, 1 + n % 2, Class::Repair, "chunk", stand_in(1 << 20)));
+    net.forget();
+    net.run(ms(10_000));
+    assert!(net.nodes[0].share(ms(10_000)) > 0.45);
+}
+
+#[test]
+fn a_view_passes_the_copies_and_leaves_at_full_speed() {
+    let mut net = with_uplink(3000, 9);
+    start_copying(&mut net, 1);
+    net.run(ms(1000));
+    let asked = net.now;
+    net.send(0, 1, Class::View, "view", stand_in(16_000));
+    net.run(ms(200));
+    // 16 KB take 45 ms at 3 Mbit/s.
+    assert!(net.inbox(1)[0].0 - asked < net.distance(0, 1) + ms(65));
+}
+
+#[test]
+fn a_dead_receiver_holds_up_nobody_and_its_copies_are_given_up() {
+    let mut net = with_uplink(10_000, 9);
+    net.kill(1);
+    start_copying(&mut net, 1);
+    net.send(0, 2, Class::Repair, "chunk", stand_in(1 << 20));
+    net.run(ms(2000));
+    assert_eq!(net.inbox(2).len(), 1);
+    net.run(ms(3000));
+    assert_eq!(net.nodes[0].links.backlog(Class::Repair), 0);
+}
+
+#[test]
+fn votes_and_commits_pass_a_flood_of_events() {
+    let mut net = with_uplink(3000, 9);
+    for _ in 0..100 {
+        (0..60).for_each(|n| net.send(0, 3 + n % 6, Class::Event, "event", stand_in(1000)));
+        net.send(0, 1, Class::Vote, net.now.0.to_le_bytes().to_vec(), Blob::default());
+        net.send(0, 2, Class::Commit, net.now.0.to_le_bytes().to_vec(), Blob::default());
+        net.run(ms(100));
+    }
+    for to in [1, 2] {
+        let took =
+            |(at, head, _): (wire::Time, Bytes, _)| at - wire::Time(u64::from_le_bytes(head[..].try_into().unwrap()));
+        let times: Vec<_> = net.inbox(to).into_iter().map(took).collect();
+        assert!(times.len() >= 99 && crate::net::quantile(times, 0.9) < net.distance(0, to) + ms(50));
+    }
+    let links = &net.nodes[0].links;
+    assert!(links.usage().dropped > 0 && links.backlog(Class::Event) > 0 && links.own_vitals().spare_kbit < 600);
+}
