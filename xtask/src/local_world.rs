@@ -1,0 +1,83 @@
+//! A world of peer processes on this machine, each with a numbered folder and a log beside it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use client::{Address, Client};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// A peer takes two seconds at most to leave.
+const STOP_WITHIN: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(20);
+
+pub struct LocalWorld {
+    program: PathBuf,
+    dir: PathBuf,
+    running: BTreeMap<usize, Child>,
+}
+
+impl LocalWorld {
+    pub fn new(program: PathBuf, dir: PathBuf) -> Self {
+        Self { program, dir, running: BTreeMap::new() }
+    }
+
+    pub fn folder(&self, peer: usize) -> PathBuf {
+        self.dir.join(format!("peer-{peer:02}"))
+    }
+
+    /// How many peers have run here before.
+    pub fn size(&self) -> usize {
+        (0..).take_while(|peer| Address::in_folder(&self.folder(*peer)).is_ok()).count()
+    }
+
+    /// Starts `driftmoor COMMAND` for a peer, on free loopback ports.
+    pub fn start(&mut self, peer: usize, command: &[&str]) -> Result<()> {
+        fs::create_dir_all(&self.dir)?;
+        let mut process = Command::new(&self.program);
+        process.args(command).arg("--dir").arg(self.folder(peer));
+        if command != ["run"] {
+            process.args(["--listen", "127.0.0.1:0"]);
+        }
+        let log = File::options().create(true).append(true).open(self.log(peer))?;
+        let child = process.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).kill_on_drop(true).spawn()?;
+        self.running.insert(peer, child);
+        Ok(())
+    }
+
+    /// Waits until a peer that was started answers, or has failed.
+    pub async fn client(&mut self, peer: usize) -> Result<Client> {
+        loop {
+            sleep(POLL).await;
+            if self.running.get_mut(&peer).is_none_or(|child| !matches!(child.try_wait(), Ok(None))) {
+                let log = fs::read_to_string(self.log(peer)).unwrap_or_default();
+                bail!("peer {peer} has stopped. Its log ends with: {}", log.lines().last().unwrap_or_default());
+            }
+            if let Ok(client) = Client::in_folder(self.folder(peer)).await {
+                return Ok(client);
+            }
+        }
+    }
+
+    /// Asks every peer to leave, and kills any that does not.
+    pub async fn stop(&mut self) {
+        for pid in self.running.values().filter_map(|child| Pid::from_raw(child.id()? as i32)) {
+            let _ = kill_process(pid, Signal::TERM);
+        }
+        let deadline = Instant::now() + STOP_WITHIN;
+        for mut child in std::mem::take(&mut self.running).into_values() {
+            if timeout_at(deadline, child.wait()).await.is_err() {
+                let _ = child.kill().await;
+            }
+        }
+    }
+
+    fn log(&self, peer: usize) -> PathBuf {
+        self.folder(peer).with_extension("log")
+    }
+}
