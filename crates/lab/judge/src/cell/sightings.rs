@@ -1,0 +1,209 @@
+//! The main number: how long each saved action took to reach each of its watchers.
+//!
+//! It needs no events, only versions. An acknowledgment says which version an action became, and each watcher's visit
+//! is a list of how far it had got by when. An action is timed once every watcher has it or never will.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use wire::{CellId, Map, Version};
+
+use crate::at::{At, Who};
+use crate::histogram::WHOLE;
+use crate::player::{Excuses, Players, STALL};
+use crate::post::Saved;
+use crate::tally::{Laggard, Measure, Slow, Tally};
+
+/// How long sightings are kept for an acknowledgment that is still to come. One that comes later finds its sightings
+/// rounded up to the oldest that is kept, so it is never flattered.
+const KEEP: Duration = Duration::from_secs(12);
+
+struct Visit {
+    who: Who,
+    since: At,
+    until: At,
+    /// The last version at which the avatar was in the cell, once that is known.
+    last: Option<Version>,
+    /// The first view, then each step forward. Never empty.
+    progress: VecDeque<(Version, At)>,
+    entered: Version,
+}
+
+/// What became of one event at one visitor.
+enum Fate {
+    NotWatching,
+    Awaited,
+    Seen(At),
+}
+
+impl Visit {
+    fn reached(&self) -> Version {
+        self.progress.back().map_or(self.entered, |(version, _)| *version)
+    }
+
+    fn fate(&self, version: Version, due: At, now: At, excuses: &Excuses) -> Fate {
+        let is_there = self.entered < version && self.last.is_none_or(|last| version <= last);
+        if !is_there || !(self.since..self.until).contains(&due) {
+            return Fate::NotWatching;
+        }
+        let seen = self.progress.get(self.progress.partition_point(|(reached, _)| *reached < version));
+        match seen.map(|(_, at)| *at) {
+            seen if excuses.cover(due, seen.unwrap_or(now)) => Fate::NotWatching,
+            Some(at) => Fate::Seen(at),
+            None if self.until == At::NEVER && now != At::NEVER => Fate::Awaited,
+            None => Fate::Seen(At::NEVER),
+        }
+    }
+}
+
+struct Action {
+    who: Who,
+    due: At,
+    acknowledged: At,
+}
+
+#[derive(Default)]
+pub(super) struct Sightings {
+    visits: Vec<Visit>,
+    /// Where each present watcher's visit is in `visits`.
+    open: Map<Who, usize>,
+    untimed: BTreeMap<Version, Action>,
+    /// Coordinators that vanished, and when, since the cell last committed.
+    orphaned: Vec<(At, Who)>,
+    /// When each action that was saved in this round was first sent, and acknowledged.
+    commits: Vec<(At, At)>,
+}
+
+impl Sightings {
+    pub fn is_idle(&self) -> bool {
+        self.visits.is_empty() && self.untimed.is_empty() && self.orphaned.is_empty()
+    }
+
+    pub fn watchers(&self) -> impl Iterator<Item = Who> {
+        self.open.values().map(|index| &self.visits[*index]).filter(|visit| visit.last.is_none()).map(|visit| visit.who)
+    }
+
+    pub fn enter(&mut self, at: At, who: Who, entered: Version) {
+        self.open.insert(who, self.visits.len());
+        let progress = VecDeque::from([(entered, at)]);
+        self.visits.push(Visit { who, since: at, until: At::NEVER, last: None, progress, entered });
+    }
+
+    pub fn advance(&mut self, at: At, who: Who, version: Version) {
+        if let Some(visit) = self.visit(who).filter(|visit| visit.reached() < version) {
+            visit.progress.push_back((version, at));
+        }
+    }
+
+    pub fn depart(&mut self, who: Who, version: Version) {
+        if let Some(visit) = self.visit(who) {
+            visit.last = Some(version);
+        }
+    }
+
+    pub fn move_on(&mut self, at: At, who: Who) {
+        if let Some(visit) = self.visit(who) {
+            // With no word of when it departed, it cannot be blamed for what it did not get.
+            visit.last = visit.last.or(Some(visit.reached()));
+        }
+        self.stop(at, who);
+    }
+
+    pub fn stop(&mut self, at: At, who: Who) {
+        if let Some(index) = self.open.remove(&who) {
+            self.visits[index].until = at;
+        }
+    }
+
+    pub fn orphan(&mut self, at: At, coordinator: Who) {
+        self.orphaned.push((at, coordinator));
+    }
+
+    pub fn saved(&mut self, at: At, who: Who, saved: &Saved) {
+        self.commits.push((saved.sent, at));
+        if let Some(due) = saved.due {
+            self.untimed.insert(saved.version, Action { who, due, acknowledged: at });
+        }
+    }
+
+    /// Times all that can be timed by `now`; if that is never, everything.
+    pub fn settle(&mut self, cell: CellId, now: At, players: &Players, tally: &mut Tally) {
+        if self.untimed.len() + self.orphaned.len() > 0 {
+            let nobody = Excuses::default();
+            let excuses = self.visits.iter().map(|visit| players.get(visit.who).map_or(&nobody, |p| &p.excuses));
+            let excuses: Vec<_> = excuses.collect();
+            self.time_actions(cell, now, &excuses, tally);
+            self.time_failovers(cell, now, &excuses, tally);
+        }
+        self.commits.clear();
+        self.forget(now);
+    }
+
+    fn time_actions(&mut self, cell: CellId, now: At, excuses: &[&Excuses], tally: &mut Tally) {
+        let mut times = Vec::with_capacity(self.visits.len());
+        while let Some(first) = self.untimed.first_entry() {
+            let (version, &Action { who, due, acknowledged }) = (*first.key(), first.get());
+            times.clear();
+            for (visit, excuses) in self.visits.iter().zip(excuses) {
+                match visit.fate(version, due, now, excuses) {
+                    Fate::NotWatching => {}
+                    Fate::Awaited => return,
+                    Fate::Seen(at) => times.push(at),
+                }
+            }
+            first.remove();
+            // An action that overtook its player's first view has no watcher, yet must weigh as much as any other.
+            if times.is_empty() {
+                times.push(acknowledged);
+            }
+            if let Some(seen) = tally.seen(due, Some(cell), times.len()) {
+                times.iter().for_each(|at| seen.add_weighted(at.ms_since(due), WHOLE / times.len() as u64));
+            }
+            let ms = times.iter().max().map_or(0.0, |last| last.ms_since(due));
+            tally.measure(due, Measure::SeenByAll, ms);
+            tally.slow(Slow::Actions, Laggard { ms, began: due, cell: Some(cell), peer: who });
+        }
+    }
+
+    fn time_failovers(&mut self, cell: CellId, now: At, excuses: &[&Excuses], tally: &mut Tally) {
+        self.orphaned.retain(|&(began, coordinator)| {
+            let has_players = |at: At| {
+                let present = |visit: &Visit| visit.who != coordinator && (visit.since..visit.until).contains(&at);
+                self.visits.iter().zip(excuses).any(|(visit, excuses)| present(visit) && !excuses.touch(at..at))
+            };
+            let commit = self.commits.iter().filter(|(sent, _)| *sent >= began).map(|(_, at)| *at).min();
+            let ended = match commit {
+                _ if now < began + KEEP && !has_players(began) => return false,
+                Some(at) => at,
+                None if now == At::NEVER => now,
+                None if has_players(now) => return true,
+                // Nobody is left to probe. How long it took at least is worth knowing only if that is long.
+                None if now > began + STALL => now,
+                None => return false,
+            };
+            let ms = ended.ms_since(began);
+            tally.measure(began, Measure::Failover, ms);
+            tally.slow(Slow::Failovers, Laggard { ms, began, cell: Some(cell), peer: coordinator });
+            false
+        });
+    }
+
+    fn forget(&mut self, now: At) {
+        let needed = self.untimed.first_key_value().map_or(Version(u64::MAX), |(version, _)| *version);
+        for visit in &mut self.visits {
+            while visit.progress.get(1).is_some_and(|&(version, at)| version < needed && at + KEEP < now) {
+                visit.progress.pop_front();
+            }
+        }
+        let (before, waiting) = (self.visits.len(), self.untimed.values().next().map(|action| action.due));
+        self.visits.retain(|visit| visit.until + KEEP >= now || waiting.is_some_and(|due| due < visit.until + KEEP));
+        if self.visits.len() < before {
+            let open = self.visits.iter().enumerate().filter(|(_, visit)| visit.until == At::NEVER);
+            self.open = open.map(|(index, visit)| (visit.who, index)).collect();
+        }
+    }
+
+    fn visit(&mut self, who: Who) -> Option<&mut Visit> {
+        self.open.get(&who).map(|index| &mut self.visits[*index])
+    }
+}

@@ -1,0 +1,149 @@
+//! What the lab observes. Every verdict and figure follows from these facts, and from nothing else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{Audit, Committed, Outcome, Position, Scene};
+use peer::Rare;
+use rules::{Action, Ledger};
+use serde::{Deserialize, Serialize};
+use wire::{ActionId, CellId, Epoch, Hash, Index, MemberId, PeerId, Tick};
+
+use crate::at::At;
+
+/// What was done to a peer's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Life {
+    Started,
+    /// Asked to say goodbye. `Stopped` follows.
+    Leaving,
+    Stopped,
+    Paused,
+    Resumed,
+}
+
+/// One cell, as one disk holds it.
+#[derive(Clone, Debug)]
+pub struct Replica {
+    pub member: MemberId,
+    pub group: peer::stored::Group,
+    /// The size of all the chunks that it needs.
+    pub bytes: u64,
+    /// Whether they are all there, undamaged.
+    pub whole: bool,
+}
+
+/// What one peer used in the span that has just ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub span: Duration,
+    /// Sent, with IP and UDP headers.
+    pub bytes: u64,
+    pub packets: u64,
+    pub uplink_mbit: f64,
+    pub cpu: Option<Duration>,
+    /// Proportional set size.
+    pub memory_mb: Option<f64>,
+}
+
+/// Something that concerns the world, not one peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Happening {
+    /// A cell of the starting world. Each of its voters holds all its `bytes`.
+    Seeded {
+        group: Voters,
+        bytes: u64,
+        ledger: Ledger,
+    },
+    /// An event of the scenario, to be marked on the plots.
+    Mark {
+        label: String,
+        lasts: Duration,
+    },
+    /// Players gather in this cell.
+    Crowd {
+        cell: CellId,
+        lasts: Duration,
+    },
+    Cut {
+        id: u64,
+        who: Vec<PeerId>,
+        kind: CutKind,
+    },
+    Healed {
+        id: u64,
+    },
+    /// A cell's contents once the run has settled.
+    Audited(Box<Audit>),
+    /// The final audit of this cell got no answer.
+    AuditFailed(CellId),
+    /// A page was asked for through the client API; `intact` if it came, and had this hash.
+    PageRead {
+        cell: CellId,
+        hash: Hash,
+        intact: bool,
+    },
+}
+
+/// The part of a [`peer::stored::Group`] that decides majorities.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voters {
+    pub cell: CellId,
+    pub index: Index,
+    pub voters: Vec<(MemberId, PeerId)>,
+}
+
+impl From<peer::stored::Group> for Voters {
+    fn from(group: peer::stored::Group) -> Self {
+        Self { cell: group.cell, index: group.index, voters: group.voters }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutKind {
+    /// Nothing passes between `who` and the rest.
+    Both,
+    /// Nothing passes between them in one of the two directions.
+    OneWay,
+    /// Only some pairs are cut.
+    Partial,
+}
+
+/// One peer's facts, in the order of their times.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Tape {
+    pub(crate) peer: PeerId,
+    /// What its client sent and got.
+    pub(crate) client: Vec<(At, ClientFact)>,
+    /// What became of its process and its disk.
+    pub(crate) host: Vec<(At, HostFact)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ClientFact {
+    Life(Life),
+    Acted { id: ActionId, due: At, action: Box<Action>, timed: bool },
+    Unsent { crossing: bool },
+    Subscribed,
+    Looked { tag: api::Tag },
+    Answered { id: ActionId, outcome: Outcome },
+    Viewed(Box<Scene>),
+    Shown { tag: api::Tag, scene: Box<Scene> },
+    Resumed(Position),
+    Events { cell: CellId, tick: Tick, events: Arc<[Committed]> },
+    Marked { cell: CellId, stale: bool },
+    Waiting,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum HostFact {
+    Life(Life),
+    Holds { member: MemberId, group: Box<Voters>, bytes: u64, whole: bool },
+    Dropped(CellId),
+    DiskReplaced,
+    Elected { cell: CellId, epoch: Epoch, handover: bool },
+    SteppedDown { cell: CellId, epoch: Epoch },
+    Copied(u64),
+    Rare(Rare),
+    Used(Box<Usage>),
+}

@@ -1,0 +1,111 @@
+//! One cell's group, as the disks show it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use peer::genesis::GROUP_SIZE;
+use wire::{Epoch, Index, MemberId};
+
+use super::State;
+use crate::at::{At, Who};
+use crate::fact::Voters;
+
+/// A group acts on a change of its voters before any disk shows it, and the lab reads disks later still. So a loss of
+/// majority that such a change ends within this time never happened.
+pub(super) const DISK_LAG: Duration = Duration::from_secs(2);
+
+/// A disk that has a replica of the cell.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Holder {
+    pub who: Who,
+    pub member: MemberId,
+    pub whole: bool,
+    pub state: State,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reign {
+    pub who: Who,
+    pub epoch: Epoch,
+    pub since: At,
+    /// Once it has stepped down: whether it could have gone on.
+    pub ended_while_fit: Option<bool>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Group {
+    index: Index,
+    pub voters: Vec<(MemberId, Who)>,
+    pub changed: At,
+    pub holders: Vec<Holder>,
+    pub bytes: u64,
+    pub reign: Option<Reign>,
+    /// Who vanished when, since the group was last whole.
+    pub repairs: Vec<(At, Who)>,
+    /// A group cannot lose a majority before it has had one, as while the first peers are being started.
+    has_begun: bool,
+    pub frozen_since: Option<At>,
+    pub has_thawed: bool,
+    /// When no majority could have voted, even counting those with damaged chunks. The last may be open.
+    pub outages: Vec<Range<At>>,
+}
+
+impl Group {
+    /// Takes these voters as the truth if they are newer, and says whether they were.
+    pub fn adopt(&mut self, at: At, seen: &Voters) -> bool {
+        if seen.index <= self.index && !self.voters.is_empty() {
+            return false;
+        }
+        let voters: Vec<_> = seen.voters.iter().map(|(member, peer)| (*member, Who::from(*peer))).collect();
+        if voters != self.voters {
+            (self.voters, self.changed) = (voters, at);
+        }
+        self.index = seen.index;
+        true
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    /// The voters whose disks still have their replicas.
+    pub fn seated(&self) -> impl Iterator<Item = &Holder> {
+        self.holders.iter().filter(|holder| self.voters.contains(&(holder.member, holder.who)))
+    }
+
+    /// The voters that are able to vote.
+    pub fn working(&self) -> impl Iterator<Item = &Holder> {
+        self.seated().filter(|holder| matches!(holder.state, State::Running | State::Leaving))
+    }
+
+    /// By how many the voters that run with all their data exceed a majority. `None` means frozen.
+    pub fn spare_voters(&self) -> Option<usize> {
+        self.working().filter(|holder| holder.whole).count().checked_sub(self.majority())
+    }
+
+    /// Whether it has all the voters that a world of `peers` can give it, each staying and with every byte.
+    pub fn is_whole(&self, peers: usize) -> bool {
+        let sound = self.seated().filter(|holder| holder.whole && holder.state == State::Running);
+        sound.count() >= GROUP_SIZE.min(peers).max(self.majority())
+    }
+
+    pub fn track_majority(&mut self, at: At) {
+        let imagined = |since: At| self.changed == at && at < since + DISK_LAG;
+        let (frozen, silenced) = (self.spare_voters().is_none(), self.working().count() < self.majority());
+        self.has_begun |= !frozen;
+        if !self.has_begun {
+            return;
+        }
+        if frozen {
+            self.frozen_since.get_or_insert(at);
+        } else if let Some(since) = self.frozen_since.take() {
+            self.has_thawed |= !imagined(since);
+        }
+        match (silenced, self.outages.last_mut().filter(|outage| outage.end == At::NEVER)) {
+            (true, None) => self.outages.push(at..At::NEVER),
+            (false, Some(outage)) if imagined(outage.start) => _ = self.outages.pop(),
+            (false, Some(outage)) => outage.end = at,
+            _ => {}
+        }
+    }
+}

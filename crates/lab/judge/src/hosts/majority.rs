@@ -1,0 +1,96 @@
+//! Promise 4: what a client must not be told while it has no majority to hear it from.
+//!
+//! That is so while too few of a cell's voters run, and while too few are on the client's side of a partition.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use api::Position;
+use wire::{ActionId, CellId};
+
+use super::Hosts;
+use super::cuts::Cut;
+use super::group::{DISK_LAG, Group};
+use crate::at::{At, Who};
+use crate::fact::CutKind;
+use crate::tally::Tally;
+use crate::violation::{Kind, Violation};
+
+/// How long a subscription may stay unmarked after its cell has lost its majority.
+const NOTICE: Duration = Duration::from_secs(5);
+/// The lab notes a real signal a little before or after it strikes.
+pub(crate) const BLUR: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ack {
+    pub who: Who,
+    pub id: ActionId,
+    pub event: Position,
+    /// When the action was first sent. An acknowledgment of anything sent earlier may have been in flight.
+    pub sent: At,
+    pub at: At,
+}
+
+/// A time in which a client had no majority, and why.
+type Lack = (Range<At>, &'static str);
+
+impl Hosts {
+    /// Whether no majority can have saved this action, as far as is known yet.
+    pub fn doubts(&self, ack: &Ack) -> bool {
+        self.lack_around(ack, true).is_some()
+    }
+
+    pub fn suspect(&mut self, acks: impl IntoIterator<Item = Ack>) {
+        self.suspects.extend(acks);
+    }
+
+    /// Reports the suspects that no disk has cleared by `now`.
+    pub fn convict(&mut self, now: At, tally: &mut Tally) {
+        let due: Vec<_> = self.suspects.extract_if(.., |ack| ack.at + DISK_LAG <= now).collect();
+        for ack in due {
+            let Some((lack, why)) = self.lack_around(&ack, false) else { continue };
+            let Ack { who, id, event, sent, at } = ack;
+            let violation = Violation::new(Kind::MinorityWrite, event.cell, "an action was saved without a majority")
+                .given(lack.start, why)
+                .given(sent, format!("{who} first sent action {id}"))
+                .given(at, format!("{who} was told that it is saved as version {}", event.version));
+            tally.violated(violation);
+        }
+    }
+
+    /// Checks a view that passed for current throughout `shown`, at a peer that has been running since `awake`.
+    pub fn check_unmarked(&self, who: Who, cell: CellId, shown: Range<At>, awake: At, tally: &mut Tally) {
+        let Some(group) = self.groups.get(&cell) else { return };
+        // Across a one-way cut, a subscriber may well go on hearing the majority.
+        let cuts = self.cuts.total().filter(|cut| cut.kind == CutKind::Both);
+        for (lack, why) in outages(group).chain(cuts.filter_map(|cut| outnumbered(group, cut, who, true))) {
+            let overdue = shown.start.max(lack.start.max(awake) + NOTICE) + BLUR;
+            if overdue <= shown.end && overdue + BLUR < lack.end {
+                let violation =
+                    Violation::new(Kind::UnmarkedStale, cell, "a view with no majority behind it was not marked")
+                        .given(lack.start, why)
+                        .given(overdue, format!("{who} was still shown the cell as current"));
+                tally.violated(violation);
+            }
+        }
+    }
+
+    fn lack_around(&self, ack: &Ack, since_last_change: bool) -> Option<Lack> {
+        let group = self.groups.get(&ack.event.cell)?;
+        let cuts = self.cuts.total().filter_map(|cut| outnumbered(group, cut, ack.who, since_last_change));
+        outages(group).chain(cuts).find(|(lack, _)| lack.start + BLUR < ack.sent && ack.at + BLUR < lack.end)
+    }
+}
+
+fn outages(group: &Group) -> impl Iterator<Item = Lack> {
+    group.outages.iter().map(|outage| (outage.clone(), "from here on, no majority of its voters was running"))
+}
+
+/// When `cut` left `who` with a minority of the present voters. Earlier voters are not kept, so only the time
+/// `since_last_change` is certain.
+fn outnumbered(group: &Group, cut: &Cut, who: Who, since_last_change: bool) -> Option<Lack> {
+    let start = if since_last_change { cut.lasts.start.max(group.changed) } else { cut.lasts.start };
+    let beside = || group.voters.iter().filter(|(_, voter)| cut.on_one_side(who, *voter)).count();
+    (start < cut.lasts.end && !group.voters.is_empty() && beside() < group.majority())
+        .then_some((start..cut.lasts.end, "from here on, a partition left the client with a minority of its voters"))
+}

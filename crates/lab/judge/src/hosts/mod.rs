@@ -1,0 +1,291 @@
+//! The lab's own record of who is running and what is on their disks.
+//!
+//! From it follow each cell's group (the one with the highest index on any disk), whether a majority of that group
+//! runs, how long repairs take, and whether an election was needed. Its facts are few, so it runs on one thread.
+
+mod cuts;
+mod group;
+mod majority;
+mod usage;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cuts::Cuts;
+use group::{Group, Holder, Reign};
+pub(crate) use majority::{Ack, BLUR};
+use usage::Meters;
+use wire::{CellId, Map, MemberId, PeerId};
+
+use crate::at::{At, Who};
+use crate::fact::{Happening, HostFact, Life, Voters};
+use crate::tally::{Count, Gauge, Laggard, Measure, Slow, Tally};
+
+/// For this long after a pause, a cut or an outage, a coordinator may still be deposed because of it.
+const AFTERMATH: Duration = Duration::from_secs(10);
+
+/// Whether packets get from the first peer to the second.
+pub(crate) type Reach<'a> = &'a mut dyn FnMut(PeerId, PeerId) -> bool;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Down,
+    Running,
+    Leaving,
+    Paused,
+}
+
+#[derive(Debug)]
+struct Host {
+    key: PeerId,
+    state: State,
+    since: At,
+    started: At,
+    /// The cells on its disk.
+    cells: Vec<CellId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Hosts {
+    hosts: Map<Who, Host>,
+    groups: Map<CellId, Group>,
+    cuts: Cuts,
+    meters: Meters,
+    running: usize,
+    repairing: usize,
+    frozen: usize,
+    /// Acknowledgments that look like minority writes, until the disks have had time to say otherwise.
+    suspects: Vec<Ack>,
+    /// Coordinators that vanished silently, for their cells to time.
+    pub vanished: Vec<(At, CellId, Who)>,
+}
+
+impl Hosts {
+    pub fn happen(&mut self, at: At, happening: &Happening, tally: &mut Tally) {
+        match happening {
+            Happening::Seeded { group, bytes, .. } => {
+                for &(member, peer) in &group.voters {
+                    self.hold(peer, group.cell, member, true);
+                }
+                self.learn(at, group, Some(*bytes), tally);
+            }
+            Happening::Cut { id, who, kind } => self.cuts.begin(at, *id, who, *kind),
+            Happening::Healed { id } => self.cuts.heal(at, *id),
+            _ => {}
+        }
+    }
+
+    pub fn record(&mut self, at: At, peer: PeerId, fact: &HostFact, reach: Reach, tally: &mut Tally) {
+        match *fact {
+            HostFact::Life(life) => self.live(at, peer, life, tally),
+            HostFact::Holds { member, ref group, bytes, whole } => {
+                self.hold(peer, group.cell, member, whole);
+                self.learn(at, group, whole.then_some(bytes), tally);
+            }
+            HostFact::Dropped(cell) => self.release(at, peer, cell, tally),
+            HostFact::DiskReplaced => {
+                for cell in self.host(peer).cells.clone() {
+                    self.release(at, peer, cell, tally);
+                }
+            }
+            HostFact::Elected { cell, epoch, handover } => {
+                self.host(peer);
+                let reign = Reign { who: peer.into(), epoch, since: at, ended_while_fit: None };
+                self.elect(cell, reign, handover, reach, tally);
+            }
+            HostFact::SteppedDown { cell, epoch } => {
+                let fit = self.fit_to_reign(at, cell, reach);
+                let reign = self.groups.get_mut(&cell).and_then(|group| group.reign.as_mut());
+                if let Some(reign) = reign.filter(|reign| (reign.who, reign.epoch) == (peer.into(), epoch)) {
+                    reign.ended_while_fit.get_or_insert(fit);
+                }
+            }
+            HostFact::Copied(bytes) => tally.count(at, Count::CopiedBytes, bytes),
+            HostFact::Rare(path) => tally.reason("rare_paths", &path, 1),
+            HostFact::Used(ref usage) => self.meters.read(at, peer.into(), usage, tally),
+        }
+    }
+
+    pub fn gauge(&self, at: At, tally: &mut Tally) {
+        tally.gauge(at, Gauge::Population, self.running);
+        tally.gauge(at, Gauge::Backlog, self.repairing);
+        tally.gauge(at, Gauge::Frozen, self.frozen);
+    }
+
+    /// Counts what never ended. Gives the cells that were ever frozen, and those that still are.
+    pub fn finish(&mut self, tally: &mut Tally) -> (BTreeSet<CellId>, BTreeSet<CellId>) {
+        self.convict(At::NEVER, tally);
+        self.meters.finish(tally);
+        for (&cell, group) in &mut self.groups {
+            end_repairs(At::NEVER, cell, group, tally);
+        }
+        let at_end: BTreeSet<_> = self.groups.keys().copied().filter(|cell| self.is_frozen(*cell)).collect();
+        let thawed = self.groups.iter().filter(|(_, group)| group.has_thawed).map(|(cell, _)| cell);
+        (thawed.chain(&at_end).copied().collect(), at_end)
+    }
+
+    pub fn is_frozen(&self, cell: CellId) -> bool {
+        self.groups.get(&cell).is_some_and(|group| !group.voters.is_empty() && group.spare_voters().is_none())
+    }
+
+    /// Whether the cell would freeze if one more voter stopped.
+    pub fn has_bare_majority(&self, cell: CellId) -> bool {
+        self.groups.get(&cell).is_some_and(|group| group.spare_voters() == Some(0))
+    }
+
+    pub fn key(&self, who: Who) -> Option<PeerId> {
+        self.hosts.get(&who).map(|host| host.key)
+    }
+
+    pub fn is_running(&self, who: Who) -> bool {
+        self.hosts.get(&who).is_some_and(|host| host.state == State::Running)
+    }
+
+    pub fn voters(&self, cell: CellId) -> impl Iterator<Item = Who> {
+        self.groups.get(&cell).into_iter().flat_map(|group| group.voters.iter().map(|(_, who)| *who))
+    }
+
+    /// Who was last elected, unless it has since stepped down or been restarted.
+    pub fn coordinator(&self, cell: CellId) -> Option<Who> {
+        let reign = self.groups.get(&cell)?.reign.as_ref().filter(|reign| reign.ended_while_fit.is_none())?;
+        (self.hosts.get(&reign.who)?.started <= reign.since).then_some(reign.who)
+    }
+
+    pub fn coordinated_by(&self, who: Who) -> impl Iterator<Item = CellId> {
+        let held = self.hosts.get(&who).into_iter().flat_map(|host| host.cells.iter().copied());
+        held.filter(move |cell| self.coordinator(*cell) == Some(who))
+    }
+
+    fn host(&mut self, key: PeerId) -> &mut Host {
+        let absent = || Host { key, state: State::Down, since: At(0), started: At(0), cells: Vec::new() };
+        self.hosts.entry(key.into()).or_insert_with(absent)
+    }
+
+    fn live(&mut self, at: At, peer: PeerId, life: Life, tally: &mut Tally) {
+        let (who, host) = (Who::from(peer), self.host(peer));
+        let was = host.state;
+        let state = match (life, was) {
+            (Life::Started, _) | (Life::Resumed, State::Paused) => State::Running,
+            (Life::Stopped, _) => State::Down,
+            (Life::Leaving, State::Running) => State::Leaving,
+            (Life::Paused, State::Running | State::Leaving) => State::Paused,
+            _ => return,
+        };
+        (host.state, host.since) = (state, at);
+        if life == Life::Started {
+            host.started = at;
+        }
+        let cells = host.cells.clone();
+        self.running = self.running + usize::from(state == State::Running) - usize::from(was == State::Running);
+        let vanishes = was == State::Running && state != State::Running;
+        let takes_its_disk = matches!((was, state), (State::Running | State::Paused, State::Down | State::Leaving));
+        if vanishes && state != State::Leaving {
+            let lost: Vec<_> = self.coordinated_by(who).map(|cell| (at, cell, who)).collect();
+            self.vanished.extend(lost);
+        }
+        for cell in cells {
+            let Some(group) = self.groups.get_mut(&cell) else { continue };
+            group.holders.iter_mut().filter(|holder| holder.who == who).for_each(|holder| holder.state = state);
+            if group.seated().any(|holder| holder.who == who) {
+                if vanishes {
+                    self.repairing += usize::from(group.repairs.is_empty());
+                    group.repairs.push((at, who));
+                }
+                if takes_its_disk {
+                    tally.count(at, Count::LostBytes, group.bytes);
+                }
+            }
+            self.reassess(at, cell, tally);
+        }
+    }
+
+    fn hold(&mut self, peer: PeerId, cell: CellId, member: MemberId, whole: bool) {
+        let (who, state) = (peer.into(), self.host(peer).state);
+        let (holders, holder) =
+            (&mut self.groups.entry(cell).or_default().holders, Holder { who, member, whole, state });
+        match holders.iter_mut().find(|holder| holder.who == who) {
+            Some(known) => *known = holder,
+            None => {
+                holders.push(holder);
+                self.host(peer).cells.push(cell);
+            }
+        }
+    }
+
+    fn release(&mut self, at: At, peer: PeerId, cell: CellId, tally: &mut Tally) {
+        self.host(peer).cells.retain(|held| *held != cell);
+        if let Some(group) = self.groups.get_mut(&cell) {
+            group.holders.retain(|holder| holder.who != peer.into());
+            self.reassess(at, cell, tally);
+        }
+    }
+
+    fn learn(&mut self, at: At, seen: &Voters, bytes: Option<u64>, tally: &mut Tally) {
+        let group = self.groups.entry(seen.cell).or_default();
+        group.bytes = bytes.unwrap_or(group.bytes);
+        if group.adopt(at, seen) {
+            seen.voters.iter().for_each(|(_, peer)| _ = self.host(*peer));
+        }
+        self.reassess(at, seen.cell, tally);
+    }
+
+    /// Draws the consequences of any change to a group or to those who hold its cell.
+    fn reassess(&mut self, at: At, cell: CellId, tally: &mut Tally) {
+        let Some(group) = self.groups.get_mut(&cell) else { return };
+        if !group.repairs.is_empty() && group.is_whole(self.running) {
+            self.repairing -= 1;
+            end_repairs(at, cell, group, tally);
+        }
+        let was_frozen = group.frozen_since.is_some();
+        group.track_majority(at);
+        match (was_frozen, group.frozen_since.is_some()) {
+            (false, true) => {
+                self.frozen += 1;
+                tally.gauge(at, Gauge::Frozen, self.frozen);
+            }
+            (true, false) => self.frozen -= 1,
+            _ => {}
+        }
+    }
+
+    fn elect(&mut self, cell: CellId, reign: Reign, planned: bool, reach: Reach, tally: &mut Tally) {
+        let (at, last) = (reign.since, self.groups.get(&cell).and_then(|group| group.reign));
+        if last.is_some_and(|last| last.epoch >= reign.epoch) {
+            return;
+        }
+        if let Some(last) = last.filter(|_| !planned) {
+            tally.count(at, Count::Elections, 1);
+            if last.ended_while_fit.unwrap_or_else(|| self.fit_to_reign(at, cell, reach)) {
+                tally.count(at, Count::NeedlessElections, 1);
+            }
+        }
+        self.groups.entry(cell).or_default().reign = Some(reign);
+    }
+
+    /// Whether the cell's coordinator is running and in reach of a majority, and has been for a while.
+    fn fit_to_reign(&self, at: At, cell: CellId, reach: Reach) -> bool {
+        let Some((group, who)) = self.groups.get(&cell).zip(self.coordinator(cell)) else { return false };
+        let host = &self.hosts[&who];
+        let calm = |since: At| since + AFTERMATH <= at;
+        let undisturbed = host.state == State::Running && (host.since == host.started || calm(host.since));
+        if !undisturbed || !group.outages.last().is_none_or(|outage| calm(outage.end)) {
+            return false;
+        }
+        let mut hears = |other: Who| {
+            let key = self.hosts[&other].key;
+            let open = !self.cuts.any_in_force(at) || (reach(host.key, key) && reach(key, host.key));
+            open && !self.cuts.healed_between(who, other, at - AFTERMATH..at)
+        };
+        let heard = group.working().filter(|holder| holder.who == who || hears(holder.who));
+        heard.count() >= group.majority()
+    }
+}
+
+fn end_repairs(at: At, cell: CellId, group: &mut Group, tally: &mut Tally) {
+    for (began, peer) in std::mem::take(&mut group.repairs) {
+        let ms = at.ms_since(began);
+        tally.measure(began, Measure::Repair, ms / 1000.0);
+        tally.slow(Slow::Repairs, Laggard { ms, began, cell: Some(cell), peer });
+    }
+}

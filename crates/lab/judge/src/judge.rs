@@ -1,0 +1,302 @@
+//! The judge's round: facts in, through the hosts, the players and the cells, and back to the players.
+
+use std::path::Path;
+
+use rayon::prelude::*;
+use rules::Place;
+use serde::{Deserialize, Serialize};
+use wire::{CellId, PeerId, Time};
+
+use crate::at::{At, Who};
+use crate::census::Census;
+use crate::fact::{CutKind, Happening, Tape};
+use crate::hosts::{Hosts, Reach};
+use crate::player::{Excuse, Players};
+use crate::post::{CellNews, Post, ToCell, shard_of};
+use crate::record::{Error, Reader, Writer};
+use crate::report::{Findings, Mark, Report};
+use crate::setup::{Machine, Setup};
+use crate::tally::Tally;
+use crate::violation::{Kind, Violation};
+use crate::{cell, player};
+
+/// Shards are counted from the peers, never from the threads, so that no result depends on the machine.
+const PEERS_PER_SHARD: u32 = 256;
+const MAX_SHARDS: u32 = 96;
+/// Seeds and audits come by the hundred thousand. This many are judged at a time.
+const MAX_HAPPENINGS: usize = 4096;
+
+/// What a recording holds after the [`Setup`]: rounds, each followed by the answers that it got from `reach`.
+#[derive(Serialize, Deserialize)]
+enum Frame {
+    Round(Round),
+    End(At, Machine),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Round {
+    now: At,
+    happenings: Vec<(At, Happening)>,
+    tapes: Vec<Tape>,
+}
+
+/// Checks every promise and takes every figure of one run, as it goes.
+pub struct Judge {
+    setup: Setup,
+    now: At,
+    happenings: Vec<(At, Happening)>,
+    hosts: Hosts,
+    players: Players,
+    cells: Vec<cell::Shard>,
+    tally: Tally,
+    marks: Vec<Mark>,
+    unreadable: Vec<(At, CellId)>,
+    pages_read: u64,
+    recording: Option<Writer>,
+    /// A failure to record, kept for the next call that can report it.
+    failure: Option<Error>,
+}
+
+impl Judge {
+    /// With a folder to `record` into, the run can be judged again by [`check`].
+    pub fn new(setup: Setup, record: Option<&Path>) -> Result<Self, Error> {
+        let mut recording = record.map(Writer::create).transpose()?;
+        recording.as_mut().map_or(Ok(()), |recording| recording.write(&setup))?;
+        let shards = (setup.peers / PEERS_PER_SHARD).clamp(1, MAX_SHARDS);
+        let tally = || Tally::new(At(0) + setup.timed.start..At(0) + setup.timed.end);
+        let players = (0..shards).map(|_| player::Shard { players: Default::default(), tally: tally() });
+        Ok(Self {
+            now: At(0),
+            happenings: Vec::new(),
+            hosts: Hosts::default(),
+            players: Players(players.collect()),
+            cells: (0..shards).map(|_| cell::Shard::new(tally())).collect(),
+            tally: tally(),
+            marks: Vec::new(),
+            unreadable: Vec::new(),
+            pages_read: 0,
+            recording,
+            failure: None,
+            setup,
+        })
+    }
+
+    /// Notes something about the whole world. It is judged with the next [`feed`](Self::feed).
+    pub fn observe(&mut self, now: Time, happening: Happening) {
+        self.happenings.push((now.into(), happening));
+        if self.happenings.len() >= MAX_HAPPENINGS {
+            self.failure = self.feed(Time(self.now.0), Vec::new(), &|_, _| true).err();
+        }
+    }
+
+    /// Judges the recorders' tapes, which must hold every fact up to `now`. `reach` says whether packets get from one
+    /// peer to another at present; it is asked only about elections during a cut.
+    pub fn feed(&mut self, now: Time, tapes: Vec<Tape>, reach: &dyn Fn(PeerId, PeerId) -> bool) -> Result<(), Error> {
+        let frame = Frame::Round(Round { now: now.into(), happenings: std::mem::take(&mut self.happenings), tapes });
+        self.write(&frame);
+        let mut answers = Vec::new();
+        if let Frame::Round(round) = frame {
+            self.judge(round, &mut |from, to| *answers.push_mut(reach(from, to)));
+        }
+        self.write(&answers);
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Ends the run. Whatever is still awaited counts as infinitely slow.
+    pub fn finish(mut self, now: Time, machine: Machine) -> Result<Report, Error> {
+        self.feed(now, Vec::new(), &|_, _| true)?;
+        if let Some(mut recording) = self.recording.take() {
+            recording.write(&Frame::End(now.into(), machine.clone()))?;
+            recording.close()?;
+        }
+        Ok(Report::new(self.conclude(now.into(), machine)))
+    }
+
+    /// The cell's voters, as the disks have them.
+    pub fn voters(&self, cell: CellId) -> Vec<PeerId> {
+        self.keys(self.hosts.voters(cell))
+    }
+
+    /// The cell's coordinator, if it is running.
+    pub fn coordinator(&self, cell: CellId) -> Option<PeerId> {
+        self.hosts.coordinator(cell).filter(|who| self.hosts.is_running(*who)).and_then(|who| self.hosts.key(who))
+    }
+
+    /// The cells that this peer coordinates, or did when it stopped.
+    pub fn coordinated_by(&self, peer: PeerId) -> Vec<CellId> {
+        sorted(self.hosts.coordinated_by(peer.into()))
+    }
+
+    /// The players who are in play in this cell, at running peers.
+    pub fn players_in(&self, cell: CellId) -> Vec<PeerId> {
+        self.keys(self.watchers(cell))
+    }
+
+    pub fn cells_with_players(&self) -> Vec<CellId> {
+        sorted(self.cells.iter().flat_map(cell::Shard::busy).filter(|cell| self.watchers(*cell).next().is_some()))
+    }
+
+    /// The running coordinators of cells with players.
+    pub fn coordinators(&self) -> Vec<PeerId> {
+        sorted(self.cells_with_players().into_iter().filter_map(|cell| self.coordinator(cell)))
+    }
+
+    pub fn is_frozen(&self, cell: CellId) -> bool {
+        self.hosts.is_frozen(cell)
+    }
+
+    /// How many violations are proven so far. Some take ten seconds to prove, and some take the final audit.
+    pub fn violations(&self) -> u64 {
+        self.tally.violations.count()
+    }
+
+    fn watchers(&self, cell: CellId) -> impl Iterator<Item = Who> {
+        self.cells[shard_of(cell.0.into(), self.cells.len())].watchers(cell).filter(|who| self.hosts.is_running(*who))
+    }
+
+    fn keys(&self, peers: impl Iterator<Item = Who>) -> Vec<PeerId> {
+        sorted(peers.filter_map(|who| self.hosts.key(who)))
+    }
+
+    fn write(&mut self, frame: &impl Serialize) {
+        if let Some(Err(error)) = self.recording.as_mut().map(|recording| recording.write(frame)) {
+            (self.recording, self.failure) = (None, Some(error));
+        }
+    }
+
+    fn judge(&mut self, Round { now, mut happenings, mut tapes }: Round, reach: Reach) {
+        self.now = now;
+        let shards = self.cells.len();
+        // Stable, because one peer may have several tapes.
+        tapes.sort_by_key(|tape| Who::from(tape.peer));
+        happenings.sort_by_key(|(at, _)| *at);
+        let mut news = Post::new(shards);
+        self.track_hosts(happenings, &tapes, reach, &mut news);
+
+        let mut sorter = Post::new(shards);
+        tapes.into_iter().for_each(|tape| sorter.send(Who::from(tape.peer).0, tape));
+        let work = self.players.0.par_iter_mut().zip(sorter.into_bundles());
+        let (mut posts, suspects): (Vec<_>, Vec<_>) =
+            work.map(|(shard, tapes)| shard.play(now, tapes, &self.hosts, shards)).unzip();
+        self.hosts.suspect(suspects.into_iter().flatten());
+        self.hosts.convict(now, &mut self.tally);
+        posts.push(news);
+        self.judge_cells(now, posts);
+    }
+
+    fn track_hosts(&mut self, happenings: Vec<(At, Happening)>, tapes: &[Tape], reach: Reach, news: &mut Post<ToCell>) {
+        let facts = tapes.iter().flat_map(|tape| tape.host.iter().map(|(at, fact)| (*at, tape.peer, fact)));
+        let mut facts: Vec<_> = facts.collect();
+        facts.sort_by_key(|(at, ..)| *at);
+        let mut happenings = happenings.into_iter().peekable();
+        for (at, peer, fact) in facts {
+            while let Some((at, happening)) = happenings.next_if(|(earlier, _)| *earlier <= at) {
+                self.happen(at, happening, news);
+            }
+            self.hosts.record(at, peer, fact, reach, &mut self.tally);
+        }
+        happenings.for_each(|(at, happening)| self.happen(at, happening, news));
+        self.hosts.gauge(At(self.now.0.saturating_sub(1)), &mut self.tally);
+        for (at, cell, who) in self.hosts.vanished.drain(..) {
+            news.tell(cell, who, at, CellNews::CoordinatorVanished);
+        }
+    }
+
+    fn happen(&mut self, at: At, happening: Happening, news: &mut Post<ToCell>) {
+        self.hosts.happen(at, &happening, &mut self.tally);
+        match happening {
+            Happening::Seeded { group, ledger, .. } => {
+                for &key in &ledger.avatars {
+                    let carried =
+                        ledger.items.iter().filter(|(_, place)| *place == Place::Avatar(rules::Who::Player(key)));
+                    self.players.entry(key).seed(group.cell, carried.map(|(item, _)| item.id).collect());
+                }
+                news.tell(group.cell, Who::default(), at, CellNews::Seeded(ledger.pages));
+            }
+            Happening::Mark { label, lasts } => self.marks.push(Mark { label, lasts: at..at + lasts }),
+            Happening::Crowd { cell, lasts } => self.each_tally(|_, tally| tally.crowds.push((cell, at..at + lasts))),
+            Happening::Cut { kind: CutKind::Partial, .. } => {}
+            Happening::Cut { id, who, .. } => {
+                who.into_iter().for_each(|key| self.players.entry(key).excuses.begin(at, Excuse::Cut(id)));
+            }
+            Happening::Healed { id } => {
+                self.players.iter_mut().for_each(|player| player.excuses.end(at, Excuse::Cut(id)))
+            }
+            // What is left of a frozen cell may lack anything.
+            Happening::Audited(audit) if self.hosts.is_frozen(audit.cell) => {}
+            Happening::Audited(audit) => news.tell(audit.cell, Who::default(), at, CellNews::Audited(audit)),
+            Happening::AuditFailed(cell) => self.unreadable.push((at, cell)),
+            Happening::PageRead { cell, hash, intact } => {
+                self.pages_read += 1;
+                if !intact && !self.hosts.is_frozen(cell) {
+                    let violation = Violation::new(Kind::Vanished, cell, "a page cannot be read back");
+                    self.tally.violated(violation.given(at, format!("page {hash:?} did not come, or came changed")));
+                }
+            }
+        }
+    }
+
+    fn judge_cells(&mut self, now: At, posts: Vec<Post<ToCell>>) {
+        let shards = self.cells.len();
+        let work = self.cells.par_iter_mut().zip(Post::deliver(posts, shards));
+        let posts = work.map(|(shard, letters)| shard.judge(now, letters, &self.players)).collect();
+        self.players
+            .0
+            .par_iter_mut()
+            .zip(Post::deliver(posts, shards))
+            .for_each(|(shard, letters)| shard.read(letters));
+        self.each_tally(Tally::absorb);
+    }
+
+    /// Calls `visit` with the sum, and with each shard's tally.
+    fn each_tally(&mut self, visit: impl Fn(&mut Tally, &mut Tally)) {
+        self.players.0.iter_mut().for_each(|shard| visit(&mut self.tally, &mut shard.tally));
+        self.cells.iter_mut().for_each(|shard| visit(&mut self.tally, &mut shard.tally));
+    }
+
+    fn conclude(mut self, now: At, machine: Machine) -> Findings {
+        self.judge_cells(At::NEVER, Vec::new());
+        let (mut frozen_ever, mut frozen_at_end) = self.hosts.finish(&mut self.tally);
+        for &(at, cell) in &self.unreadable {
+            // After a reboot, a bare majority waits for one more voter: it cannot know that its disks are current.
+            if self.hosts.is_frozen(cell) || self.hosts.has_bare_majority(cell) {
+                frozen_ever.insert(cell);
+                frozen_at_end.insert(cell);
+            } else {
+                let violation = Violation::new(Kind::Vanished, cell, "a cell with a running majority does not answer");
+                self.tally.violated(violation.given(at, "its final audit failed"));
+            }
+        }
+        let census = Census::new(self.cells.iter().flat_map(|shard| &shard.audited), &frozen_at_end, self.setup.cells);
+        census.take(&mut self.players, &mut self.tally);
+        let cells_audited = census.audited() as u64;
+        self.players.0.par_iter_mut().for_each(|shard| {
+            shard.players.values_mut().for_each(|player| player.finish(now, &mut shard.tally));
+        });
+        self.each_tally(Tally::absorb);
+        let Self { setup, tally, marks, pages_read, .. } = self;
+        Findings { setup, machine, tally, marks, frozen_ever, frozen_at_end, cells_audited, pages_read }
+    }
+}
+
+/// Judges a recorded run again.
+pub fn check(dir: &Path) -> Result<Report, Error> {
+    let mut recording = Reader::open(dir)?;
+    let mut judge = Judge::new(recording.read()?, None)?;
+    loop {
+        match recording.read()? {
+            Frame::Round(round) => {
+                let mut answers = recording.read::<Vec<bool>>()?.into_iter();
+                judge.judge(round, &mut |_, _| answers.next().unwrap_or(true));
+            }
+            Frame::End(now, machine) => return Ok(Report::new(judge.conclude(now, machine))),
+        }
+    }
+}
+
+fn sorted<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut items: Vec<_> = items.collect();
+    items.sort_unstable();
+    items.dedup();
+    items
+}

@@ -1,0 +1,168 @@
+//! One player's actions: each takes effect at most once, and every answer about it is true.
+
+use std::collections::BTreeMap;
+
+use api::{Outcome, Position};
+use rules::{Action, Breach, Event};
+use wire::{ActionId, CellId};
+
+use crate::at::{At, Who};
+use crate::tally::Tally;
+use crate::violation::{Kind, Violation};
+
+/// An action, and all that is known of what became of it.
+#[derive(Debug)]
+pub(super) struct Deed {
+    pub action: Box<Action>,
+    pub due: At,
+    pub sent: At,
+    /// Where the player was.
+    pub cell: Option<CellId>,
+    /// Whether the figures still wait for its answer.
+    pub timing: bool,
+    /// Copies that were sent and not answered.
+    in_flight: u32,
+    pub saved: Option<(At, Position)>,
+    /// The last word, if that was that it did not happen.
+    denied: Option<(At, Outcome)>,
+    event: Option<(At, Position)>,
+    /// Whether its cell's history has been replayed this far. Nothing more will be heard of it then.
+    replayed: bool,
+}
+
+impl Deed {
+    /// Whether it may have an event that nobody saw.
+    pub fn is_untraced(&self) -> bool {
+        self.event.is_none() && self.denied.is_none()
+    }
+}
+
+/// Who saw an event.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Witness {
+    Actor,
+    History,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Actions {
+    open: BTreeMap<ActionId, Deed>,
+    /// Ids only grow, so one up to this that is not open was saved and seen once, and then forgotten.
+    retired: Option<ActionId>,
+    /// When the latest action was first sent.
+    pub last_sent: At,
+}
+
+impl Actions {
+    pub fn iter(&self) -> impl Iterator<Item = &Deed> {
+        self.open.values()
+    }
+
+    pub fn send(&mut self, at: At, id: ActionId, due: At, action: Box<Action>, cell: Option<CellId>, timing: bool) {
+        if self.is_retired(id) {
+            return;
+        }
+        let (saved, denied, event) = (None, None, None);
+        let fresh = Deed { action, due, sent: at, cell, timing, in_flight: 0, saved, denied, event, replayed: false };
+        let deed = self.open.entry(id).or_insert(fresh);
+        deed.in_flight += 1;
+        deed.denied = None;
+        self.last_sent = self.last_sent.max(deed.sent);
+    }
+
+    /// The peer has stopped, and will answer nothing that it was asked.
+    pub fn abandon(&mut self) {
+        self.open.values_mut().for_each(|deed| deed.in_flight = 0);
+    }
+
+    pub fn answer(&mut self, at: At, who: Who, id: ActionId, outcome: Outcome, tally: &mut Tally) -> Option<&mut Deed> {
+        let deed = self.open.get_mut(&id)?;
+        deed.in_flight = deed.in_flight.saturating_sub(1);
+        match outcome {
+            Outcome::Saved { cell, version } => {
+                let position = Position { cell, version };
+                if let Some((first, other)) = deed.saved.or(deed.event).filter(|(_, other)| *other != position) {
+                    tally.violated(twice(who, id, (first, other), (at, position)));
+                }
+                deed.saved.get_or_insert((at, position));
+            }
+            Outcome::AgainstRules { why } if matches!(*deed.action, Action::Walk { .. }) && why != Breach::NotHere => {
+                let violation =
+                    Violation::new(Kind::WrongOutcome, deed.cell.unwrap_or_default(), "no rule forbids a walk");
+                tally.violated(violation.given(at, format!("{who} was told of action {id}, a walk: {why:?}")));
+            }
+            // While another copy is in flight, that one may yet take effect.
+            Outcome::AgainstRules { .. } | Outcome::Refused { .. } if deed.in_flight == 0 => {
+                deed.denied = Some((at, outcome));
+            }
+            _ => {}
+        }
+        check_denial(who, id, deed, tally);
+        Some(deed)
+    }
+
+    /// Takes in an event that names this player and one of its actions. Says whether it is news.
+    pub fn witness(&mut self, seen: &Sighted, by: Witness, tally: &mut Tally) -> bool {
+        let Sighted { at, who, id, position, event } = *seen;
+        let showing = || format!("version {} is action {id} of {who}: {event:?}", position.version);
+        let Some(deed) = self.open.get_mut(&id) else {
+            // An actor who lags may see an event after the history has.
+            if by == Witness::History {
+                let (kind, what) = match self.is_retired(id) {
+                    true => (Kind::Duplicated, "an action took effect again, long after it was saved"),
+                    false => (Kind::WrongOutcome, "an event answers an action that was never sent"),
+                };
+                tally.violated(Violation::new(kind, position.cell, what).given(at, showing()));
+            }
+            return false;
+        };
+        if !event.answers(&deed.action) {
+            let violation =
+                Violation::new(Kind::WrongOutcome, position.cell, "an event is not what its action asked for");
+            let asked = format!("{who} sent action {id}: {:?}", deed.action);
+            tally.violated(violation.given(deed.sent, asked).given(at, showing()));
+        }
+        if let Some(first) = deed.event.or(deed.saved).filter(|(_, other)| *other != position) {
+            tally.violated(twice(who, id, first, (at, position)));
+        }
+        let news = deed.event.is_none_or(|(_, known)| known != position);
+        deed.event.get_or_insert((at, position));
+        deed.replayed |= by == Witness::History;
+        check_denial(who, id, deed, tally);
+        if deed.replayed && deed.saved.is_some() && deed.in_flight == 0 {
+            self.open.remove(&id);
+            self.retired = self.retired.max(Some(id));
+        }
+        news
+    }
+
+    fn is_retired(&self, id: ActionId) -> bool {
+        Some(id) <= self.retired && !self.open.contains_key(&id)
+    }
+}
+
+/// The event of an action.
+#[derive(Clone, Copy)]
+pub(super) struct Sighted<'a> {
+    pub at: At,
+    pub who: Who,
+    pub id: ActionId,
+    pub position: Position,
+    pub event: &'a Event,
+}
+
+fn twice(who: Who, id: ActionId, first: (At, Position), second: (At, Position)) -> Violation {
+    let fact = |at: Position| format!("action {id} of {who} is version {} of cell {}", at.version, at.cell);
+    let violation = Violation::new(Kind::Duplicated, second.1.cell, "one action took effect twice");
+    violation.given(first.0, fact(first.1)).given(second.0, fact(second.1))
+}
+
+fn check_denial(who: Who, id: ActionId, deed: &Deed, tally: &mut Tally) {
+    if let Some(((told, outcome), (seen, event))) = deed.denied.zip(deed.saved.or(deed.event)) {
+        let violation = Violation::new(Kind::WrongOutcome, event.cell, "an action that was turned down took effect")
+            .given(deed.sent, format!("{who} first sent action {id}: {:?}", deed.action))
+            .given(told, format!("{who} was told: {outcome:?}"))
+            .given(seen, format!("action {id} of {who} is version {}", event.version));
+        tally.violated(violation);
+    }
+}

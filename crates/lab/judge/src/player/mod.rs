@@ -1,0 +1,203 @@
+//! All that can be judged from one player's side.
+//!
+//! A player's facts come in the order in which its client met them. [`stream`] follows what it was shown, [`actions`]
+//! what it was answered, [`avatar`] what it owns, and [`waits`] how long all that took. Whatever must be compared with
+//! other players' accounts is posted to the cell that it is about.
+
+mod actions;
+mod avatar;
+mod excuses;
+mod stream;
+mod waits;
+
+use actions::{Actions, Sighted, Witness};
+use api::{Outcome, Position};
+use avatar::Avatar;
+pub(crate) use avatar::Trace;
+pub(crate) use excuses::{Excuse, Excuses, STALL};
+use rules::ItemId;
+use stream::Stream;
+use waits::Waits;
+use wire::{ActionId, CellId, Map, PlayerId};
+
+use crate::at::{At, Who};
+use crate::fact::{ClientFact, Life, Tape};
+use crate::hosts::{Ack, Hosts};
+use crate::post::{CellNews, Post, Saved, ToCell, ToPlayer, shard_of};
+use crate::tally::Tally;
+
+/// What a player's shard may read and write while it judges.
+pub(crate) struct Desk<'a> {
+    pub hosts: &'a Hosts,
+    pub tally: &'a mut Tally,
+    pub post: &'a mut Post<ToCell>,
+    pub suspects: &'a mut Vec<Ack>,
+}
+
+pub(crate) struct Player {
+    key: PlayerId,
+    pub who: Who,
+    pub excuses: Excuses,
+    stream: Stream,
+    actions: Actions,
+    avatar: Avatar,
+    waits: Waits,
+}
+
+impl Player {
+    fn new(key: PlayerId) -> Self {
+        let (excuses, stream, actions, avatar, waits) = Default::default();
+        Self { key, who: key.into(), excuses, stream, actions, avatar, waits }
+    }
+
+    pub fn seed(&mut self, cell: CellId, items: Vec<ItemId>) {
+        self.avatar.seed(cell, items);
+    }
+
+    fn record(&mut self, at: At, fact: ClientFact, desk: &mut Desk) {
+        let who = self.who;
+        match fact {
+            ClientFact::Life(life) => self.live(at, life, desk),
+            ClientFact::Acted { id, due, action, timed } => {
+                desk.tally.digest((at, who, id));
+                if action.is_crossing() {
+                    self.stream.expect_crossing(at);
+                }
+                self.actions.send(at, id, due, action, self.stream.cell(), timed);
+            }
+            ClientFact::Unsent { crossing } => self.time_unanswered(at, crossing, self.stream.cell(), at, desk.tally),
+            ClientFact::Answered { id, outcome } => self.answered(at, id, outcome, desk),
+            ClientFact::Subscribed => self.stream.subscribe(at),
+            ClientFact::Looked { tag } => self.stream.look(at, tag),
+            ClientFact::Shown { tag, scene } => self.shown(at, tag, scene, desk),
+            ClientFact::Viewed(scene) => self.viewed(at, scene, desk),
+            ClientFact::Resumed(position) => self.resumed(at, position, desk),
+            ClientFact::Events { cell, tick, events } => self.streamed(at, cell, tick, events, desk),
+            ClientFact::Marked { cell, stale } if Some(cell) == self.stream.cell() => self.mark(at, stale, desk),
+            ClientFact::Marked { .. } => {}
+            ClientFact::Waiting => self.mark(at, true, desk),
+        }
+    }
+
+    fn live(&mut self, at: At, life: Life, desk: &mut Desk) {
+        desk.tally.digest((at, self.who, life));
+        self.check_marked(at, desk);
+        self.stream.live(at, life);
+        match life {
+            Life::Started => {
+                self.excuses.end(at, Excuse::Away);
+                self.excuses.end(at, Excuse::Paused);
+                self.excuses.begin(at, Excuse::Joining);
+                self.waits.joining = Some(at);
+            }
+            Life::Paused => self.excuses.begin(at, Excuse::Paused),
+            Life::Resumed => self.excuses.end(at, Excuse::Paused),
+            Life::Leaving => self.excuses.begin(at, Excuse::Away),
+            Life::Stopped => {
+                self.excuses.begin(at, Excuse::Away);
+                self.time_join(At::NEVER, desk.tally);
+                self.actions.abandon();
+                self.end_visit(at, CellNews::Stops, desk);
+            }
+        }
+    }
+
+    fn answered(&mut self, at: At, id: ActionId, outcome: Outcome, desk: &mut Desk) {
+        let who = self.who;
+        desk.tally.digest((at, who, id, std::mem::discriminant(&outcome)));
+        let Some(deed) = self.actions.answer(at, who, id, outcome, desk.tally) else { return };
+        let timing = outcome != Outcome::Unknown && std::mem::take(&mut deed.timing);
+        let (due, sent, cell, crossing) = (deed.due, deed.sent, deed.cell, deed.action.is_crossing());
+        let counts = timing && self.time_answer(due, at, crossing, cell, outcome, desk.tally);
+        let Outcome::Saved { cell, version } = outcome else { return };
+        let event = Position { cell, version };
+        let ack = Ack { who, id, event, sent, at };
+        if desk.hosts.doubts(&ack) {
+            desk.suspects.push(ack);
+        }
+        if crossing {
+            self.depart(at, event, desk);
+        }
+        let due = Some(due).filter(|due| counts && !crossing && desk.tally.timed.contains(due));
+        desk.post.tell(cell, who, at, CellNews::Saved(Box::new(Saved { id, version, sent, due })));
+    }
+
+    /// Takes in an event about this player that its cell's history has reached.
+    fn told(&mut self, letter: ToPlayer, tally: &mut Tally) {
+        let ToPlayer { who, at, position, slot, action, ref event } = letter;
+        self.avatar.pass(at, position, event);
+        let unseen = match action {
+            Some(id) => self.actions.witness(&Sighted { at, who, id, position, event }, Witness::History, tally),
+            None => !self.avatar.has_followed(position),
+        };
+        if unseen {
+            self.avatar.hear(position, slot, event);
+        }
+    }
+
+    /// Where the final audit should find this avatar, unless it may not exist.
+    pub fn trace(&self) -> Option<Trace> {
+        let untraced: Vec<_> = self.actions.iter().filter(|deed| deed.is_untraced()).collect();
+        self.avatar.last_known(&untraced)
+    }
+
+    pub fn has_acted_since(&self, at: At) -> bool {
+        self.actions.last_sent > at
+    }
+
+    pub fn audited(&mut self, at: At, position: Position, items: Vec<ItemId>) {
+        self.avatar.found(at, position, items, None);
+    }
+
+    pub fn finish(&mut self, now: At, tally: &mut Tally) {
+        let untraced: Vec<_> = self.actions.iter().filter(|deed| deed.is_untraced()).collect();
+        self.avatar.explain(self.who, &untraced, tally);
+        self.time_the_rest(now, tally);
+    }
+}
+
+/// Some of the players, judged on one thread.
+pub(crate) struct Shard {
+    pub players: Map<Who, Player>,
+    pub tally: Tally,
+}
+
+impl Shard {
+    pub fn play(&mut self, now: At, tapes: Vec<Tape>, hosts: &Hosts, shards: usize) -> (Post<ToCell>, Vec<Ack>) {
+        let (mut post, mut suspects) = (Post::new(shards), Vec::new());
+        let desk = &mut Desk { hosts, tally: &mut self.tally, post: &mut post, suspects: &mut suspects };
+        for tape in tapes {
+            let player = self.players.entry(tape.peer.into()).or_insert_with(|| Player::new(tape.peer));
+            tape.client.into_iter().for_each(|(at, fact)| player.record(at, fact, desk));
+        }
+        self.players.values().for_each(|player| player.check_marked(now, desk));
+        (post, suspects)
+    }
+
+    pub fn read(&mut self, letters: Vec<Vec<ToPlayer>>) {
+        for letter in letters.into_iter().flatten() {
+            // A player that is not here plays on another machine, or never played at all.
+            if let Some(player) = self.players.get_mut(&letter.who) {
+                player.told(letter, &mut self.tally);
+            }
+        }
+    }
+}
+
+pub(crate) struct Players(pub Vec<Shard>);
+
+impl Players {
+    pub fn get(&self, who: Who) -> Option<&Player> {
+        self.0[shard_of(who.0, self.0.len())].players.get(&who)
+    }
+
+    pub fn entry(&mut self, key: PlayerId) -> &mut Player {
+        let who = Who::from(key);
+        let shard = shard_of(who.0, self.0.len());
+        self.0[shard].players.entry(who).or_insert_with(|| Player::new(key))
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Player> {
+        self.0.iter_mut().flat_map(|shard| shard.players.values_mut())
+    }
+}

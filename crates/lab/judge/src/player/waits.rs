@@ -1,0 +1,198 @@
+//! How long one player waited: for answers, at borders, to join, and between ticks.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use api::Outcome;
+use wire::{CellId, Set, Tick};
+
+use super::{Excuse, Player, STALL};
+use crate::at::At;
+use crate::tally::{Count, Laggard, Measure, STEP, Slow, Span, Tally};
+
+/// The limit of `saved_within_1s`.
+const PROMPT: Duration = Duration::from_secs(1);
+/// Landings that are kept for a crossing whose answer comes later than its view.
+const LANDINGS: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Waits {
+    /// When the process started, until the player is in play.
+    pub joining: Option<At>,
+    /// Crossings that are saved and have not landed: when each fell due, and out of which cell.
+    crossings: Vec<(At, CellId)>,
+    landings: VecDeque<(At, CellId)>,
+    ticks: Option<Ticks>,
+    /// The spans in which this player has been counted, as a player or as a stalled one.
+    counted: Set<(Span, Count)>,
+}
+
+/// The ticks that a client got in one step of its stay.
+#[derive(Clone, Copy, Debug)]
+struct Ticks {
+    since: At,
+    first_and_last: Option<[(At, Tick); 2]>,
+}
+
+impl Player {
+    /// Counts an action at its first real answer. Says whether it counts, or is excused.
+    pub(super) fn time_answer(
+        &mut self,
+        due: At,
+        at: At,
+        crossing: bool,
+        cell: Option<CellId>,
+        outcome: Outcome,
+        tally: &mut Tally,
+    ) -> bool {
+        if self.excuses.cover(due, at) {
+            tally.count(due, Count::Excused, 1);
+            return false;
+        }
+        match outcome {
+            Outcome::Saved { cell, .. } => {
+                tally.count(due, Count::Saved, 1);
+                tally.measure(due, Measure::Ack, at.ms_since(due));
+                if crossing {
+                    self.waits.crossings.push((due, cell));
+                    self.time_crossings(tally);
+                }
+            }
+            Outcome::AgainstRules { why } => {
+                tally.count(due, Count::AgainstRules, 1);
+                tally.reason("breaches", &why, 1);
+            }
+            Outcome::Refused { why } => {
+                tally.reason("refusals", &why, 1);
+                self.time_failure(due, Count::Refused, crossing, cell, tally);
+                return true;
+            }
+            Outcome::Unknown => return false,
+        }
+        tally.count(due, Count::Prompt, u64::from(at <= due + PROMPT));
+        self.count_player(due, at > due + STALL, tally);
+        true
+    }
+
+    pub(super) fn time_unanswered(
+        &mut self,
+        due: At,
+        crossing: bool,
+        cell: Option<CellId>,
+        now: At,
+        tally: &mut Tally,
+    ) {
+        if self.excuses.cover(due, now) {
+            tally.count(due, Count::Excused, 1);
+        } else {
+            self.time_failure(due, Count::Unanswered, crossing, cell, tally);
+        }
+    }
+
+    fn time_failure(&mut self, due: At, how: Count, crossing: bool, cell: Option<CellId>, tally: &mut Tally) {
+        let ms = f64::INFINITY;
+        tally.count(due, how, 1);
+        tally.measure(due, Measure::Ack, ms);
+        tally.measure(due, if crossing { Measure::Cross } else { Measure::SeenByAll }, ms);
+        let list = if crossing { Slow::Crossings } else { Slow::Actions };
+        tally.slow(list, Laggard { ms, began: due, cell, peer: self.who });
+        if !crossing && let Some(seen) = tally.seen(due, cell, 0) {
+            seen.add(ms);
+        }
+        self.count_player(due, true, tally);
+    }
+
+    fn count_player(&mut self, due: At, stalled: bool, tally: &mut Tally) {
+        let Some(step) = tally.step(due) else { return };
+        for span in [Span::Step(step), Span::Whole] {
+            for count in [Some(Count::Players), stalled.then_some(Count::StalledPlayers)].into_iter().flatten() {
+                if self.waits.counted.insert((span, count)) {
+                    tally.count_in(span, count, 1);
+                }
+            }
+        }
+    }
+
+    /// The player has a current view with its avatar in it, and can act.
+    pub(super) fn time_landing(&mut self, at: At, cell: CellId, tally: &mut Tally) {
+        self.time_join(at, tally);
+        self.excuses.end(at, Excuse::Joining);
+        if self.waits.landings.len() == LANDINGS {
+            self.waits.landings.pop_front();
+        }
+        self.waits.landings.push_back((at, cell));
+        self.time_crossings(tally);
+        self.waits.ticks = Some(Ticks { since: at, first_and_last: None });
+    }
+
+    pub(super) fn time_join(&mut self, at: At, tally: &mut Tally) {
+        if let Some(began) = self.waits.joining.take().filter(|began| !self.excuses.cover_join(*began, at)) {
+            let ms = at.ms_since(began);
+            tally.measure(began, Measure::Join, ms);
+            tally.slow(Slow::Joins, Laggard { ms, began, cell: self.stream.cell(), peer: self.who });
+        }
+    }
+
+    fn time_crossings(&mut self, tally: &mut Tally) {
+        for (due, source) in std::mem::take(&mut self.waits.crossings) {
+            match self.waits.landings.iter().find(|(at, cell)| *at > due && *cell != source) {
+                Some(&(at, cell)) => self.time_crossing(due, at, cell, tally),
+                None => self.waits.crossings.push((due, source)),
+            }
+        }
+    }
+
+    fn time_crossing(&self, due: At, landed: At, cell: CellId, tally: &mut Tally) {
+        if !self.excuses.cover(due, landed) {
+            let ms = landed.ms_since(due);
+            tally.measure(due, Measure::Cross, ms);
+            tally.slow(Slow::Crossings, Laggard { ms, began: due, cell: Some(cell), peer: self.who });
+        }
+    }
+
+    pub(super) fn time_tick(&mut self, at: At, tick: Tick, tally: &mut Tally) {
+        self.time_ticks_until(at, tally);
+        if let Some(ticks) = &mut self.waits.ticks {
+            let [_, last] = ticks.first_and_last.get_or_insert([(at, tick); 2]);
+            // Several replies may carry one tick. It was got with the first of them.
+            if tick > last.1 {
+                *last = (at, tick);
+            }
+        }
+    }
+
+    /// The stay is over, and with it the step that it did not fill.
+    pub(super) fn time_stay(&mut self, at: At, tally: &mut Tally) {
+        self.time_ticks_until(at, tally);
+        self.waits.ticks = None;
+    }
+
+    fn time_ticks_until(&mut self, now: At, tally: &mut Tally) {
+        while let Some(Ticks { since, first_and_last }) = self.waits.ticks.filter(|ticks| ticks.since + STEP <= now) {
+            let rate = match first_and_last {
+                Some([first, last]) if last.0 > first.0 => {
+                    (last.1.0 - first.1.0) as f64 * 1e3 / last.0.ms_since(first.0)
+                }
+                _ => 0.0,
+            };
+            if !self.excuses.touch(since..since + STEP) {
+                tally.measure(since, Measure::Ticks, rate);
+            }
+            self.waits.ticks = Some(Ticks { since: since + STEP, first_and_last: None });
+        }
+    }
+
+    /// The run has ended at `now`. Whatever is still awaited is infinitely slow.
+    pub(super) fn time_the_rest(&mut self, now: At, tally: &mut Tally) {
+        let unanswered = self.actions.iter().filter(|deed| deed.timing);
+        let unanswered: Vec<_> = unanswered.map(|deed| (deed.due, deed.action.is_crossing(), deed.cell)).collect();
+        for (due, crossing, cell) in unanswered {
+            self.time_unanswered(due, crossing, cell, At::NEVER, tally);
+        }
+        for (due, source) in std::mem::take(&mut self.waits.crossings) {
+            self.time_crossing(due, At::NEVER, source, tally);
+        }
+        self.time_join(At::NEVER, tally);
+        self.time_stay(now, tally);
+    }
+}

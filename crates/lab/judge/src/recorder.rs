@@ -1,0 +1,116 @@
+//! The part of the judge that sits beside each peer. It judges nothing: it only writes down, cheaply.
+
+use std::mem::take;
+
+use api::{Position, Reply, Request, Scene};
+use peer::Note;
+use rules::Action;
+use wire::{CellId, Data, PeerId, Time};
+
+use crate::fact::{ClientFact, HostFact, Life, Replica, Tape, Usage};
+
+/// Records one key's client, process and disk, across all its restarts. Calls must come in the order of their times.
+#[derive(Debug)]
+pub struct Recorder(Tape);
+
+impl Recorder {
+    pub fn new(peer: PeerId) -> Self {
+        Self(Tape { peer, client: Vec::new(), host: Vec::new() })
+    }
+
+    /// The facts since the last call, if there are any.
+    pub fn take(&mut self) -> Option<Tape> {
+        let Tape { peer, client, host } = &mut self.0;
+        (client.len() + host.len() > 0).then(|| Tape { peer: *peer, client: take(client), host: take(host) })
+    }
+
+    /// The client sent a request that fell due at `due`. An action is timed from its first `due`.
+    pub fn sent(&mut self, now: Time, due: Time, request: &Request) {
+        self.request(now, due, request, true);
+    }
+
+    /// The client sent an action only to learn whether its cell can commit. It is checked, but not timed.
+    pub fn probe(&mut self, now: Time, request: &Request) {
+        self.request(now, now, request, false);
+    }
+
+    /// An action fell due while the client had no way to send it.
+    pub fn unsent(&mut self, now: Time, action: &Action) {
+        self.client(now, ClientFact::Unsent { crossing: action.is_crossing() });
+    }
+
+    pub fn got(&mut self, now: Time, reply: &Reply) {
+        let fact = match reply {
+            Reply::Events { cell, tick, events, .. } => {
+                ClientFact::Events { cell: *cell, tick: *tick, events: events.clone() }
+            }
+            Reply::Outcome { id, outcome } => ClientFact::Answered { id: *id, outcome: *outcome },
+            Reply::View { scene } => ClientFact::Viewed(trimmed(scene)),
+            Reply::Look { tag, scene } => ClientFact::Shown { tag: *tag, scene: trimmed(scene) },
+            Reply::Resumed { cell, version } => ClientFact::Resumed(Position { cell: *cell, version: *version }),
+            Reply::Stale { cell, why } => ClientFact::Marked { cell: *cell, stale: why.is_some() },
+            Reply::Waiting { .. } => ClientFact::Waiting,
+            _ => return,
+        };
+        self.client(now, fact);
+    }
+
+    pub fn life(&mut self, now: Time, life: Life) {
+        self.client(now, ClientFact::Life(life));
+        self.host(now, HostFact::Life(life));
+    }
+
+    pub fn note(&mut self, now: Time, note: Note) {
+        let fact = match note {
+            Note::Elected { cell, epoch, handover } => HostFact::Elected { cell, epoch, handover },
+            Note::SteppedDown { cell, epoch } => HostFact::SteppedDown { cell, epoch },
+            Note::Copied { bytes, .. } => HostFact::Copied(bytes),
+            Note::Rare { path, .. } => HostFact::Rare(path),
+        };
+        self.host(now, fact);
+    }
+
+    /// The disk now holds this. Saying so twice does no harm.
+    pub fn replica(&mut self, now: Time, replica: Replica) {
+        let Replica { member, group, bytes, whole } = replica;
+        self.host(now, HostFact::Holds { member, group: Box::new(group.into()), bytes, whole });
+    }
+
+    pub fn replica_gone(&mut self, now: Time, cell: CellId) {
+        self.host(now, HostFact::Dropped(cell));
+    }
+
+    /// The disk holds nothing, until [`replica`](Self::replica) says otherwise.
+    pub fn disk_replaced(&mut self, now: Time) {
+        self.host(now, HostFact::DiskReplaced);
+    }
+
+    pub fn usage(&mut self, now: Time, usage: Usage) {
+        self.host(now, HostFact::Used(Box::new(usage)));
+    }
+
+    fn request(&mut self, now: Time, due: Time, request: &Request, timed: bool) {
+        let fact = match request {
+            Request::Act { id, action, .. } => {
+                ClientFact::Acted { id: *id, due: due.into(), action: Box::new(action.clone()), timed }
+            }
+            Request::Subscribe { .. } => ClientFact::Subscribed,
+            Request::Look { tag } => ClientFact::Looked { tag: *tag },
+            _ => return,
+        };
+        self.client(now, fact);
+    }
+
+    fn client(&mut self, now: Time, fact: ClientFact) {
+        self.0.client.push((now.into(), fact));
+    }
+
+    fn host(&mut self, now: Time, fact: HostFact) {
+        self.0.host.push((now.into(), fact));
+    }
+}
+
+/// A scene without its bulk, and without the peer's own word on who hosts it.
+fn trimmed(scene: &Scene) -> Box<Scene> {
+    Box::new(Scene { mural: Data::default(), coordinator: None, voters: Vec::new(), ..scene.clone() })
+}

@@ -1,0 +1,208 @@
+//! Every field of `report.json`. `docs/LAB.md` defines them.
+
+use serde_json::{Value, json};
+use wire::Map;
+
+use super::{Findings, name_of};
+use crate::at::At;
+use crate::histogram::Histogram;
+use crate::setup::{Machine, Mode, Setup};
+use crate::tally::{Company, Count, Gauge, Laggard, Measure, STEP, Span, Tally};
+use crate::violation::{Kind, Violation};
+
+/// The figures of one step of the timeline, or of all steps together.
+#[derive(Default)]
+struct Sheet {
+    measures: Map<Measure, Histogram>,
+    counts: Map<Count, u64>,
+}
+
+impl Sheet {
+    fn of(tally: &Tally, span: Span) -> Self {
+        let mut sheet = Self::default();
+        // Figures over peers and players are kept for the whole run as well. All others are the sum of their steps.
+        let belongs = |part: Span, kept_whole: bool| part == span || (span == Span::Whole && !kept_whole);
+        for (&(part, measure), histogram) in &tally.measures {
+            if belongs(part, matches!(measure, Measure::Packets | Measure::Cpu | Measure::Memory)) {
+                sheet.measures.entry(measure).or_default().merge(histogram);
+            }
+        }
+        for (&(part, count), more) in &tally.counts {
+            if belongs(part, matches!(count, Count::Players | Count::StalledPlayers)) {
+                *sheet.counts.entry(count).or_default() += more;
+            }
+        }
+        sheet
+    }
+
+    fn count(&self, count: Count) -> u64 {
+        self.counts.get(&count).copied().unwrap_or(0)
+    }
+
+    fn sum(&self, wanted: impl Fn(Measure) -> bool) -> Histogram {
+        self.measures.iter().filter(|(measure, _)| wanted(**measure)).map(|(_, histogram)| histogram).collect()
+    }
+
+    fn of_measure(&self, measure: Measure) -> Value {
+        distribution(&self.sum(|other| other == measure))
+    }
+
+    fn seen(&self, wanted: impl Fn(bool, bool, Company) -> bool) -> Value {
+        distribution(&self.sum(|measure| match measure {
+            Measure::Seen { crowd, last_minute, company } => wanted(crowd, last_minute, company),
+            _ => false,
+        }))
+    }
+
+    fn figures(&self) -> Value {
+        let [saved, against_rules, refused, unanswered, excused] =
+            [Count::Saved, Count::AgainstRules, Count::Refused, Count::Unanswered, Count::Excused]
+                .map(|c| self.count(c));
+        let judged = saved + against_rules + refused + unanswered;
+        let ticks = self.sum(|measure| measure == Measure::Ticks);
+        let [p01, p50] = ticks.percentiles([10, 500]).map(number);
+        json!({
+            "seen_ms": self.seen(|_, _, _| true),
+            "seen_by_all_ms": self.of_measure(Measure::SeenByAll),
+            "crowd_seen_ms": self.seen(|crowd, _, _| crowd),
+            "others_seen_ms": self.seen(|crowd, _, _| !crowd),
+            "final_seen_ms": self.seen(|_, last_minute, _| last_minute),
+            "ack_ms": self.of_measure(Measure::Ack),
+            "cross_ms": self.of_measure(Measure::Cross),
+            "join_ms": self.of_measure(Measure::Join),
+            "failover_ms": self.of_measure(Measure::Failover),
+            "repair_s": self.of_measure(Measure::Repair),
+            "saved_within_1s": ratio(self.count(Count::Prompt), judged),
+            "stalled_players": ratio(self.count(Count::StalledPlayers), self.count(Count::Players)),
+            "actions": {
+                "sent": judged + excused,
+                "saved": saved,
+                "against_rules": against_rules,
+                "refused": refused,
+                "unanswered": unanswered,
+                "excused": excused,
+            },
+            "against_rules_share": ratio(against_rules, judged),
+            "ticks_per_s": { "count": ticks.count(), "p01": p01, "p50": p50 },
+            "elections": self.count(Count::Elections),
+            "needless_elections": self.count(Count::NeedlessElections),
+            "uplink_share": self.of_measure(Measure::Uplink),
+            "packets_per_s": self.of_measure(Measure::Packets),
+            "copied_per_lost_byte": ratio(self.count(Count::CopiedBytes), self.count(Count::LostBytes)),
+            "cpu_percent": self.of_measure(Measure::Cpu),
+            "memory_mb": self.of_measure(Measure::Memory),
+        })
+    }
+}
+
+pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
+    let Findings { tally, marks, frozen_ever, frozen_at_end, .. } = findings;
+    let whole = Sheet::of(tally, Span::Whole);
+    let since_start = |at: At| number(Some(at.seconds() - tally.timed.start.seconds()));
+    let mut all = whole.figures();
+    all["frozen"] = json!({ "cells_ever": frozen_ever.len(), "cells_at_end": frozen_at_end.len() });
+    let of_kind = |kind: Kind| (name_of(&kind), violations.iter().filter(|found| found.kind == kind).count());
+    all["violations"] = Kind::ALL.map(of_kind).into_iter().chain([("total".to_owned(), violations.len())]).collect();
+    all["run"] = run(findings);
+    all["audit"] = json!({ "cells": findings.cells_audited, "pages_read": findings.pages_read });
+    all["lab"] = findings.machine.lab.iter().map(|(name, value)| (name.clone(), number(Some(*value)))).collect();
+    let with_company = |(company, name): (Company, &str)| (name.to_owned(), whole.seen(|_, _, other| other == company));
+    all["seen_ms_by_watchers"] = Company::NAMED.map(with_company).into_iter().collect();
+    for heading in ["refusals", "breaches", "rare_paths"] {
+        let reasons = tally.reasons.iter().filter(|((under, _), _)| under == heading);
+        all[heading] = reasons.map(|((_, name), count)| (name.clone(), *count)).collect();
+    }
+    let laggard = |&Laggard { ms, began, cell, peer }: &Laggard| json!({ "ms": number(Some(ms)), "t": since_start(began), "cell": cell, "peer": peer.to_string() });
+    all["slowest"] =
+        tally.slowest.iter().map(|(list, all)| (name_of(list), Value::from_iter(all.iter().map(laggard)))).collect();
+    let end = |at: At| since_start(at.min(tally.timed.end));
+    all["events"] = marks
+        .iter()
+        .map(|m| json!({ "label": m.label, "t": since_start(m.lasts.start), "until": end(m.lasts.end) }))
+        .collect();
+    let steps = tally.step(At(tally.timed.end.0.saturating_sub(1))).map_or(0, |last| last + 1);
+    all["timeline"] = (0..steps).map(|step| timeline(tally, step)).collect();
+    all
+}
+
+fn timeline(tally: &Tally, step: u32) -> Value {
+    let level = |gauge| tally.gauges.get(&(Span::Step(step), gauge));
+    let mut row = json!({
+        "t": (STEP * step).as_secs(),
+        "population": level(Gauge::Population),
+        "repair_backlog": level(Gauge::Backlog),
+        "frozen_cells": level(Gauge::Frozen),
+    });
+    if let Value::Object(figures) = Sheet::of(tally, Span::Step(step)).figures() {
+        figures.into_iter().filter(|(name, _)| name != "final_seen_ms").for_each(|(name, value)| row[name] = value);
+    }
+    row
+}
+
+fn run(Findings { setup, machine, tally, .. }: &Findings) -> Value {
+    json!({
+        "scenario": setup.scenario,
+        "about": setup.about,
+        "mode": setup.mode,
+        "seed": setup.seed,
+        "peers": setup.peers,
+        "cells": setup.cells,
+        "cell_kb": setup.cell_kb,
+        "duration_s": number(Some(setup.timed.end.saturating_sub(setup.timed.start).as_secs_f64())),
+        "commit": setup.commit,
+        "wall_s": number(Some(machine.wall_s)),
+        "machines": machine.machines,
+        "machine_busy": number(machine.busy),
+        "digest": format!("{:016x}", tally.digest),
+        "replay": setup.replay,
+    })
+}
+
+fn distribution(histogram: &Histogram) -> Value {
+    let [p50, p99, p999] = histogram.percentiles([500, 990, 999]).map(number);
+    json!({ "count": histogram.count(), "p50": p50, "p99": p99, "p999": p999, "max": number(histogram.max()) })
+}
+
+/// Not rounded, so that a share just short of its limit cannot pass for it.
+fn ratio(part: u64, whole: u64) -> Value {
+    match (part, whole) {
+        (0, 0) => Value::Null,
+        (_, 0) => "inf".into(),
+        _ => (part as f64 / whole as f64).into(),
+    }
+}
+
+/// To six figures, which is more than any measure has.
+pub(super) fn number(value: Option<f64>) -> Value {
+    match value {
+        None => Value::Null,
+        Some(f64::INFINITY) => "inf".into(),
+        Some(value) => format!("{value:.5e}").parse().unwrap_or(value).into(),
+    }
+}
+
+pub(super) fn at<'a>(json: &'a Value, path: &str) -> Option<&'a Value> {
+    path.split('.').try_fold(json, |inside, name| inside.get(name))
+}
+
+/// Whether an `[expect]` line may name this path.
+pub fn is_figure(path: &str) -> bool {
+    let setup = Setup {
+        scenario: String::new(),
+        about: String::new(),
+        mode: Mode::Sim,
+        seed: 0,
+        peers: 0,
+        cells: 0,
+        cell_kb: 0,
+        commit: String::new(),
+        replay: String::new(),
+        timed: Default::default(),
+        expect: Vec::new(),
+        share: None,
+    };
+    let (marks, frozen_ever, frozen_at_end, cells_audited, pages_read) = Default::default();
+    let (machine, tally) = (Machine::default(), Tally::new(At(0)..At(0)));
+    let nothing = Findings { setup, machine, tally, marks, frozen_ever, frozen_at_end, cells_audited, pages_read };
+    at(&all(&nothing, &[]), path).is_some_and(|value| value.is_number() || value.is_null())
+}

@@ -1,0 +1,113 @@
+//! The report as it is printed: violations first, then the figures, and the main number last.
+
+use std::fmt::{self, Write};
+
+use super::{Line, Report, Verdict};
+
+/// More proofs than this scroll the first away, and the first is the one that matters.
+const PROOFS: usize = 5;
+const DISTRIBUTIONS: [&str; 14] = [
+    "seen_ms",
+    "seen_by_all_ms",
+    "crowd_seen_ms",
+    "others_seen_ms",
+    "final_seen_ms",
+    "ack_ms",
+    "cross_ms",
+    "join_ms",
+    "failover_ms",
+    "repair_s",
+    "uplink_share",
+    "packets_per_s",
+    "cpu_percent",
+    "memory_mb",
+];
+
+impl Report {
+    /// A short account for people. Its last line is `seen_p99_ms <number>`.
+    pub fn summary(&self) -> String {
+        let mut text = String::new();
+        let written = self.proofs(&mut text).and(self.table(&mut text)).and(self.verdict(&mut text));
+        written.expect("a string takes any text");
+        text
+    }
+
+    fn proofs(&self, out: &mut String) -> fmt::Result {
+        for violation in self.violations.iter().take(PROOFS) {
+            writeln!(out, "VIOLATION {violation}\n")?;
+        }
+        if self.violations.len() > PROOFS {
+            writeln!(out, "...and {} more: see `proofs` in report.json.", self.violations.len() - PROOFS)?;
+        }
+        if !self.violations.is_empty() {
+            writeln!(out, "Times count from the start of the warmup. To replay:\n  {}\n", self.setup.replay)?;
+        }
+        Ok(())
+    }
+
+    fn table(&self, out: &mut String) -> fmt::Result {
+        let (setup, show) = (&self.setup, |path: &str| brief(self.figure(path)));
+        let (mode, digest) = (super::name_of(&setup.mode), self.json["run"]["digest"].as_str().unwrap_or_default());
+        writeln!(out, "{} ({mode}): {} peers, seed {}, digest {digest}\n", setup.scenario, setup.peers, setup.seed)?;
+        writeln!(out, "{:<18}{:>11}{:>9}{:>9}{:>9}{:>9}", "", "count", "p50", "p99", "p999", "max")?;
+        let has_crowd = self.figure("crowd_seen_ms.count") > Some(0.0);
+        for name in DISTRIBUTIONS.into_iter().filter(|name| has_crowd || *name != "others_seen_ms") {
+            let [count, p50, p99, p999, max] =
+                ["count", "p50", "p99", "p999", "max"].map(|p| show(&format!("{name}.{p}")));
+            if count != "0" {
+                writeln!(out, "{name:<18}{count:>11}{p50:>9}{p99:>9}{p999:>9}{max:>9}")?;
+            }
+        }
+        let list = |prefix: &str, names: &[&str]| {
+            names
+                .iter()
+                .map(|name| format!("{name} {}", show(&format!("{prefix}{name}"))))
+                .collect::<Vec<_>>()
+                .join(", ")
+        };
+        let actions = ["sent", "saved", "against_rules", "refused", "unanswered", "excused"];
+        writeln!(out, "\nactions: {}", list("actions.", &actions))?;
+        writeln!(
+            out,
+            "{}",
+            list("", &["saved_within_1s", "stalled_players", "ticks_per_s.p01", "copied_per_lost_byte"])
+        )?;
+        writeln!(
+            out,
+            "{}\n",
+            list("", &["frozen.cells_ever", "frozen.cells_at_end", "needless_elections", "audit.cells"])
+        )
+    }
+
+    fn verdict(&self, out: &mut String) -> fmt::Result {
+        for Line { expect, value, verdict } in &self.lines {
+            let word = match verdict {
+                Verdict::Held => "ok",
+                Verdict::Missed => "MISSED",
+                Verdict::PassedOver => "-",
+            };
+            let limits = [("min", expect.min), ("max", expect.max)];
+            let limits: String =
+                limits.iter().filter_map(|(name, limit)| Some(format!("  {name} {}", (*limit)?))).collect();
+            writeln!(out, "{word:<8}{:<24}{:>9}{limits}", expect.figure, brief(*value))?;
+        }
+        let word = if self.violations.is_empty() { "ok" } else { "BROKEN" };
+        writeln!(out, "{word:<8}{:<24}{:>9}  max 0", "violations.total", self.violations.len())?;
+        // With nothing seen at all, nothing was seen in any finite time.
+        writeln!(out, "\nseen_p99_ms {:.1}", self.figure("seen_ms.p99").unwrap_or(f64::INFINITY))
+    }
+}
+
+/// A figure with as many decimals as are worth reading.
+pub(super) fn brief(value: Option<f64>) -> String {
+    let Some(value) = value else { return "none".to_owned() };
+    let decimals = match value.abs() {
+        _ if value.fract() == 0.0 => 0,
+        100.0.. => 0,
+        10.0.. => 1,
+        1.0.. => 2,
+        0.99.. => 5,
+        _ => 4,
+    };
+    format!("{value:.decimals$}")
+}

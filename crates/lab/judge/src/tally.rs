@@ -1,0 +1,237 @@
+//! Everything that the judge has found so far. Each shard keeps its own, and they add up in any order.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, Hash};
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Map};
+
+use crate::at::{At, Who};
+use crate::histogram::Histogram;
+use crate::violation::{Violation, Violations};
+
+/// One step of the timeline.
+pub(crate) const STEP: Duration = Duration::from_secs(10);
+/// The span of `final_seen_ms`.
+const FINAL: Duration = Duration::from_secs(60);
+/// How many of the slowest are listed: enough to see whether they share a cell or a moment.
+const SLOWEST: usize = 20;
+
+/// A distribution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Measure {
+    /// Kept in its finest parts, from which all the kinds of `seen_ms` are summed.
+    Seen {
+        crowd: bool,
+        last_minute: bool,
+        company: Company,
+    },
+    SeenByAll,
+    Ack,
+    Cross,
+    Join,
+    Failover,
+    Repair,
+    Ticks,
+    Uplink,
+    Packets,
+    Cpu,
+    Memory,
+}
+
+/// How many watchers an action had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Company {
+    /// It had no event.
+    None,
+    One,
+    Few,
+    Many,
+    Throng,
+}
+
+impl Company {
+    pub const NAMED: [(Self, &str); 4] =
+        [(Self::One, "1"), (Self::Few, "2-9"), (Self::Many, "10-49"), (Self::Throng, "50+")];
+
+    fn of(watchers: usize) -> Self {
+        match watchers {
+            0 => Self::None,
+            1 => Self::One,
+            2..10 => Self::Few,
+            10..50 => Self::Many,
+            _ => Self::Throng,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Count {
+    Saved,
+    AgainstRules,
+    Refused,
+    Unanswered,
+    Excused,
+    Prompt,
+    Players,
+    StalledPlayers,
+    NeedlessElections,
+    Elections,
+    CopiedBytes,
+    LostBytes,
+}
+
+/// A level, of which the timeline keeps the highest in each step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Gauge {
+    Population,
+    Backlog,
+    Frozen,
+}
+
+/// Which part of the timed window a number belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Span {
+    Step(u32),
+    /// For figures over peers or players, which are no sum of their steps.
+    Whole,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Slow {
+    Actions,
+    Crossings,
+    Joins,
+    Failovers,
+    Repairs,
+}
+
+/// One of the slowest, for whoever tunes the system to look into.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Laggard {
+    pub ms: f64,
+    pub began: At,
+    pub cell: Option<CellId>,
+    pub peer: Who,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub timed: Range<At>,
+    pub crowds: Vec<(CellId, Range<At>)>,
+    pub measures: Map<(Span, Measure), Histogram>,
+    pub counts: Map<(Span, Count), u64>,
+    pub gauges: Map<(Span, Gauge), u64>,
+    /// Open-ended counts over the whole run, by heading and name.
+    pub reasons: BTreeMap<(String, String), u64>,
+    pub slowest: BTreeMap<Slow, Vec<Laggard>>,
+    pub violations: Violations,
+    /// The sum of a hash of every fact, which therefore depends on no order but that of their times.
+    pub digest: u64,
+}
+
+impl Tally {
+    pub fn new(timed: Range<At>) -> Self {
+        let (measures, counts, gauges, reasons, slowest, violations) = Default::default();
+        Self { timed, crowds: Vec::new(), measures, counts, gauges, reasons, slowest, violations, digest: 0 }
+    }
+
+    /// The step of the timeline in which `at` lies, if it is timed at all.
+    pub fn step(&self, at: At) -> Option<u32> {
+        self.timed.contains(&at).then(|| ((at.0 - self.timed.start.0) / STEP.as_micros() as u64) as u32)
+    }
+
+    pub fn histogram(&mut self, span: Span, measure: Measure) -> &mut Histogram {
+        self.measures.entry((span, measure)).or_default()
+    }
+
+    /// Where the sightings go of an action that fell due at `due`.
+    pub fn seen(&mut self, due: At, cell: Option<CellId>, watchers: usize) -> Option<&mut Histogram> {
+        let crowd = self.crowds.iter().any(|(crowded, lasts)| Some(*crowded) == cell && lasts.contains(&due));
+        let measure =
+            Measure::Seen { crowd, last_minute: due + FINAL >= self.timed.end, company: Company::of(watchers) };
+        Some(self.histogram(Span::Step(self.step(due)?), measure))
+    }
+
+    pub fn measure(&mut self, began: At, measure: Measure, value: f64) {
+        if let Some(step) = self.step(began) {
+            self.histogram(Span::Step(step), measure).add(value);
+        }
+    }
+
+    pub fn count(&mut self, at: At, count: Count, more: u64) {
+        if let Some(step) = self.step(at) {
+            self.count_in(Span::Step(step), count, more);
+        }
+    }
+
+    pub fn count_in(&mut self, span: Span, count: Count, more: u64) {
+        *self.counts.entry((span, count)).or_default() += more;
+    }
+
+    pub fn gauge(&mut self, at: At, gauge: Gauge, level: usize) {
+        if let Some(step) = self.step(at) {
+            let peak = self.gauges.entry((Span::Step(step), gauge)).or_default();
+            *peak = (level as u64).max(*peak);
+        }
+    }
+
+    pub fn reason(&mut self, heading: &str, name: &impl Serialize, more: u64) {
+        *self.reasons.entry((heading.to_owned(), crate::report::name_of(name))).or_default() += more;
+    }
+
+    pub fn slow(&mut self, list: Slow, laggard: Laggard) {
+        if !self.timed.contains(&laggard.began) {
+            return;
+        }
+        let list = self.slowest.entry(list).or_default();
+        let rank = |laggard: &Laggard| (!laggard.ms.to_bits(), laggard.began, laggard.cell, laggard.peer);
+        let place = list.partition_point(|slower| rank(slower) < rank(&laggard));
+        if place < SLOWEST {
+            list.insert(place, laggard);
+            list.truncate(SLOWEST);
+        }
+    }
+
+    pub fn violated(&mut self, violation: Violation) {
+        self.violations.add(violation);
+    }
+
+    pub fn digest(&mut self, fact: impl Hash) {
+        self.digest = self.digest.wrapping_add(fingerprint(fact));
+    }
+
+    /// Moves all that `other` has found into this.
+    pub fn absorb(&mut self, other: &mut Self) {
+        let empty = Self { crowds: other.crowds.clone(), ..Self::new(other.timed.clone()) };
+        let other = std::mem::replace(other, empty);
+        for ((span, measure), histogram) in other.measures {
+            self.histogram(span, measure).merge(&histogram);
+        }
+        for ((span, count), more) in other.counts {
+            self.count_in(span, count, more);
+        }
+        for (key, level) in other.gauges {
+            *self.gauges.entry(key).or_default() += level;
+        }
+        for (key, more) in other.reasons {
+            *self.reasons.entry(key).or_default() += more;
+        }
+        for (list, laggards) in other.slowest {
+            laggards.into_iter().for_each(|laggard| self.slow(list, laggard));
+        }
+        self.violations.absorb(other.violations);
+        self.digest = self.digest.wrapping_add(other.digest);
+    }
+}
+
+/// A quick hash with well-mixed bits. It guards against accidents, not against an enemy.
+pub(crate) fn fingerprint(value: impl Hash) -> u64 {
+    let mut x = rustc_hash::FxBuildHasher.hash_one(value);
+    x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
+}
