@@ -54,8 +54,9 @@ pub fn describe(scene: &Scene, player: PlayerId) -> String {
     sheet.section("Built", tally(buildings.map(|building| building.design)));
     sheet.section("Chests", view.chests().map(|chest| format!("{}: {}", chest.id.0, kinds(&chest.items))));
     sheet.section("Ground", tally(view.ground.iter().map(|litter| litter.item.kind)));
+    let me = view.slot_of(player);
     let offers = figures.iter().filter_map(|(slot, figure)| {
-        let offer = view.offer(*slot, *tick).filter(|offer| offer.is_for(player) || figure.player == player)?;
+        let offer = view.offer(*slot, *tick).filter(|offer| me.is_some_and(|me| me == *slot || offer.is_for(me)))?;
         Some(format!("{}: {} gives {} for {}", offer.id.0, figure.name, kinds(&offer.give), list(&offer.want)))
     });
     sheet.section("Offers", offers.take(MAX_ROWS));
