@@ -1,0 +1,113 @@
+//! Questions that the lab itself puts to peers, through their client API: invites, and the final audit.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{Reply, Request};
+use client::{Address, Connection};
+use judge::Happening;
+use stage::{Population, dice};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use wire::{CellId, Hash, Invite};
+
+use crate::net::Plan;
+
+/// The whole audit may take this long: enough to read a large cell from one slow uplink twice over.
+pub const AUDIT_TIME: Duration = Duration::from_secs(90);
+/// After this long a question is put to another peer. A peer gives up sooner by itself.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// So many peers must fail before a question counts as unanswered.
+const ATTEMPTS: usize = 3;
+const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(1);
+/// Each machine reads this many cells in full.
+const CELLS_READ: usize = 16;
+/// Cells that each peer audits at once.
+const AUDITS_A_PEER: usize = 2;
+/// The schedule stands still while a peer is asked for an invite, which it can give without asking anyone.
+const INVITE_PATIENCE: Duration = Duration::from_millis(250);
+
+pub async fn invite(folder: &Path) -> Option<Invite> {
+    match timeout(INVITE_PATIENCE, ask(folder, &Request::Invite { tag: 0 })).await {
+        Ok(Some(Reply::Invite { invite, .. })) => invite.parse().ok(),
+        _ => None,
+    }
+}
+
+/// This machine's share of the cells.
+pub fn cells_to_audit(population: &Population, plan: &Plan) -> Vec<CellId> {
+    (plan.machine..population.world().cells).step_by(plan.hosts.len()).map(CellId).collect()
+}
+
+/// Those of them whose contents are read in full.
+pub fn cells_to_read(population: &Population, plan: &Plan) -> Vec<CellId> {
+    let mut cells = cells_to_audit(population, plan);
+    cells.sort_by_key(|cell| dice::hash(population.scenario().seed, "read back", &[cell.0.into()]));
+    cells.truncate(CELLS_READ);
+    cells
+}
+
+/// One cell to audit. If its contents are to be read, these are the chunks that were put there.
+pub struct Inquiry {
+    pub cell: CellId,
+    pub seeded: Option<Vec<Hash>>,
+}
+
+/// Audits the cells through the running peers that have these folders.
+pub async fn audit(inquiries: Vec<Inquiry>, folders: Vec<PathBuf>) -> Vec<Happening> {
+    let most_at_once = (folders.len() * AUDITS_A_PEER).max(1);
+    let auditors = Arc::new(Auditors { folders, deadline: Instant::now() + AUDIT_TIME });
+    let (mut asking, mut found) = (JoinSet::new(), Vec::new());
+    for (turn, inquiry) in inquiries.into_iter().enumerate() {
+        if asking.len() >= most_at_once {
+            found.extend(asking.join_next().await.map(|done| done.expect("an audit does not panic")));
+        }
+        asking.spawn(auditors.clone().examine(turn, inquiry));
+    }
+    found.extend(asking.join_all().await);
+    found.into_iter().flatten().collect()
+}
+
+struct Auditors {
+    folders: Vec<PathBuf>,
+    deadline: Instant,
+}
+
+impl Auditors {
+    async fn examine(self: Arc<Self>, turn: usize, Inquiry { cell, seeded }: Inquiry) -> Vec<Happening> {
+        let Some(Reply::Audit { audit, .. }) = self.ask(turn, Request::Audit { tag: 0, cell }).await else {
+            return vec![Happening::AuditFailed(cell)];
+        };
+        let listed = audit.view.pages.iter().chain(&audit.view.mural).map(|chunk| chunk.hash);
+        let mut hashes: Vec<_> = seeded.map(|seeded| seeded.into_iter().chain(listed).collect()).unwrap_or_default();
+        hashes.sort();
+        hashes.dedup();
+        let mut found = vec![Happening::Audited(audit)];
+        for hash in hashes {
+            let reply = self.ask(turn, Request::Read { tag: 0, cell, hash }).await;
+            let intact = matches!(reply, Some(Reply::Read { data, .. }) if Hash::of(&data.0) == hash);
+            found.push(Happening::PageRead { cell, hash, intact });
+        }
+        found
+    }
+
+    /// The first answer that is not an error, from the peer whose turn it is or from those after it.
+    async fn ask(&self, turn: usize, request: Request) -> Option<Reply> {
+        let folders = self.folders.iter().cycle().skip(turn % self.folders.len().max(1));
+        for folder in folders.take(ATTEMPTS).take_while(|_| Instant::now() < self.deadline) {
+            match timeout_at(self.deadline.min(Instant::now() + PATIENCE), ask(folder, &request)).await {
+                Ok(Some(Reply::Error { .. }) | None) | Err(_) => sleep(BETWEEN_ATTEMPTS).await,
+                Ok(reply) => return reply,
+            }
+        }
+        None
+    }
+}
+
+/// A connection that has not subscribed hears nothing but its answers.
+async fn ask(folder: &Path, request: &Request) -> Option<Reply> {
+    let mut connection = Connection::open(&Address::in_folder(folder).ok()?).await.ok()?;
+    connection.requests.send(request).await.ok()?;
+    connection.replies.recv().await.ok()
+}

@@ -1,0 +1,272 @@
+//! Carries out the director's orders on this machine's peers, and keeps the judge informed.
+//!
+//! Every machine hears every order. It passes over those for peers that are elsewhere.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use judge::{CutKind, Happening, Judge, Life};
+use stage::scenario::{Direction, DiskFate};
+use stage::{Arrival, Conditions, Cut, Cuts, Director, Group, Groups, Order, PeerNo, Shape, dice};
+use store::Seed;
+use wire::{CellId, Contact, Invite, Map, PeerId, Time};
+
+use crate::machine::{Computer, Places, Scratch, Syncs};
+use crate::seat::{Seat, Venue};
+use crate::{ask, seed};
+
+/// Orders that come closer together than this are given on the same knowledge.
+const FRESH_ENOUGH: Duration = Duration::from_millis(100);
+/// How many peers a newcomer asks for an invite.
+const INVITERS: usize = 3;
+
+pub struct Conductor<'a> {
+    venue: &'a Arc<Venue>,
+    scratch: &'a Scratch,
+    director: Director,
+    pub cast: Cast,
+    fed_at: Time,
+    cuts: Cuts,
+    /// Crashed peers whose disks may have forgotten whom they knew.
+    forgetful: BTreeSet<PeerNo>,
+    /// Peers that have left for good. Their seats go once the judge has their last facts.
+    gone: Vec<PeerNo>,
+    pub syncs: Syncs,
+    /// Peers that ended when nobody had asked them to.
+    pub deaths: Vec<String>,
+    /// Newcomers for whom nobody had an invite ready, so that the lab wrote one.
+    pub written_invites: u64,
+}
+
+/// The judge, which knows peers by their keys, for a director that knows them by number.
+pub struct Cast {
+    pub judge: Judge,
+    ids: Map<PeerNo, PeerId>,
+    numbers: Map<PeerId, PeerNo>,
+}
+
+impl Groups for Cast {
+    fn occupied(&self) -> Vec<CellId> {
+        self.judge.cells_with_players()
+    }
+
+    fn group(&self, cell: CellId) -> Group {
+        let number = |id: PeerId| self.numbers.get(&id).copied();
+        let voters = self.judge.voters(cell).into_iter().filter_map(number).collect();
+        Group { coordinator: self.judge.coordinator(cell).and_then(number), voters }
+    }
+}
+
+impl<'a> Conductor<'a> {
+    /// `first` are the peers that the run begins with, on all machines.
+    pub fn new(venue: &'a Arc<Venue>, scratch: &'a Scratch, judge: Judge, first: &[Contact]) -> Self {
+        let ids: Map<_, _> = venue.population.first().zip(first.iter().map(|contact| contact.id)).collect();
+        Self {
+            venue,
+            scratch,
+            director: Director::new(&venue.population),
+            cast: Cast { judge, numbers: ids.iter().map(|(no, id)| (*id, *no)).collect(), ids },
+            fed_at: Time(0),
+            cuts: Cuts::default(),
+            forgetful: BTreeSet::new(),
+            gone: Vec::new(),
+            syncs: Syncs::default(),
+            deaths: Vec::new(),
+            written_invites: 0,
+        }
+    }
+
+    pub fn next_at(&self) -> Time {
+        self.director.next_at()
+    }
+
+    /// Carries out all orders that are due.
+    pub fn conduct(&mut self) -> Result<()> {
+        let now = self.venue.clock.now();
+        if self.next_at() > now {
+            return Ok(());
+        }
+        if now - self.fed_at > FRESH_ENOUGH {
+            self.feed()?;
+        }
+        let orders = self.director.advance(now, &self.cast);
+        // A power cut strikes everybody at once, however long it then takes to see to their disks.
+        for order in &orders {
+            if let Order::Crash { peer, .. } = order {
+                self.silence(*peer, Life::Stopped);
+            }
+        }
+        orders.into_iter().try_for_each(|order| self.obey(order))
+    }
+
+    /// Gives the judge every fact so far.
+    pub fn feed(&mut self) -> Result<()> {
+        let seats = self.venue.all_seats();
+        for seat in &seats {
+            if let Some(status) = seat.reap() {
+                let seconds = (self.venue.clock.now() - Time(0)).as_secs_f64();
+                self.deaths.push(format!("{} ended by itself at {seconds:.1} s ({status})", seat.no));
+            }
+        }
+        self.fed_at = self.venue.clock.now();
+        let tapes = seats.iter().filter_map(|seat| seat.desk.record(|recorder, _| recorder.take())).collect();
+        let (Cast { judge, numbers, .. }, cuts) = (&mut self.cast, &self.cuts);
+        let severed = |from, to| numbers.get(&from).zip(numbers.get(&to)).is_some_and(|(a, b)| cuts.sever(*a, *b));
+        judge.feed(self.fed_at, tapes, &|from, to| !severed(from, to))?;
+        for seat in self.gone.drain(..).filter_map(|peer| self.venue.seats.write().remove(&peer)) {
+            self.venue.network.disconnect(seat.no);
+            seat.count_syncs(&mut self.syncs);
+            // What cannot be removed now goes with the rest, at the end.
+            self.venue.runtime.spawn_blocking(move || seat.clear_away());
+        }
+        Ok(())
+    }
+
+    fn obey(&mut self, order: Order) -> Result<()> {
+        let venue = self.venue;
+        match order {
+            Order::Start { peer, arrival, inviter } => self.start(peer, arrival, inviter)?,
+            Order::Terminate(peer) => self.at(peer, |seat| {
+                seat.desk.play(|player, _, _| player.stop());
+                seat.strike(Life::Leaving);
+            }),
+            Order::Vanish(peer) => self.vanish(peer)?,
+            Order::Crash { peer, disk } => self.crash(peer, disk)?,
+            Order::Pause(peer) => self.silence(peer, Life::Paused),
+            Order::Resume(peer) => self.at(peer, |seat| seat.strike(Life::Resumed)),
+            Order::Condition { peer, conditions } => {
+                self.at(peer, |seat| seat.set_conditions(&venue.network, conditions));
+            }
+            Order::Gather { peer, crowd } => {
+                self.at(peer, |seat| seat.desk.play(|player, now, moves| player.gather(now, crowd, moves)));
+            }
+            Order::Cut(cut) => self.cut(cut),
+            Order::Mend(id) => {
+                self.cuts.mend(id);
+                venue.network.set_cuts(&self.cuts);
+                self.observe(Happening::Healed { id: id.0 });
+            }
+            Order::Began { event, crowd } => self.mark(event, crowd),
+            Order::Dispersed(_) => {}
+            Order::Settle => {
+                venue.all_seats().iter().for_each(|seat| seat.desk.play(|player, now, _| player.settle(now)))
+            }
+        }
+        Ok(())
+    }
+
+    pub fn observe(&mut self, happening: Happening) {
+        self.cast.judge.observe(self.venue.clock.now(), happening);
+    }
+
+    fn at(&self, peer: PeerNo, act: impl FnOnce(&Seat)) {
+        if let Some(seat) = self.venue.seat(peer) {
+            act(&seat);
+        }
+    }
+
+    fn start(&mut self, peer: PeerNo, arrival: Arrival, inviter: PeerNo) -> Result<()> {
+        let population = &self.venue.population;
+        let id = *self.cast.ids.entry(peer).or_insert_with(|| population.identity(peer).id());
+        self.cast.numbers.insert(id, peer);
+        if !self.venue.network.plan().is_here(peer) {
+            return Ok(());
+        }
+        let needs_invite = arrival == Arrival::New || self.forgetful.remove(&peer);
+        let invite = needs_invite.then(|| self.invite(peer, inviter));
+        let seat = match self.venue.seat(peer) {
+            Some(seat) => seat,
+            None => self.furnish(peer, invite.clone()).with_context(|| format!("cannot make a folder for {peer}"))?,
+        };
+        seat.start(self.venue, invite.as_ref())
+    }
+
+    /// A newcomer's folder has only a key, which the lab must know, and its addresses.
+    fn furnish(&self, peer: PeerNo, invite: Option<Invite>) -> Result<Arc<Seat>> {
+        let (population, places) = (&self.venue.population, Places::of(self.scratch, peer));
+        let profile = seed::profile(population, self.venue.network.plan(), peer, invite);
+        let seed = Seed { identity: &population.identity(peer), profile: &profile, records: Vec::new(), mark: None };
+        seed.write(&places.folder)?;
+        if population.scenario().needs_old_disks() {
+            places.back_up()?;
+        }
+        let seat = Seat::new(self.venue, peer, Computer::new(places, &Conditions::sound(&population.traits(peer)))?);
+        self.venue.seats.write().insert(peer, seat.clone());
+        Ok(seat)
+    }
+
+    /// From the director's choice of inviter if that one is on this machine, and else from others that are.
+    fn invite(&mut self, newcomer: PeerNo, chosen: PeerNo) -> Invite {
+        let population = &self.venue.population;
+        let luck = dice::hash(population.scenario().seed, "inviter", &[newcomer.0.into()]);
+        let mut seats = self.venue.all_seats();
+        seats.retain(|seat| seat.is_running() && seat.desk.can_act());
+        seats.sort_by_key(|seat| (seat.no != chosen, dice::mix(luck, seat.no.0.into())));
+        let ask = |seat: &Arc<Seat>| self.venue.runtime.block_on(ask::invite(&seat.places.folder));
+        seats.iter().take(INVITERS).find_map(ask).unwrap_or_else(|| {
+            self.written_invites += 1;
+            let (id, addr) = (population.identity(chosen).id(), self.venue.network.plan().advertised(chosen).into());
+            let contacts = vec![Contact { id, addr }];
+            Invite { world: *population.world(), inviter: id, cell: population.haunt(chosen), contacts }
+        })
+    }
+
+    fn vanish(&mut self, peer: PeerNo) -> Result<()> {
+        let Some(seat) = self.venue.seat(peer) else { return Ok(()) };
+        seat.desk.play(|player, _, _| player.stop());
+        self.silence(peer, Life::Stopped);
+        if self.venue.population.scenario().churn.returning == 0.0 {
+            self.gone.push(peer);
+        }
+        seat.survey()
+    }
+
+    fn crash(&mut self, peer: PeerNo, fate: DiskFate) -> Result<()> {
+        let Some(seat) = self.venue.seat(peer) else { return Ok(()) };
+        if matches!(fate, DiskFate::Empty | DiskFate::Corrupt) {
+            self.forgetful.insert(peer);
+        }
+        self.silence(peer, Life::Stopped);
+        let second = self.venue.clock.now().0 / 1_000_000;
+        seat.crash(fate, &mut dice::rng(self.venue.population.scenario().seed, "harm", &[peer.0.into(), second]))
+    }
+
+    /// Stops or pauses a peer. If it was running, another player of each cell that it coordinated begins to probe.
+    fn silence(&self, peer: PeerNo, life: Life) {
+        let Some(seat) = self.venue.seat(peer) else { return };
+        let was_running = seat.is_running();
+        seat.strike(life);
+        let Cast { judge, ids, numbers } = &self.cast;
+        for cell in judge.coordinated_by(ids[&peer]).into_iter().filter(|_| was_running) {
+            let mut players = judge.players_in(cell).into_iter().filter_map(|id| self.venue.seat(*numbers.get(&id)?));
+            if let Some(prober) = players.find(|seat| seat.is_running()) {
+                prober.desk.play(|player, now, _| player.probe(now));
+            }
+        }
+    }
+
+    fn cut(&mut self, cut: Cut) {
+        let kind = match cut.shape {
+            _ if !cut.is_total() => CutKind::Partial,
+            Shape::Partition(Direction::Both) => CutKind::Both,
+            _ => CutKind::OneWay,
+        };
+        let who = cut.who().filter_map(|peer| self.cast.ids.get(&peer).copied()).collect();
+        self.observe(Happening::Cut { id: cut.id.0, who, kind });
+        self.cuts.add(cut);
+        self.venue.network.set_cuts(&self.cuts);
+    }
+
+    fn mark(&mut self, event: usize, crowd: Option<CellId>) {
+        let venue = self.venue;
+        let scenario = venue.population.scenario();
+        let event = &scenario.events[event];
+        let lasts = event.lasts.map_or(scenario.settles_at() - venue.clock.now(), |lasts| lasts.0);
+        self.observe(Happening::Mark { label: event.kind.name().into(), lasts });
+        if let Some(cell) = crowd {
+            self.observe(Happening::Crowd { cell, lasts });
+        }
+    }
+}

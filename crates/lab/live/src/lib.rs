@@ -1,0 +1,74 @@
+//! Runs a scenario with one real `driftmoor` process for each peer: real sockets, real files, real signals.
+//!
+//! ```text
+//!   director --orders--> conductor --signals, damaged folders--> driftmoor <--UDP--> net: emulated home links
+//!                            |                                     ^   |
+//!                            v                           WebSocket |   | its folder, its log, its /proc
+//!                          judge <------------facts------------- seat: a player, and what is seen of the peer
+//! ```
+//!
+//! The director, the players and the link model are [`stage`]'s and the verdict is [`judge`]'s, as in the simulator.
+//! The peers are the released program, told nothing of the lab. It needs Linux, but not root.
+//!
+//! **Many machines** each run the same command, with their own number. All derive the same world and schedule from
+//! the seed, and peer `n` lives on machine `n mod machines`. Only the peers' own datagrams pass between them.
+
+mod ask;
+mod clock;
+mod conductor;
+mod machine;
+pub mod net;
+mod run;
+mod seat;
+mod seed;
+mod show;
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+pub use clock::Clock;
+use hdrhistogram::Histogram;
+use judge::{Judge, Machine};
+pub use run::run;
+use wire::Time;
+
+/// Well below the ports that the kernel hands out by itself.
+pub const DEFAULT_PORT: u16 = 9400;
+
+pub struct Options {
+    /// The `driftmoor` program.
+    pub binary: PathBuf,
+    /// The peers' folders go in a directory under this one, which is removed afterwards.
+    pub data_dir: PathBuf,
+    /// Where the peers' warnings are written. It must exist.
+    pub out: PathBuf,
+    /// All machines, in the same order on each. A run on one machine has only the loopback address.
+    pub hosts: Vec<Ipv4Addr>,
+    /// This machine's place among them.
+    pub machine: u32,
+    /// The first of two ports, and one more for each machine.
+    pub port: u16,
+    /// When the warm-up begins, if not as soon as all is ready.
+    pub start_at: Option<SystemTime>,
+}
+
+/// A run that has been played to its end, and awaits the verdict.
+pub struct Ending {
+    pub judge: Judge,
+    pub at: Time,
+    pub machine: Machine,
+    /// One line for each peer that ended when nobody had asked it to.
+    pub deaths: Vec<String>,
+}
+
+/// For microseconds, up to an hour, to within a percent.
+fn histogram() -> Histogram<u64> {
+    Histogram::new_with_max(3_600_000_000, 2).expect("the bounds are sound")
+}
+
+/// A number that no other run will draw.
+fn entropy() -> u64 {
+    RandomState::new().hash_one(0)
+}

@@ -1,0 +1,67 @@
+//! What the kernel says of a process, and of the whole machine.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+/// The processor time that a process's threads have used.
+pub fn cpu_time(pid: u32) -> Option<Duration> {
+    // The clock that `clock_getcpuclockid` names. `/proc` counts in steps of 10 ms, which is all that a peer may use
+    // in a second.
+    let mut clock = 0;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    #[allow(unsafe_code, reason = "rustix has no clock for another process")]
+    // SAFETY: each call writes one value through a pointer to a local.
+    let read =
+        unsafe { libc::clock_getcpuclockid(pid as i32, &mut clock) == 0 && libc::clock_gettime(clock, &mut time) == 0 };
+    read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// A process's proportional set size.
+pub fn memory_bytes(pid: u32) -> Option<u64> {
+    kilobytes(&fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?, "Pss:")
+}
+
+pub fn free_memory() -> Result<u64> {
+    let text = fs::read_to_string("/proc/meminfo").context("cannot read /proc/meminfo")?;
+    kilobytes(&text, "MemAvailable:").context("/proc/meminfo does not say how much memory is available")
+}
+
+pub fn free_disk(path: &Path) -> Result<u64> {
+    let disk = rustix::fs::statvfs(path).with_context(|| format!("cannot measure the disk at {}", path.display()))?;
+    Ok(disk.f_bavail * disk.f_frsize)
+}
+
+/// Whether files under `path` take up memory.
+pub fn is_in_memory(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|disk| disk.f_type == libc::TMPFS_MAGIC)
+}
+
+fn kilobytes(text: &str, label: &str) -> Option<u64> {
+    let line = text.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+}
+
+/// How all of the machine's processors have spent their time, whoever used them.
+#[derive(Clone, Copy, Default)]
+pub struct Processors {
+    busy: u64,
+    total: u64,
+}
+
+impl Processors {
+    pub fn read() -> Self {
+        let text = fs::read_to_string("/proc/stat").unwrap_or_default();
+        // user, nice, system, idle, iowait, irq, softirq, steal
+        let ticks: Vec<u64> = text.split_whitespace().skip(1).take(8).filter_map(|n| n.parse().ok()).collect();
+        let total = ticks.iter().sum();
+        Self { busy: total - ticks.iter().skip(3).take(2).sum::<u64>(), total }
+    }
+
+    /// The share of their time that they were busy.
+    pub fn busy_since(self, earlier: Self) -> f64 {
+        self.busy.saturating_sub(earlier.busy) as f64 / self.total.saturating_sub(earlier.total).max(1) as f64
+    }
+}

@@ -1,0 +1,170 @@
+//! Home links, emulated beneath QUIC where a peer cannot see them.
+//!
+//! Each peer listens on a private loopback address and advertises a public one, and the emulator owns all the public
+//! ones (see [`Plan`]). So whatever A sends to B comes here first:
+//!
+//! ```text
+//! A's socket -> A's router, uplink -> the path -> B's router, downlink -> B's socket, "from" A's public address
+//!               `---- A's shard, on A's machine ----'  `---- B's shard, on B's machine ----'
+//! ```
+//!
+//! The links are [`stage::HomeLink`]s, the same code as in the simulator. They are driven by the kernel's timestamps
+//! and by due times, never by when a thread happened to run, so the only error is how late the last step is. That is
+//! measured, and goes into the report. Public addresses never close, so a peer that is gone is silent.
+
+mod datagram;
+mod home;
+mod plan;
+mod shard;
+mod socket;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::mem::take;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use hdrhistogram::Histogram;
+use home::Home;
+pub use home::Sent;
+use parking_lot::Mutex;
+pub use plan::Plan;
+use shard::{Exchange, Shard};
+use socket::{Inbox, Socket};
+use stage::{Conditions, Cuts, PeerNo, Population};
+
+use crate::Clock;
+
+/// A shard sleeps at least this long unless it is behind, so that a busy one works in batches...
+const SHORTEST_SLEEP: Duration = Duration::from_micros(80);
+/// ...and at most this long, since nothing wakes it: a wake-up for each datagram would cost the peers more than this.
+const LONGEST_SLEEP: Duration = Duration::from_micros(250);
+/// Runs that share a machine take the first free block of this many ports.
+const PORT_BLOCK: u16 = 4;
+const PORT_BLOCKS: u16 = 200;
+
+/// A run's sockets. They are claimed first, since the starting world is full of addresses.
+pub struct Ports {
+    pub plan: Plan,
+    trunk: Socket,
+    public: Vec<Socket>,
+}
+
+impl Ports {
+    /// A run on one machine moves on to other ports if the plan's are taken.
+    pub fn claim(mut plan: Plan) -> Result<Self> {
+        for _ in 0..PORT_BLOCKS {
+            let addr = plan.trunk(plan.machine);
+            match Socket::bind(addr) {
+                Ok(trunk) => {
+                    let public = (0..plan.shards).map(|_| Socket::public(&plan)).collect::<io::Result<_>>();
+                    let public =
+                        public.with_context(|| format!("cannot use port {}; choose another --port", plan.port))?;
+                    return Ok(Self { plan, trunk, public });
+                }
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse && plan.machines() == 1 => {
+                    plan.port += PORT_BLOCK
+                }
+                Err(error) => bail!("cannot listen at {addr} ({error}); check --hosts, --machine and --port"),
+            }
+        }
+        bail!("no port up to {} is free; choose another --port", plan.port)
+    }
+}
+
+/// The running emulator. It stops when it is dropped.
+pub struct Network {
+    exchange: Arc<Exchange>,
+    shards: Vec<Arc<Mutex<Shard>>>,
+    stop: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// How faithful the emulator has been.
+pub struct Fidelity {
+    pub lateness_us: Histogram<u64>,
+    /// Datagrams lost by the real machine, beside those that the links were meant to lose.
+    pub dropped: u64,
+}
+
+impl Network {
+    pub fn start(ports: Ports, population: &Population, clock: Clock) -> Self {
+        let Ports { plan, trunk, public } = ports;
+        let handed = public.iter().map(|_| Mutex::default()).collect();
+        let exchange = Arc::new(Exchange { plan, population: population.clone(), clock, trunk, handed });
+        let shards: Vec<_> = (public.into_iter().enumerate())
+            .map(|(index, socket)| Arc::new(Mutex::new(Shard::new(index, socket, exchange.clone()))))
+            .collect();
+        let stop = Arc::new(AtomicBool::new(false));
+        let threads = (shards.iter().cloned())
+            .map(|shard| {
+                let stop = stop.clone();
+                thread::spawn(move || carry(&shard, &stop))
+            })
+            .collect();
+        Self { exchange, shards, stop, threads }
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.exchange.plan
+    }
+
+    /// Gives a peer of this machine its home, or changes the conditions there.
+    pub fn connect(&self, peer: PeerNo, conditions: Conditions) {
+        let homes = &mut self.shard(peer).lock().homes;
+        homes.entry(peer).or_insert_with(|| Home::new(&self.exchange.population, peer)).link.set_conditions(conditions);
+    }
+
+    pub fn disconnect(&self, peer: PeerNo) {
+        self.shard(peer).lock().homes.remove(&peer);
+    }
+
+    pub fn set_cuts(&self, cuts: &Cuts) {
+        self.shards.iter().for_each(|shard| shard.lock().cuts = cuts.clone());
+    }
+
+    /// What the peer has sent since this was last asked.
+    pub fn take_sent(&self, peer: PeerNo) -> Sent {
+        self.shard(peer).lock().homes.get_mut(&peer).map(|home| take(&mut home.sent)).unwrap_or_default()
+    }
+
+    /// Since it was last asked.
+    pub fn take_fidelity(&self) -> Fidelity {
+        let mut all = Fidelity { lateness_us: crate::histogram(), dropped: self.exchange.trunk.take_overflowed() };
+        for shard in &self.shards {
+            let mut shard = shard.lock();
+            all.lateness_us += &shard.lateness_us;
+            all.dropped += take(&mut shard.refused) + shard.socket.take_overflowed();
+            shard.lateness_us.reset();
+        }
+        all
+    }
+
+    fn shard(&self, peer: PeerNo) -> &Mutex<Shard> {
+        &self.shards[self.plan().shard(peer)]
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.stop.store(true, Ordering::Relaxed);
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+fn carry(shard: &Mutex<Shard>, stop: &AtomicBool) {
+    // By default the kernel may end a sleep 50 µs late, to share a wake-up.
+    let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
+    let mut inbox = Inbox::new();
+    while !stop.load(Ordering::Relaxed) {
+        let idle = shard.lock().round(&mut inbox);
+        if !idle.is_zero() {
+            thread::sleep(idle.clamp(SHORTEST_SLEEP, LONGEST_SLEEP));
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Sets a run up, and takes it down again.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use judge::{Happening, Judge, Machine};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use stage::scenario::Start;
+use stage::{Conditions, Population, StartingWorld};
+use tokio::runtime::Runtime;
+use wire::{CellId, Time};
+
+use crate::ask::{self, Inquiry};
+use crate::conductor::Conductor;
+use crate::machine::{Computer, Places, Scratch};
+use crate::net::{Network, Plan, Ports};
+use crate::seat::{PeerLog, Seat, Venue, launch};
+use crate::{Clock, Ending, Options, seed, show};
+
+/// A process loads the shim before it does anything else, so this is only for a machine on its knees.
+const LOADING_TIME: Duration = Duration::from_secs(60);
+/// One thread carries the packets of this many peers, and another plays for them, with most of a core to spare.
+const PEERS_A_THREAD: usize = 100;
+
+/// Runs this machine's share of the scenario, and tells `progress` how far it is about once a second.
+///
+/// Peers die with the thread that calls this.
+pub fn run(population: &Population, mut judge: Judge, options: &Options, progress: impl FnMut(Time)) -> Result<Ending> {
+    let (scenario, began) = (population.scenario(), Instant::now());
+    ensure!(scenario.world.start == Start::Seeded, "a live run cannot found its world; run this scenario with `sim`");
+    let binary = &options.binary;
+    ensure!(binary.is_file(), "there is no {}. Build it with `cargo build --release`", binary.display());
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
+
+    let scratch = Scratch::new(&options.data_dir)?;
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let threads =
+        (scenario.peers.online as usize / options.hosts.len()).div_ceil(PEERS_A_THREAD).clamp(1, cores.div_ceil(4));
+    let plan = Plan { port: options.port, hosts: options.hosts.clone(), machine: options.machine, shards: threads };
+    let ports = Ports::claim(plan)?;
+    let read_back = ask::cells_to_read(population, &ports.plan);
+    let world = seed::plan_world(population, &ports.plan, &scratch.disk, &read_back)?;
+    seed::write_world(&world, population, &ports.plan, &scratch)?;
+    for cell in world.cells() {
+        let (group, bytes, ledger) = (cell.group().into(), cell.bytes(), cell.ledger.clone());
+        judge.observe(Time(0), Happening::Seeded { group, bytes, ledger });
+    }
+    let inquiries = inquiries(&world, ask::cells_to_audit(population, &ports.plan), &read_back);
+
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name("players")
+        .enable_all()
+        .build()?;
+    let venue = open_venue(population, ports, &scratch, &runtime, options)?;
+    let mut conductor = Conductor::new(&venue, &scratch, judge, world.contacts());
+    drop(world);
+    let machine = show::perform(&venue, &mut conductor, inquiries, progress);
+    // Tasks hold the venue too, so the seats must be emptied by hand.
+    let seats = std::mem::take(&mut *venue.seats.write());
+    seats.values().for_each(|seat| seat.strike(judge::Life::Stopped));
+    let machine = Machine { wall_s: began.elapsed().as_secs_f64(), ..machine? };
+    Ok(Ending { judge: conductor.cast.judge, at: venue.clock.now(), machine, deaths: conductor.deaths })
+}
+
+/// Starts the first peers, holds them until all are ready, and lets them go as the clock starts.
+fn open_venue(
+    population: &Population,
+    ports: Ports,
+    scratch: &Scratch,
+    runtime: &Runtime,
+    options: &Options,
+) -> Result<Arc<Venue>> {
+    let (gate, latch) = std::io::pipe()?;
+    let mut held = Vec::new();
+    for peer in population.first().filter(|peer| ports.plan.is_here(*peer)) {
+        let places = Places::of(scratch, peer);
+        if population.scenario().needs_old_disks() {
+            places.back_up().with_context(|| format!("cannot keep a copy of {peer}'s folder"))?;
+        }
+        let mut computer = Computer::new(places, &Conditions::sound(&population.traits(peer)))?;
+        let output = launch(&mut computer, &options.binary, None, gate.try_clone()?.into())?;
+        held.push((peer, computer, output));
+    }
+    let launched = Instant::now();
+    while !held.iter().all(|(_, computer, _)| computer.has_loaded_shim()) {
+        ensure!(
+            launched.elapsed() < LOADING_TIME,
+            "the peers did not load the lab's shim. They must be linked dynamically, and --data-dir must allow programs"
+        );
+        thread::sleep(Duration::from_millis(10));
+    }
+    if let Some(start_at) = options.start_at {
+        let early = start_at.duration_since(SystemTime::now());
+        thread::sleep(early.context("this machine was not ready by --start-at; give all of them a later one")?);
+    }
+
+    let clock = Clock::starting_at(Instant::now());
+    let venue = Arc::new(Venue {
+        population: population.clone(),
+        clock,
+        network: Network::start(ports, population, clock),
+        runtime: runtime.handle().clone(),
+        binary: options.binary.clone(),
+        log: PeerLog::create(&options.out.join(format!("peers-{}.log", options.machine)))?,
+        seats: Default::default(),
+    });
+    for (peer, computer, output) in held {
+        let seat = Seat::new(&venue, peer, computer);
+        seat.welcome(&venue, output)?;
+        venue.seats.write().insert(peer, seat);
+    }
+    drop(latch);
+    Ok(venue)
+}
+
+fn inquiries(world: &StartingWorld, cells: Vec<CellId>, read_back: &[CellId]) -> Vec<Inquiry> {
+    let seeded = |cell: CellId| world.cells()[cell.0 as usize].chunks.iter().map(|(chunk, _)| chunk.hash).collect();
+    // Those that take longest go first.
+    let mut inquiries: Vec<_> = read_back.iter().map(|&cell| Inquiry { cell, seeded: Some(seeded(cell)) }).collect();
+    inquiries
+        .extend(cells.into_iter().filter(|cell| !read_back.contains(cell)).map(|cell| Inquiry { cell, seeded: None }));
+    inquiries
+}

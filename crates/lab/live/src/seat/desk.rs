@@ -1,0 +1,171 @@
+//! A player, their connection to their own peer, and the record of all that passes over it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{Reply, Request};
+use client::{Address, Connection};
+use judge::{Life, Recorder};
+use parking_lot::Mutex;
+use stage::{Move, PeerNo, Player, Population};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{sleep, timeout_at};
+use wire::{PeerId, Time};
+
+use crate::Clock;
+
+/// How often a client knocks at a peer that does not answer yet. It is the error in `join_ms`.
+const KNOCK_EVERY: Duration = Duration::from_millis(20);
+/// Requests that may wait for a peer that has stopped reading. Any more go unanswered.
+const BACKLOG: usize = 4096;
+
+/// Several threads use a desk. Each fact is stamped under its lock, so the record is in the order of its times.
+pub struct Desk {
+    clock: Clock,
+    state: Mutex<State>,
+    /// Rung when the player wants waking earlier than they last said.
+    bell: Notify,
+}
+
+struct State {
+    player: Player,
+    recorder: Recorder,
+    /// Changes when the process ends, so that nothing more is heard from it.
+    run: Run,
+    line: Option<mpsc::Sender<Request>>,
+    alarm: Time,
+}
+
+/// One life of a peer's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run(u64);
+
+impl Desk {
+    pub fn new(population: &Population, peer: PeerNo, id: PeerId, clock: Clock) -> Self {
+        let (player, recorder) = (Player::new(population, peer, id), Recorder::new(id));
+        let state = State { player, recorder, run: Run(0), line: None, alarm: Time::NEVER };
+        Self { clock, state: Mutex::new(state), bell: Notify::new() }
+    }
+
+    pub fn record<T>(&self, write: impl FnOnce(&mut Recorder, Time) -> T) -> T {
+        let mut state = self.state.lock();
+        write(&mut state.recorder, self.clock.now())
+    }
+
+    /// Lets the player do something, and carries out their moves.
+    pub fn play(&self, act: impl FnOnce(&mut Player, Time, &mut Vec<Move>)) {
+        self.turn(&mut self.state.lock(), |state, now, moves| act(&mut state.player, now, moves));
+    }
+
+    pub fn can_act(&self) -> bool {
+        self.state.lock().player.can_act()
+    }
+
+    pub fn process_started(&self) -> Run {
+        let mut state = self.state.lock();
+        state.recorder.life(self.clock.now(), Life::Started);
+        state.run
+    }
+
+    pub fn process_stopped(&self) {
+        let mut state = self.state.lock();
+        state.recorder.life(self.clock.now(), Life::Stopped);
+        state.run.0 += 1;
+        state.hang_up();
+    }
+
+    /// Wakes the player whenever something falls due, for ever.
+    pub async fn keep_time(self: Arc<Self>) {
+        loop {
+            let alarm = {
+                let mut state = self.state.lock();
+                self.turn(&mut state, |state, now, moves| state.player.wake(now, moves));
+                state.alarm = state.player.next_wake();
+                state.alarm
+            };
+            if alarm == Time::NEVER {
+                self.bell.notified().await;
+            } else {
+                let _ = timeout_at(self.clock.instant(alarm).into(), self.bell.notified()).await;
+            }
+        }
+    }
+
+    /// Keeps a connection to the peer of `folder` for as long as this run of it lasts.
+    pub async fn attend(self: Arc<Self>, run: Run, folder: PathBuf) {
+        while self.state.lock().run == run {
+            if let Ok(address) = Address::in_folder(&folder)
+                && let Ok(connection) = Connection::open(&address).await
+            {
+                self.converse(run, connection).await;
+            }
+            sleep(KNOCK_EVERY).await;
+        }
+    }
+
+    async fn converse(&self, run: Run, Connection { mut requests, mut replies, .. }: Connection) {
+        let (line, mut waiting) = mpsc::channel(BACKLOG);
+        self.turn_during(run, |state, now, moves| {
+            state.line = Some(line);
+            state.player.connected(now, moves);
+        });
+        let speak = async {
+            while let Some(request) = waiting.recv().await
+                && requests.send(&request).await.is_ok()
+            {}
+        };
+        let listen = async {
+            while let Ok(reply) = replies.recv().await {
+                self.turn_during(run, |state, now, moves| state.hear(now, &reply, moves));
+            }
+        };
+        tokio::select! { () = speak => {}, () = listen => {} }
+        self.turn_during(run, |state, _, _| state.hang_up());
+    }
+
+    fn turn_during(&self, run: Run, act: impl FnOnce(&mut State, Time, &mut Vec<Move>)) {
+        let mut state = self.state.lock();
+        if state.run == run {
+            self.turn(&mut state, act);
+        }
+    }
+
+    fn turn(&self, state: &mut State, act: impl FnOnce(&mut State, Time, &mut Vec<Move>)) {
+        let (now, mut moves) = (self.clock.now(), Vec::new());
+        act(state, now, &mut moves);
+        moves.into_iter().for_each(|next| state.make(now, next));
+        if state.player.next_wake() < state.alarm {
+            self.bell.notify_one();
+        }
+    }
+}
+
+impl State {
+    fn hear(&mut self, now: Time, reply: &Reply, moves: &mut Vec<Move>) {
+        self.recorder.got(now, reply);
+        self.player.hear(now, reply, moves);
+    }
+
+    fn make(&mut self, now: Time, next: Move) {
+        let request = match next {
+            Move::Unsent(action) => return self.recorder.unsent(now, &action),
+            Move::Send { due, request } => {
+                self.recorder.sent(now, due, &request);
+                request
+            }
+            Move::Probe(request) => {
+                self.recorder.probe(now, &request);
+                request
+            }
+        };
+        if let Some(line) = &self.line {
+            let _ = line.try_send(request);
+        }
+    }
+
+    fn hang_up(&mut self) {
+        self.line = None;
+        self.player.disconnected();
+    }
+}

@@ -1,0 +1,239 @@
+//! One peer as the lab holds it: a computer, the player at it, and what is seen of both.
+
+mod desk;
+mod output;
+mod shelves;
+
+use std::collections::BTreeMap;
+use std::io::PipeReader;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+pub use desk::Desk;
+use judge::{Life, Usage};
+pub use output::PeerLog;
+use parking_lot::{Mutex, RwLock};
+use shelves::{Change, Shelves};
+use stage::scenario::DiskFate;
+use stage::{Conditions, PeerNo, Population};
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+use wire::{Invite, Rng, Time};
+
+use crate::Clock;
+use crate::machine::{Computer, Places, Signal, Syncs, load};
+use crate::net::Network;
+
+/// A shorter span says little about a rate.
+const SHORTEST_SPAN: Duration = Duration::from_secs(1);
+
+/// What all the seats of one machine share.
+pub struct Venue {
+    pub population: Population,
+    pub clock: Clock,
+    pub network: Network,
+    pub runtime: Handle,
+    pub binary: PathBuf,
+    pub log: PeerLog,
+    /// The peers of this machine that are here or may come back.
+    pub seats: RwLock<BTreeMap<PeerNo, Arc<Seat>>>,
+}
+
+impl Venue {
+    pub fn seat(&self, peer: PeerNo) -> Option<Arc<Seat>> {
+        self.seats.read().get(&peer).cloned()
+    }
+
+    pub fn all_seats(&self) -> Vec<Arc<Seat>> {
+        self.seats.read().values().cloned().collect()
+    }
+}
+
+pub struct Seat {
+    pub no: PeerNo,
+    pub places: Places,
+    pub desk: Arc<Desk>,
+    timekeeper: AbortHandle,
+    process: Mutex<Process>,
+    shelves: Mutex<Option<Shelves>>,
+}
+
+struct Process {
+    computer: Computer,
+    /// What was last done to it.
+    life: Life,
+    uplink_mbit: f64,
+    /// When its usage was last read, and its processor time then.
+    metered: (Time, Duration),
+}
+
+impl Seat {
+    pub fn new(venue: &Venue, no: PeerNo, computer: Computer) -> Arc<Self> {
+        let (population, places) = (&venue.population, computer.places.clone());
+        let desk = Arc::new(Desk::new(population, no, population.identity(no).id(), venue.clock));
+        let conditions = Conditions::sound(&population.traits(no));
+        venue.network.connect(no, conditions);
+        let (uplink_mbit, metered) = (conditions.uplink_mbit, Default::default());
+        Arc::new(Self {
+            no,
+            timekeeper: venue.runtime.spawn(desk.clone().keep_time()).abort_handle(),
+            desk,
+            process: Mutex::new(Process { computer, life: Life::Stopped, uplink_mbit, metered }),
+            shelves: Mutex::new(Some(Shelves::of(&places.folder))),
+            places,
+        })
+    }
+
+    pub fn life(&self) -> Life {
+        self.process.lock().life
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.life(), Life::Started | Life::Resumed)
+    }
+
+    pub fn start(&self, venue: &Arc<Venue>, invite: Option<&Invite>) -> Result<()> {
+        self.strike(Life::Stopped);
+        let output = launch(&mut self.process.lock().computer, &venue.binary, invite, Stdio::null())?;
+        self.welcome(venue, output)
+    }
+
+    /// Begins to watch, and to play at, a process that has just been let go.
+    pub fn welcome(&self, venue: &Arc<Venue>, output: PipeReader) -> Result<()> {
+        let mut process = self.process.lock();
+        (process.life, process.metered) = (Life::Started, (venue.clock.now(), Duration::ZERO));
+        venue.network.take_sent(self.no);
+        let run = self.desk.process_started();
+        self.desk.play(|player, now, _| player.start(now));
+        venue.runtime.spawn(self.desk.clone().attend(run, self.places.folder.clone()));
+        output::follow(output, self.no, self.desk.clone(), venue)
+    }
+
+    /// Signals the process, if there is one. It does not wait, so many can be struck at the same moment.
+    pub fn strike(&self, life: Life) {
+        let mut process = self.process.lock();
+        let signal = match (process.life, life) {
+            (Life::Stopped, _) | (_, Life::Started) => return,
+            (_, Life::Leaving) => Signal::TERM,
+            (_, Life::Stopped) => Signal::KILL,
+            (_, Life::Paused) => Signal::STOP,
+            (_, Life::Resumed) => Signal::CONT,
+        };
+        process.life = life;
+        // The record must never show a peer as down while it can still act.
+        if life == Life::Resumed {
+            self.desk.record(|recorder, now| recorder.life(now, life));
+        }
+        process.computer.signal(signal);
+        match life {
+            Life::Stopped => self.desk.process_stopped(),
+            Life::Leaving | Life::Paused => self.desk.record(|recorder, now| recorder.life(now, life)),
+            Life::Started | Life::Resumed => {}
+        }
+    }
+
+    /// Notices a process that has ended by itself, and says how unless it was asked to and did so in good order.
+    pub fn reap(&self) -> Option<ExitStatus> {
+        let mut process = self.process.lock();
+        let status = process.computer.reap()?;
+        let was = std::mem::replace(&mut process.life, Life::Stopped);
+        if was != Life::Stopped {
+            self.desk.process_stopped();
+        }
+        // One that is told to leave before it has set its handlers up simply dies of the signal.
+        let left = was == Life::Leaving && (status.success() || status.signal() == Some(libc::SIGTERM));
+        (was != Life::Stopped && !left).then_some(status)
+    }
+
+    /// Kills the process, does this to its disk, and records what is left there.
+    pub fn crash(&self, fate: DiskFate, rng: &mut Rng) -> Result<()> {
+        self.strike(Life::Stopped);
+        self.process.lock().computer.kill();
+        let Some(shelves) = &mut *self.shelves.lock() else { return Ok(()) };
+        self.report(shelves)?;
+        self.process.lock().computer.crash(fate, rng).with_context(|| format!("cannot harm {}'s disk", self.no))?;
+        if fate != DiskFate::Kept {
+            shelves.look_for_damage()?;
+            self.report(shelves)?;
+        }
+        Ok(())
+    }
+
+    pub fn set_conditions(&self, network: &Network, conditions: Conditions) {
+        let mut process = self.process.lock();
+        process.computer.set_conditions(&conditions);
+        process.uplink_mbit = conditions.uplink_mbit;
+        network.connect(self.no, conditions);
+    }
+
+    pub fn survey(&self) -> Result<()> {
+        self.shelves.lock().as_mut().map_or(Ok(()), |shelves| self.report(shelves))
+    }
+
+    fn report(&self, shelves: &mut Shelves) -> Result<()> {
+        for change in shelves.survey().with_context(|| format!("cannot read {}'s folder", self.no))? {
+            self.desk.record(|recorder, now| match change {
+                Change::Holds(replica) => recorder.replica(now, replica),
+                Change::Dropped(cell) => recorder.replica_gone(now, cell),
+            });
+        }
+        Ok(())
+    }
+
+    /// Records what the peer has used since this was last done, or since it started.
+    pub fn meter(&self, venue: &Venue) {
+        let mut process = self.process.lock();
+        let (now, (since, cpu_before)) = (venue.clock.now(), process.metered);
+        let due = process.life != Life::Stopped && now - since >= SHORTEST_SPAN;
+        let Some(pid) = process.computer.pid().filter(|_| due) else { return };
+        let (sent, cpu) = (venue.network.take_sent(self.no), load::cpu_time(pid));
+        process.metered = (now, cpu.unwrap_or(cpu_before));
+        let usage = Usage {
+            span: now - since,
+            bytes: sent.bytes,
+            packets: sent.packets,
+            uplink_mbit: process.uplink_mbit,
+            cpu: cpu.map(|cpu| cpu.saturating_sub(cpu_before)),
+            memory_mb: load::memory_bytes(pid).map(|bytes| bytes as f64 / 1e6),
+        };
+        self.desk.record(|recorder, now| recorder.usage(now, usage));
+    }
+
+    /// Removes the files of a peer that has left for good.
+    pub fn clear_away(&self) -> std::io::Result<()> {
+        self.process.lock().computer.kill();
+        // A folder that is being removed is not news.
+        self.shelves.lock().take();
+        self.places.remove()
+    }
+
+    pub fn count_syncs(&self, total: &mut Syncs) {
+        self.process.lock().computer.count_syncs(total);
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.timekeeper.abort();
+    }
+}
+
+/// Starts `driftmoor` on a computer whose folder is ready, and returns its log. It waits for the end of
+/// `gate` before it begins.
+pub fn launch(computer: &mut Computer, binary: &Path, invite: Option<&Invite>, gate: Stdio) -> Result<PipeReader> {
+    let (output, input) = std::io::pipe()?;
+    let mut command = Command::new(binary);
+    match invite {
+        Some(invite) => command.arg("join").arg(invite.to_string()),
+        None => command.arg("run"),
+    };
+    let Places { folder, marks, .. } = &computer.places;
+    command.args(["--log-format", "json", "--dir"]).arg(folder).arg("--marks").arg(marks);
+    command.stdin(gate).stdout(Stdio::null()).stderr(input);
+    computer.start(command).with_context(|| format!("cannot start {}", binary.display()))?;
+    Ok(output)
+}

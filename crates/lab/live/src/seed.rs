@@ -1,0 +1,158 @@
+//! Writes the starting world straight to the peers' folders, after checking that the machine can hold the run.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use stage::{Director, Group, Groups, Order, Page, PeerNo, Population, StartingWorld};
+use store::{Chunks, Profile, Seed};
+use wire::{Blob, CellId, Invite, Time};
+
+use crate::machine::{Places, Scratch, load};
+use crate::net::Plan;
+
+/// Beside its chunks a folder has a log, which may double before it is compacted.
+const LOG_BYTES: u64 = 6_000_000;
+/// Room for replicas that are held twice while they move, for half-filled blocks, and for what players write.
+const DISK_SLACK: f64 = 1.15;
+/// What a peer may use by the `evening` scenario, and what the lab keeps about it.
+const MEMORY_PER_PEER: u64 = 35_000_000;
+
+/// The starting world, if this machine has room for its share of the run. Only the cells that it hosts or will read
+/// back have their pages' true hashes, since it takes making a page to learn that.
+pub fn plan_world(population: &Population, plan: &Plan, under: &Path, read: &[CellId]) -> Result<StartingWorld> {
+    let address = |peer| plan.advertised(peer).into();
+    let sketch = StartingWorld::new(population, address, |page| page.stand_in());
+    let replicas: Vec<u64> = (sketch.cells().iter())
+        .map(|cell| cell.voters.iter().filter(|(_, peer)| plan.is_here(*peer)).count() as u64)
+        .collect();
+    let bytes = sketch.cells().iter().zip(&replicas).map(|(cell, replicas)| cell.bytes() * replicas).sum();
+    check_room(population, plan, under, bytes)?;
+    let matters = |cell: CellId| replicas[cell.0 as usize] > 0 || read.contains(&cell);
+    let name = |page: Page| if matters(page.cell) { Blob::Bytes(page.bytes()).name() } else { page.stand_in() };
+    Ok(StartingWorld::new(population, address, name))
+}
+
+/// `bytes` is the size of the replicas that the machine starts with.
+pub fn check_room(population: &Population, plan: &Plan, under: &Path, bytes: u64) -> Result<()> {
+    let need = Rehearsal::of(population, plan);
+    ensure!(need.peers <= Plan::MAX_PEERS, "a live run has addresses for {} peers; use `sim`", Plan::MAX_PEERS);
+    // The replicas on an idle disk are made again on others.
+    let idle_bytes = bytes * need.idle_folders / need.first.max(1);
+    let disk = ((bytes + idle_bytes) as f64 * DISK_SLACK) as u64 + (need.processes + need.idle_folders) * LOG_BYTES;
+    let memory = need.processes * MEMORY_PER_PEER + if load::is_in_memory(under) { disk } else { 0 };
+    for (what, need, free) in [("disk", disk, load::free_disk(under)?), ("memory", memory, load::free_memory()?)] {
+        ensure!(
+            need <= free,
+            "this run needs {:.1} GB of {what}, and {:.1} GB is free. Lower --peers or --cell-kb, or use more machines",
+            need as f64 / 1e9,
+            free as f64 / 1e9
+        );
+    }
+    Ok(())
+}
+
+pub fn write_world(world: &StartingWorld, population: &Population, plan: &Plan, scratch: &Scratch) -> Result<()> {
+    let here: Vec<_> = population.first().filter(|peer| plan.is_here(*peer)).collect();
+    here.into_par_iter().try_for_each(|peer| {
+        let (disk, places) = (world.disk(peer), Places::of(scratch, peer));
+        let (identity, profile) = (population.identity(peer), profile(population, plan, peer, None));
+        let mark = Some((&*places.marks, disk.mark));
+        Seed { identity: &identity, profile: &profile, records: disk.records, mark }.write(&places.folder)?;
+        let chunks = Chunks::of(&places.folder);
+        for (chunk, page) in disk.chunks {
+            chunks.seed(chunk.hash, &page.bytes()).with_context(|| format!("cannot write {peer}'s folder"))?;
+        }
+        anyhow::Ok(())
+    })?;
+    // Or the peers' first syncs would wait behind gigabytes.
+    rustix::fs::syncfs(File::open(&scratch.disk)?).context("cannot sync the starting world")
+}
+
+pub fn profile(population: &Population, plan: &Plan, peer: PeerNo, invite: Option<Invite>) -> Profile {
+    let (listen, advertise) = (plan.private(peer).into(), Some(plan.advertised(peer).into()));
+    Profile { world: *population.world(), invite, name: population.name(peer), listen, advertise, http: listen }
+}
+
+/// The most that a run asks of this machine at once, found by playing its schedule through beforehand.
+#[derive(Debug, Default, PartialEq, Eq)]
+struct Rehearsal {
+    /// On all machines, ever.
+    peers: u32,
+    first: u64,
+    processes: u64,
+    /// Of peers that have crashed, or have left and may return.
+    idle_folders: u64,
+}
+
+impl Rehearsal {
+    fn of(population: &Population, plan: &Plan) -> Self {
+        let may_return = population.scenario().churn.returning > 0.0;
+        let mut running: BTreeSet<_> = population.first().filter(|peer| plan.is_here(*peer)).collect();
+        let mut idle = BTreeSet::new();
+        let first = running.len() as u64;
+        let mut most = Self { peers: population.scenario().peers.online, first, processes: first, idle_folders: 0 };
+        for order in Director::new(population).advance(Time::NEVER, &Unknown) {
+            match order {
+                Order::Start { peer, .. } => {
+                    most.peers = most.peers.max(peer.0 + 1);
+                    running.extend(Some(peer).filter(|peer| plan.is_here(*peer)));
+                    idle.remove(&peer);
+                }
+                Order::Vanish(peer) if !may_return => drop(running.remove(&peer)),
+                Order::Vanish(peer) | Order::Crash { peer, .. } => idle.extend(running.take(&peer)),
+                _ => {}
+            }
+            most.processes = most.processes.max(running.len() as u64);
+            most.idle_folders = most.idle_folders.max(idle.len() as u64);
+        }
+        most
+    }
+}
+
+/// Groups before there are any.
+struct Unknown;
+
+impl Groups for Unknown {
+    fn occupied(&self) -> Vec<CellId> {
+        Vec::new()
+    }
+
+    fn group(&self, _: CellId) -> Group {
+        Group::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use stage::{Overrides, Scenario};
+
+    use super::*;
+
+    fn one_machine(text: &str) -> (Population, Plan) {
+        let plan = Plan { port: 1, hosts: vec![Ipv4Addr::LOCALHOST], machine: 0, shards: 1 };
+        (Population::new(&Scenario::parse(text, Overrides::default()).unwrap()), plan)
+    }
+
+    #[test]
+    fn room_is_counted_for_those_who_log_in_and_for_the_disks_of_those_who_crash() {
+        let (population, plan) = one_machine(
+            "peers.online = 100\nchurn.median_session = 'never'\n\
+             [[event]]\nat = '1s'\nkind = 'login'\nshare = 0.5\nover = '1s'\n\
+             [[event]]\nat = '9s'\nkind = 'crash'\nwho = { count = 20 }\nfor = '5s'",
+        );
+        let expected = Rehearsal { peers: 150, first: 100, processes: 150, idle_folders: 20 };
+        assert_eq!(Rehearsal::of(&population, &plan), expected);
+    }
+
+    #[test]
+    fn a_world_that_no_disk_could_hold_is_refused_with_advice() {
+        let (population, plan) = one_machine("peers.online = 1");
+        let refusal = check_room(&population, &plan, Path::new("."), 1 << 55).unwrap_err().to_string();
+        assert!(refusal.contains("GB of disk") && refusal.contains("--cell-kb"), "{refusal}");
+    }
+}

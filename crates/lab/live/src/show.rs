@@ -1,0 +1,162 @@
+//! The run itself: the schedule, the watching of disks and processes beside it, and the audit after it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hdrhistogram::Histogram;
+use judge::Machine;
+use tokio::signal::unix::{SignalKind, signal};
+use wire::Time;
+
+use crate::ask::{self, AUDIT_TIME, Inquiry};
+use crate::conductor::Conductor;
+use crate::machine::Syncs;
+use crate::machine::load::Processors;
+use crate::seat::Venue;
+
+const FEED_EVERY: Duration = Duration::from_secs(1);
+/// The error in when a disk is seen to change, and so in `repair_s`.
+const SURVEY_EVERY: Duration = Duration::from_millis(200);
+/// The span that the report's figures of usage are defined over.
+const METER_EVERY: Duration = Duration::from_secs(10);
+
+struct Show<'a, 'b> {
+    venue: &'a Venue,
+    conductor: &'a mut Conductor<'b>,
+    progress: &'a mut dyn FnMut(Time),
+    /// Set by Ctrl-C, by a watcher that fails, and at the end.
+    over: &'a AtomicBool,
+}
+
+/// Plays the scenario to its end, and says how well the machine kept up while it was timed.
+pub fn perform(
+    venue: &Venue,
+    conductor: &mut Conductor<'_>,
+    inquiries: Vec<Inquiry>,
+    mut progress: impl FnMut(Time),
+) -> Result<Machine> {
+    let over = &*end_on_signal(venue)?;
+    thread::scope(|scope| {
+        let surveyor = scope.spawn(|| {
+            let surveyed =
+                watch(venue, over, SURVEY_EVERY, || venue.all_seats().iter().try_for_each(|seat| seat.survey()));
+            over.store(true, Ordering::Relaxed);
+            surveyed
+        });
+        scope.spawn(|| {
+            watch(venue, over, METER_EVERY, || {
+                venue.all_seats().iter().for_each(|seat| seat.meter(venue));
+                Ok(())
+            })
+        });
+        let machine = Show { venue, conductor, progress: &mut progress, over }.perform(inquiries);
+        over.store(true, Ordering::Relaxed);
+        surveyor.join().expect("a survey does not panic").and(machine)
+    })
+}
+
+impl Show<'_, '_> {
+    fn perform(&mut self, inquiries: Vec<Inquiry>) -> Result<Machine> {
+        let scenario = self.venue.population.scenario();
+        self.play_until(scenario.timed_from())?;
+        let before = Processors::read();
+        self.take_measures();
+        self.play_until(scenario.settles_at())?;
+        let (busy, mut lab) = (Some(Processors::read().busy_since(before)), self.take_measures());
+        self.play_until(scenario.ends_at())?;
+        self.audit(inquiries)?;
+
+        let machines = self.venue.network.plan().machines();
+        if machines > 1 {
+            // The others may still be auditing cells that are hosted here, and nothing tells us when they have done.
+            self.play_until(scenario.ends_at() + AUDIT_TIME)?;
+        }
+        lab.push(("peers_died".into(), self.conductor.deaths.len() as f64));
+        lab.push(("invites_written_by_lab".into(), self.conductor.written_invites as f64));
+        Ok(Machine { wall_s: 0.0, machines, busy, lab })
+    }
+
+    fn play_until(&mut self, end: Time) -> Result<()> {
+        let clock = self.venue.clock;
+        loop {
+            let feed_at = end.min(clock.now() + FEED_EVERY);
+            while self.conductor.next_at() < feed_at {
+                clock.sleep_until(self.conductor.next_at());
+                self.conductor.conduct()?;
+            }
+            clock.sleep_until(feed_at);
+            ensure!(!self.over.load(Ordering::Relaxed), "interrupted");
+            self.conductor.feed()?;
+            (self.progress)(clock.now());
+            if feed_at == end {
+                return Ok(());
+            }
+        }
+    }
+
+    fn audit(&mut self, inquiries: Vec<Inquiry>) -> Result<()> {
+        let seats = self.venue.all_seats().into_iter().filter(|seat| seat.is_running());
+        let audit =
+            self.venue.runtime.spawn(ask::audit(inquiries, seats.map(|seat| seat.places.folder.clone()).collect()));
+        while !audit.is_finished() {
+            self.play_until(self.venue.clock.now() + FEED_EVERY)?;
+        }
+        for found in self.venue.runtime.block_on(audit)? {
+            self.conductor.observe(found);
+        }
+        self.conductor.feed()
+    }
+
+    /// How far the machine has been from what it stands in for, since this was last asked.
+    fn take_measures(&mut self) -> Vec<(String, f64)> {
+        let links = self.venue.network.take_fidelity();
+        let mut syncs: Syncs = std::mem::take(&mut self.conductor.syncs);
+        self.venue.all_seats().iter().for_each(|seat| seat.count_syncs(&mut syncs));
+        let counts = [
+            ("link_packets", links.lateness_us.len()),
+            ("link_packets_dropped_by_machine", links.dropped),
+            ("fsyncs", syncs.real_us.len()),
+            ("fsyncs_slower_than_scenario", syncs.over_floor),
+            ("unsynced_writes_untracked", syncs.untracked_writes),
+        ];
+        let counts = counts.map(|(name, count)| (name.to_owned(), count as f64));
+        [&counts[..], &spread("link_late_ms", &links.lateness_us), &spread("real_fsync_ms", &syncs.real_us)].concat()
+    }
+}
+
+fn spread(name: &str, micros: &Histogram<u64>) -> [(String, f64); 4] {
+    [("p50", 0.5), ("p99", 0.99), ("p999", 0.999), ("max", 1.0)]
+        .map(|(label, share)| (format!("{name}_{label}"), micros.value_at_quantile(share) as f64 / 1e3))
+}
+
+/// Looks at regular times, of which the end of the warm-up is one, until the show is over.
+fn watch(venue: &Venue, over: &AtomicBool, every: Duration, look: impl Fn() -> Result<()>) -> Result<()> {
+    let mut next = Time(venue.population.scenario().timed_from().0 % every.as_micros() as u64);
+    while !over.load(Ordering::Relaxed) {
+        let now = venue.clock.now();
+        if now >= next {
+            look()?;
+            while next <= now {
+                next += every;
+            }
+        }
+        venue.clock.sleep_until(next.min(now + SURVEY_EVERY));
+    }
+    Ok(())
+}
+
+/// Ctrl-C ends a run in good order. Any other end leaves the tidying up to the kernel and to the scratch's janitor.
+fn end_on_signal(venue: &Venue) -> Result<Arc<AtomicBool>> {
+    let (_inside, over) = (venue.runtime.enter(), Arc::new(AtomicBool::new(false)));
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        let (mut signal, over) = (signal(kind).context("cannot listen for Ctrl-C")?, over.clone());
+        tokio::spawn(async move {
+            signal.recv().await;
+            over.store(true, Ordering::Relaxed);
+        });
+    }
+    Ok(over)
+}
