@@ -9,6 +9,7 @@
 
 pub mod dice;
 mod director;
+pub mod judging;
 mod net;
 mod player;
 mod population;

@@ -52,6 +52,23 @@ pub enum Order {
     Settle,
 }
 
+impl Order {
+    /// The one peer that this is done to, if it is.
+    pub fn peer(&self) -> Option<PeerNo> {
+        match *self {
+            Self::Start { peer, .. }
+            | Self::Terminate(peer)
+            | Self::Vanish(peer)
+            | Self::Crash { peer, .. }
+            | Self::Pause(peer)
+            | Self::Resume(peer)
+            | Self::Condition { peer, .. }
+            | Self::Gather { peer, .. } => Some(peer),
+            Self::Cut(_) | Self::Mend(_) | Self::Began { .. } | Self::Dispersed(_) | Self::Settle => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
     /// Begins a world that is not seeded.

@@ -17,6 +17,7 @@ impl Scenario {
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event).map_err(|why| BadScenario(format!("event {}: {why}", index + 1)))?;
         }
+        crate::judging::check_figures(self)?;
         match self.expect.iter().find(|(_, bound)| bound.min.is_none() && bound.max.is_none()) {
             Some((field, _)) => Err(BadScenario(format!("`expect.\"{field}\"` needs a `min` or a `max`"))),
             None => Ok(()),

@@ -162,6 +162,18 @@ impl Scenario {
         Ok(scenario)
     }
 
+    /// This scenario, with the keys that `text` has in place of its own.
+    pub fn with(&self, text: &str, overrides: Overrides) -> Result<Self, BadScenario> {
+        let mut keys = toml::Table::try_from(self).expect("a scenario is plain data");
+        for (key, value) in text.parse::<toml::Table>().map_err(|error| BadScenario(error.to_string()))? {
+            match (keys.get_mut(&key), value) {
+                (Some(toml::Value::Table(section)), toml::Value::Table(changes)) => section.extend(changes),
+                (_, value) => drop(keys.insert(key, value)),
+            }
+        }
+        Self::parse(&keys.to_string(), overrides)
+    }
+
     /// A file that parses to this scenario.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a scenario is plain data")

@@ -1,0 +1,79 @@
+//! `driftmoor-lab`: stands in for 40,000 players, and checks every promise.
+
+mod play;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::Parser;
+use judge::{Mode, Report};
+use play::{Play, Progress};
+use sim::{Options, Sim};
+
+/// A simulation is mostly small allocations that one thread makes and another frees.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs with more peers than this are not recorded unless that is asked for: their facts take gigabytes.
+const RECORDED_PEERS: u32 = 1000;
+
+/// Plays scenarios on Driftmoor, and checks every promise.
+///
+/// Exits with 0 if every promise and every [expect] line held, 1 if one did not, and 2 if the run could not be made.
+#[derive(Parser)]
+#[command(name = "driftmoor-lab", version)]
+enum Command {
+    /// Run a scenario in virtual time. A seed repeats exactly
+    ///
+    /// To see inside a run, set DRIFTMOOR_TRACE to a list such as peer=3,cell=17,log=debug,from=60,to=70.
+    Sim {
+        #[command(flatten)]
+        play: Play,
+        /// Threads to use. The result does not depend on it [default: one for each core]
+        #[arg(long, value_name = "N")]
+        threads: Option<usize>,
+        /// Keep every fact in DIR, for `check` [default: true for up to 1,000 peers]
+        #[arg(long, value_name = "BOOL")]
+        record: Option<bool>,
+    },
+    /// Judge a recorded run again
+    Check {
+        /// The folder that the run was given as --out
+        dir: PathBuf,
+    },
+}
+
+fn main() -> ExitCode {
+    match run(Command::parse()) {
+        Ok(passed) => ExitCode::from(u8::from(!passed)),
+        Err(error) => {
+            eprintln!("driftmoor-lab: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+/// Says whether everything held.
+fn run(command: Command) -> anyhow::Result<bool> {
+    let report = match command {
+        Command::Sim { play, threads, record } => {
+            rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build_global()?;
+            simulate(&play, record)?
+        }
+        Command::Check { dir } => judge::check(&dir).with_context(|| format!("cannot check {}", dir.display()))?,
+    };
+    print!("{}", report.summary());
+    Ok(report.passed())
+}
+
+fn simulate(play: &Play, record: Option<bool>) -> anyhow::Result<Report> {
+    let (scenario, setup) = play.prepare(Mode::Sim)?;
+    let record = record.unwrap_or(scenario.peers.online <= RECORDED_PEERS).then(|| play.out.clone());
+    let progress = Progress::new(&scenario);
+    let mut sim = Sim::new(&scenario, setup, Options { record, ..Options::default() })?;
+    sim.play(|now| progress.reach(now));
+    let report = sim.finish()?;
+    play.publish(&report)?;
+    Ok(report)
+}

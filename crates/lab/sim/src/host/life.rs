@@ -1,0 +1,98 @@
+//! What is done to a host from outside: starting, stopping and freezing its process, and changing its conditions.
+
+use std::time::Duration;
+
+use judge::{Life, Usage};
+use peer::{Boot, Input, Origin, Peer};
+use stage::scenario::DiskFate;
+use stage::{Conditions, Population};
+use wire::{Planted, Time};
+
+use super::{CLIENT, Context, Host, Process};
+use crate::clock::Clock;
+use crate::quic::Transport;
+use crate::{address, trace};
+
+impl Host {
+    pub fn boot(&mut self, context: &mut Context, population: &Population, origin: Origin, planted: Planted) {
+        let (now, no) = (context.now, self.no());
+        assert!(self.process.is_none(), "{no} is running already");
+        trace::enter(now, no);
+        if let Origin::Invited(invite) = &origin {
+            self.invite = Some(invite.clone());
+        }
+        let boot = Boot {
+            identity: population.identity(no),
+            world: *population.world(),
+            addr: address::main(no),
+            name: population.name(no),
+            origin,
+            entropy: self.rng.u64(..),
+            records: self.disk.contents.records.iter().map(|(key, value)| (*key, value.clone())).collect(),
+            chunks: self.disk.contents.chunks(),
+            mark: self.disk.mark,
+            planted,
+        };
+        let clock = Clock::new(now, self.line.link.conditions().clock_rate);
+        let peer = Peer::boot(clock.read(now), boot).expect("a peer can read what it wrote");
+        self.process = Some(Box::new(Process { peer, transport: Transport::new(self.boots), clock, wake: now }));
+        self.boots += 1;
+        self.recorder.life(now, Life::Started);
+        self.player.start(now);
+        self.inputs.push(Input::ClientCame(CLIENT));
+        self.react(context);
+    }
+
+    pub fn terminate(&mut self, context: &mut Context) {
+        if self.process.is_some() {
+            self.recorder.life(context.now, Life::Leaving);
+            self.player.stop();
+            self.inputs.push(Input::Leave);
+            self.react(context);
+        }
+    }
+
+    /// Ends the process, if there is one, and then does this to the disk.
+    pub fn kill(&mut self, now: Time, fate: DiskFate) {
+        if self.process.take().is_some() {
+            self.recorder.life(now, Life::Stopped);
+            self.player.disconnected();
+        }
+        self.inputs.clear();
+        self.socket = None;
+        let Self { disk, shelves, recorder, rng, .. } = self;
+        disk.crash(fate, rng, &mut |change, contents| shelves.note(now, change, contents, recorder));
+    }
+
+    pub fn pause(&mut self, now: Time) {
+        if self.is_running() {
+            self.socket = Some(Vec::new());
+            self.recorder.life(now, Life::Paused);
+        }
+    }
+
+    pub fn resume(&mut self, context: &mut Context) {
+        let Some(held) = self.socket.take() else { return };
+        self.recorder.life(context.now, Life::Resumed);
+        self.wake(context);
+        held.into_iter().for_each(|flight| self.deliver(context, flight));
+    }
+
+    pub fn set_conditions(&mut self, context: &mut Context, conditions: Conditions) {
+        self.line.link.set_conditions(conditions);
+        if let Some(process) = &mut self.process {
+            process.clock.set_rate(context.now, conditions.clock_rate);
+            process.wake = context.now;
+        }
+    }
+
+    /// Reports what the uplink has carried, if the peer has been there for all of this `span`.
+    pub fn read_meter(&mut self, now: Time, span: Duration) {
+        let meter = std::mem::take(&mut self.line.meter);
+        if self.process.as_ref().is_some_and(|process| process.clock.started() + span <= now) {
+            let uplink_mbit = self.line.link.conditions().uplink_mbit;
+            let (bytes, packets) = (meter.bytes, meter.packets);
+            self.recorder.usage(now, Usage { span, bytes, packets, uplink_mbit, cpu: None, memory_mb: None });
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! One home: the shell around one peer, with its player, disk and line. It outlasts the peer's processes.
+
+mod life;
+mod line;
+
+use std::collections::BinaryHeap;
+
+use api::{Reply, Request};
+use judge::Recorder;
+pub use line::{Flight, Intercept, Mailbox, Network, Verdict};
+use line::{Leg, Line, Meter, Plugged};
+use peer::{ClientId, Effect, Input, Note, Peer};
+use stage::scenario::DiskFate;
+use stage::{HomeLink, Move, PeerNo, Player, Population, Router};
+use wire::{Contact, Invite, Packet, PeerId, Rng, Time};
+
+use crate::clock::Clock;
+use crate::disk::{ChunkJob, Disk, Shelves};
+use crate::quic::Transport;
+use crate::{address, trace};
+
+/// The player's connection, the only one that a simulated peer has.
+const CLIENT: ClientId = ClientId(1);
+/// Datagrams that the kernel keeps for a frozen process.
+const SOCKET_BUFFER: usize = 256;
+
+/// All that one peer has told its client and its shell. It is kept only for scripts.
+#[derive(Debug, Default)]
+pub struct Transcript {
+    pub replies: Vec<(Time, Reply)>,
+    pub notes: Vec<(Time, Note)>,
+}
+
+/// What a host is lent while it runs.
+pub struct Context<'a> {
+    pub now: Time,
+    pub network: &'a Network,
+    pub first_arrival: Time,
+    /// Scratch space, shared so that it stays in the cache.
+    pub effects: &'a mut Vec<Effect>,
+}
+
+struct Process {
+    peer: Peer,
+    transport: Transport,
+    clock: Clock,
+    /// When the peer wants its next flush, on the lab's clock.
+    wake: Time,
+}
+
+pub struct Host {
+    process: Option<Box<Process>>,
+    /// While the process is frozen: what has come for it.
+    socket: Option<Vec<Flight>>,
+    flights: BinaryHeap<Flight>,
+    /// What the peer has yet to be given.
+    inputs: Vec<Input>,
+    moves: Vec<Move>,
+    line: Line,
+    pub disk: Disk,
+    shelves: Shelves,
+    pub player: Player,
+    pub recorder: Recorder,
+    pub transcript: Option<Box<Transcript>>,
+    /// The one that it joined with, which is kept beside its key.
+    pub invite: Option<Invite>,
+    /// The latest that it made.
+    made_invite: Option<String>,
+    boots: u32,
+    rng: Rng,
+}
+
+impl Host {
+    pub fn new(population: &Population, no: PeerNo, id: PeerId) -> Self {
+        let (link, router) = (HomeLink::new(population, no), Router::new(population.traits(no).nat));
+        Self {
+            process: None,
+            socket: None,
+            flights: BinaryHeap::new(),
+            inputs: Vec::new(),
+            moves: Vec::new(),
+            line: Line { me: no, link, router, meter: Meter::default(), serial: 0 },
+            disk: Disk::default(),
+            shelves: Shelves::default(),
+            player: Player::new(population, no, id),
+            recorder: Recorder::new(id),
+            transcript: None,
+            invite: None,
+            made_invite: None,
+            boots: 0,
+            rng: population.rng("host", no),
+        }
+    }
+
+    pub fn no(&self) -> PeerNo {
+        self.line.me
+    }
+
+    pub fn has_process(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.has_process() && self.socket.is_none()
+    }
+
+    pub fn post(&mut self, flight: Flight) {
+        self.flights.push(flight);
+    }
+
+    /// When it next has something to do.
+    pub fn next_at(&self) -> Time {
+        self.next_timer().min(self.flights.peek().map_or(Time::NEVER, |flight| flight.at))
+    }
+
+    fn next_timer(&self) -> Time {
+        let process = self.process.as_ref().filter(|_| self.socket.is_none());
+        let timers = |process: &Process| process.wake.min(process.transport.next_wake()).min(self.disk.next_wake());
+        process.map_or(Time::NEVER, |process| timers(process)).min(self.player.next_wake())
+    }
+
+    /// Does all that falls between `context.now` and `end`. Says how many things that was, and when the next is.
+    pub fn run(&mut self, context: &mut Context, end: Time) -> (usize, Time) {
+        let mut steps = 0;
+        loop {
+            let (timer, flight) = (self.next_timer(), self.flights.peek().map_or(Time::NEVER, |flight| flight.at));
+            if timer.min(flight) >= end {
+                return (steps, timer.min(flight));
+            }
+            steps += 1;
+            context.now = context.now.max(timer.min(flight));
+            trace::enter(context.now, self.no());
+            match (flight <= timer).then(|| self.flights.pop()).flatten() {
+                Some(flight) if flight.leg == Leg::ToHome => self.let_in(flight),
+                Some(flight) => self.deliver(context, flight),
+                None => self.wake(context),
+            }
+        }
+    }
+
+    /// Lets a player of a script's, or of the director's, make moves.
+    pub fn play<T>(&mut self, context: &mut Context, play: impl FnOnce(&mut Player, &mut Vec<Move>) -> T) -> T {
+        let result = play(&mut self.player, &mut self.moves);
+        self.react(context);
+        result
+    }
+
+    /// Gives the peer a packet that no transport carried.
+    pub fn inject(&mut self, context: &mut Context, from: Contact, packet: Packet) {
+        self.inputs.push(Input::Packet { from, packet });
+        self.react(context);
+    }
+
+    /// Asks the peer for an invite, as its player would.
+    pub fn make_invite(&mut self, context: &mut Context) -> Option<Invite> {
+        self.made_invite = None;
+        if self.is_running() {
+            self.inputs.push(Input::Request(CLIENT, Request::Invite { tag: 0 }));
+            self.react(context);
+        }
+        self.made_invite.take()?.parse().ok()
+    }
+
+    fn let_in(&mut self, flight: Flight) {
+        if self.process.is_some() && self.line.router.inbound(flight.at, flight.from, flight.to.port) {
+            let copies = self.line.link.receive(flight.at, flight.datagram.bytes.into());
+            self.flights.extend(copies.duplicate.map(|at| Flight { at, leg: Leg::ToProcess, ..flight.clone() }));
+            self.flights.extend(copies.first.map(|at| Flight { at, leg: Leg::ToProcess, ..flight }));
+        }
+    }
+
+    fn deliver(&mut self, context: &mut Context, flight: Flight) {
+        let Some(process) = &mut self.process else { return };
+        if let Some(socket) = &mut self.socket {
+            return socket.extend((socket.len() < SOCKET_BUFFER).then_some(flight));
+        }
+        let network = context.network;
+        let wire = &mut Plugged { line: &mut self.line, network, first_arrival: &mut context.first_arrival };
+        process.transport.receive(context.now, flight.from, &flight.datagram, wire, &mut |packet| {
+            let from = Contact { id: network.ids[flight.from.peer.index()], addr: address::of(flight.from) };
+            self.inputs.push(Input::Packet { from, packet });
+        });
+        self.react(context);
+    }
+
+    fn wake(&mut self, context: &mut Context) {
+        if self.player.next_wake() <= context.now {
+            self.player.wake(context.now, &mut self.moves);
+        }
+        if self.is_running() {
+            let Self { disk, shelves, recorder, inputs, .. } = self;
+            disk.finish(
+                context.now,
+                &mut |change, contents| shelves.note(context.now, change, contents, recorder),
+                inputs,
+            );
+        }
+        self.react(context);
+    }
+
+    /// Lets the peer and its player answer each other until neither has more to say, and then sends what came of it.
+    fn react(&mut self, context: &mut Context) {
+        let now = context.now;
+        loop {
+            self.make_moves(now);
+            let Some(process) = self.process.as_mut().filter(|_| self.socket.is_none()) else { return };
+            if self.inputs.is_empty() && process.wake > now {
+                let (network, first_arrival) = (context.network, &mut context.first_arrival);
+                return process.transport.flush(now, &mut Plugged { line: &mut self.line, network, first_arrival });
+            }
+            trace::enter(now, self.line.me);
+            let reading = process.clock.read(now);
+            self.inputs.drain(..).for_each(|input| process.peer.handle(reading, input));
+            let mut effects = std::mem::take(context.effects);
+            process.peer.flush(reading, &mut effects);
+            process.wake = process.clock.alarm(now, process.peer.next_wake());
+            effects.drain(..).for_each(|effect| self.carry_out(context, effect));
+            *context.effects = effects;
+            self.disk.start(now, self.line.link.conditions());
+        }
+    }
+
+    fn make_moves(&mut self, now: Time) {
+        for play in self.moves.drain(..) {
+            let request = match play {
+                Move::Send { due, request } => {
+                    self.recorder.sent(now, due, &request);
+                    request
+                }
+                Move::Probe(request) => {
+                    self.recorder.probe(now, &request);
+                    request
+                }
+                Move::Unsent(action) => {
+                    self.recorder.unsent(now, &action);
+                    continue;
+                }
+            };
+            trace::request(&request, self.player.sight().map(|sight| sight.position.cell));
+            self.inputs.extend(self.process.is_some().then_some(Input::Request(CLIENT, request)));
+        }
+    }
+
+    fn carry_out(&mut self, context: &mut Context, effect: Effect) {
+        let (now, network) = (context.now, context.network);
+        let Some(process) = &mut self.process else { return };
+        let wire = &mut Plugged { line: &mut self.line, network, first_arrival: &mut context.first_arrival };
+        match effect {
+            Effect::Send { to, packet } => {
+                // Whoever is at another key's address cannot finish a handshake.
+                let to = address::endpoint(to.addr).filter(|at| network.ids.get(at.peer.index()) == Some(&to.id));
+                if let Some(to) = to.filter(|to| to.peer != wire.line.me)
+                    && (network.intercept.as_ref())
+                        .is_none_or(|see| see(now, wire.line.me, to.peer, &packet) == Verdict::Pass)
+                {
+                    process.transport.send(now, to, packet, wire);
+                }
+            }
+            Effect::Disconnect(id) => {
+                network.numbers.get(&id).into_iter().for_each(|peer| process.transport.disconnect(now, *peer, wire));
+            }
+            Effect::Write(batch) => self.disk.write(batch),
+            Effect::StoreChunk(chunk, blob) => self.disk.submit(now, ChunkJob::Store(chunk, blob)),
+            Effect::ReadChunk(hash) => self.disk.submit(now, ChunkJob::Read(hash)),
+            Effect::EraseChunk(hash) => self.disk.submit(now, ChunkJob::Erase(hash)),
+            Effect::Reply(_, reply) => self.reply(now, reply),
+            Effect::Note(note) => {
+                trace::note(&note);
+                self.recorder.note(now, note);
+                self.transcript.iter_mut().for_each(|transcript| transcript.notes.push((now, note)));
+            }
+            Effect::Exit => {
+                process.transport.flush(now, wire);
+                self.kill(now, DiskFate::Kept);
+            }
+        }
+    }
+
+    fn reply(&mut self, now: Time, reply: Reply) {
+        self.recorder.got(now, &reply);
+        self.player.hear(now, &reply, &mut self.moves);
+        trace::reply(&reply, self.player.sight().map(|sight| sight.position.cell));
+        if let Reply::Invite { invite, .. } = &reply {
+            self.made_invite = Some(invite.clone());
+        }
+        if let Some(transcript) = &mut self.transcript {
+            transcript.replies.push((now, reply));
+        }
+    }
+}

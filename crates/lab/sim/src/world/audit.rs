@@ -1,0 +1,49 @@
+//! The final audit: every cell, read from its voters' disks.
+
+use judge::Happening;
+use peer::stored;
+use rayon::prelude::*;
+use wire::CellId;
+
+use super::Sim;
+use crate::disk::Contents;
+
+/// Cells audited at once, which bounds the memory that their contents take.
+const BATCH: usize = 4096;
+
+impl Sim {
+    pub(super) fn audit(&mut self) {
+        let world = *self.population.world();
+        let cells: Vec<_> = (0..world.cells).map(CellId).collect();
+        for cells in cells.chunks(BATCH) {
+            let groups: Vec<_> = cells.iter().map(|cell| (*cell, self.disks_of(*cell))).collect();
+            let audits = groups.par_iter().with_min_len(256).flat_map_iter(|(cell, disks)| match disks {
+                Some(disks) => audit(&world, *cell, disks),
+                None => Vec::new(),
+            });
+            for finding in audits.collect::<Vec<_>>() {
+                self.judge.observe(self.engine.now(), finding);
+            }
+        }
+    }
+
+    /// The disks of a cell's running voters: none while it is frozen, and `None` if it was never born.
+    fn disks_of(&self, cell: CellId) -> Option<Vec<&Contents>> {
+        let voters = self.voters(cell);
+        let hosts = voters.iter().map(|voter| self.engine.host(*voter)).filter(|host| host.has_process());
+        let disks = hosts.filter(|_| !self.judge.is_frozen(cell)).map(|host| &host.disk.contents);
+        (!voters.is_empty()).then(|| disks.collect())
+    }
+}
+
+/// The replica that has got furthest speaks for the cell. Each page that it names must be on some voter's disk.
+fn audit(world: &wire::World, cell: CellId, disks: &[&Contents]) -> Vec<Happening> {
+    let shelf = stored::group_key(cell).shelf;
+    let replicas = disks.iter().filter_map(|disk| stored::audit(world, &disk.shelf(shelf)));
+    let Some((_, audit)) = replicas.max_by_key(|(index, _)| *index) else { return vec![Happening::AuditFailed(cell)] };
+    let pages = audit.ledger.pages.iter().chain(&audit.ledger.mural);
+    let lost = pages.filter(|page| !disks.iter().any(|disk| disk.has_intact(page.hash)));
+    let mut findings: Vec<_> = lost.map(|page| Happening::PageRead { cell, hash: page.hash, intact: false }).collect();
+    findings.push(Happening::Audited(Box::new(audit)));
+    findings
+}

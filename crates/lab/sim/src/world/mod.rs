@@ -1,0 +1,164 @@
+//! A whole simulated run: the director's orders go to the hosts, and what they record goes to the judge.
+
+mod audit;
+mod orders;
+mod script;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use judge::{Judge, Machine, Report, Setup};
+use peer::Origin;
+use stage::scenario::Start;
+use stage::{Director, PeerNo, Population, Scenario, StartingWorld, judging};
+use wire::{CellId, Invite, Planted, Time};
+
+use crate::disk::{Contents, Disk};
+use crate::engine::Engine;
+use crate::{address, trace};
+
+/// How often the judge is given what the hosts have recorded.
+const FEED_EVERY: Duration = Duration::from_secs(1);
+/// The span of one reading of each uplink, as the report defines it.
+const METER_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// A bug that every peer has.
+    pub planted: Planted,
+    /// A folder in which the judge keeps all facts, so that they can be checked again.
+    pub record: Option<PathBuf>,
+    /// Keep every reply and note, and a backup of every first disk, for a script to use.
+    pub scripted: bool,
+}
+
+pub struct Sim {
+    population: Population,
+    options: Options,
+    engine: Engine,
+    director: Director,
+    judge: Judge,
+    next_feed: Time,
+    next_meter: Time,
+    /// The first failure to record, which is told at the end.
+    failure: Result<(), judge::Error>,
+    began: Instant,
+}
+
+impl Sim {
+    pub fn new(scenario: &Scenario, setup: Setup, options: Options) -> Result<Self, judge::Error> {
+        trace::install();
+        let population = Population::new(scenario);
+        let mut sim = Self {
+            engine: Engine::new(&population),
+            director: Director::new(&population),
+            judge: Judge::new(setup, options.record.as_deref())?,
+            next_feed: Time(0) + FEED_EVERY,
+            next_meter: Time(scenario.timed_from().0 % METER_EVERY.as_micros() as u64),
+            failure: Ok(()),
+            began: Instant::now(),
+            population,
+            options,
+        };
+        sim.make_homes(PeerNo(scenario.peers.online - 1));
+        if scenario.world.start == Start::Seeded {
+            sim.seed();
+        }
+        sim.run_to(Time(0));
+        Ok(sim)
+    }
+
+    /// Plays a scenario to its end. `progress` is told the virtual time now and then.
+    pub fn play(&mut self, progress: impl Fn(Time)) {
+        let end = self.population.scenario().ends_at();
+        while self.now() < end {
+            self.run_to(end.min(self.now() + FEED_EVERY));
+            progress(self.now());
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.engine.now()
+    }
+
+    pub fn run_to(&mut self, end: Time) {
+        loop {
+            let now = end.min(self.next_feed).min(self.next_meter).min(self.director.next_at());
+            self.engine.run_to(now);
+            if now == self.next_meter {
+                self.next_meter += METER_EVERY;
+                self.engine.with_all(|host, _| {
+                    host.read_meter(now, METER_EVERY);
+                    None::<()>
+                });
+            }
+            if now == self.next_feed {
+                self.next_feed += FEED_EVERY;
+                self.feed();
+            }
+            let groups = judging::JudgedGroups { judge: &self.judge, numbers: &self.engine.network.numbers };
+            self.director.advance(now, &groups).into_iter().for_each(|order| self.obey(order));
+            if now >= end {
+                return;
+            }
+        }
+    }
+
+    /// Audits every cell, and judges the run.
+    pub fn finish(mut self) -> Result<Report, judge::Error> {
+        self.feed();
+        self.audit();
+        self.feed();
+        self.failure?;
+        let (now, wall_s) = (self.engine.now(), self.began.elapsed().as_secs_f64());
+        let lab = vec![
+            ("wall_s_per_simulated_s".into(), wall_s * 1e6 / now.0.max(1) as f64),
+            ("steps".into(), self.engine.steps() as f64),
+        ];
+        self.judge.finish(now, Machine { wall_s, machines: 1, busy: None, lab })
+    }
+
+    fn feed(&mut self) {
+        let tapes = self.engine.with_all(|host, _| host.recorder.take());
+        let network = &self.engine.network;
+        let reaches = |from, to| !network.cuts.sever(network.numbers[&from], network.numbers[&to]);
+        let fed = self.judge.feed(self.engine.now(), tapes, &reaches);
+        if self.failure.is_ok() {
+            self.failure = fed;
+        }
+    }
+
+    fn make_homes(&mut self, last: PeerNo) {
+        let first = self.engine.len() as u32;
+        self.engine.grow_to(&self.population, last);
+        for peer in (first..=last.0).map(PeerNo) {
+            trace::introduce(self.now(), peer, self.id(peer));
+            let transcript = self.options.scripted.then(Box::default);
+            self.engine.with(peer, |host, _| host.transcript = transcript);
+        }
+    }
+
+    fn seed(&mut self) {
+        let (population, options) = (&self.population, &self.options);
+        let world = StartingWorld::new(population, address::main, |page| page.stand_in());
+        judging::seeded(&world).for_each(|cell| self.judge.observe(Time(0), cell));
+        let back_up = options.scripted || population.scenario().needs_old_disks();
+        self.engine.with_all(|host, context| {
+            let disk = world.disk(host.no());
+            let contents = Contents::new(disk.records, disk.chunks.into_iter().map(|(chunk, _)| chunk));
+            host.disk = Disk::seeded(contents, disk.mark, back_up);
+            host.boot(context, population, Origin::Return, options.planted);
+            None::<()>
+        });
+    }
+
+    /// The inviter's own invite, or if it cannot give one just now, what it would have given earlier.
+    fn invite_from(&mut self, inviter: PeerNo) -> Invite {
+        self.engine.with(inviter, |host, context| host.make_invite(context)).unwrap_or_else(|| Invite {
+            world: *self.population.world(),
+            inviter: self.id(inviter),
+            cell: self.cell_of(inviter).unwrap_or(CellId(0)),
+            contacts: vec![self.contact(inviter)],
+        })
+    }
+}

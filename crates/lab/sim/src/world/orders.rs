@@ -1,0 +1,96 @@
+//! Carries out the director's orders.
+
+use peer::Origin;
+use stage::scenario::DiskFate;
+use stage::{Arrival, Order, PeerNo, judging};
+
+use super::Sim;
+use crate::disk::Disk;
+use crate::trace;
+
+impl Sim {
+    /// Does this now. A script may give orders too.
+    pub fn obey(&mut self, order: Order) {
+        let now = self.now();
+        trace::order(now, &order);
+        if let Some(peer) = order.peer() {
+            self.make_homes(peer);
+        }
+        for happening in judging::happenings(&order, now, self.population.scenario(), |peer| self.id(peer)) {
+            self.judge.observe(now, happening);
+        }
+        match order {
+            Order::Start { peer, arrival, inviter } => self.start(peer, arrival, inviter),
+            Order::Terminate(peer) => self.engine.with(peer, |host, context| host.terminate(context)),
+            Order::Vanish(peer) => self.vanish(peer),
+            Order::Crash { peer, disk } => {
+                self.probe_cells_of(peer);
+                self.engine.with(peer, |host, _| host.kill(now, disk));
+            }
+            Order::Pause(peer) => {
+                self.probe_cells_of(peer);
+                self.engine.with(peer, |host, _| host.pause(now));
+            }
+            Order::Resume(peer) => self.engine.with(peer, |host, context| host.resume(context)),
+            Order::Condition { peer, conditions } => {
+                self.engine.with(peer, |host, context| host.set_conditions(context, conditions));
+            }
+            Order::Cut(cut) => self.engine.network.cuts.add(cut),
+            Order::Mend(id) => drop(self.engine.network.cuts.mend(id)),
+            Order::Gather { peer, crowd } => {
+                self.engine
+                    .with(peer, |host, context| host.play(context, |player, moves| player.gather(now, crowd, moves)));
+            }
+            Order::Began { .. } | Order::Dispersed(_) => {}
+            Order::Settle => drop(self.engine.with_all(|host, _| {
+                host.player.settle(now);
+                None::<()>
+            })),
+        }
+    }
+
+    fn start(&mut self, peer: PeerNo, arrival: Arrival, inviter: PeerNo) {
+        let host = self.engine.host(peer);
+        let knows_nobody = host.disk.contents.records.is_empty();
+        let origin = match arrival {
+            Arrival::Founder => Origin::Found,
+            _ if knows_nobody && inviter != peer => Origin::Invited(self.invite_from(inviter)),
+            _ => host.invite.clone().map_or(Origin::Return, Origin::Invited),
+        };
+        let back_up = arrival == Arrival::Returning && self.population.scenario().needs_old_disks();
+        self.engine.with(peer, |host, context| {
+            if back_up {
+                host.disk.back_up();
+            }
+            host.boot(context, &self.population, origin, self.options.planted);
+        });
+    }
+
+    fn vanish(&mut self, peer: PeerNo) {
+        self.probe_cells_of(peer);
+        let for_good = self.population.scenario().churn.returning == 0.0 && !self.options.scripted;
+        self.engine.with(peer, |host, context| {
+            host.kill(context.now, DiskFate::Kept);
+            host.player.stop();
+            if for_good {
+                host.disk = Disk::default();
+            }
+        });
+    }
+
+    /// The peer is about to fall silent. In each cell that it coordinates, another player finds out for how long.
+    fn probe_cells_of(&mut self, peer: PeerNo) {
+        if !self.engine.host(peer).is_running() || self.options.scripted {
+            return;
+        }
+        for cell in self.judge.coordinated_by(self.id(peer)) {
+            let mut players = self.judge.players_in(cell).into_iter().map(|id| self.engine.network.numbers[&id]);
+            let able = |other: &PeerNo| {
+                *other != peer && self.engine.host(*other).is_running() && self.cell_of(*other) == Some(cell)
+            };
+            if let Some(prober) = players.find(able) {
+                self.engine.with(prober, |host, context| host.player.probe(context.now));
+            }
+        }
+    }
+}

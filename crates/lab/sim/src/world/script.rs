@@ -1,0 +1,296 @@
+//! Telling a story by hand, in virtual time. The judge still watches all of it.
+//!
+//! ```no_run
+//! # use driftmoor_sim::Sim;
+//! # use stage::{PeerNo, scenario::DiskFate};
+//! let mut sim = Sim::story("peers.online = 14");
+//! let player = PeerNo(0);
+//! let coordinator = sim.coordinator(sim.cell_of(player).unwrap()).unwrap();
+//! sim.crash(coordinator, DiskFate::UnsyncedLost);
+//! sim.say(player, "still here");
+//! sim.restart(coordinator);
+//! sim.assert_promises_kept();
+//! ```
+
+use std::time::Duration;
+
+use api::{Outcome, Reply, Request, Tag};
+use peer::{Key, Note, stored};
+use rules::Action;
+use stage::scenario::{Direction, DiskFate, Session, Span};
+use stage::{
+    Arrival, Conditions, Cut, CutId, Move, Order, Overrides, PeerNo, Population, Scenario, Shape, Sight, judging,
+};
+use wire::{ActionId, Bytes, CellId, Contact, Packet, PeerId, Planted, Time};
+
+use super::{Options, Sim};
+use crate::{Transcript, Verdict, address};
+
+/// How often a condition is looked at.
+const GLANCE: Duration = Duration::from_millis(5);
+/// How long a script waits for what must come.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Beginning and ending.
+impl Sim {
+    /// A small world in which nothing happens by itself, and whose players are all in play. `keys` are a scenario's,
+    /// such as `"peers.online = 14"` or `"world.start = 'founded'"`. They replace these: 12 peers, cells of 100 KB,
+    /// no churn and no actions.
+    pub fn story(keys: &str) -> Self {
+        Self::story_with(keys, Planted::default())
+    }
+
+    pub fn story_with(keys: &str, planted: Planted) -> Self {
+        let mut base = Scenario { warmup: Span::secs(20), duration: Span::secs(86_400), ..Scenario::default() };
+        (base.peers.online, base.world.cell_kb) = (12, 100.0);
+        (base.churn.median_session, base.players.actions_per_s) = (Session::Endless, 0.0);
+        let scenario = base.with(keys, Overrides::default()).expect("a story's keys are a scenario's");
+        let setup = judging::setup(&scenario, "story", judge::Mode::Sim, String::new());
+        let options = Options { planted, record: None, scripted: true };
+        let mut sim = Self::new(&scenario, setup, options).expect("nothing is recorded");
+        let joined = sim.run_until(scenario.warmup.0 + PATIENCE, |sim| sim.peers().all(|peer| sim.is_in_play(peer)));
+        assert!(joined, "not every player came into play");
+        sim
+    }
+
+    /// Lets the world come to rest, audits it, and panics with the judge's proof if a promise was broken.
+    pub fn assert_promises_kept(mut self) {
+        self.obey(Order::Settle);
+        self.run_for(PATIENCE);
+        let report = self.finish().expect("nothing is recorded");
+        assert!(report.violations().is_empty(), "{}", report.summary());
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_to(self.now() + span);
+    }
+
+    /// Runs until `done`, for at most `limit`, and says whether it came to that.
+    #[must_use]
+    pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&mut Self) -> bool) -> bool {
+        let end = self.now() + limit;
+        while !done(self) {
+            if self.now() >= end {
+                return false;
+            }
+            self.run_for(GLANCE);
+        }
+        true
+    }
+}
+
+/// Doing things to peers.
+impl Sim {
+    /// Starts a new peer with this one's invite.
+    pub fn join(&mut self, inviter: PeerNo) -> PeerNo {
+        let peer = self.director.enrol();
+        self.obey(Order::Start { peer, arrival: Arrival::New, inviter });
+        peer
+    }
+
+    pub fn crash(&mut self, peer: PeerNo, disk: DiskFate) {
+        self.obey(Order::Crash { peer, disk });
+    }
+
+    pub fn restart(&mut self, peer: PeerNo) {
+        let inviter = self.peers().find(|other| self.is_running(*other)).unwrap_or(peer);
+        self.obey(Order::Start { peer, arrival: Arrival::Restarted, inviter });
+    }
+
+    /// Lets the peer say goodbye, for as long as it may.
+    pub fn leave(&mut self, peer: PeerNo) {
+        self.obey(Order::Terminate(peer));
+        self.run_for(stage::GRACE);
+        self.obey(Order::Vanish(peer));
+    }
+
+    pub fn pause(&mut self, peer: PeerNo) {
+        self.obey(Order::Pause(peer));
+    }
+
+    pub fn resume(&mut self, peer: PeerNo) {
+        self.obey(Order::Resume(peer));
+    }
+
+    /// From now on, [`DiskFate::Old`] brings back this disk as it is now.
+    pub fn back_up(&mut self, peer: PeerNo) {
+        self.engine.with(peer, |host, _| host.disk.back_up());
+    }
+
+    /// Gives the peer its sound conditions, with these changes.
+    pub fn condition(&mut self, peer: PeerNo, change: impl FnOnce(&mut Conditions)) {
+        let mut conditions = Conditions::sound(&self.population.traits(peer));
+        change(&mut conditions);
+        self.obey(Order::Condition { peer, conditions });
+    }
+
+    /// Cuts these peers off from all others.
+    pub fn partition(&mut self, who: &[PeerNo], direction: Direction) -> CutId {
+        self.cut(who, Shape::Partition(direction))
+    }
+
+    /// Cuts these peers off from each other.
+    pub fn estrange(&mut self, who: &[PeerNo]) -> CutId {
+        self.cut(who, Shape::Flaky)
+    }
+
+    fn cut(&mut self, who: &[PeerNo], shape: Shape) -> CutId {
+        let id = CutId(self.now().0 << 16 | self.engine.network.cuts.iter().count() as u64);
+        self.obey(Order::Cut(Cut::new(id, shape, 1.0, who)));
+        id
+    }
+
+    pub fn mend(&mut self, cut: CutId) {
+        self.obey(Order::Mend(cut));
+    }
+
+    /// Shows every packet to `see` from now on, in place of any earlier one.
+    pub fn intercept(&mut self, see: impl Fn(Time, PeerNo, PeerNo, &Packet) -> Verdict + Send + Sync + 'static) {
+        self.engine.network.intercept = Some(Box::new(see));
+    }
+
+    /// Hands a peer a packet at once, such as an old one that was intercepted.
+    pub fn inject(&mut self, from: PeerNo, to: PeerNo, packet: Packet) {
+        let from = self.contact(from);
+        self.engine.with(to, |host, context| host.inject(context, from, packet));
+    }
+}
+
+/// Playing.
+impl Sim {
+    /// Sends an action, which the player retries for as long as its outcome is unknown.
+    pub fn send(&mut self, peer: PeerNo, action: Action) -> ActionId {
+        let now = self.now();
+        self.engine.with(peer, |host, context| host.play(context, |player, moves| player.act(now, action, moves)))
+    }
+
+    /// Sends an action, and waits for its first outcome.
+    pub fn act(&mut self, peer: PeerNo, action: Action) -> Outcome {
+        let id = self.send(peer, action);
+        assert!(self.run_until(PATIENCE, |sim| sim.outcome(peer, id).is_some()), "{peer} never answered action {id}");
+        self.outcome(peer, id).expect("it has come")
+    }
+
+    pub fn say(&mut self, peer: PeerNo, text: &str) -> Outcome {
+        self.act(peer, Action::Say { text: text.into() })
+    }
+
+    /// Sends any request on the player's connection.
+    pub fn request(&mut self, peer: PeerNo, request: Request) {
+        let due = self.now();
+        self.engine.with(peer, |host, context| host.play(context, |_, moves| moves.push(Move::Send { due, request })));
+    }
+
+    /// Sends a request with a fresh tag, and waits for the reply to it.
+    pub fn ask(&mut self, peer: PeerNo, request: impl FnOnce(Tag) -> Request) -> Reply {
+        let from = self.transcript(peer).replies.len();
+        // The player counts its own tags up from 1.
+        let asked = Tag::MAX - from as Tag;
+        self.request(peer, request(asked));
+        let answer = |sim: &Self| {
+            let mut replies = sim.transcript(peer).replies[from..].iter().map(|(_, reply)| reply);
+            replies.find(|reply| tag_of(reply) == Some(asked)).cloned()
+        };
+        assert!(self.run_until(PATIENCE, |sim| answer(sim).is_some()), "{peer} never answered");
+        answer(self).expect("it has come")
+    }
+}
+
+/// Looking on.
+impl Sim {
+    pub fn population(&self) -> &Population {
+        &self.population
+    }
+
+    /// All that there have been, running or not.
+    pub fn peers(&self) -> impl Iterator<Item = PeerNo> + use<> {
+        (0..self.engine.len() as u32).map(PeerNo)
+    }
+
+    pub fn id(&self, peer: PeerNo) -> PeerId {
+        self.engine.network.ids[peer.index()]
+    }
+
+    pub fn number(&self, id: PeerId) -> PeerNo {
+        self.engine.network.numbers[&id]
+    }
+
+    pub fn contact(&self, peer: PeerNo) -> Contact {
+        Contact { id: self.id(peer), addr: address::main(peer) }
+    }
+
+    pub fn is_running(&self, peer: PeerNo) -> bool {
+        self.engine.host(peer).is_running()
+    }
+
+    /// Whether the peer, since it last started, has shown its player a cell.
+    pub fn is_in_play(&self, peer: PeerNo) -> bool {
+        self.engine.host(peer).player.can_act()
+    }
+
+    /// The cell as this peer's player last saw it, with their satchel.
+    pub fn sight(&self, peer: PeerNo) -> Option<&Sight> {
+        self.engine.host(peer).player.sight()
+    }
+
+    pub fn cell_of(&self, peer: PeerNo) -> Option<CellId> {
+        self.sight(peer).map(|sight| sight.position.cell)
+    }
+
+    /// From now on, keeps all that this peer says. A story does so for every peer.
+    pub fn listen_to(&mut self, peer: PeerNo) {
+        self.engine.with(peer, |host, _| _ = host.transcript.get_or_insert_default());
+    }
+
+    pub fn transcript(&self, peer: PeerNo) -> &Transcript {
+        self.engine.host(peer).transcript.as_ref().expect("call `listen_to` first")
+    }
+
+    /// The latest answer to this action.
+    pub fn outcome(&self, peer: PeerNo, action: ActionId) -> Option<Outcome> {
+        self.transcript(peer).replies.iter().rev().find_map(|(_, reply)| match reply {
+            Reply::Outcome { id, outcome } if *id == action => Some(*outcome),
+            _ => None,
+        })
+    }
+
+    /// Everybody's notes, in the order of their times.
+    pub fn notes(&self) -> Vec<(Time, PeerNo, Note)> {
+        let of = |peer| self.transcript(peer).notes.iter().map(move |(at, note)| (*at, peer, *note));
+        let mut notes: Vec<_> = self.peers().flat_map(of).collect();
+        notes.sort_by_key(|(at, ..)| *at);
+        notes
+    }
+
+    /// The judge, brought up to now.
+    pub fn judge(&mut self) -> &judge::Judge {
+        self.feed();
+        &self.judge
+    }
+
+    pub fn coordinator(&mut self, cell: CellId) -> Option<PeerNo> {
+        self.judge().coordinator(cell).map(|id| self.number(id))
+    }
+
+    /// As of a second ago at most; call [`judge`](Self::judge) first to have them as of now.
+    pub fn voters(&self, cell: CellId) -> Vec<PeerNo> {
+        self.judge.voters(cell).into_iter().map(|id| self.number(id)).collect()
+    }
+
+    /// What is durable of this cell on this peer's disk, for [`peer::stored`] to read.
+    pub fn shelf(&self, peer: PeerNo, cell: CellId) -> Vec<(Key, Bytes)> {
+        self.engine.host(peer).disk.contents.shelf(stored::group_key(cell).shelf)
+    }
+}
+
+fn tag_of(reply: &Reply) -> Option<Tag> {
+    match reply {
+        Reply::Look { tag, .. }
+        | Reply::Audit { tag, .. }
+        | Reply::Read { tag, .. }
+        | Reply::Status { tag, .. }
+        | Reply::Invite { tag, .. } => Some(*tag),
+        Reply::Error { tag, .. } => *tag,
+        _ => None,
+    }
+}

@@ -1,0 +1,88 @@
+//! Tells the judge what the stage has set up and ordered, in the same words for both kinds of run.
+
+use std::time::Duration;
+
+use judge::{CutKind, Expect, Happening, Judge, Mode, Setup};
+use wire::{CellId, Map, PeerId, Time};
+
+use crate::scenario::{Direction, Kind};
+use crate::{BadScenario, Group, Groups, Order, PeerNo, Scenario, Shape, StartingWorld};
+
+/// Refuses an `[expect]` line on a figure that no report has.
+pub(crate) fn check_figures(scenario: &Scenario) -> Result<(), BadScenario> {
+    match scenario.expect.keys().find(|figure| !judge::is_figure(figure)) {
+        Some(figure) => Err(BadScenario(format!("`expect` names `{figure}`, which is no figure of the report"))),
+        None => Ok(()),
+    }
+}
+
+/// `replay` is the command that runs this again. The caller may add the commit and its machine's share.
+pub fn setup(scenario: &Scenario, name: &str, mode: Mode, replay: String) -> Setup {
+    let expect =
+        scenario.expect.iter().map(|(figure, bound)| Expect { figure: figure.clone(), min: bound.min, max: bound.max });
+    Setup {
+        scenario: name.into(),
+        about: scenario.about.clone(),
+        mode,
+        seed: scenario.seed,
+        peers: scenario.peers.online,
+        cells: scenario.cells(),
+        cell_kb: scenario.world.cell_kb.round() as u32,
+        commit: String::new(),
+        replay,
+        timed: scenario.warmup.0..scenario.warmup.0 + scenario.duration.0,
+        expect: expect.collect(),
+        share: None,
+    }
+}
+
+pub fn seeded(world: &StartingWorld) -> impl Iterator<Item = Happening> {
+    let cells = world.cells().iter();
+    cells.map(|cell| Happening::Seeded { group: cell.group().into(), bytes: cell.bytes(), ledger: cell.ledger.clone() })
+}
+
+/// What the judge must hear of an order that is carried out `now`. What befalls one peer is told by its recorder.
+pub fn happenings(order: &Order, now: Time, scenario: &Scenario, id: impl Fn(PeerNo) -> PeerId) -> Vec<Happening> {
+    match order {
+        Order::Began { event, crowd } => {
+            let event = &scenario.events[*event];
+            let stay = event.lasts.map_or(Duration::MAX, |lasts| lasts.0);
+            let lasts = match event.kind {
+                Kind::Logoff { over, .. } | Kind::Login { over, .. } => over.0,
+                Kind::Crowd { over, .. } => over.0.saturating_add(stay),
+                _ => stay,
+            };
+            let lasts = lasts.min(scenario.settles_at() - now);
+            let mark = Happening::Mark { label: event.kind.name().into(), lasts };
+            crowd.map(|cell| Happening::Crowd { cell, lasts }).into_iter().chain([mark]).collect()
+        }
+        Order::Cut(cut) => {
+            let kind = match cut.shape {
+                _ if !cut.is_total() => CutKind::Partial,
+                Shape::Partition(Direction::Both) => CutKind::Both,
+                _ => CutKind::OneWay,
+            };
+            vec![Happening::Cut { id: cut.id.0, who: cut.who().map(id).collect(), kind }]
+        }
+        Order::Mend(cut) => vec![Happening::Healed { id: cut.0 }],
+        _ => Vec::new(),
+    }
+}
+
+/// The groups as the judge has seen them, for the director to choose from.
+pub struct JudgedGroups<'a> {
+    pub judge: &'a Judge,
+    pub numbers: &'a Map<PeerId, PeerNo>,
+}
+
+impl Groups for JudgedGroups<'_> {
+    fn occupied(&self) -> Vec<CellId> {
+        self.judge.cells_with_players()
+    }
+
+    fn group(&self, cell: CellId) -> Group {
+        let number = |id| self.numbers.get(&id).copied();
+        let voters = self.judge.voters(cell).into_iter().filter_map(number).collect();
+        Group { coordinator: self.judge.coordinator(cell).and_then(number), voters }
+    }
+}
