@@ -1,5 +1,6 @@
 //! `driftmoor-lab`: stands in for 40,000 players, and checks every promise.
 
+mod live;
 mod play;
 
 use std::path::PathBuf;
@@ -37,6 +38,8 @@ enum Command {
         #[arg(long, value_name = "BOOL")]
         record: Option<bool>,
     },
+    /// Run a scenario with one real `driftmoor` process for each peer, behind emulated home links
+    Live(live::Live),
     /// Judge a recorded run again
     Check {
         /// The folder that the run was given as --out
@@ -61,6 +64,7 @@ fn run(command: Command) -> anyhow::Result<bool> {
             rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build_global()?;
             simulate(&play, record)?
         }
+        Command::Live(live) => return live.run(),
         Command::Check { dir } => judge::check(&dir).with_context(|| format!("cannot check {}", dir.display()))?,
     };
     print!("{}", report.summary());

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use judge::{CutKind, Happening, Judge, Life};
-use stage::scenario::{Direction, DiskFate};
-use stage::{Arrival, Conditions, Cut, Cuts, Director, Group, Groups, Order, PeerNo, Shape, dice};
+use judge::{Happening, Judge, Life};
+use stage::judging::{self, JudgedGroups};
+use stage::scenario::DiskFate;
+use stage::{Arrival, Conditions, Cuts, Director, Order, PeerNo, dice};
 use store::Seed;
-use wire::{CellId, Contact, Invite, Map, PeerId, Time};
+use wire::{Contact, Invite, Map, PeerId, Time};
 
 use crate::machine::{Computer, Places, Scratch, Syncs};
 use crate::seat::{Seat, Venue};
@@ -26,7 +27,9 @@ pub struct Conductor<'a> {
     venue: &'a Arc<Venue>,
     scratch: &'a Scratch,
     director: Director,
-    pub cast: Cast,
+    pub judge: Judge,
+    /// The judge knows peers by their keys, and the director by number.
+    numbers: Map<PeerId, PeerNo>,
     fed_at: Time,
     cuts: Cuts,
     /// Crashed peers whose disks may have forgotten whom they knew.
@@ -40,34 +43,15 @@ pub struct Conductor<'a> {
     pub written_invites: u64,
 }
 
-/// The judge, which knows peers by their keys, for a director that knows them by number.
-pub struct Cast {
-    pub judge: Judge,
-    ids: Map<PeerNo, PeerId>,
-    numbers: Map<PeerId, PeerNo>,
-}
-
-impl Groups for Cast {
-    fn occupied(&self) -> Vec<CellId> {
-        self.judge.cells_with_players()
-    }
-
-    fn group(&self, cell: CellId) -> Group {
-        let number = |id: PeerId| self.numbers.get(&id).copied();
-        let voters = self.judge.voters(cell).into_iter().filter_map(number).collect();
-        Group { coordinator: self.judge.coordinator(cell).and_then(number), voters }
-    }
-}
-
 impl<'a> Conductor<'a> {
     /// `first` are the peers that the run begins with, on all machines.
     pub fn new(venue: &'a Arc<Venue>, scratch: &'a Scratch, judge: Judge, first: &[Contact]) -> Self {
-        let ids: Map<_, _> = venue.population.first().zip(first.iter().map(|contact| contact.id)).collect();
         Self {
             venue,
             scratch,
             director: Director::new(&venue.population),
-            cast: Cast { judge, numbers: ids.iter().map(|(no, id)| (*id, *no)).collect(), ids },
+            judge,
+            numbers: first.iter().map(|contact| contact.id).zip(venue.population.first()).collect(),
             fed_at: Time(0),
             cuts: Cuts::default(),
             forgetful: BTreeSet::new(),
@@ -91,7 +75,7 @@ impl<'a> Conductor<'a> {
         if now - self.fed_at > FRESH_ENOUGH {
             self.feed()?;
         }
-        let orders = self.director.advance(now, &self.cast);
+        let orders = self.director.advance(now, &JudgedGroups { judge: &self.judge, numbers: &self.numbers });
         // A power cut strikes everybody at once, however long it then takes to see to their disks.
         for order in &orders {
             if let Order::Crash { peer, .. } = order {
@@ -112,7 +96,7 @@ impl<'a> Conductor<'a> {
         }
         self.fed_at = self.venue.clock.now();
         let tapes = seats.iter().filter_map(|seat| seat.desk.record(|recorder, _| recorder.take())).collect();
-        let (Cast { judge, numbers, .. }, cuts) = (&mut self.cast, &self.cuts);
+        let Self { judge, numbers, cuts, .. } = self;
         let severed = |from, to| numbers.get(&from).zip(numbers.get(&to)).is_some_and(|(a, b)| cuts.sever(*a, *b));
         judge.feed(self.fed_at, tapes, &|from, to| !severed(from, to))?;
         for seat in self.gone.drain(..).filter_map(|peer| self.venue.seats.write().remove(&peer)) {
@@ -125,7 +109,11 @@ impl<'a> Conductor<'a> {
     }
 
     fn obey(&mut self, order: Order) -> Result<()> {
-        let venue = self.venue;
+        let (venue, population) = (self.venue, &self.venue.population);
+        let id = |peer| population.identity(peer).id();
+        for happening in judging::happenings(&order, venue.clock.now(), population.scenario(), id) {
+            self.observe(happening);
+        }
         match order {
             Order::Start { peer, arrival, inviter } => self.start(peer, arrival, inviter)?,
             Order::Terminate(peer) => self.at(peer, |seat| {
@@ -142,14 +130,15 @@ impl<'a> Conductor<'a> {
             Order::Gather { peer, crowd } => {
                 self.at(peer, |seat| seat.desk.play(|player, now, moves| player.gather(now, crowd, moves)));
             }
-            Order::Cut(cut) => self.cut(cut),
+            Order::Cut(cut) => {
+                self.cuts.add(cut);
+                venue.network.set_cuts(&self.cuts);
+            }
             Order::Mend(id) => {
                 self.cuts.mend(id);
                 venue.network.set_cuts(&self.cuts);
-                self.observe(Happening::Healed { id: id.0 });
             }
-            Order::Began { event, crowd } => self.mark(event, crowd),
-            Order::Dispersed(_) => {}
+            Order::Began { .. } | Order::Dispersed(_) => {}
             Order::Settle => {
                 venue.all_seats().iter().for_each(|seat| seat.desk.play(|player, now, _| player.settle(now)))
             }
@@ -158,7 +147,7 @@ impl<'a> Conductor<'a> {
     }
 
     pub fn observe(&mut self, happening: Happening) {
-        self.cast.judge.observe(self.venue.clock.now(), happening);
+        self.judge.observe(self.venue.clock.now(), happening);
     }
 
     fn at(&self, peer: PeerNo, act: impl FnOnce(&Seat)) {
@@ -169,8 +158,7 @@ impl<'a> Conductor<'a> {
 
     fn start(&mut self, peer: PeerNo, arrival: Arrival, inviter: PeerNo) -> Result<()> {
         let population = &self.venue.population;
-        let id = *self.cast.ids.entry(peer).or_insert_with(|| population.identity(peer).id());
-        self.cast.numbers.insert(id, peer);
+        self.numbers.insert(population.identity(peer).id(), peer);
         if !self.venue.network.plan().is_here(peer) {
             return Ok(());
         }
@@ -180,6 +168,9 @@ impl<'a> Conductor<'a> {
             Some(seat) => seat,
             None => self.furnish(peer, invite.clone()).with_context(|| format!("cannot make a folder for {peer}"))?,
         };
+        if arrival != Arrival::Restarted && population.scenario().needs_old_disks() {
+            seat.places.back_up().with_context(|| format!("cannot keep a copy of {peer}'s folder"))?;
+        }
         seat.start(self.venue, invite.as_ref())
     }
 
@@ -189,9 +180,6 @@ impl<'a> Conductor<'a> {
         let profile = seed::profile(population, self.venue.network.plan(), peer, invite);
         let seed = Seed { identity: &population.identity(peer), profile: &profile, records: Vec::new(), mark: None };
         seed.write(&places.folder)?;
-        if population.scenario().needs_old_disks() {
-            places.back_up()?;
-        }
         let seat = Seat::new(self.venue, peer, Computer::new(places, &Conditions::sound(&population.traits(peer)))?);
         self.venue.seats.write().insert(peer, seat.clone());
         Ok(seat)
@@ -238,35 +226,12 @@ impl<'a> Conductor<'a> {
         let Some(seat) = self.venue.seat(peer) else { return };
         let was_running = seat.is_running();
         seat.strike(life);
-        let Cast { judge, ids, numbers } = &self.cast;
-        for cell in judge.coordinated_by(ids[&peer]).into_iter().filter(|_| was_running) {
+        let (Self { judge, numbers, .. }, id) = (self, self.venue.population.identity(peer).id());
+        for cell in judge.coordinated_by(id).into_iter().filter(|_| was_running) {
             let mut players = judge.players_in(cell).into_iter().filter_map(|id| self.venue.seat(*numbers.get(&id)?));
             if let Some(prober) = players.find(|seat| seat.is_running()) {
                 prober.desk.play(|player, now, _| player.probe(now));
             }
-        }
-    }
-
-    fn cut(&mut self, cut: Cut) {
-        let kind = match cut.shape {
-            _ if !cut.is_total() => CutKind::Partial,
-            Shape::Partition(Direction::Both) => CutKind::Both,
-            _ => CutKind::OneWay,
-        };
-        let who = cut.who().filter_map(|peer| self.cast.ids.get(&peer).copied()).collect();
-        self.observe(Happening::Cut { id: cut.id.0, who, kind });
-        self.cuts.add(cut);
-        self.venue.network.set_cuts(&self.cuts);
-    }
-
-    fn mark(&mut self, event: usize, crowd: Option<CellId>) {
-        let venue = self.venue;
-        let scenario = venue.population.scenario();
-        let event = &scenario.events[event];
-        let lasts = event.lasts.map_or(scenario.settles_at() - venue.clock.now(), |lasts| lasts.0);
-        self.observe(Happening::Mark { label: event.kind.name().into(), lasts });
-        if let Some(cell) = crowd {
-            self.observe(Happening::Crowd { cell, lasts });
         }
     }
 }

@@ -42,7 +42,7 @@ pub struct Options {
     pub binary: PathBuf,
     /// The peers' folders go in a directory under this one, which is removed afterwards.
     pub data_dir: PathBuf,
-    /// Where the peers' warnings are written. It must exist.
+    /// The report's folder, which must exist.
     pub out: PathBuf,
     /// All machines, in the same order on each. A run on one machine has only the loopback address.
     pub hosts: Vec<Ipv4Addr>,
@@ -52,6 +52,13 @@ pub struct Options {
     pub port: u16,
     /// When the warm-up begins, if not as soon as all is ready.
     pub start_at: Option<SystemTime>,
+}
+
+impl Options {
+    /// All that this machine's peers printed, apart from their notes.
+    pub fn peer_log(&self) -> PathBuf {
+        self.out.join(format!("peers-{}.log", self.machine))
+    }
 }
 
 /// A run that has been played to its end, and awaits the verdict.

@@ -5,10 +5,10 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use judge::{Happening, Judge, Machine};
+use judge::{Judge, Life, Machine};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stage::scenario::Start;
-use stage::{Conditions, Population, StartingWorld};
+use stage::{Conditions, Population, StartingWorld, judging};
 use tokio::runtime::Runtime;
 use wire::{CellId, Time};
 
@@ -44,10 +44,7 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     let read_back = ask::cells_to_read(population, &ports.plan);
     let world = seed::plan_world(population, &ports.plan, &scratch.disk, &read_back)?;
     seed::write_world(&world, population, &ports.plan, &scratch)?;
-    for cell in world.cells() {
-        let (group, bytes, ledger) = (cell.group().into(), cell.bytes(), cell.ledger.clone());
-        judge.observe(Time(0), Happening::Seeded { group, bytes, ledger });
-    }
+    judging::seeded(&world).for_each(|seeded| judge.observe(Time(0), seeded));
     let inquiries = inquiries(&world, ask::cells_to_audit(population, &ports.plan), &read_back);
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -61,9 +58,9 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     let machine = show::perform(&venue, &mut conductor, inquiries, progress);
     // Tasks hold the venue too, so the seats must be emptied by hand.
     let seats = std::mem::take(&mut *venue.seats.write());
-    seats.values().for_each(|seat| seat.strike(judge::Life::Stopped));
+    seats.values().for_each(|seat| seat.strike(Life::Stopped));
     let machine = Machine { wall_s: began.elapsed().as_secs_f64(), ..machine? };
-    Ok(Ending { judge: conductor.cast.judge, at: venue.clock.now(), machine, deaths: conductor.deaths })
+    Ok(Ending { judge: conductor.judge, at: venue.clock.now(), machine, deaths: conductor.deaths })
 }
 
 /// Starts the first peers, holds them until all are ready, and lets them go as the clock starts.
@@ -105,7 +102,7 @@ fn open_venue(
         network: Network::start(ports, population, clock),
         runtime: runtime.handle().clone(),
         binary: options.binary.clone(),
-        log: PeerLog::create(&options.out.join(format!("peers-{}.log", options.machine)))?,
+        log: PeerLog::create(&options.peer_log())?,
         seats: Default::default(),
     });
     for (peer, computer, output) in held {

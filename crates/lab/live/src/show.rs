@@ -22,6 +22,8 @@ const FEED_EVERY: Duration = Duration::from_secs(1);
 const SURVEY_EVERY: Duration = Duration::from_millis(200);
 /// The span that the report's figures of usage are defined over.
 const METER_EVERY: Duration = Duration::from_secs(10);
+/// As in the simulator, a peer counts only if it was there for a whole span, give or take the meter's own round.
+const SHORTEST_SPAN: Duration = Duration::from_secs(9);
 
 struct Show<'a, 'b> {
     venue: &'a Venue,
@@ -48,7 +50,7 @@ pub fn perform(
         });
         scope.spawn(|| {
             watch(venue, over, METER_EVERY, || {
-                venue.all_seats().iter().for_each(|seat| seat.meter(venue));
+                venue.all_seats().iter().for_each(|seat| seat.meter(venue, SHORTEST_SPAN));
                 Ok(())
             })
         });

@@ -28,9 +28,6 @@ use crate::Clock;
 use crate::machine::{Computer, Places, Signal, Syncs, load};
 use crate::net::Network;
 
-/// A shorter span says little about a rate.
-const SHORTEST_SPAN: Duration = Duration::from_secs(1);
-
 /// What all the seats of one machine share.
 pub struct Venue {
     pub population: Population,
@@ -184,14 +181,16 @@ impl Seat {
         Ok(())
     }
 
-    /// Records what the peer has used since this was last done, or since it started.
-    pub fn meter(&self, venue: &Venue) {
+    /// Records what the peer has used since this was last done, unless it has run for less than `least`.
+    pub fn meter(&self, venue: &Venue, least: Duration) {
         let mut process = self.process.lock();
         let (now, (since, cpu_before)) = (venue.clock.now(), process.metered);
-        let due = process.life != Life::Stopped && now - since >= SHORTEST_SPAN;
-        let Some(pid) = process.computer.pid().filter(|_| due) else { return };
+        let Some(pid) = process.computer.pid().filter(|_| process.life != Life::Stopped) else { return };
         let (sent, cpu) = (venue.network.take_sent(self.no), load::cpu_time(pid));
         process.metered = (now, cpu.unwrap_or(cpu_before));
+        if now - since < least {
+            return;
+        }
         let usage = Usage {
             span: now - since,
             bytes: sent.bytes,
