@@ -96,3 +96,60 @@ fn apply(scene: &mut Scene, player: PlayerId, Committed { version, tick, action,
     scene.view.apply(*tick, event);
     scene.version = *version;
 }
+
+#[cfg(test)]
+mod tests {
+    use rules::{Cell, Satchel, Slot, Spot};
+    use wire::{ActionId, CellId, Epoch, PeerId, Tick, Version, World};
+
+    use super::*;
+
+    const ME: PlayerId = PeerId([1; 32]);
+
+    fn view(cell: u32, version: u64) -> Reply {
+        let scene = Scene {
+            cell: CellId(cell),
+            epoch: Epoch(1),
+            version: Version(version),
+            tick: Tick(0),
+            stale: None,
+            coordinator: None,
+            voters: Vec::new(),
+            view: Cell::new(&World::new([0; 32], 1, 9), CellId(cell)).view(),
+            satchel: Satchel::default(),
+            mural: Data::default(),
+            last_action: ActionId(0),
+        };
+        Reply::View { scene: scene.into() }
+    }
+
+    fn events(cell: u32, versions: &[u64]) -> Reply {
+        let event = Event::Walked { who: Slot(0), to: Spot::CENTRE };
+        let committed = |v: &u64| Committed { version: Version(*v), tick: Tick(0), action: None, event: event.clone() };
+        let events = versions.iter().map(committed).collect();
+        Reply::Events { cell: CellId(cell), epoch: Epoch(1), tick: Tick(0), events }
+    }
+
+    #[test]
+    fn nothing_older_or_out_of_order_is_shown_even_after_a_crossing() {
+        let mut sight = Sight::default();
+        for reply in [view(1, 5), events(1, &[6, 7]), view(2, 3)] {
+            sight.follow(ME, &reply).unwrap();
+        }
+        for reply in [view(1, 6), view(2, 2), events(2, &[3]), events(2, &[4, 6]), events(1, &[8])] {
+            assert_eq!(sight.follow(ME, &reply), Err(OutOfStep));
+        }
+        let at = |cell, version| Position { cell: CellId(cell), version: Version(version) };
+        assert_eq!(sight.subscription(), Request::Subscribe { resume: Some(at(2, 3)), seen: vec![at(1, 7)] });
+    }
+
+    #[test]
+    fn a_scene_is_stale_from_losing_the_peer_until_it_resumes() {
+        let mut sight = Sight::default();
+        sight.follow(ME, &view(1, 5)).unwrap();
+        sight.lose_touch();
+        assert_eq!(sight.in_play().unwrap().stale, Some(Staleness::OutOfTouch));
+        sight.follow(ME, &Reply::Resumed { cell: CellId(1), version: Version(5) }).unwrap();
+        assert_eq!(sight.in_play().unwrap().stale, None);
+    }
+}
