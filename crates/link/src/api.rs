@@ -124,11 +124,11 @@ pub enum Output {
 /// The choices that `journal/` compares. The default is what was chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tuning {
-    /// How long a partner may be silent, on average, before it is probed.
+    /// The mean time from one ping between two partners to the next.
     pub quiet: Duration,
     /// Whether to tell others of a suspect. If not, each partner must find out alone.
     pub alarms: bool,
-    /// Whether paced classes wait for the uplink. If not, they leave as fast as the transport takes them.
+    /// Whether anything waits for the uplink. If not, all leaves as fast as the transport would take it.
     pub pacing: bool,
 }
 

@@ -193,7 +193,7 @@ impl Links {
                 break Time::NEVER;
             };
             let opens = self.uplink.opens_for(class);
-            if opens > now && self.tuning.pacing {
+            if opens > now {
                 break opens;
             }
             self.bulk.is_others_turn = !is_others;
@@ -212,7 +212,8 @@ impl Links {
         for at in 0..self.bulk.flows.len() {
             let flow = &mut self.bulk.flows[at];
             if flow.in_flight > 0 && flow.stalls_at <= now {
-                flow.stalls += 1;
+                // Until the next receipt, risk only one piece at a time.
+                (flow.stalls, flow.window) = (flow.stalls + 1, 1);
                 if flow.stalls > MAX_STALLS {
                     self.uplink.usage.dropped += self.bulk.discard(at, |_| true);
                 }
@@ -247,7 +248,7 @@ impl Links {
 
     pub(crate) fn take_receipt(&mut self, now: Time, slot: Slot, number: u64, progress: Progress, stamp: Stamp) {
         let Some(at) = self.bulk.find(self.table[slot].id()) else { return };
-        self.time_answer(now, slot, stamp, self.uplink.time_to_send(self.uplink.piece_len()));
+        self.time_answer(now, slot, stamp, Lane::Bulk);
         let (window, stalls_at) = (self.window(slot), self.stalls_at(now, slot));
         let flow = &mut self.bulk.flows[at];
         let is_it = |message: &Outgoing| message.serial.is_some_and(|serial| serial.number == number);

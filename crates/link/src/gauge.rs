@@ -25,9 +25,9 @@ const MIN_KBIT: u32 = 200;
 const READINGS: usize = 5;
 /// Fewer readings have no median that could outvote a wild one.
 const TRUSTED_READINGS: usize = 3;
-/// Ten times a path's usual jitter, and still too short for a player to feel.
-const TRAIN_TIME: Duration = Duration::from_millis(25);
-const TRAIN_LENS: (u8, u8) = (6, 48);
+/// Twenty times a path's usual jitter. At 25 ms, estimates were up to a quarter low.
+const TRAIN_TIME: Duration = Duration::from_millis(40);
+const TRAIN_LENS: (u8, u8) = (8, 80);
 const TRAIN_PADDING: [u8; Packet::MAX_PROBE - 20] = [0; _];
 /// The time between trains: while learning or surprised, while there is a queue, and otherwise.
 const EAGER_TRAINS: Duration = Duration::from_millis(500);
@@ -48,6 +48,7 @@ const SECOND_OPINIONS: Duration = Duration::from_millis(150);
 struct Opinion {
     peer: PeerId,
     at: Time,
+    lane: Lane,
     excess: Duration,
 }
 
@@ -82,8 +83,9 @@ pub struct Gauge {
     share: u32,
     halved_at: Time,
     latest: Option<Opinion>,
-    /// The latest from any other peer than that.
-    other: Option<Opinion>,
+    /// The latest pongs from two different peers. A receipt is no second opinion: its piece may have waited for a
+    /// lost one to be sent again.
+    pongs: [Option<Opinion>; 2],
     asked_at: Time,
     queue_delay: Duration,
 }
@@ -101,7 +103,7 @@ impl Gauge {
             share: MAX_SHARE,
             halved_at: now,
             latest: None,
-            other: None,
+            pongs: [None; 2],
             asked_at: now,
             queue_delay: Duration::ZERO,
         }
@@ -134,7 +136,7 @@ impl Gauge {
     /// Takes word that `packets` of a train followed its first within `spread`.
     fn read(&mut self, packets: u8, spread: Duration) {
         let micros = spread.as_micros().max(1) as u64;
-        let was_too_short = spread < TRAIN_TIME / 2 && self.train_len < TRAIN_LENS.1;
+        let was_too_short = spread < TRAIN_TIME * 2 / 3 && self.train_len < TRAIN_LENS.1;
         // One wild reading must not make the next train so long that it fills the router.
         let longest = self.train_len.saturating_mul(3).min(TRAIN_LENS.1);
         let len = 1 + u64::from(packets) * TRAIN_TIME.as_micros() as u64 / micros;
@@ -170,10 +172,11 @@ impl Gauge {
     fn weigh(&mut self, sent: Time, opinion: Opinion, is_alone: bool) {
         let now = opinion.at;
         let previous = self.latest.replace(opinion);
-        if previous.is_some_and(|previous| previous.peer != opinion.peer) {
-            self.other = previous;
+        let other = self.pongs.into_iter().flatten().find(|pong| pong.peer != opinion.peer);
+        if opinion.lane == Lane::Probe {
+            self.pongs = [Some(opinion), other];
         }
-        let second = if is_alone { previous } else { self.other }.filter(|other| now - other.at < OPINION_LASTS);
+        let second = if is_alone { previous } else { other }.filter(|second| now - second.at < OPINION_LASTS);
         self.queue_delay = second.map_or(Duration::ZERO, |second| second.excess.min(opinion.excess));
         if second.is_none() && opinion.excess >= QUEUED {
             return;
@@ -199,18 +202,24 @@ impl Gauge {
 
 impl Links {
     /// Learns from a direct round trip, which also shows that this peer could time a train.
-    pub(crate) fn gauge_with(&mut self, now: Time, slot: Slot, sent: Time, round_trip: Duration) {
+    pub(crate) fn gauge_with(&mut self, now: Time, slot: Slot, sent: Time, lane: Lane, round_trip: Duration) {
         let link = &self.table[slot];
+        let is_alone = self.liveness.partners.len() <= usize::from(link.is_partner());
         if let Some(floor) = link.rtt.floor().filter(|_| link.rtt.is_settled()) {
             let excess = round_trip.saturating_sub(floor);
-            let is_alone = self.liveness.partners.len() <= usize::from(link.is_partner());
-            self.uplink.gauge.weigh(sent, Opinion { peer: link.id(), at: now, excess }, is_alone);
+            self.uplink.gauge.weigh(sent, Opinion { peer: link.id(), at: now, lane, excess }, is_alone);
             if excess >= QUEUED && !is_alone && !self.bulk.is_idle() {
                 self.ask_second_opinion(now, slot);
             }
         }
         if self.uplink.gauge.wants_train(now) {
             self.send_train(now, slot);
+        }
+        let gauge = &self.uplink.gauge;
+        if gauge.awaited.is_some_and(|(peer, _)| peer == self.table[slot].id()) || (is_alone && gauge.known_kbit() == 0)
+        {
+            // The next train follows a pong, and in a small world those are rare.
+            self.refresh_soon(now, slot);
         }
     }
 
@@ -226,6 +235,10 @@ impl Links {
     fn send_train(&mut self, now: Time, slot: Slot) {
         let (to, stamp) = (self.table[slot].contact, Stamp::of(now));
         let gauge = &mut self.uplink.gauge;
+        // If the link has become slower, a train of the old length overflows the router and is never reported.
+        if gauge.awaited.is_some() || (gauge.queue_delay >= QUEUED && gauge.train_gap > QUEUED_TRAINS) {
+            gauge.train_len = (gauge.train_len / 3).max(TRAIN_LENS.0);
+        }
         (gauge.train_at, gauge.awaited) = (now, Some((to.id, stamp)));
         for left in (0..gauge.train_len).rev() {
             let packet = Frame::Train { stamp, left }.carrying(Lane::Probe, &TRAIN_PADDING, Blob::default());
@@ -252,16 +265,12 @@ impl Links {
         }
     }
 
-    pub(crate) fn take_spread(&mut self, now: Time, slot: Slot, stamp: Stamp, packets: u8, micros: u32) {
+    pub(crate) fn take_spread(&mut self, slot: Slot, stamp: Stamp, packets: u8, micros: u32) {
         let gauge = &mut self.uplink.gauge;
         if gauge.awaited != Some((self.table[slot].id(), stamp)) || packets < TRAIN_LENS.0 / 2 {
             return;
         }
         gauge.awaited = None;
         gauge.read(packets, Duration::from_micros(micros.into()));
-        // The next train follows a pong, and in a small world those are rare.
-        if gauge.train_gap < QUEUED_TRAINS {
-            self.refresh_soon(now, slot);
-        }
     }
 }

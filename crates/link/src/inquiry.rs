@@ -4,8 +4,8 @@
 //! through third peers against a cut. Any sign of life ends it.
 //!
 //! The fault may be ours, and a peer that accuses everybody does more harm than one that is late. So, after
-//! Lifeguard, a verdict is put off if we have only just woken or if none of the third peers answered us either, and
-//! every wait grows by our own queue. It is put off a few times only: a peer that is really cut off must find out.
+//! Lifeguard, a verdict is put off if we have only just woken, if our router is full, or if none of the third peers
+//! answered us either. It is put off a few times only: a peer that is really cut off must find out.
 
 use std::time::Duration;
 
@@ -17,9 +17,9 @@ use crate::link::Watch;
 use crate::table::Slot;
 use crate::{Class, Health, Links, Output};
 
-/// The scouts sent in each round after the first miss. If a peer has lost half its links, nine scouts all fail one
-/// time in 500.
-const ROUNDS: [usize; 4] = [3, 0, 6, 0];
+/// The scouts sent in each round after the first miss. If a peer has lost half its links, twelve scouts all fail one
+/// time in 4,000.
+const ROUNDS: [usize; 4] = [3, 0, 6, 3];
 /// The least time between rounds. Closer pings would be lost to one and the same burst.
 const MIN_GAP: Duration = Duration::from_millis(60);
 /// The least time from the first miss to a verdict: the routers at both ends may have filled, 200 ms each.
@@ -28,6 +28,8 @@ const MIN_TRIAL: Duration = Duration::from_millis(500);
 const MIN_COLD_TRIAL: Duration = Duration::from_millis(1500);
 const MAX_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_ADJOURNMENTS: u8 = 5;
+/// With a queue this long our own router may be dropping the pings.
+const FULL_ROUTER: Duration = Duration::from_millis(100);
 /// A timer that fires this late shows that we were not running, and answers may be waiting unread.
 const LATE: Duration = Duration::from_millis(100);
 /// After that, time for those who gave up on us to dial again.
@@ -57,6 +59,8 @@ pub struct Inquiry {
     /// Misses that will be overlooked before the first round.
     excuses: u8,
     is_excused: bool,
+    /// Our router was full when a ping left, since the last adjournment.
+    met_full_router: bool,
     rounds: usize,
     adjournments: u8,
     /// Peers that know the suspect too.
@@ -122,6 +126,7 @@ impl Links {
                 is_cold,
                 excuses: u8::from(is_lossy && !is_cold),
                 is_excused: false,
+                met_full_router: false,
                 rounds: 0,
                 adjournments: 0,
                 acquaintances: Vec::new(),
@@ -150,6 +155,7 @@ impl Links {
         let route = self.table[slot].route;
         let Watch::Asking(inquiry) = &mut self.table[slot].watch else { return };
 
+        inquiry.met_full_router |= self.uplink.wait(now) > FULL_ROUTER;
         let gap = (patience / 2).max(MIN_GAP);
         let trial = if inquiry.is_cold { MIN_COLD_TRIAL } else { MIN_TRIAL };
         let last_gap = scouting.max(trial.saturating_sub(gap * (ROUNDS.len() as u32 - 1)));
@@ -168,8 +174,7 @@ impl Links {
                 self.report(now, slot, Health::Suspect);
             }
             (if is_last { last_gap } else { gap }, scouts)
-        } else if may_adjourn && self.seems_cut_off(slot) {
-            self.call_the_roll(now, slot);
+        } else if may_adjourn && self.adjourn(now, slot) {
             (scouting, ROUNDS[0])
         } else {
             return self.convict(now, slot);
@@ -183,24 +188,27 @@ impl Links {
         }
     }
 
-    /// Whether there are others who should have answered us during this inquiry, and none has.
-    fn seems_cut_off(&self, slot: Slot) -> bool {
+    /// Puts off a verdict if the fault may be ours, and says whether it did.
+    fn adjourn(&mut self, now: Time, slot: Slot) -> bool {
         let Watch::Asking(inquiry) = &self.table[slot].watch else { return false };
-        let answered = |&peer| self.table.get(peer).is_some_and(|link| link.heard_directly_at > Some(inquiry.began));
-        !inquiry.scouts.iter().any(answered)
-            && self.liveness.partners.iter().any(|&other| other != slot && !self.table[other].is_lost())
-    }
-
-    /// Puts off a verdict and probes every partner. If only one can still be reached, this finds it.
-    fn call_the_roll(&mut self, now: Time, slot: Slot) {
-        let Watch::Asking(inquiry) = &mut self.table[slot].watch else { return };
-        inquiry.adjournments += 1;
-        let began = inquiry.began;
-        for partner in self.liveness.partners.clone() {
-            if self.table[partner].heard_at <= Some(began) {
-                self.inquire(now, partner, Cause::Doubt);
+        let (began, met_full_router) = (inquiry.began, inquiry.met_full_router);
+        let answered = |&peer| self.table.get(peer).is_some_and(|link| link.heard_directly_at > Some(began));
+        let seems_cut_off = !inquiry.scouts.iter().any(answered)
+            && self.liveness.partners.iter().any(|&other| other != slot && !self.table[other].is_lost());
+        if seems_cut_off {
+            // A roll call. If only one partner can still be reached, this finds it.
+            for partner in self.liveness.partners.clone() {
+                if self.table[partner].heard_at <= Some(began) {
+                    self.inquire(now, partner, Cause::Doubt);
+                }
             }
         }
+        let is_adjourned = seems_cut_off || met_full_router;
+        if let Watch::Asking(inquiry) = &mut self.table[slot].watch {
+            inquiry.adjournments += u8::from(is_adjourned);
+            inquiry.met_full_router = self.uplink.wait(now) > FULL_ROUTER;
+        }
+        is_adjourned
     }
 
     fn convict(&mut self, now: Time, slot: Slot) {

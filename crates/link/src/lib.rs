@@ -3,7 +3,7 @@
 //! [`Links`] stands between a peer's core and its transport. The core hands it messages of any size for any peer, and
 //! it answers three questions so that nothing above has to:
 //!
-//! - **Who is alive?** Peers that the core [holds](Links::hold) are *partners*. A silent partner is probed now and
+//! - **Who is alive?** Peers that the core [holds](Links::hold) are *partners*. A partner is probed now and
 //!   then (`liveness`), and one that misses a probe gets an `inquiry`, which ends in [`Health::Up`] or
 //!   [`Health::Down`]. The first to notice raises an [alarm](Links::alarm), and the others check for themselves.
 //! - **Which way?** Where a pair cannot talk, a third peer forwards (`detour`) what it can neither read nor forge
@@ -82,7 +82,7 @@ impl Links {
             table: Table::new(),
             liveness: Liveness::default(),
             detours: Detours::new(&identity),
-            uplink: Uplink::new(now),
+            uplink: Uplink::new(now, tuning.pacing),
             bulk: Bulk::new(),
             reassembling: 0,
         }
@@ -169,7 +169,7 @@ impl Links {
     }
 
     fn begin_link(&mut self, now: Time, contact: Contact) -> Slot {
-        let slot = self.table.insert(Link::new(now, contact, self.tuning.quiet));
+        let slot = self.table.insert(Link::new(now, contact));
         self.rearm(now, slot);
         slot
     }

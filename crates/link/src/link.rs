@@ -40,9 +40,9 @@ pub struct Link {
     pub heard_directly_at: Option<Time>,
     /// When the layers above last sent to it or asked after it.
     pub used_at: Time,
-    /// How long it may be silent before it is probed.
-    pub quiet: Duration,
-    /// When it is probed however busy it is, for its vitals and its round trip.
+    /// When it is our turn to ping, if it is a partner.
+    pub turn_at: Time,
+    /// When we ping out of turn, for something that we have yet to measure.
     pub refresh_at: Time,
     /// It lost a probe without being dead, so until this time one miss means nothing.
     pub lossy_until: Time,
@@ -64,7 +64,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now: Time, contact: Contact, quiet: Duration) -> Self {
+    pub fn new(now: Time, contact: Contact) -> Self {
         Self {
             contact,
             rumour: None,
@@ -76,8 +76,8 @@ impl Link {
             heard_at: None,
             heard_directly_at: None,
             used_at: now,
-            quiet,
-            refresh_at: now,
+            turn_at: now,
+            refresh_at: Time::NEVER,
             lossy_until: now,
             route: Route::Direct,
             route_at: Time::default(),

@@ -1,9 +1,11 @@
 //! Keeping watch, while all is well.
 //!
-//! Any packet is a sign of life. Two partners with nothing to say take turns to ping, and each ping names the delay
-//! before the next. So one exchange serves both, pings never cross, and when it was the dead one's turn the survivor
-//! pings only a moment later. Each pair is slow, but a peer's many partners are out of phase: one of them notices
-//! soon, and raises an alarm. `journal/noticing-a-death.md` compares this with quick heartbeats.
+//! Two partners take turns to ping, and each ping names the delay before the next. So one exchange serves both, pings
+//! never cross, and when it was the dead one's turn the survivor pings only a moment later. Each pair is slow, but a
+//! peer's many partners are out of phase: one of them notices soon, and raises an alarm.
+//!
+//! Any packet answers a ping, but none puts one off. If it did, a peer that spoke to all its partners and then died
+//! would go unnoticed for a whole turn. `journal/noticing-a-death.md` has the measurements.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -22,10 +24,8 @@ use crate::{Class, Condition, Links, Output};
 
 /// How late the other side's ping may be before we take its turn.
 const TURN_GRACE: Duration = Duration::from_millis(30);
-/// Vitals and round trips of busy partners are no older than about this.
-const REFRESH: Duration = Duration::from_secs(10);
-/// ...or this, while there is something that we have yet to measure.
-const EAGER_REFRESH: Duration = Duration::from_millis(700);
+/// The time between pings while there is something that we have yet to measure.
+const REFRESH: Duration = Duration::from_millis(700);
 /// How long a peer that is not a partner is remembered. It must outlast any inquiry, for at-most-once delivery.
 const MEMORY: Duration = Duration::from_secs(30);
 /// Links are forgotten in batches, to save wake-ups.
@@ -209,7 +209,11 @@ impl Links {
             !link.rtt.is_settled() || matches!(&link.watch, Watch::Asking(it) if it.cause != Cause::Routine);
         let quiet = self.jittered(self.tuning.quiet);
         let quiet = if is_in_phase { quiet * self.rng.u32(10..=100) / 100 } else { quiet };
-        self.table[slot].quiet = quiet + TURN_GRACE;
+        let link = &mut self.table[slot];
+        if by == link.route {
+            link.turn_at = now + link.rtt.mean().unwrap_or_default() + quiet + TURN_GRACE;
+            link.refresh_at = Time::NEVER;
+        }
         let quiet_ms = quiet.as_millis().try_into().unwrap_or(u16::MAX);
         let ping = Frame::Ping { card: self.card(now), stamp: Stamp::of(now), quiet_ms };
         self.transmit_by(now, slot, by, errand, Cargo::Upkeep, ping.alone(Lane::Probe));
@@ -223,7 +227,7 @@ impl Links {
 
     pub(crate) fn take_turn(&mut self, now: Time, slot: Slot, quiet_ms: u16) {
         let usual = self.tuning.quiet;
-        self.table[slot].quiet = Duration::from_millis(quiet_ms.into()).clamp(usual / 16, usual * 2);
+        self.table[slot].turn_at = now + Duration::from_millis(quiet_ms.into()).clamp(usual / 16, usual * 2);
         self.rearm(now, slot);
     }
 
@@ -232,22 +236,23 @@ impl Links {
             self.prove_direct(now, slot);
         }
         if self.table[slot].route == came {
-            self.time_answer(now, slot, stamp, Duration::ZERO);
+            self.time_answer(now, slot, stamp, Lane::Probe);
             self.table[slot].timed_from = now;
-            let eager = self.table[slot].rtt.floor().is_none();
-            self.table[slot].refresh_at = now + self.jittered(if eager { EAGER_REFRESH } else { REFRESH });
+            if self.table[slot].rtt.floor().is_none() {
+                self.refresh_soon(now, slot);
+            }
             self.rearm(now, slot);
         }
     }
 
     /// Asks a partner for another pong soon.
     pub(crate) fn refresh_soon(&mut self, now: Time, slot: Slot) {
-        self.table[slot].refresh_at = now + EAGER_REFRESH;
+        self.table[slot].refresh_at = now + self.jittered(REFRESH);
         self.rearm(now, slot);
     }
 
-    /// Learns from an echoed stamp. `sending` is how long what it was on took to leave.
-    pub(crate) fn time_answer(&mut self, now: Time, slot: Slot, stamp: Stamp, sending: Duration) {
+    /// Learns from an echoed stamp that left on `lane`.
+    pub(crate) fn time_answer(&mut self, now: Time, slot: Slot, stamp: Stamp, lane: Lane) {
         self.notice_lateness(now);
         let Some(sent) = stamp.made(now).filter(|&sent| self.liveness.woke_at.is_none_or(|woke| sent >= woke)) else {
             return;
@@ -256,15 +261,18 @@ impl Links {
         if sent < link.timed_from {
             return link.rtt.guess(now - sent);
         }
-        // A piece can show that there is a queue, but only a probe is small enough to show the floor.
-        let round_trip = (now - sent).saturating_sub(sending).max(match link.rtt.floor() {
-            Some(floor) if !sending.is_zero() => floor,
-            _ => Duration::ZERO,
-        });
+        let round_trip = match lane {
+            // A piece can show that there is a queue, but only a probe is small enough to show the floor.
+            Lane::Bulk => {
+                let sending = self.uplink.time_to_send(self.uplink.piece_len());
+                (now - sent).saturating_sub(sending).max(link.rtt.floor().unwrap_or(now - sent))
+            }
+            _ => now - sent,
+        };
         link.rtt.sample(now, round_trip);
         self.liveness.remoteness.recount(link);
         if link.is_direct() {
-            self.gauge_with(now, slot, sent, round_trip);
+            self.gauge_with(now, slot, sent, lane, round_trip);
         }
     }
 
@@ -285,8 +293,6 @@ impl Links {
         let link = &mut self.table[slot];
         link.heard_at = Some(now);
         if !link.is_calm() {
-            // The pong may yet be lost, and must not then be overdue at once.
-            link.refresh_at = link.refresh_at.max(now + EAGER_REFRESH);
             self.acquit(now, slot);
         }
     }
@@ -326,7 +332,7 @@ impl Links {
 fn probe_at(link: &Link) -> Time {
     match &link.watch {
         Watch::Asking(inquiry) => inquiry.next,
-        Watch::Calm if link.is_partner() => link.refresh_at.min(link.heard_at.unwrap_or_default() + link.quiet),
+        Watch::Calm if link.is_partner() => link.refresh_at.min(link.turn_at),
         Watch::Calm | Watch::Lost => Time::NEVER,
     }
 }

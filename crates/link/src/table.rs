@@ -1,6 +1,6 @@
 //! All the links, and one timer for each.
 //!
-//! Timers are lazy. Hearing a peer only notes the time; when its timer fires, the link works out what is really due.
+//! A timer may be early: when it fires, the link works out what is really due. So an ordinary packet touches none.
 
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};

@@ -58,6 +58,7 @@ pub struct Uplink {
     pub outputs: VecDeque<Output>,
     pub gauge: Gauge,
     pub usage: Usage,
+    pacing: bool,
     router: Bucket,
     budget: Bucket,
     trickle_at: Time,
@@ -69,11 +70,12 @@ pub struct Uplink {
 }
 
 impl Uplink {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, pacing: bool) -> Self {
         Self {
             outputs: VecDeque::new(),
             gauge: Gauge::new(now),
             usage: Usage::default(),
+            pacing,
             router: Bucket::default(),
             budget: Bucket::default(),
             trickle_at: now,
@@ -130,11 +132,14 @@ impl Uplink {
 
     /// Nothing prompt is held back on a mere assumption.
     fn is_open(&self, now: Time, rank: usize) -> bool {
-        self.router.level(now) <= PROMPT_LEVELS[rank] || self.gauge.known_kbit() == 0
+        self.router.level(now) <= PROMPT_LEVELS[rank] || self.gauge.known_kbit() == 0 || !self.pacing
     }
 
     /// When the next piece of this class may leave.
     pub fn opens_for(&self, class: Class) -> Time {
+        if !self.pacing {
+            return Time::default();
+        }
         let credit = if class <= Class::View { URGENT_CREDIT } else { PIECE_LEVEL };
         self.router.falls_to(PIECE_LEVEL).max(self.budget.falls_to(credit).min(self.trickle_at))
     }
@@ -189,7 +194,7 @@ impl Uplink {
     }
 
     pub fn spare_kbit(&self) -> u32 {
-        self.gauge.known_kbit().saturating_sub(self.prompt_kbit)
+        self.gauge.known_kbit().saturating_sub(self.prompt_kbit.saturating_add(self.prompt_kbit / PROMPT_MARGIN_PARTS))
     }
 }
 

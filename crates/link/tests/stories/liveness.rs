@@ -17,6 +17,15 @@ fn all_partners_learn_of_a_silent_death_in_about_a_second() {
 }
 
 #[test]
+fn a_peer_that_speaks_to_everybody_and_then_dies_is_noticed_no_later() {
+    let mut net = Net::settled(29, 16);
+    (1..29).for_each(|n| net.send(0, n, Class::Event, "last words", Blob::default()));
+    net.kill(0);
+    net.run(ms(2000));
+    assert_eq!(net.reports(Health::Down), 28);
+}
+
+#[test]
 fn watching_28_partners_costs_under_15_packets_a_second() {
     let mut net = Net::settled(29, 1);
     net.run(ms(120_000));
