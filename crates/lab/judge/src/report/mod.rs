@@ -108,13 +108,16 @@ impl Report {
         &self.json
     }
 
-    /// Writes `report.json` into `dir`.
+    /// Writes `report.json` and `report.html` into `dir`.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         let save = |name: &str, text: String| {
             let written = std::fs::create_dir_all(dir).and_then(|()| std::fs::write(dir.join(name), text));
             written.map_err(|error| Error::Write(dir.join(name), error))
         };
-        save("report.json", format!("{:#}\n", self.json))
+        save("report.json", format!("{:#}\n", self.json))?;
+        // Proofs quote players' words, which must not be able to end the script that holds them.
+        let embedded = self.json.to_string().replace('<', "\\u003c");
+        save("report.html", include_str!("page.html").replacen("REPORT", &embedded, 1))
     }
 
     fn weigh(&self, expect: &Expect) -> Line {

@@ -1,0 +1,227 @@
+//! The figures mean what the scenario format says that they mean.
+
+use std::time::Duration;
+
+use api::{Outcome, Refusal, Request};
+use driftmoor_judge::{CutKind, Expect, Happening, Life, Report, Usage, Verdict, is_figure};
+use rules::Breach;
+use wire::{ActionId, Time};
+
+use crate::lab::*;
+
+const INF: f64 = f64::INFINITY;
+
+#[track_caller]
+fn expect(report: &Report, figures: &[(&str, f64)]) {
+    assert_eq!(report.violations(), []);
+    for &(name, wanted) in figures {
+        let value = report.figure(name).unwrap_or(f64::NAN);
+        assert!(value == wanted || (wanted..wanted * 1.005).contains(&value), "{name} is {value}, not {wanted}");
+    }
+}
+
+fn pair() -> Lab {
+    let mut lab = Lab::new();
+    lab.join(ADA, HERE);
+    lab.join(BOB, HERE);
+    lab
+}
+
+/// Ada's walk is saved, and she sees it, after 20 ms. Bob is not shown it.
+fn walk_behind_bobs_back(lab: &mut Lab) {
+    lab.watching.remove(&BOB);
+    lab.act(ADA, &WALK);
+}
+
+#[test]
+fn an_action_weighs_one_however_many_watch_it_and_a_fresh_view_counts_as_seeing() {
+    let mut lab = pair();
+    lab.join(CY, THERE);
+    lab.act(CY, &WALK);
+    walk_behind_bobs_back(&mut lab);
+    lab.wait(30_000);
+    lab.view(BOB, HERE);
+    let slow = 30_030.0;
+    expect(
+        &lab.finish(),
+        &[
+            ("seen_ms.count", 2.0),
+            ("seen_ms.p50", 20.0),
+            ("seen_ms.p99", slow),
+            ("seen_by_all_ms.max", slow),
+            ("seen_ms_by_watchers.1.max", 20.0),
+            ("seen_ms_by_watchers.2-9.count", 1.0),
+            ("ack_ms.max", 20.0),
+        ],
+    );
+}
+
+#[test]
+fn an_event_that_a_watcher_never_got_is_infinitely_slow_unless_its_peer_was_to_blame() {
+    let worst = |then: fn(&mut Lab)| {
+        let mut lab = pair();
+        walk_behind_bobs_back(&mut lab);
+        then(&mut lab);
+        lab.finish().figure("seen_ms.max").unwrap()
+    };
+    assert_eq!(worst(|_| {}), INF);
+    assert_eq!(worst(|lab| lab.life([BOB], Life::Stopped)), 20.0);
+    assert_eq!(worst(|lab| lab.life([BOB], Life::Paused)), 20.0);
+    assert_eq!(worst(|lab| lab.observe(Happening::Cut { id: 1, who: vec![key(BOB)], kind: CutKind::OneWay })), 20.0);
+    assert_eq!(worst(|lab| lab.observe(Happening::Cut { id: 1, who: vec![key(BOB)], kind: CutKind::Partial })), INF);
+    let leaves_much_later = |lab: &mut Lab| {
+        lab.wait(5000);
+        lab.life([BOB], Life::Stopped);
+    };
+    assert_eq!(worst(leaves_much_later), INF);
+}
+
+#[test]
+fn watchers_had_arrived_before_the_action_was_sent_and_had_not_departed_before_its_event() {
+    let mut lab = pair();
+    let id = lab.send(ADA, &WALK);
+    lab.wait(10);
+    lab.join(CY, HERE);
+    lab.cross(BOB, THERE);
+    let events = lab.commit(ADA, HERE, id, &WALK);
+    lab.show(ADA, HERE, &events);
+    lab.acknowledge(ADA, id, HERE);
+    expect(&lab.finish(), &[("seen_ms_by_watchers.1.count", 1.0), ("seen_ms.max", 80.0), ("cross_ms.max", 50.0)]);
+}
+
+#[test]
+fn an_action_is_timed_from_when_it_first_fell_due() {
+    let mut lab = pair();
+    let (due, id) = (lab.now, ActionId(7));
+    lab.wait(500);
+    let now = lab.now;
+    lab.recorder(ADA).sent(now, due, &Request::Act { id, action: WALK, retry: false });
+    lab.answer(ADA, id, Outcome::Unknown);
+    lab.wait(2500);
+    lab.retry(ADA, id, &WALK);
+    let events = lab.commit(ADA, HERE, id, &WALK);
+    lab.broadcast(HERE, &events);
+    lab.acknowledge(ADA, id, HERE);
+    lab.act(BOB, &WALK);
+    let figures = [("seen_ms.max", 3000.0), ("actions.sent", 2.0), ("saved_within_1s", 0.5), ("stalled_players", 0.5)];
+    expect(&lab.finish(), &figures);
+}
+
+#[test]
+fn refused_and_unanswered_actions_are_infinitely_slow_and_breaches_and_probes_are_not_timed() {
+    let mut lab = pair();
+    lab.act(ADA, &WALK);
+    let (refused, breach) = (lab.send(ADA, &WALK), lab.send(ADA, &GATHER));
+    lab.answer(ADA, refused, Outcome::Refused { why: Refusal::Overloaded });
+    lab.answer(ADA, breach, Outcome::AgainstRules { why: Breach::Depleted });
+    lab.send(ADA, &WALK);
+    lab.send(BOB, &WALK);
+    lab.life([BOB], Life::Leaving);
+    let now = lab.now;
+    lab.recorder(ADA).probe(now, &Request::Act { id: ActionId(99), action: WALK, retry: false });
+    lab.recorder(ADA).unsent(now, &WALK);
+    lab.recorder(BOB).unsent(now, &WALK);
+    let report = lab.finish();
+    expect(
+        &report,
+        &[
+            ("actions.sent", 7.0),
+            ("actions.saved", 1.0),
+            ("actions.against_rules", 1.0),
+            ("actions.refused", 1.0),
+            ("actions.unanswered", 2.0),
+            ("actions.excused", 2.0),
+            ("seen_ms.count", 4.0),
+            ("seen_ms.p50", INF),
+            ("saved_within_1s", 0.4),
+            ("refusals.overloaded", 1.0),
+            ("breaches.depleted", 1.0),
+        ],
+    );
+    assert_eq!(report.json()["seen_ms"]["p50"], "inf");
+    assert!(!report.passed(), "a fifth of the actions were against the rules");
+    assert!(report.summary().ends_with("\nseen_p99_ms inf\n"));
+}
+
+#[test]
+fn a_newcomer_is_excused_for_ten_seconds_and_no_longer() {
+    let mut lab = Lab::new();
+    lab.life([ADA], Life::Started);
+    for _ in 0..2 {
+        lab.wait(6000);
+        let now = lab.now;
+        lab.recorder(ADA).unsent(now, &WALK);
+    }
+    lab.arrive(&rules::Avatar::new(key(ADA), ""), HERE, HERE);
+    lab.view(ADA, HERE);
+    let report = lab.finish();
+    expect(&report, &[("actions.excused", 1.0), ("actions.unanswered", 1.0)]);
+    // The nine hosts never join at all.
+    assert_eq!(report.json()["slowest"]["joins"][9]["ms"], 12_000.0);
+}
+
+#[test]
+fn the_warmup_is_not_timed_and_the_crowd_and_the_last_minute_are_timed_apart() {
+    let timed = Duration::from_secs(10)..Duration::from_secs(105);
+    let mut lab = Lab::with(driftmoor_judge::Setup { timed, ..Lab::setup() }, None);
+    lab.join(ADA, HERE);
+    lab.join(BOB, THERE);
+    lab.observe(Happening::Crowd { cell: THERE, lasts: Duration::from_secs(20) });
+    for second in [5, 15, 44, 46, 106] {
+        lab.wait(second * 1000 - lab.now.0 / 1000);
+        lab.act(ADA, &WALK);
+        lab.act(BOB, &WALK);
+    }
+    let report = lab.finish();
+    let counts = [("seen_ms.count", 6.0), ("crowd_seen_ms.count", 1.0), ("others_seen_ms.count", 5.0)];
+    expect(&report, &counts);
+    expect(&report, &[("final_seen_ms.count", 2.0)]);
+    let timeline = report.json()["timeline"].as_array().unwrap();
+    let saved: Vec<_> = timeline.iter().map(|step| step["actions"]["saved"].as_u64().unwrap()).collect();
+    assert_eq!(saved, [2, 0, 0, 4, 0, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn ticks_are_counted_over_each_ten_seconds_of_a_stay() {
+    let mut lab = Lab::new();
+    lab.join(ADA, HERE);
+    for _ in 0..39 {
+        lab.wait(500);
+        lab.show(ADA, HERE, &[]);
+    }
+    lab.wait(10_000);
+    expect(&lab.finish(), &[("ticks_per_s.count", 3.0), ("ticks_per_s.p50", 10.0), ("ticks_per_s.p01", 0.0)]);
+}
+
+#[test]
+fn uplinks_are_sampled_by_the_step_and_packets_by_the_peer() {
+    let mut lab = Lab::new();
+    for (second, bytes, packets) in [(10, 125_000, 100), (20, 1_125_000, 300)] {
+        let usage =
+            Usage { span: Duration::from_secs(10), bytes, packets, uplink_mbit: 1.0, cpu: None, memory_mb: None };
+        lab.recorder(0).usage(Time(second * 1_000_000), usage);
+    }
+    lab.wait(20_000);
+    expect(&lab.finish(), &[("uplink_share.p50", 0.1), ("uplink_share.max", 0.9), ("packets_per_s.max", 20.0)]);
+}
+
+#[test]
+fn an_expectation_fails_on_an_empty_distribution_and_the_simulator_passes_over_cpu() {
+    let at_most = |figure: &str, max| Expect { figure: figure.into(), min: None, max: Some(max) };
+    let expect = [("seen_ms.p99", 20.0), ("seen_ms.p99", 19.9), ("cross_ms.p99", 1e9), ("cpu_percent.p50", 1.0)];
+    let setup = driftmoor_judge::Setup { expect: expect.map(|(f, max)| at_most(f, max)).into(), ..Lab::setup() };
+    let mut lab = Lab::with(setup, None);
+    lab.join(ADA, HERE);
+    lab.act(ADA, &WALK);
+    let report = lab.finish();
+    let verdicts: Vec<_> = report.lines().iter().map(|line| line.verdict).collect();
+    assert_eq!(verdicts, [Verdict::Held, Verdict::Missed, Verdict::Missed, Verdict::PassedOver]);
+    assert!(!report.passed() && report.summary().ends_with("\nseen_p99_ms 20.0\n"));
+}
+
+#[test]
+fn only_numbers_of_the_report_can_be_expected() {
+    let known = ["seen_ms.p999", "frozen.cells_ever", "saved_within_1s", "violations.total", "memory_mb.p50"];
+    assert!(known.into_iter().all(is_figure));
+    assert!(!["seen_ms", "seen_ms.p98", "run.digest", ""].into_iter().any(is_figure));
+}

@@ -1,0 +1,222 @@
+//! Promise 3: every avatar and item is in exactly one place.
+
+use api::{Outbound, Outcome};
+use driftmoor_judge::Kind::*;
+use driftmoor_judge::{Happening, Life};
+use rules::{Action, Avatar, Effects, ItemId};
+use wire::{ActionId, CellId, Hash};
+
+use crate::lab::*;
+
+fn gather(lab: &mut Lab, peer: u8) -> ItemId {
+    lab.act(peer, &GATHER);
+    let cell = lab.watching[&peer];
+    lab.cell(cell).game.satchel(key(peer)).unwrap().items.last().unwrap().id
+}
+
+/// Puts `avatar` in the place of its player's present one, without an event.
+fn swap(lab: &mut Lab, cell: CellId, avatar: Avatar) {
+    let (game, out) = (&mut lab.cell(cell).game, &mut Effects::default());
+    game.depart(avatar.player(), cell, out);
+    game.arrive(avatar, cell, None, false, out);
+}
+
+fn log_off(lab: &mut Lab, peer: u8, cell: CellId) {
+    lab.life([peer], Life::Stopped);
+    let left = lab.change(cell, None, |game, out| game.set_present(key(peer), false, out));
+    lab.broadcast(cell, &left);
+}
+
+#[test]
+fn an_avatar_lands_with_what_it_departed_with() {
+    twins(&[Vanished], |lab, wrong| {
+        gather(lab, ADA);
+        let avatar = lab.depart(ADA, THERE);
+        lab.arrive(&if wrong { Avatar::new(key(ADA), "") } else { avatar }, HERE, THERE);
+        lab.view(ADA, THERE);
+    });
+}
+
+#[test]
+fn an_item_dropped_before_a_border_does_not_also_cross_it() {
+    twins(&[Duplicated], |lab, wrong| {
+        let item = gather(lab, ADA);
+        let early = lab.cell(HERE).game.clone().depart(key(ADA), THERE, &mut Effects::default()).unwrap();
+        lab.act(ADA, &Action::Drop { item });
+        let avatar = lab.depart(ADA, THERE);
+        lab.arrive(if wrong { &early } else { &avatar }, HERE, THERE);
+        lab.view(ADA, THERE);
+    });
+}
+
+#[test]
+fn an_item_in_two_places_is_caught_even_if_both_are_gone_by_the_end() {
+    twins(&[Duplicated], |lab, wrong| {
+        let (item, build) = (gather(lab, ADA), rules::Design::all().next().unwrap());
+        let build = Action::Build { design: build, at: None, inscription: Default::default() };
+        let early = lab.cell(HERE).game.clone().depart(key(ADA), THERE, &mut Effects::default()).unwrap();
+        lab.act(ADA, &Action::Drop { item });
+        lab.act(BOB, &Action::PickUp { item });
+        lab.act(BOB, &build);
+        let avatar = lab.depart(ADA, THERE);
+        lab.arrive(if wrong { &early } else { &avatar }, HERE, THERE);
+        lab.view(ADA, THERE);
+        if wrong {
+            lab.act(ADA, &build);
+        }
+    });
+}
+
+#[test]
+fn a_transfer_is_not_aborted_after_its_avatar_departed() {
+    twins(&[Duplicated], |lab, wrong| {
+        let avatar = lab.depart(ADA, THERE);
+        let lands = if wrong { HERE } else { THERE };
+        lab.arrive(&avatar, HERE, lands);
+        lab.view(ADA, lands);
+    });
+}
+
+#[test]
+fn an_avatar_is_not_in_two_cells_at_the_end() {
+    twins(&[Duplicated], |lab, wrong| {
+        log_off(lab, ADA, HERE);
+        if wrong {
+            lab.arrive(&Avatar::new(key(ADA), ""), HERE, THERE);
+        }
+    });
+}
+
+#[test]
+fn a_delivery_that_is_repeated_changes_nothing() {
+    twins(&[Duplicated], |lab, wrong| {
+        lab.join(CY, THERE);
+        gather(lab, ADA);
+        let avatar = lab.depart(ADA, THERE);
+        lab.arrive(&avatar, HERE, THERE);
+        lab.view(ADA, THERE);
+        lab.cross(ADA, HERE);
+        if wrong {
+            // The ghost leaves again, so that the final audit alone would miss it.
+            lab.arrive(&avatar, HERE, THERE);
+            let gone = lab.change(THERE, None, |game, out| _ = game.depart(key(ADA), CellId(3), out));
+            lab.broadcast(THERE, &gone);
+        }
+    });
+}
+
+#[test]
+fn an_avatar_that_departed_is_somewhere_unless_its_destination_is_frozen() {
+    twins(&[Vanished], |lab, wrong| {
+        lab.depart(ADA, THERE);
+        if !wrong {
+            let now = lab.now;
+            (0..5).for_each(|host| lab.recorder(host).replica_gone(now, THERE));
+        }
+    });
+}
+
+#[test]
+fn a_transfer_hangs_only_while_its_destination_is_frozen() {
+    twins(&[StuckTransfer], |lab, wrong| {
+        lab.depart(ADA, THERE);
+        lab.cell(HERE).outbound.push(Outbound { player: key(ADA), to: THERE, items: Vec::new() });
+        let now = lab.now;
+        (0..if wrong { 4 } else { 5 }).for_each(|host| lab.recorder(host).replica_gone(now, THERE));
+    });
+}
+
+#[test]
+fn a_player_finds_their_things_where_they_left_them() {
+    twins(&[Vanished], |lab, wrong| {
+        gather(lab, ADA);
+        log_off(lab, ADA, HERE);
+        if wrong {
+            swap(lab, HERE, Avatar::new(key(ADA), ""));
+        }
+        lab.wait(30_000);
+        lab.join(ADA, HERE);
+    });
+}
+
+#[test]
+fn an_action_that_nobody_saw_explains_only_what_it_could_have_done() {
+    twins(&[Duplicated], |lab, wrong| {
+        lab.life([BOB], Life::Stopped);
+        let id = lab.send(ADA, if wrong { &WALK } else { &GATHER });
+        lab.life([ADA], Life::Stopped);
+        lab.commit(ADA, HERE, id, &GATHER);
+    });
+}
+
+#[test]
+fn an_action_that_was_refused_explains_nothing() {
+    twins(&[Duplicated], |lab, wrong| {
+        let id = lab.send(ADA, &GATHER);
+        lab.answer(ADA, id, if wrong { Outcome::Refused { why: api::Refusal::NoMajority } } else { Outcome::Unknown });
+        lab.commit(ADA, HERE, id, &GATHER);
+    });
+}
+
+#[test]
+fn an_offer_may_be_taken_up_while_its_maker_is_not_looking() {
+    twins(&[Vanished], |lab, wrong| {
+        let (offered, kept) = (gather(lab, ADA), gather(lab, ADA));
+        lab.act(ADA, &Action::Offer { to: None, give: vec![offered], want: Vec::new() });
+        lab.life([ADA], Life::Stopped);
+        let from = lab.cell(HERE).game.slot_of(key(ADA)).unwrap();
+        let offer = lab.cell(HERE).game.view().figure(from).unwrap().offer.as_ref().unwrap().id;
+        lab.act(BOB, &Action::Accept { from, offer });
+        lab.life([BOB], Life::Stopped);
+        if wrong {
+            lab.commit(ADA, HERE, ActionId(0), &Action::Drop { item: kept });
+        }
+    });
+}
+
+#[test]
+fn a_new_avatar_is_empty_handed() {
+    twins(&[Duplicated], |lab, wrong| {
+        lab.life([CY], Life::Started);
+        lab.arrive(&Avatar::new(key(CY), ""), THERE, THERE);
+        lab.commit(CY, THERE, ActionId(0), if wrong { &GATHER } else { &WALK });
+        lab.view(CY, THERE);
+    });
+}
+
+#[test]
+fn an_item_on_the_ground_is_not_in_two_cells() {
+    twins(&[Duplicated], |lab, wrong| {
+        let item = gather(lab, ADA);
+        let copy = lab.cell(HERE).game.clone().depart(key(ADA), THERE, &mut Effects::default()).unwrap();
+        if wrong {
+            lab.arrive(&copy, HERE, THERE);
+            lab.commit(ADA, THERE, ActionId(0), &Action::Drop { item });
+            lab.change(THERE, None, |game, out| _ = game.depart(key(ADA), HERE, out));
+        }
+    });
+}
+
+#[test]
+fn a_cell_that_nobody_visits_keeps_its_pages() {
+    twins(&[Vanished], |lab, wrong| {
+        if wrong {
+            lab.cell(THERE).game.furnish(Vec::new(), None);
+        }
+    });
+}
+
+#[test]
+fn a_page_reads_back_as_it_was_written() {
+    twins(&[Vanished], |lab, wrong| {
+        lab.observe(Happening::PageRead { cell: THERE, hash: Hash::of(b"a page"), intact: !wrong });
+    });
+}
+
+#[test]
+fn a_cell_with_voters_to_spare_answers_its_audit() {
+    twins(&[Vanished], |lab, wrong| {
+        lab.life(0..if wrong { 3 } else { 4 }, Life::Stopped);
+        lab.observe(Happening::AuditFailed(THERE));
+    });
+}

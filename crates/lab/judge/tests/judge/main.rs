@@ -1,0 +1,8 @@
+//! Hand-made histories. Each that breaks a promise has a twin that differs in one step and breaks none.
+
+mod figures;
+mod history;
+mod items;
+mod lab;
+mod majority;
+mod random;

@@ -1,0 +1,219 @@
+//! Promise 4, and the record of hosts that it is judged by.
+
+use api::{Reply, Request, Staleness};
+use driftmoor_judge::Kind::*;
+use driftmoor_judge::{CutKind, Happening, Life};
+use peer::Note;
+use wire::Epoch;
+
+use crate::lab::*;
+
+fn mark_all(lab: &mut Lab) {
+    for peer in [ADA, BOB] {
+        lab.reply(peer, Reply::Stale { cell: HERE, why: Some(Staleness::NoMajority) });
+    }
+}
+
+fn cut(lab: &mut Lab, who: impl IntoIterator<Item = u8>, kind: CutKind) {
+    lab.observe(Happening::Cut { id: 1, who: who.into_iter().map(key).collect(), kind });
+}
+
+fn elect(lab: &mut Lab, peer: u8, epoch: u64, handover: bool) {
+    let now = lab.now;
+    lab.recorder(peer).note(now, Note::Elected { cell: HERE, epoch: Epoch(epoch), handover });
+}
+
+#[test]
+fn four_of_nine_save_nothing() {
+    for absence in [Life::Stopped, Life::Paused] {
+        twins(&[MinorityWrite], |lab, wrong| {
+            lab.life(0..if wrong { 5 } else { 4 }, absence);
+            mark_all(lab);
+            lab.wait(500);
+            lab.act(ADA, &WALK);
+        });
+    }
+}
+
+#[test]
+fn an_acknowledgment_may_be_in_flight_when_the_majority_dies() {
+    twins(&[MinorityWrite], |lab, wrong| {
+        let early = lab.send(ADA, &WALK);
+        lab.life(0..5, Life::Stopped);
+        mark_all(lab);
+        lab.wait(500);
+        let id = if wrong { lab.send(ADA, &WALK) } else { early };
+        lab.commit(ADA, HERE, id, &WALK);
+        lab.wait(500);
+        lab.acknowledge(ADA, id, HERE);
+    });
+}
+
+#[test]
+fn a_majority_is_of_the_voters_that_the_group_has_shrunk_to() {
+    twins(&[MinorityWrite], |lab, wrong| {
+        lab.holds(8, group(HERE, 5, if wrong { 0..9 } else { 4..9 }), true);
+        lab.holds(7, group(HERE, 3, 1..9), true);
+        lab.life(0..6, Life::Stopped);
+        mark_all(lab);
+        lab.wait(500);
+        lab.act(ADA, &WALK);
+    });
+}
+
+#[test]
+fn a_disk_may_show_a_smaller_group_a_moment_late_but_a_minority_may_not_shrink_itself() {
+    twins(&[MinorityWrite], |lab, wrong| {
+        lab.life(0..5, Life::Stopped);
+        mark_all(lab);
+        lab.wait(500);
+        lab.act(ADA, &WALK);
+        lab.wait(if wrong { 1600 } else { 300 });
+        lab.holds(8, group(HERE, 5, 2..9), true);
+    });
+}
+
+#[test]
+fn a_voter_with_an_empty_disk_is_no_part_of_a_majority() {
+    twins(&[MinorityWrite], |lab, wrong| {
+        lab.life(0..5, Life::Stopped);
+        mark_all(lab);
+        let now = lab.now;
+        lab.recorder(0).disk_replaced(now);
+        if !wrong {
+            lab.holds(0, group(HERE, 1, HOSTS), false);
+        }
+        lab.life([0], Life::Started);
+        lab.wait(500);
+        lab.act(ADA, &WALK);
+    });
+}
+
+#[test]
+fn the_small_side_of_a_partition_saves_nothing() {
+    for kind in [CutKind::Both, CutKind::OneWay] {
+        twins(&[MinorityWrite], |lab, wrong| {
+            cut(lab, (0..if wrong { 4 } else { 5 }).chain([ADA, BOB]), kind);
+            mark_all(lab);
+            lab.wait(500);
+            lab.act(ADA, &WALK);
+        });
+    }
+}
+
+#[test]
+fn a_subscription_is_marked_within_five_seconds_of_losing_its_majority() {
+    let losses: [fn(&mut Lab); 2] = [|lab| lab.life(0..5, Life::Stopped), |lab| cut(lab, 0..5, CutKind::Both)];
+    for lose in losses {
+        twins(&[UnmarkedStale], |lab, wrong| {
+            lose(lab);
+            lab.wait(if wrong { 5200 } else { 4900 });
+            mark_all(lab);
+        });
+    }
+}
+
+#[test]
+fn a_paused_subscriber_has_five_seconds_from_waking() {
+    twins(&[UnmarkedStale], |lab, wrong| {
+        lab.life([ADA, BOB], Life::Paused);
+        lab.life(0..5, Life::Stopped);
+        lab.wait(20_000);
+        lab.life([ADA, BOB], Life::Resumed);
+        lab.wait(if wrong { 5200 } else { 4900 });
+        mark_all(lab);
+    });
+}
+
+#[test]
+fn a_look_at_a_frozen_cell_is_marked() {
+    twins(&[UnmarkedStale], |lab, wrong| {
+        lab.life(0..5, Life::Stopped);
+        mark_all(lab);
+        lab.wait(6000);
+        lab.ask(ADA, Request::Look { tag: 1 });
+        let mut scene = lab.scene(ADA, HERE);
+        scene.stale = (!wrong).then_some(Staleness::NoMajority);
+        lab.reply(ADA, Reply::Look { tag: 1, scene });
+    });
+}
+
+#[test]
+fn frozen_cells_are_counted_whether_or_not_they_thaw() {
+    let mut lab = Lab::new();
+    lab.life(0..4, Life::Stopped);
+    lab.holds(4, group(HERE, 1, HOSTS), false);
+    lab.wait(3000);
+    assert!(lab.judge.is_frozen(HERE) && !lab.judge.is_frozen(THERE));
+    lab.holds(4, group(HERE, 1, HOSTS), true);
+    let now = lab.now;
+    lab.recorder(5).replica_gone(now, THERE);
+    let report = lab.finish();
+    assert_eq!((report.figure("frozen.cells_ever"), report.figure("frozen.cells_at_end")), (Some(2.0), Some(1.0)));
+}
+
+#[test]
+fn a_repair_lasts_until_the_recruit_votes_and_has_every_byte() {
+    let mut lab = Lab::new();
+    lab.life([9], Life::Started);
+    lab.wait(10);
+    lab.life([0], Life::Stopped);
+    lab.wait(2000);
+    lab.holds(9, group(HERE, 2, 1..9), true);
+    lab.wait(2000);
+    lab.holds(9, group(HERE, 3, 1..10), false);
+    lab.wait(4000);
+    lab.holds(9, group(HERE, 3, 1..10), true);
+    let now = lab.now;
+    lab.recorder(9).note(now, Note::Copied { cell: HERE, bytes: CELL_BYTES });
+    lab.wait(1000);
+    assert_eq!(lab.judge.voters(HERE).len(), 9);
+    assert!(lab.judge.voters(HERE).contains(&key(9)) && !lab.judge.voters(THERE).contains(&key(9)));
+    let report = lab.finish();
+    let repairs = report.json()["slowest"]["repairs"].as_array().unwrap();
+    let times: Vec<_> = repairs.iter().map(|repair| repair["ms"].to_string()).collect();
+    assert_eq!(times, ["\"inf\"", "\"inf\"", "\"inf\"", "8000.0"]);
+    assert_eq!(report.figure("copied_per_lost_byte"), Some(0.25));
+}
+
+#[test]
+fn an_election_is_needless_only_if_the_last_coordinator_could_have_gone_on() {
+    let needless = |before: fn(&mut Lab), handover| {
+        let mut lab = Lab::new();
+        elect(&mut lab, 0, 1, false);
+        lab.wait(20_000);
+        assert_eq!(lab.judge.coordinator(HERE), Some(key(0)));
+        before(&mut lab);
+        lab.wait(1000);
+        elect(&mut lab, 1, 2, handover);
+        lab.finish().figure("needless_elections") == Some(1.0)
+    };
+    assert!(needless(|_| {}, false));
+    assert!(!needless(|_| {}, true));
+    assert!(!needless(|lab| lab.life([0], Life::Stopped), false));
+    assert!(!needless(|lab| [Life::Paused, Life::Resumed].into_iter().for_each(|life| lab.life([0], life)), false));
+    fn deafen(lab: &mut Lab, reachable: fn(wire::PeerId, wire::PeerId) -> bool) {
+        cut(lab, [0], CutKind::Partial);
+        lab.reachable = reachable;
+    }
+    assert!(needless(|lab| deafen(lab, |from, _| !(1..5).any(|host| key(host) == from)), false));
+    assert!(!needless(|lab| deafen(lab, |from, _| !(1..6).any(|host| key(host) == from)), false));
+}
+
+#[test]
+fn a_failover_lasts_until_an_action_sent_after_it_began_is_saved() {
+    let mut lab = Lab::new();
+    elect(&mut lab, 0, 1, false);
+    lab.join(ADA, HERE);
+    let in_flight = lab.send(ADA, &WALK);
+    lab.wait(1000);
+    assert_eq!((lab.judge.coordinators(), lab.judge.players_in(HERE)), (vec![key(0)], vec![key(ADA)]));
+    lab.life([0], Life::Stopped);
+    lab.commit(ADA, HERE, in_flight, &WALK);
+    lab.acknowledge(ADA, in_flight, HERE);
+    lab.view(ADA, HERE);
+    lab.wait(1480);
+    lab.act(ADA, &WALK);
+    let report = lab.finish();
+    assert_eq!((report.figure("failover_ms.count"), report.figure("failover_ms.max")), (Some(1.0), Some(1500.0)));
+}
