@@ -2,6 +2,7 @@
 
 mod live;
 mod play;
+mod swarm;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -40,6 +41,8 @@ enum Command {
     },
     /// Run a scenario with one real `driftmoor` process for each peer, behind emulated home links
     Live(live::Live),
+    /// Try small worlds and faults drawn at random, and demand the promises and recovery of each
+    Swarm(swarm::Swarm),
     /// Judge a recorded run again
     Check {
         /// The folder that the run was given as --out
@@ -65,6 +68,7 @@ fn run(command: Command) -> anyhow::Result<bool> {
             simulate(&play, record)?
         }
         Command::Live(live) => return live.run(),
+        Command::Swarm(swarm) => return swarm.run(),
         Command::Check { dir } => judge::check(&dir).with_context(|| format!("cannot check {}", dir.display()))?,
     };
     print!("{}", report.summary());

@@ -25,7 +25,10 @@ impl Director {
         let population = self.population.clone();
         let scenario = population.scenario();
         let event = &scenario.events[index];
-        let occasion = Occasion(dice::hash(scenario.seed, event.kind.name(), &[index as u64, round]));
+        // Not keyed by its index, so that taking one event out of a file leaves the others' victims as they were.
+        let twin = |other: &&Event| other.at == event.at && other.kind.name() == event.kind.name();
+        let keys = [event.at.0.as_micros() as u64, scenario.events[..index].iter().filter(twin).count() as u64, round];
+        let occasion = Occasion(dice::hash(scenario.seed, event.kind.name(), &keys));
         let who = event.kind.who().map(|who| self.choose(who, occasion, groups)).unwrap_or_default();
         let end = self.end_of(event, self.now);
         if !matches!(event.kind, Kind::Crowd { .. }) {

@@ -131,4 +131,18 @@ impl Kind {
             | Self::Clock { who, .. } => Some(who),
         }
     }
+
+    pub fn who_mut(&mut self) -> Option<&mut Who> {
+        match self {
+            Self::Login { .. } | Self::Crowd { .. } => None,
+            Self::Logoff { who, .. }
+            | Self::Crash { who, .. }
+            | Self::Pause { who }
+            | Self::Partition { who, .. }
+            | Self::Flaky { who, .. }
+            | Self::Degrade { who, .. }
+            | Self::DiskFull { who }
+            | Self::Clock { who, .. } => Some(who),
+        }
+    }
 }

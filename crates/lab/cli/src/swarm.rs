@@ -1,0 +1,89 @@
+//! `driftmoor-lab swarm`.
+
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use indicatif::{ProgressBar, ProgressStyle};
+use peer::Rare;
+use stage::{Overrides, Scenario};
+use swarm::Findings;
+use wire::Planted;
+
+/// A swarm of this many runs must reach every rare path.
+const ENOUGH_RUNS: u64 = 300;
+
+#[derive(clap::Args)]
+pub struct Swarm {
+    /// How many worlds to draw
+    #[arg(long, value_name = "N", required_unless_present = "replay")]
+    runs: Option<u64>,
+    /// The first run's seed. The others follow it
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    seed: u64,
+    /// Do not stop at the first failure: list them all, and shrink none
+    #[arg(long)]
+    keep_going: bool,
+    /// Instead, put this one scenario to the swarm's test
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["runs", "keep_going"])]
+    replay: Option<PathBuf>,
+    /// Only print the scenarios that the seeds stand for
+    #[arg(long, requires = "runs")]
+    print: bool,
+}
+
+impl Swarm {
+    /// Says whether every run passed.
+    pub fn run(&self) -> anyhow::Result<bool> {
+        if let Some(file) = &self.replay {
+            let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+            let failure = swarm::trial(&Scenario::parse(&text, Overrides::default())?, Planted::default()).failure;
+            println!("{}", failure.as_ref().map_or("passed".into(), ToString::to_string));
+            return Ok(failure.is_none());
+        }
+        let seeds = self.seed..self.seed.saturating_add(self.runs.unwrap_or(0));
+        if self.print {
+            seeds.for_each(|seed| println!("{}", swarm::draw(seed).to_toml()));
+            return Ok(true);
+        }
+        let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} runs, {msg} failed, {eta} left")?;
+        let bar = ProgressBar::new(seeds.end - seeds.start).with_style(style);
+        let findings = swarm::swarm(seeds, Planted::default(), |findings| {
+            bar.set_position(findings.runs);
+            bar.set_message(findings.failures.len().to_string());
+            if findings.failures.is_empty() || self.keep_going {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        });
+        bar.finish_and_clear();
+        Ok(self.tell(&findings, bar.elapsed().as_secs_f64()))
+    }
+
+    fn tell(&self, findings: &Findings, wall_s: f64) -> bool {
+        let Findings { runs, beyond_help, rare, failures } = findings;
+        println!("{:28} runs that reached it", "rare path");
+        for path in Rare::ALL {
+            println!("{:28} {}", format!("{path:?}"), rare.get(&path).unwrap_or(&0));
+        }
+        println!("\n{runs} runs in {wall_s:.0} s, {} failed.", failures.len());
+        println!("In {beyond_help}, a cell lost so many voters for good that only the promises were demanded.");
+        for (seed, failure) in failures {
+            println!("\nseed {seed}: {failure}");
+        }
+        if let Some((seed, failure)) = failures.first_key_value().filter(|_| !self.keep_going) {
+            println!("\nTo run the first again: driftmoor-lab swarm --runs 1 --seed {seed}\nShrinking it...");
+            let (scenario, failure) = swarm::shrink(&swarm::draw(*seed), failure, Planted::default());
+            println!(
+                "\n{failure}\n\nSave this, and run it with `driftmoor-lab swarm --replay FILE`:\n\n{}",
+                scenario.to_toml()
+            );
+        }
+        let unreached = if *runs >= ENOUGH_RUNS { findings.never_reached() } else { Vec::new() };
+        if !unreached.is_empty() {
+            println!("\nNo run reached {unreached:?}, so nothing tests that.");
+        }
+        failures.is_empty() && unreached.is_empty()
+    }
+}

@@ -1,0 +1,193 @@
+//! A scenario for each seed.
+//!
+//! The faults stay within what is promised in one respect: at most one disk in a run goes back in time, be it from an
+//! old backup or by a torn log. All else is allowed, even what freezes a cell for good, which must still break no
+//! promise. Changing a draw here changes what every seed means, so the failures that the tests keep are scenarios.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use stage::scenario::{
+    Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Mix, Offset, Pool, Session, Span, Start, Who,
+};
+use stage::{Scenario, dice};
+use wire::Rng;
+
+const FAULTS: RangeInclusive<usize> = 3..=7;
+
+#[derive(Clone, Copy)]
+enum Sort {
+    Crash,
+    Reboot,
+    Wipe,
+    Rollback,
+    Pause,
+    Partition,
+    Flaky,
+    Degrade,
+    DiskFull,
+    Clock,
+    Logoff,
+    Login,
+    Crowd,
+}
+
+/// Those that most often find something come twice.
+const SORTS: [Sort; 17] = {
+    use Sort::*;
+    [
+        Crash, Crash, Reboot, Reboot, Wipe, Rollback, Rollback, Pause, Partition, Partition, Flaky, Degrade, DiskFull,
+        Clock, Logoff, Login, Crowd,
+    ]
+};
+
+pub fn draw(seed: u64) -> Scenario {
+    let mut dice = Dice(dice::rng(seed, "swarm", &[]));
+    let mut scenario = dice.world(seed);
+    let sorts: Vec<_> = (0..dice.0.usize(2..=5)).map(|_| dice.one_of(&SORTS)).collect();
+    let (faults, mut rolled_back) = (dice.0.usize(FAULTS), false);
+    // Faults that begin close together meet in ways that faults far apart never do.
+    let climax_ms = dice.0.u64(5_000..40_000);
+    while scenario.events.iter().filter(|event| event.kind.who().is_some()).count() < faults {
+        let sort = match dice.one_of(&sorts) {
+            Sort::Rollback if std::mem::replace(&mut rolled_back, true) => Sort::Partition,
+            Sort::Login | Sort::Crowd if scenario.events.iter().any(|event| event.kind.who().is_none()) => Sort::Crash,
+            sort => sort,
+        };
+        let at_ms = if dice.0.bool() { climax_ms + dice.0.u64(..4_000) } else { dice.0.u64(..50_000) };
+        let event = dice.event(sort, at_ms, scenario.cells());
+        scenario.events.push(event);
+    }
+    scenario.events.sort_by_key(|event| event.at);
+    scenario
+}
+
+struct Dice(Rng);
+
+impl Dice {
+    fn one_of<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.0.usize(..choices.len())].clone()
+    }
+
+    fn maybe(&mut self, choices: &[f64]) -> Option<f64> {
+        self.0.bool().then(|| self.one_of(choices))
+    }
+
+    /// A length of time, as likely to be in one octave of the range as in another.
+    fn span(&mut self, ms: RangeInclusive<u64>) -> Span {
+        let (least, most) = (*ms.start() as f64, *ms.end() as f64);
+        Span(Duration::from_millis((least * (most / least).powf(self.0.f64())) as u64))
+    }
+
+    fn world(&mut self, seed: u64) -> Scenario {
+        let mut scenario =
+            Scenario { about: format!("Drawn by the swarm from seed {seed}"), seed, ..Scenario::default() };
+        let Scenario { warmup, duration, settle, world, peers, network, churn, players, .. } = &mut scenario;
+        (*warmup, *duration, *settle) = (Span::secs(2), Span::secs(60), Span::secs(20));
+        let most_peers = self.one_of(&[14, 20, 30]);
+        peers.online = self.0.u32(12..=most_peers);
+        peers.fsync_ms = vec![(0.7, self.one_of(&[1.0, 3.0])), (0.3, self.one_of(&[3.0, 25.0, 80.0]))];
+        world.cells_per_peer = self.one_of(&[0.17, 0.25, 0.5, 1.0]);
+        (world.cell_kb, world.view_kb) = (self.one_of(&[10.0, 100.0, 400.0]), self.one_of(&[0.0, 2.0, 16.0]));
+        (network.loss, network.jitter_ms) = (self.one_of(&[0.0, 0.001, 0.01]), self.one_of(&[0.5, 2.0, 10.0]));
+        network.regions[0].radius_ms = self.one_of(&[5.0, 20.0, 50.0]);
+        (players.actions_per_s, players.zipf) = (self.one_of(&[0.2, 1.0, 2.0]), self.one_of(&[0.0, 0.7, 1.5]));
+        let cross = self.one_of(&[0.1, 0.2, 0.5]);
+        players.mix = Mix { walk: 0.1, gather: 0.25, craft: 0.1, build: 0.05, trade: 0.2, say: 0.1, cross };
+        churn.median_session = Session::Endless;
+        match self.0.u8(..6) {
+            0 => (world.start, *warmup) = (Start::Founded, self.span(6_000..=30_000)),
+            1 | 2 => {
+                churn.median_session = Session::Median(self.span(120_000..=600_000).0);
+                (churn.returning, churn.min_offline) = (self.one_of(&[0.0, 0.9]), Span::secs(5));
+            }
+            _ => {}
+        }
+        scenario
+    }
+
+    /// Any number of peers, up to all of them.
+    fn many(&mut self, cells: u32) -> Who {
+        let cell = Some(CellChoice::Popular(self.0.u32(1..=cells.min(2))));
+        let (of, cell, amount) = match self.0.u8(..8) {
+            0 => (Pool::Coordinators, cell, Amount::Count(1)),
+            1 => (Pool::Coordinators, None, Amount::Share(self.one_of(&[0.5, 1.0]))),
+            2 => (Pool::Hosts, cell, Amount::Minority),
+            3 => (Pool::Hosts, cell, Amount::Majority),
+            4 => (Pool::Followers, cell, self.one_of(&[Amount::Minority, Amount::Majority, Amount::Share(1.0)])),
+            5 => (Pool::Peers, None, Amount::Count(self.0.u32(1..=3))),
+            _ => (Pool::Peers, None, Amount::Share(self.one_of(&[0.2, 0.35, 0.5, 0.7, 1.0]))),
+        };
+        Who { of, cell, amount }
+    }
+
+    fn few(&mut self, most: u32) -> Who {
+        let of = self.one_of(&[Pool::Peers, Pool::Coordinators, Pool::Oldest]);
+        Who { of, cell: None, amount: Amount::Count(self.0.u32(1..=most)) }
+    }
+
+    fn event(&mut self, sort: Sort, at_ms: u64, cells: u32) -> Event {
+        let who = self.many(cells);
+        let kind = match sort {
+            Sort::Crash => Kind::Crash { who, disk: DiskFate::Kept },
+            Sort::Reboot => Kind::Crash { who, disk: DiskFate::UnsyncedLost },
+            Sort::Wipe => Kind::Crash { who: self.few(2), disk: DiskFate::Empty },
+            Sort::Rollback => Kind::Crash { who: self.few(1), disk: self.one_of(&[DiskFate::Old, DiskFate::Corrupt]) },
+            Sort::Pause => Kind::Pause { who },
+            Sort::Partition => Kind::Partition {
+                who,
+                direction: self.one_of(&[Direction::Both, Direction::Both, Direction::In, Direction::Out]),
+                links: self.one_of(&[1.0, 1.0, 0.9, 0.5]),
+            },
+            Sort::Flaky => Kind::Flaky { who, links: self.one_of(&[0.2, 0.5, 0.9]) },
+            Sort::Degrade => Kind::Degrade { who, to: self.degradation() },
+            Sort::DiskFull => Kind::DiskFull { who },
+            Sort::Clock => Kind::Clock {
+                who,
+                offset: Offset { micros: self.0.i64(-3600..3600) * 1_000_000 },
+                rate: self.one_of(&[0.1, 0.5, 0.9, 1.1, 2.0, 5.0]),
+            },
+            Sort::Logoff => Kind::Logoff { who: self.few(3), over: self.span(10..=10_000), silent: Some(0.5) },
+            Sort::Login => Kind::Login { share: self.one_of(&[0.1, 0.5]), over: self.span(10..=10_000) },
+            Sort::Crowd => Kind::Crowd {
+                players: self.0.u32(6..=30),
+                over: self.span(10..=10_000),
+                actions_per_s: None,
+                host_uplink_mbit: self.maybe(&[1.0, 2.0]),
+            },
+        };
+        let lasts = self.span(100..=30_000);
+        let once = matches!(sort, Sort::Wipe | Sort::Rollback | Sort::Logoff | Sort::Login | Sort::Crowd);
+        let every = (!once && self.0.u8(..3) == 0).then(|| Span(lasts.0 + self.span(1_000..=15_000).0));
+        Event { at: Span(Duration::from_millis(at_ms)), lasts: Some(lasts), every, until: None, kind }
+    }
+
+    fn degradation(&mut self) -> Degradation {
+        Degradation {
+            uplink_mbit: self.maybe(&[0.1, 0.5, 2.0]),
+            delay_ms: self.maybe(&[50.0, 300.0, 1500.0]),
+            fsync_ms: self.maybe(&[100.0, 700.0, 5000.0]),
+            loss: self.maybe(&[0.05, 0.2, 0.5]),
+            duplicate: Some(0.1),
+            reorder: self.maybe(&[0.1, 0.5]),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stage::Overrides;
+
+    use super::*;
+
+    #[test]
+    fn every_draw_is_a_sound_file_with_12_peers_a_minute_three_faults_and_borders_to_cross() {
+        for scenario in (0..2000).map(draw) {
+            assert_eq!(Scenario::parse(&scenario.to_toml(), Overrides::default()).as_ref(), Ok(&scenario));
+            let count = |test: fn(&Kind) -> bool| scenario.events.iter().filter(|event| test(&event.kind)).count();
+            assert!(scenario.peers.online >= 12 && scenario.duration >= Span::secs(60));
+            assert!(count(|kind| kind.who().is_some()) >= 3 && scenario.cells() >= 2);
+            assert!(count(|kind| matches!(kind, Kind::Crash { disk: DiskFate::Old | DiskFate::Corrupt, .. })) <= 1);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Looks for the fault that nobody thought of.
+//!
+//! Each seed [`draw`]s a small world, a workload and a mix of faults, as an ordinary scenario. A [`trial`] plays it,
+//! heals the faults, and demands both the promises and recovery. A scenario that fails is [`shrink`]ed to one that a
+//! person can read.
+//!
+//! Each run leaves out most kinds of fault, so that those it has come thick and fast: a mix of everything spends its
+//! time in a world too broken to do anything interesting.
+
+mod draw;
+mod shrink;
+mod trial;
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Mutex;
+
+pub use draw::draw;
+use peer::Rare;
+pub use shrink::shrink;
+pub use trial::{Failure, Trial, trial};
+use wire::Planted;
+
+/// What a swarm found.
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub runs: u64,
+    /// Runs in which so many voters left for good that recovery is not promised.
+    pub beyond_help: u64,
+    /// How many runs reached each path.
+    pub rare: BTreeMap<Rare, u64>,
+    /// By seed.
+    pub failures: BTreeMap<u64, Failure>,
+}
+
+impl Findings {
+    pub fn never_reached(&self) -> Vec<Rare> {
+        Rare::ALL.into_iter().filter(|path| !self.rare.contains_key(path)).collect()
+    }
+
+    fn add(&mut self, seed: u64, trial: Trial) {
+        self.runs += 1;
+        self.beyond_help += u64::from(trial.beyond_help);
+        trial.rare.into_iter().for_each(|path| *self.rare.entry(path).or_default() += 1);
+        self.failures.extend(trial.failure.map(|failure| (seed, failure)));
+    }
+}
+
+/// Tries these seeds on all cores. `watch` is shown the findings after each run, and may call the rest off.
+pub fn swarm(
+    seeds: impl Iterator<Item = u64> + Send,
+    planted: Planted,
+    watch: impl Fn(&Findings) -> ControlFlow<()> + Sync,
+) -> Findings {
+    let findings = Mutex::new(Findings::default());
+    on_all_cores(seeds, |seed| {
+        let trial = trial(&draw(seed), planted);
+        let mut findings = findings.lock().expect("no panic");
+        findings.add(seed, trial);
+        watch(&findings)
+    });
+    findings.into_inner().expect("no panic")
+}
+
+/// Starts the jobs in order, until one of them breaks. Each has a core to itself: a small world gains nothing from more.
+fn on_all_cores<T>(jobs: impl Iterator<Item = T> + Send, work: impl Fn(T) -> ControlFlow<()> + Sync) {
+    let jobs = Mutex::new(Some(jobs));
+    let next = || jobs.lock().expect("no panic").as_mut()?.next();
+    let worker = || {
+        while let Some(job) = next() {
+            if work(job).is_break() {
+                *jobs.lock().expect("no panic") = None;
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..rayon::current_num_threads() {
+            scope.spawn(|| rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread").install(worker));
+        }
+    });
+}

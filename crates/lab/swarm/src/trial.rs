@@ -1,0 +1,156 @@
+//! One run, and what is demanded of it.
+
+use std::cell::RefCell;
+use std::fmt;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::time::Duration;
+
+use api::Outcome;
+use judge::{Mode, Report, Violation};
+use peer::genesis::GROUP_SIZE;
+use peer::{Rare, stored};
+use rules::Action;
+use sim::{Options, Sim};
+use stage::{PeerNo, Scenario, judging};
+use wire::{CellId, MemberId, Planted};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// After the scenario's own settling, every group must be whole and every player in play within this many seconds.
+const RECOVERY_S: u32 = 70;
+/// The client API promises an answer within about ten seconds.
+const ANSWER: Duration = Duration::from_secs(15);
+/// For the last actions to reach every voter's disk before the audit.
+const REST: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug)]
+pub enum Failure {
+    /// The first of them.
+    Violation(Violation),
+    NoRecovery(String),
+    Panic(String),
+}
+
+impl Failure {
+    /// Failures with one name are taken to have one cause.
+    pub fn name(&self) -> String {
+        match self {
+            Self::Violation(violation) => violation.kind.to_string(),
+            Self::NoRecovery(_) => "no_recovery".into(),
+            Self::Panic(_) => "panic".into(),
+        }
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Violation(violation) => violation.fmt(f),
+            Self::NoRecovery(why) | Self::Panic(why) => write!(f, "{}: {why}", self.name()),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Trial {
+    pub failure: Option<Failure>,
+    /// A cell lost so many voters for good that recovery was not demanded.
+    pub beyond_help: bool,
+    pub rare: Vec<Rare>,
+}
+
+thread_local! {
+    static PLAYING: RefCell<String> = const { RefCell::new(String::new()) };
+}
+
+pub fn trial(scenario: &Scenario, planted: Planted) -> Trial {
+    name_the_scenario_on_a_panic();
+    PLAYING.set(scenario.about.clone());
+    let trial = panic::catch_unwind(AssertUnwindSafe(|| play(scenario, planted))).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Trial { failure: Some(Failure::Panic(message.unwrap_or_default().into())), ..Trial::default() }
+    });
+    PLAYING.take();
+    trial
+}
+
+/// A release build aborts at a panic, so this may be all that is learned of it.
+fn name_the_scenario_on_a_panic() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            PLAYING.with_borrow(|about| (!about.is_empty()).then(|| eprintln!("A panic in this scenario: {about}.")));
+            report(panic);
+        }));
+    });
+}
+
+fn play(scenario: &Scenario, planted: Planted) -> Trial {
+    let setup = judging::setup(scenario, "swarm", Mode::Sim, String::new());
+    let mut sim = Sim::new(scenario, setup, Options { planted, ..Options::default() }).expect("nothing is recorded");
+    sim.play(|_| {});
+    let recovered = recover(&mut sim);
+    let beyond_help = recovered.is_err() && cells(&sim).any(|cell| is_beyond_help(&sim, cell));
+    sim.run_for(REST);
+    let report = sim.finish().expect("nothing is recorded");
+    let violation = report.violations().first().cloned().map(Failure::Violation);
+    let failure = violation.or(recovered.err().filter(|_| !beyond_help).map(Failure::NoRecovery));
+    Trial { failure, beyond_help, rare: Rare::ALL.into_iter().filter(|path| was_reached(&report, *path)).collect() }
+}
+
+fn was_reached(report: &Report, path: Rare) -> bool {
+    let name = serde_json::to_value(path).expect("a path is a word");
+    report.figure(&format!("rare_paths.{}", name.as_str().unwrap_or_default())).is_some_and(|count| count > 0.0)
+}
+
+fn recover(sim: &mut Sim) -> Result<(), String> {
+    let running: Vec<_> = sim.peers().filter(|peer| sim.is_running(*peer)).collect();
+    for _ in 0..RECOVERY_S {
+        if is_mended(sim, &running).is_err() {
+            sim.run_for(SECOND);
+        }
+    }
+    is_mended(sim, &running)?;
+    running.iter().for_each(|peer| sim.listen_to(*peer));
+    let say = |peer: &PeerNo| (*peer, sim.send(*peer, Action::Say { text: "all is well".into() }));
+    let said: Vec<_> = running.iter().map(say).collect();
+    let unsaved =
+        |sim: &Sim| said.iter().find(|(peer, id)| !matches!(sim.outcome(*peer, *id), Some(Outcome::Saved { .. })));
+    _ = sim.run_until(ANSWER, |sim| unsaved(sim).is_none());
+    match unsaved(sim) {
+        Some((peer, id)) => Err(format!("{peer}'s last action ended as {:?}", sim.outcome(*peer, *id))),
+        None => Ok(()),
+    }
+}
+
+fn is_mended(sim: &Sim, running: &[PeerNo]) -> Result<(), String> {
+    for cell in cells(sim) {
+        let (voters, serving) = (sim.voters(cell), serving(sim, cell));
+        if serving < voters.len().max(GROUP_SIZE.min(running.len())) {
+            return Err(format!("cell {cell} has only {serving} voters that run with its data, of {voters:?}"));
+        }
+    }
+    running.iter().find(|peer| !sim.is_in_play(**peer)).map_or(Ok(()), |peer| Err(format!("{peer} is not in play")))
+}
+
+/// Those that have been born.
+fn cells(sim: &Sim) -> impl Iterator<Item = CellId> {
+    (0..sim.population().world().cells).map(CellId).filter(|cell| !sim.voters(*cell).is_empty())
+}
+
+/// How many of a cell's voters are running with the replica that they were elected with.
+fn serving(sim: &Sim, cell: CellId) -> usize {
+    let votes = |(member, group): (MemberId, stored::Group)| group.voters.iter().any(|(voter, _)| *voter == member);
+    let holds = |voter: &PeerNo| {
+        sim.shelf(*voter, cell).iter().filter_map(|(key, value)| stored::group(*key, value)).any(votes)
+    };
+    sim.voters(cell).into_iter().filter(|voter| sim.is_running(*voter)).filter(holds).count()
+}
+
+/// Whether so many of its voters are gone for good that the rest are a bare majority or less. After a reboot even a
+/// bare majority rightly waits.
+fn is_beyond_help(sim: &Sim, cell: CellId) -> bool {
+    let (voters, serving) = (sim.voters(cell).len(), serving(sim, cell));
+    serving < voters && serving <= voters / 2 + 1
+}
