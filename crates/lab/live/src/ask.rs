@@ -86,6 +86,10 @@ impl Auditors {
         let mut found = vec![Happening::Audited(audit)];
         for hash in hashes {
             let reply = self.ask(turn, Request::Read { tag: 0, cell, hash }).await;
+            if reply.is_none() && Instant::now() >= self.deadline && found.len() > 1 {
+                // Pages were coming, but the cell is too large to read in the time. The report says how many were.
+                break;
+            }
             let intact = matches!(reply, Some(Reply::Read { data, .. }) if Hash::of(&data.0) == hash);
             found.push(Happening::PageRead { cell, hash, intact });
         }

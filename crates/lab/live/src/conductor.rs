@@ -15,6 +15,7 @@ use store::Seed;
 use wire::{Contact, Invite, Map, PeerId, Time};
 
 use crate::machine::{Computer, Places, Scratch, Syncs};
+use crate::machines::GroupsHere;
 use crate::seat::{Seat, Venue};
 use crate::{ask, seed};
 
@@ -75,7 +76,11 @@ impl<'a> Conductor<'a> {
         if now - self.fed_at > FRESH_ENOUGH {
             self.feed()?;
         }
-        let orders = self.director.advance(now, &JudgedGroups { judge: &self.judge, numbers: &self.numbers });
+        let (judged, venue) = (JudgedGroups { judge: &self.judge, numbers: &self.numbers }, &**self.venue);
+        let orders = match venue.network.plan().machines() {
+            1 => self.director.advance(now, &judged),
+            _ => self.director.advance(now, &GroupsHere { judged, venue }),
+        };
         // A power cut strikes everybody at once, however long it then takes to see to their disks.
         for order in &orders {
             if let Order::Crash { peer, .. } = order {
@@ -190,7 +195,7 @@ impl<'a> Conductor<'a> {
         let population = &self.venue.population;
         let luck = dice::hash(population.scenario().seed, "inviter", &[newcomer.0.into()]);
         let mut seats = self.venue.all_seats();
-        seats.retain(|seat| seat.is_running() && seat.desk.can_act());
+        seats.retain(|seat| seat.is_running() && seat.desk.cell().is_some());
         seats.sort_by_key(|seat| (seat.no != chosen, dice::mix(luck, seat.no.0.into())));
         let ask = |seat: &Arc<Seat>| self.venue.runtime.block_on(ask::invite(&seat.places.folder));
         seats.iter().take(INVITERS).find_map(ask).unwrap_or_else(|| {
@@ -202,9 +207,9 @@ impl<'a> Conductor<'a> {
     }
 
     fn vanish(&mut self, peer: PeerNo) -> Result<()> {
+        self.silence(peer, Life::Stopped);
         let Some(seat) = self.venue.seat(peer) else { return Ok(()) };
         seat.desk.play(|player, _, _| player.stop());
-        self.silence(peer, Life::Stopped);
         if self.venue.population.scenario().churn.returning == 0.0 {
             self.gone.push(peer);
         }
@@ -223,13 +228,18 @@ impl<'a> Conductor<'a> {
 
     /// Stops or pauses a peer. If it was running, another player of each cell that it coordinated begins to probe.
     fn silence(&self, peer: PeerNo, life: Life) {
-        let Some(seat) = self.venue.seat(peer) else { return };
-        let was_running = seat.is_running();
-        seat.strike(life);
-        let (Self { judge, numbers, .. }, id) = (self, self.venue.population.identity(peer).id());
-        for cell in judge.coordinated_by(id).into_iter().filter(|_| was_running) {
-            let mut players = judge.players_in(cell).into_iter().filter_map(|id| self.venue.seat(*numbers.get(&id)?));
-            if let Some(prober) = players.find(|seat| seat.is_running()) {
+        let (Self { judge, numbers, venue, .. }, id) = (self, self.venue.population.identity(peer).id());
+        let was_running = venue.seat(peer).is_none_or(|seat| seat.is_running());
+        self.at(peer, |seat| seat.strike(life));
+        if !was_running {
+            return;
+        }
+        if venue.network.plan().machines() > 1 {
+            return venue.all_seats().iter().for_each(|seat| seat.desk.suspect(id));
+        }
+        for cell in judge.coordinated_by(id) {
+            let mut players = judge.players_in(cell).into_iter().filter_map(|id| venue.seat(*numbers.get(&id)?));
+            if let Some(prober) = players.find(|seat| seat.is_running() && seat.desk.cell() == Some(cell)) {
                 prober.desk.play(|player, now, _| player.probe(now));
             }
         }

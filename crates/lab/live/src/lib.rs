@@ -17,6 +17,7 @@ mod ask;
 mod clock;
 mod conductor;
 mod machine;
+mod machines;
 pub mod net;
 mod run;
 mod seat;

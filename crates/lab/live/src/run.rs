@@ -17,7 +17,7 @@ use crate::conductor::Conductor;
 use crate::machine::{Computer, Places, Scratch};
 use crate::net::{Network, Plan, Ports};
 use crate::seat::{PeerLog, Seat, Venue, launch};
-use crate::{Clock, Ending, Options, seed, show};
+use crate::{Clock, Ending, Options, machines, seed, show};
 
 /// A process loads the shim before it does anything else, so this is only for a machine on its knees.
 const LOADING_TIME: Duration = Duration::from_secs(60);
@@ -30,6 +30,9 @@ const PEERS_A_THREAD: usize = 100;
 pub fn run(population: &Population, mut judge: Judge, options: &Options, progress: impl FnMut(Time)) -> Result<Ending> {
     let (scenario, began) = (population.scenario(), Instant::now());
     ensure!(scenario.world.start == Start::Seeded, "a live run cannot found its world; run this scenario with `sim`");
+    if options.hosts.len() > 1 {
+        machines::check(scenario)?;
+    }
     let binary = &options.binary;
     ensure!(binary.is_file(), "there is no {}. Build it with `cargo build --release`", binary.display());
     let most_files = getrlimit(Resource::Nofile).maximum;

@@ -8,11 +8,13 @@ use api::{Reply, Request};
 use client::{Address, Connection};
 use judge::{Life, Recorder};
 use parking_lot::Mutex;
-use stage::{Move, PeerNo, Player, Population};
+use stage::{Move, PeerNo, Player};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout_at};
-use wire::{PeerId, Time};
+use wire::{CellId, PeerId, Time};
 
+use super::Venue;
+use super::hearsay::Hearsay;
 use crate::Clock;
 
 /// How often a client knocks at a peer that does not answer yet. It is the error in `join_ms`.
@@ -29,8 +31,11 @@ pub struct Desk {
 }
 
 struct State {
+    id: PeerId,
     player: Player,
     recorder: Recorder,
+    /// Kept only if the run has other machines.
+    hearsay: Option<Hearsay>,
     /// Changes when the process ends, so that nothing more is heard from it.
     run: Run,
     line: Option<mpsc::Sender<Request>>,
@@ -42,9 +47,12 @@ struct State {
 pub struct Run(u64);
 
 impl Desk {
-    pub fn new(population: &Population, peer: PeerNo, id: PeerId, clock: Clock) -> Self {
+    pub fn new(venue: &Venue, peer: PeerNo) -> Self {
+        let (population, clock) = (&venue.population, venue.clock);
+        let id = population.identity(peer).id();
+        let hearsay = (venue.network.plan().machines() > 1).then(Hearsay::default);
         let (player, recorder) = (Player::new(population, peer, id), Recorder::new(id));
-        let state = State { player, recorder, run: Run(0), line: None, alarm: Time::NEVER };
+        let state = State { id, player, recorder, hearsay, run: Run(0), line: None, alarm: Time::NEVER };
         Self { clock, state: Mutex::new(state), bell: Notify::new() }
     }
 
@@ -58,8 +66,19 @@ impl Desk {
         self.turn(&mut self.state.lock(), |state, now, moves| act(&mut state.player, now, moves));
     }
 
-    pub fn can_act(&self) -> bool {
-        self.state.lock().player.can_act()
+    /// Where the player is, if they can act.
+    pub fn cell(&self) -> Option<CellId> {
+        let player = &self.state.lock().player;
+        player.sight().filter(|_| player.can_act()).map(|sight| sight.position.cell)
+    }
+
+    /// A peer has fallen silent, perhaps on another machine. Probes if it is said to coordinate this player's cell.
+    pub fn suspect(&self, silent: PeerId) {
+        self.turn(&mut self.state.lock(), |State { id, player, hearsay, .. }, now, _| {
+            if hearsay.as_ref().zip(player.sight()).is_some_and(|(said, sight)| said.should_probe(*id, sight, silent)) {
+                player.probe(now);
+            }
+        });
     }
 
     pub fn process_started(&self) -> Run {
@@ -143,8 +162,13 @@ impl Desk {
 
 impl State {
     fn hear(&mut self, now: Time, reply: &Reply, moves: &mut Vec<Move>) {
-        self.recorder.got(now, reply);
-        self.player.hear(now, reply, moves);
+        if !Hearsay::asked_for(reply) {
+            self.recorder.got(now, reply);
+            self.player.hear(now, reply, moves);
+        }
+        if let Some(request) = self.hearsay.as_mut().and_then(|said| said.hear(self.id, self.player.sight(), reply)) {
+            self.send(request);
+        }
     }
 
     fn make(&mut self, now: Time, next: Move) {
@@ -159,6 +183,10 @@ impl State {
                 request
             }
         };
+        self.send(request);
+    }
+
+    fn send(&self, request: Request) {
         if let Some(line) = &self.line {
             let _ = line.try_send(request);
         }

@@ -1,6 +1,7 @@
 //! One peer as the lab holds it: a computer, the player at it, and what is seen of both.
 
 mod desk;
+mod hearsay;
 mod output;
 mod shelves;
 
@@ -22,7 +23,7 @@ use stage::scenario::DiskFate;
 use stage::{Conditions, PeerNo, Population};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
-use wire::{Invite, Rng, Time};
+use wire::{CellId, Invite, Rng, Time, World};
 
 use crate::Clock;
 use crate::machine::{Computer, Places, Signal, Syncs, load};
@@ -71,7 +72,7 @@ struct Process {
 impl Seat {
     pub fn new(venue: &Venue, no: PeerNo, computer: Computer) -> Arc<Self> {
         let (population, places) = (&venue.population, computer.places.clone());
-        let desk = Arc::new(Desk::new(population, no, population.identity(no).id(), venue.clock));
+        let desk = Arc::new(Desk::new(venue, no));
         let conditions = Conditions::sound(&population.traits(no));
         venue.network.connect(no, conditions);
         let (uplink_mbit, metered) = (conditions.uplink_mbit, Default::default());
@@ -169,6 +170,10 @@ impl Seat {
 
     pub fn survey(&self) -> Result<()> {
         self.shelves.lock().as_mut().map_or(Ok(()), |shelves| self.report(shelves))
+    }
+
+    pub fn occupied_cells(&self, world: &World) -> Vec<CellId> {
+        self.shelves.lock().as_ref().map(|shelves| shelves.occupied(world)).unwrap_or_default()
     }
 
     fn report(&self, shelves: &mut Shelves) -> Result<()> {

@@ -8,7 +8,7 @@ use std::path::Path;
 use judge::Replica;
 use peer::{Edit, stored};
 use store::{Chunks, Records, Tail};
-use wire::{CellId, ChunkRef, Hash};
+use wire::{CellId, ChunkRef, Hash, World};
 
 pub struct Shelves {
     tail: Tail,
@@ -64,6 +64,12 @@ impl Shelves {
         damaged.retain(|hash| self.chunks.path(*hash).exists() && !matches!(self.chunks.read(*hash), Ok(Some(_))));
         self.damaged = damaged;
         Ok(shelves.into_iter().filter_map(|shelf| self.examine(shelf)).collect())
+    }
+
+    /// The cells that have players in them, as of the last survey.
+    pub fn occupied(&self, world: &World) -> Vec<CellId> {
+        let audits = self.told.keys().filter_map(|shelf| stored::audit(world, &self.records.shelf(*shelf)));
+        audits.filter(|(_, audit)| audit.view.present > 0).map(|(_, audit)| audit.cell).collect()
     }
 
     fn examine(&mut self, shelf: u32) -> Option<Change> {
