@@ -58,6 +58,10 @@ As built (`cargo run --release -p driftmoor --example transport_cost`; 1,000 con
 | receiving a packet and answering it | 5.7 µs |
 | one end of a connection | 21.5 KB |
 
+The kernel and waking up cost far more than QUIC does. The whole binary, around a throwaway core that only echoed packets
+and wrote ten batches a second, used 4.7% of a core for 606 datagrams out and 679 in each second over loopback, with three
+threads and 7.9 MB resident. That is 36 µs a datagram.
+
 On the wire, as UDP payload, traced in virtual time:
 
 | | |

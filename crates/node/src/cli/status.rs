@@ -31,7 +31,7 @@ pub fn describe(status: &Status) -> String {
     let mut hosted: Vec<_> = status.hosted.iter().collect();
     hosted.sort_by_key(|hosted| (trouble(hosted).is_none(), !hosted.awake, hosted.cell));
     let coordinated = hosted.iter().filter(|hosted| hosted.role == Role::Coordinator).count();
-    let total = format!("{} cells, coordinating {coordinated}", hosted.len());
+    let total = format!("{} of the world's cells, coordinating {coordinated}", hosted.len());
     let more = (hosted.len() > MAX_LISTED).then(|| format!("and {} more", hosted.len() - MAX_LISTED));
     sheet.section("Hosting", [total].into_iter().chain(hosted.iter().take(MAX_LISTED).map(|h| row(h))).chain(more));
 
