@@ -27,6 +27,8 @@ struct Visit {
     /// The first view, then each step forward. Never empty.
     progress: VecDeque<(Version, At)>,
     entered: Version,
+    /// Where in `progress` the last search ended. Actions are timed in order, so the next ends close by.
+    cursor: usize,
 }
 
 /// What became of one event at one visitor.
@@ -41,13 +43,18 @@ impl Visit {
         self.progress.back().map_or(self.entered, |(version, _)| *version)
     }
 
-    fn fate(&self, version: Version, due: At, now: At, excuses: &Excuses) -> Fate {
+    fn fate(&mut self, version: Version, due: At, now: At, excuses: &Excuses) -> Fate {
         let is_there = self.entered < version && self.last.is_none_or(|last| version <= last);
         if !is_there || !(self.since..self.until).contains(&due) {
             return Fate::NotWatching;
         }
-        let seen = self.progress.get(self.progress.partition_point(|(reached, _)| *reached < version));
-        match seen.map(|(_, at)| *at) {
+        while self.cursor > 0 && self.progress[self.cursor - 1].0 >= version {
+            self.cursor -= 1;
+        }
+        while self.progress.get(self.cursor).is_some_and(|(reached, _)| *reached < version) {
+            self.cursor += 1;
+        }
+        match self.progress.get(self.cursor).map(|(_, at)| *at) {
             seen if excuses.cover(due, seen.unwrap_or(now)) => Fate::NotWatching,
             Some(at) => Fate::Seen(at),
             None if self.until == At::NEVER && now != At::NEVER => Fate::Awaited,
@@ -86,7 +93,7 @@ impl Sightings {
     pub fn enter(&mut self, at: At, who: Who, entered: Version) {
         self.open.insert(who, self.visits.len());
         let progress = VecDeque::from([(entered, at)]);
-        self.visits.push(Visit { who, since: at, until: At::NEVER, last: None, progress, entered });
+        self.visits.push(Visit { who, since: at, until: At::NEVER, last: None, progress, entered, cursor: 0 });
     }
 
     pub fn advance(&mut self, at: At, who: Who, version: Version) {
@@ -144,7 +151,7 @@ impl Sightings {
         while let Some(first) = self.untimed.first_entry() {
             let (version, &Action { who, due, acknowledged }) = (*first.key(), first.get());
             times.clear();
-            for (visit, excuses) in self.visits.iter().zip(excuses) {
+            for (visit, excuses) in self.visits.iter_mut().zip(excuses) {
                 match visit.fate(version, due, now, excuses) {
                     Fate::NotWatching => {}
                     Fate::Awaited => return,
@@ -193,6 +200,7 @@ impl Sightings {
         for visit in &mut self.visits {
             while visit.progress.get(1).is_some_and(|&(version, at)| version < needed && at + KEEP < now) {
                 visit.progress.pop_front();
+                visit.cursor = visit.cursor.saturating_sub(1);
             }
         }
         let (before, waiting) = (self.visits.len(), self.untimed.values().next().map(|action| action.due));
