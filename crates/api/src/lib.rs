@@ -21,7 +21,7 @@ pub const API_VERSION: u16 = 1;
 pub type Tag = u32;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
-#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+#[serde(tag = "type", rename_all = "snake_case")]
 pub enum Request {
     /// Follow the player from cell to cell: a [`Reply::View`], then [`Reply::Events`], and a new view at each border.
     Subscribe {

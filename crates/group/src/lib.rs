@@ -1,1 +1,90 @@
-//! One replicated state machine: log, membership and recovery.
+//! One replicated state machine: its log, its membership and its recovery. It knows nothing of the game.
+//!
+//! A [`Group`] is one member's replica. TiKV's `raft` crate decides what is committed, and this crate supplies all
+//! that Raft leaves to its caller, in a way that suits hundreds of mostly idle groups on one home computer:
+//!
+//! * **No ticks, no heartbeats.** An idle group has no timer. The owner says who is alive ([`Liveness`]), and
+//!   [`election`] turns that into campaigns. [`replication`] chases only members that are behind.
+//! * **Members are seats, not peers.** A [`MemberId`] is drawn at random by its holder and dies with its replica, so a
+//!   peer that lost its disk is simply no member. Membership changes one seat at a time ([`Change`]).
+//! * **A restart proves nothing.** Unless the owner can show that the disk is current, a replica is *unconfirmed*
+//!   until the others have vouched for it ([`restart`]).
+//! * **A snapshot is an [`Image`]:** the last checkpoint and the entries since. The checkpoint only names its bulk
+//!   chunks. The owner must have them on disk before it passes an image to [`Group::step`].
+//!
+//! Left out: joint consensus, leases and read indexes (a fresh read is an entry), and defence against voters that lie.
+//!
+//! # Driving a group
+//!
+//! Call [`Group::step`], [`Group::review`], [`Group::propose`] and the like in any order, then [`Group::flush`], and
+//! carry out the [`Output`]s. Tell [`Group::written`] when a write is durable: until then the group holds back
+//! whatever vouches for it.
+
+mod election;
+mod group;
+mod log;
+mod message;
+mod ready;
+pub mod records;
+mod replication;
+mod restart;
+mod roster;
+
+pub use group::{Group, Role};
+pub use log::{Checkpoint, Entry, Image, Payload};
+pub use message::Message;
+pub use roster::{Change, Member, Roster};
+#[cfg(doc)]
+use wire::MemberId;
+use wire::{Bytes, Contact, Epoch, Index, PeerId};
+
+/// What the owner knows of other peers.
+pub trait Liveness {
+    fn standing(&self, peer: PeerId) -> Standing;
+    /// Lower is a better coordinator. Peers need not agree exactly.
+    fn cost(&self, peer: PeerId) -> u32;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Up,
+    /// It has missed a probe. That is enough to vote against it, but not to stand against it.
+    Doubtful,
+    Down,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send(Contact, Message),
+    /// All puts and erasures of one flush must reach the disk together.
+    Put(u64, Bytes),
+    Erase(std::ops::Range<u64>),
+    /// The next entry of the cell's one history.
+    Committed(Index, Entry),
+    /// The log was replaced by an image. Start again from [`Group::checkpoint`] and [`Group::history`].
+    Reset,
+    RosterChanged,
+    Elected {
+        epoch: Epoch,
+        handover: bool,
+    },
+    SteppedDown {
+        epoch: Epoch,
+    },
+    /// This peer ought to have answered: probe it.
+    Doubt(Contact),
+    /// The group has committed this member's removal. Erase the replica.
+    Removed,
+    Noted(Notable),
+}
+
+/// Things that only faults cause, for the owner to count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notable {
+    ChangeRolledBack,
+    OldDiskRefuted,
+    Confirmed,
+    Resigned,
+    LaggardSentImage,
+    RemovedMemberReturned,
+}

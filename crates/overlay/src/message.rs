@@ -21,6 +21,13 @@ pub enum Message<V> {
     Answer { nonce: Nonce, contacts: Vec<Contact>, value: Option<V> },
 }
 
+impl<V> Message<V> {
+    /// The cell that a query asks about.
+    pub fn cell(&self) -> Option<CellId> {
+        if let Self::Query { cell, .. } = self { *cell } else { None }
+    }
+}
+
 impl<V: Serialize> Message<V> {
     /// No message encodes to more, unless its value alone does. It leaves room in a datagram for an envelope.
     pub const MAX_LEN: usize = 900;

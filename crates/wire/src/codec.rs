@@ -9,9 +9,11 @@ use serde::{Serialize, de::DeserializeOwned};
 pub struct Malformed;
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-    let buffer = Vec::with_capacity(size.expect("our types all serialise"));
-    postcard::to_extend(value, buffer).expect("our types all serialise").into()
+    postcard::to_extend(value, Vec::with_capacity(encoded_len(value))).expect("our types all serialise").into()
+}
+
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("our types all serialise")
 }
 
 /// Decodes a value that must fill `bytes` exactly.

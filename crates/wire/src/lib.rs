@@ -14,7 +14,7 @@ mod world;
 
 pub use blob::{Blob, ChunkRef, Data, Hash};
 pub use bytes::Bytes;
-pub use codec::{Malformed, decode, encode};
+pub use codec::{Malformed, decode, encode, encoded_len};
 /// A seeded generator. The core draws all its randomness from one that its shell hands it.
 pub use fastrand::Rng;
 pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};

@@ -1,0 +1,217 @@
+//! When to stand, when to vote and when to resign.
+//!
+//! A member that loses its coordinator waits for its turn, the best placed first, then holds a trial vote (Raft's
+//! pre-vote). A voter that still hears its coordinator turns the trial down, so one member's bad link deposes nobody.
+//! The counterpart is that a coordinator who cannot reach a majority resigns: otherwise the few who hear it would
+//! block an election for ever.
+
+use std::time::Duration;
+
+use raft::{INVALID_ID, StateRole};
+use wire::{Epoch, MemberId, PeerId, Time};
+
+use crate::group::Phase;
+use crate::message::Body;
+use crate::replication::Reign;
+use crate::{Group, Liveness, Member, Notable, Output, Standing};
+
+/// Between one voter's turn and the next: long enough for a trial and a real vote to reach the next in line.
+const TURN: Duration = Duration::from_millis(250);
+/// How long a campaign, ours or another's, is given to succeed. It doubles with each failure, up to the limit.
+const CAMPAIGN: Duration = Duration::from_millis(500);
+const MAX_CAMPAIGN: Duration = Duration::from_secs(4);
+/// How often a member that cannot stand asks around, in case the group has gone on without it.
+const ASK_AROUND: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Candidacy {
+    /// `None` while there is a coordinator.
+    adrift: Option<Adrift>,
+    /// The epoch in which the coordinator asked us to take over.
+    invited: Option<Epoch>,
+}
+
+struct Adrift {
+    since: Time,
+    attempts: u32,
+    /// When to stand, if a majority is in reach, or else to ask around.
+    next: Time,
+    in_reach: bool,
+}
+
+impl Candidacy {
+    pub fn wake(&self) -> Time {
+        self.adrift.as_ref().map_or(Time::NEVER, |adrift| adrift.next)
+    }
+}
+
+impl Group {
+    /// Since when this member has had no coordinator, or has been unconfirmed.
+    pub fn adrift_since(&self) -> Option<Time> {
+        match &self.phase {
+            Phase::Member(candidacy) => candidacy.adrift.as_ref().map(|adrift| adrift.since),
+            Phase::Unconfirmed(confirmation) => Some(confirmation.since),
+            Phase::Coordinating(_) => None,
+        }
+    }
+
+    /// How many voters are not known to be down.
+    pub fn voters_up(&self, peers: &impl Liveness) -> usize {
+        self.roster().voters().filter(|voter| peers.standing(voter.contact.id) != Standing::Down).count()
+    }
+
+    /// Checks that the group is still as this member thinks. An idle group is otherwise silent, so call this after
+    /// being out of touch, and once in a long while.
+    pub fn hail(&mut self) {
+        if self.node.raft.state == StateRole::Leader {
+            self.node.ping();
+        } else {
+            self.tell(MemberId(self.node.raft.leader_id), Body::Hail);
+        }
+    }
+
+    /// `peer` is back from a restart or from out of reach, and may have missed or lost something.
+    pub fn greet(&mut self, peer: PeerId) {
+        let Some(member) = self.roster().on_peer(peer).map(|member| member.id) else { return };
+        if self.node.raft.state == StateRole::Leader {
+            self.heartbeat(member);
+        } else if self.node.raft.leader_id == member.0 {
+            self.tell(member, Body::Hail);
+        } else if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+            confirmation.hurry();
+        }
+    }
+
+    /// Keeps the phase in step with Raft.
+    pub(crate) fn track_role(&mut self, now: Time) {
+        let (leading, epoch) = (self.node.raft.state == StateRole::Leader, self.epoch());
+        match &self.phase {
+            Phase::Member(candidacy) if leading => {
+                let handover = candidacy.invited.is_some_and(|invited| invited.next() == epoch);
+                self.outputs.push(Output::Elected { epoch, handover });
+                self.phase = Phase::Coordinating(Box::new(Reign::new(now, epoch)));
+            }
+            Phase::Coordinating(reign) if !leading => {
+                self.outputs.push(Output::SteppedDown { epoch: reign.epoch });
+                self.phase = Phase::Member(Candidacy::default());
+                // Whoever deposed us is probably about to win.
+                self.give_way(now);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn mind_coordinator(&mut self, now: Time, peers: &impl Liveness) {
+        if self.coordinator().is_none_or(|coordinator| peers.standing(coordinator.id) == Standing::Down) {
+            self.node.raft.leader_id = INVALID_ID;
+        }
+        let following = self.node.raft.leader_id != INVALID_ID;
+        let in_reach = !following && self.can_stand(peers);
+        let turn = if in_reach { TURN * self.place_in_line(peers) } else { Duration::ZERO };
+        let Phase::Member(candidacy) = &mut self.phase else { return };
+        if following {
+            candidacy.adrift = None;
+            return;
+        }
+
+        let adrift = candidacy.adrift.get_or_insert(Adrift { since: now, attempts: 0, next: now + turn, in_reach });
+        if in_reach && !adrift.in_reach {
+            (adrift.attempts, adrift.next) = (0, now + turn);
+        }
+        adrift.in_reach = in_reach;
+        if now < adrift.next {
+            return;
+        }
+        if !in_reach {
+            adrift.next = now + ASK_AROUND;
+            let up = |member: &&Member| member.id != self.me && peers.standing(member.contact.id) != Standing::Down;
+            for member in self.roster().members.iter().filter(up).map(|member| member.id).collect::<Vec<_>>() {
+                self.tell(member, Body::Hail);
+            }
+        } else if self.node.raft.raft_log.persisted < self.node.raft.raft_log.last_index() {
+            // A sole voter wins at once, and Raft insists that a winner's log is on disk.
+            adrift.next = now + TURN;
+        } else {
+            let patience = (CAMPAIGN * 2u32.pow(adrift.attempts.min(4))).min(MAX_CAMPAIGN);
+            adrift.attempts += 1;
+            adrift.next = now + patience + patience * self.rng.u32(..100) / 100;
+            self.node.campaign().expect("a campaign can always be begun");
+        }
+    }
+
+    fn can_stand(&self, peers: &impl Liveness) -> bool {
+        let fit = |me: &Member| me.voter && peers.standing(me.contact.id) == Standing::Up;
+        self.roster().get(self.me).is_some_and(fit) && self.voters_up(peers) >= self.roster().majority()
+    }
+
+    fn place_in_line(&self, peers: &impl Liveness) -> u32 {
+        let order = |member: &Member| (peers.cost(member.contact.id), member.id);
+        let mine = self.roster().get(self.me).map(order);
+        let ahead = |voter: &&Member| peers.standing(voter.contact.id) == Standing::Up && Some(order(voter)) < mine;
+        self.roster().voters().filter(ahead).count() as u32
+    }
+
+    /// Lets somebody else's campaign run its course.
+    pub(crate) fn give_way(&mut self, now: Time) {
+        let Phase::Member(candidacy) = &mut self.phase else { return };
+        let next = now + CAMPAIGN + CAMPAIGN * self.rng.u32(..100) / 100;
+        let adrift = candidacy.adrift.get_or_insert(Adrift { since: now, attempts: 0, next, in_reach: true });
+        if adrift.in_reach {
+            adrift.next = adrift.next.max(next);
+        }
+    }
+
+    pub(crate) fn accept_handover(&mut self, now: Time) {
+        let epoch = self.epoch();
+        if let Phase::Member(candidacy) = &mut self.phase {
+            candidacy.invited = Some(epoch);
+        }
+        self.give_way(now);
+    }
+
+    pub(crate) fn turns_down_trial(&mut self, candidate: MemberId, peers: &impl Liveness) -> bool {
+        if self.node.raft.state == StateRole::Leader {
+            self.heartbeat(candidate);
+            return true;
+        }
+        let sitting = self.coordinator().filter(|_| self.node.raft.leader_id != candidate.0);
+        let Some(sitting) = sitting.filter(|sitting| peers.standing(sitting.id) == Standing::Up) else { return false };
+        // The candidate may know better than we do.
+        self.outputs.push(Output::Doubt(sitting));
+        self.hail();
+        true
+    }
+
+    pub(crate) fn on_hail(&mut self, from: MemberId) {
+        if self.node.raft.state == StateRole::Leader {
+            self.heartbeat(from);
+        } else {
+            self.tell(from, Body::NotCoordinating);
+        }
+    }
+
+    pub(crate) fn on_disclaimer(&mut self, from: MemberId, epoch: Epoch) {
+        if self.node.raft.leader_id == from.0 && epoch >= self.epoch() {
+            self.node.raft.leader_id = INVALID_ID;
+        }
+    }
+
+    /// Stops coordinating or campaigning, within the same epoch.
+    pub(crate) fn step_down(&mut self) {
+        if self.node.raft.state != StateRole::Follower {
+            self.node.raft.become_follower(self.node.raft.term, INVALID_ID);
+        }
+    }
+
+    pub(crate) fn resign(&mut self) {
+        self.step_down();
+        self.note(Notable::Resigned);
+        for member in self.others() {
+            self.tell(member, Body::NotCoordinating);
+        }
+    }
+
+    pub(crate) fn others(&self) -> Vec<MemberId> {
+        self.roster().members.iter().map(|member| member.id).filter(|&id| id != self.me).collect()
+    }
+}

@@ -1,0 +1,356 @@
+//! One member's replica, and the calls that drive it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock};
+
+use raft::eraftpb::{ConfChange, HardState};
+use raft::{Config, RawNode, StateRole};
+use wire::{Bug, Bytes, ChunkRef, Contact, Epoch, Index, MemberId, Planted, Rng, Time, encode};
+
+use crate::election::Candidacy;
+use crate::log::{Log, Tip};
+use crate::message::Body;
+use crate::ready::Held;
+use crate::records::{self, Pledges, Stored};
+use crate::replication::Reign;
+use crate::restart::{Confirmation, Lives};
+use crate::{Change, Checkpoint, Entry, Image, Liveness, Message, Notable, Output, Payload, Roster};
+
+/// Appends in flight to one member: a crowd's fifty entries a second, over a bad round trip.
+const MAX_IN_FLIGHT: usize = 32;
+/// An append for a member that is catching up stays within a short burst on a slow uplink.
+const MAX_APPEND_BYTES: u64 = 8 << 10;
+/// Members outside our roster whose addresses we keep in order to answer them.
+const MAX_STRANGERS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Coordinator,
+    Follower,
+    Learner,
+    Unconfirmed,
+}
+
+pub struct Group {
+    pub(crate) me: MemberId,
+    pub(crate) node: RawNode<Log>,
+    pub(crate) lives: Lives,
+    pub(crate) phase: Phase,
+    /// As last put on disk.
+    pub(crate) pledged: Pledges,
+    /// Messages that leave once everything written before them is durable.
+    pub(crate) outbox: Vec<(Contact, Message)>,
+    pub(crate) held: VecDeque<Held>,
+    pub(crate) outputs: Vec<Output>,
+    strangers: Vec<(MemberId, Contact)>,
+    pub(crate) rng: Rng,
+    pub(crate) planted: Planted,
+}
+
+/// What a member does beside Raft.
+pub(crate) enum Phase {
+    Unconfirmed(Box<Confirmation>),
+    /// It follows a coordinator, or, lacking one, prepares to stand.
+    Member(Candidacy),
+    Coordinating(Box<Reign>),
+}
+
+impl Group {
+    /// A replica read from disk. It is unconfirmed unless the disk is `proven` to be the one that it last wrote.
+    pub fn resume(now: Time, stored: Stored, proven: bool, rng: Rng, planted: Planted) -> Self {
+        let Stored { me, image, pledges } = stored;
+        let mut group = Self {
+            me,
+            node: raft_node(me, image, pledges.epoch, pledges.vote),
+            lives: pledges.lives.clone(),
+            phase: Phase::Member(Candidacy::default()),
+            pledged: pledges,
+            outbox: Vec::new(),
+            held: VecDeque::new(),
+            outputs: Vec::new(),
+            strangers: Vec::new(),
+            rng,
+            planted,
+        };
+        if !(group.pledged.confirmed && proven || planted.has(Bug::TrustOldDisk)) {
+            group.unconfirm(now);
+        }
+        group
+    }
+
+    /// Fills an empty seat, which the caller must never fill again. `None` if the image has no such seat.
+    pub fn fill(now: Time, me: MemberId, image: Image, proven: bool, rng: Rng, planted: Planted) -> Option<Self> {
+        if !image.is_sound() || image.roster.get(me).is_none() {
+            return None;
+        }
+        let stored = Stored::fresh(me, image);
+        let puts: Vec<_> = stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)).collect();
+        let mut group = Self::resume(now, stored, proven, rng, planted);
+        group.outputs.splice(..0, puts);
+        Some(group)
+    }
+
+    /// Takes a message that the transport has shown to come from `sender`.
+    pub fn step(&mut self, now: Time, sender: Contact, message: Message, peers: &impl Liveness) {
+        if message.to != self.me || message.from == self.me || !self.admits(sender, &message) {
+            return;
+        }
+        if !self.reconcile_lives(now, &message) {
+            return;
+        }
+        let from = message.from;
+        match message.body {
+            Body::Removed if message.roster > self.roster().index => self.outputs.push(Output::Removed),
+            Body::Removed => {}
+            Body::Confirm => self.tell(from, Body::Vouch(self.tip())),
+            Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
+            Body::Vouch(tip) => self.on_vouch(now, &message, tip),
+            Body::Fetched(image) => self.on_fetched(now, from, message.epoch, *image),
+            _ if matches!(self.phase, Phase::Unconfirmed(_)) => {}
+            Body::Hail => self.on_hail(from),
+            Body::NotCoordinating => self.on_disclaimer(from, message.epoch),
+            Body::Vacant => self.on_vacant(from),
+            Body::Unfilled => self.on_unfilled(now, from),
+            Body::Install(image) => self.on_install(from, message.epoch, *image),
+            Body::Canvass { trial: true, .. } if self.turns_down_trial(from, peers) => {}
+            _ => self.step_raft(now, message),
+        }
+    }
+
+    /// Does what is due, and reacts to changes in who is alive. Call it at [`next_wake`](Self::next_wake), and after
+    /// anything else that happened to the group or its peers.
+    pub fn review(&mut self, now: Time, peers: &impl Liveness) {
+        self.track_role(now);
+        match self.phase {
+            Phase::Unconfirmed(_) => self.seek_confirmation(now, peers),
+            Phase::Member(_) => self.mind_coordinator(now, peers),
+            Phase::Coordinating(_) => self.mind_members(now, peers),
+        }
+        self.track_role(now);
+    }
+
+    pub fn next_wake(&self) -> Time {
+        match &self.phase {
+            Phase::Unconfirmed(confirmation) => confirmation.wake,
+            Phase::Member(candidacy) => candidacy.wake(),
+            Phase::Coordinating(reign) => reign.wake,
+        }
+    }
+
+    /// Whether a proposal would be taken now.
+    pub fn is_open(&self) -> bool {
+        self.node.raft.state == StateRole::Leader && self.node.raft.lead_transferee.is_none()
+    }
+
+    /// Appends `data`. It is committed at the returned index unless this member's epoch ends first.
+    pub fn propose(&mut self, data: Bytes) -> Option<Index> {
+        (self.is_open() && self.node.propose(Vec::new(), data.into()).is_ok()).then(|| self.tip().index)
+    }
+
+    /// Whether a change would be taken now: the last is done, and this epoch has committed an entry.
+    pub fn can_change(&self) -> bool {
+        self.is_open() && !self.node.raft.has_pending_conf() && self.is_established()
+    }
+
+    /// Whether this member coordinates, and has handed its owner every entry of earlier epochs.
+    pub fn is_established(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+            && self.node.raft.raft_log.term(self.applied().0) == Ok(self.epoch().0)
+    }
+
+    /// Whether a learner's admission is proposed and not yet applied.
+    pub fn is_admitting(&self) -> bool {
+        let admits = |entry: &Entry| matches!(entry.payload, Payload::Change(Change::Admit(..)));
+        let unwritten = self.node.raft.raft_log.unstable_entries();
+        self.node.store().after(self.applied()).any(|(_, entry)| admits(entry))
+            || unwritten.iter().any(|entry| admits(&Entry::from_raft(entry)))
+    }
+
+    /// Proposes a change. A coordinator does not remove itself: it hands over, and its successor does.
+    pub fn change(&mut self, change: Change) -> bool {
+        self.can_change()
+            && change != Change::Remove(self.me)
+            && self.roster().after(Index(0), change).is_some()
+            && self.node.propose_conf_change(encode(&change).into(), ConfChange::default()).is_ok()
+    }
+
+    /// Records the owner's state as of [`applied`](Self::applied), and frees all but `keep` entries before that. The
+    /// chunks must be on disk.
+    pub fn save_checkpoint(&mut self, state: Bytes, chunks: Arc<[ChunkRef]>, keep: u64) {
+        let index = self.applied();
+        let epoch = Epoch(self.node.raft.raft_log.term(index.0).expect("the applied entry is in the log"));
+        let log = self.node.mut_store();
+        log.checkpoint = Checkpoint { index, epoch, state, chunks };
+        log.forget_through(Index(index.0.saturating_sub(keep)));
+        self.outputs.push(Output::Put(records::CHECKPOINT, encode(&log.checkpoint)));
+        self.outputs.push(Output::Erase(records::entry_slot(Index(0))..records::entry_slot(index.next())));
+    }
+
+    pub fn me(&self) -> MemberId {
+        self.me
+    }
+
+    pub fn role(&self) -> Role {
+        match self.phase {
+            Phase::Unconfirmed(_) => Role::Unconfirmed,
+            _ if self.node.raft.state == StateRole::Leader => Role::Coordinator,
+            _ if self.node.raft.promotable() => Role::Follower,
+            _ => Role::Learner,
+        }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.node.raft.term)
+    }
+
+    pub fn coordinator(&self) -> Option<Contact> {
+        self.contact(MemberId(self.node.raft.leader_id))
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.node.store().roster
+    }
+
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.node.store().checkpoint
+    }
+
+    /// The last entry that was handed to the owner as committed.
+    pub fn applied(&self) -> Index {
+        self.node.store().applied
+    }
+
+    /// Entries that are proposed and not yet applied.
+    pub fn backlog(&self) -> u64 {
+        self.node.raft.raft_log.last_index() - self.applied().0
+    }
+
+    /// The entries from the checkpoint to [`applied`](Self::applied).
+    pub fn history(&self) -> impl Iterator<Item = &Entry> {
+        let log = self.node.store();
+        log.after(log.checkpoint.index).take_while(|&(index, _)| index <= log.applied).map(|(_, entry)| entry)
+    }
+
+    pub(crate) fn tip(&self) -> Tip {
+        let log = &self.node.raft.raft_log;
+        Tip { epoch: Epoch(log.last_term()), index: Index(log.last_index()) }
+    }
+
+    /// This replica as it stands, with the entries that the next flush will write.
+    pub(crate) fn image(&self) -> Image {
+        let mut image = self.node.store().image();
+        let unwritten = self.node.raft.raft_log.unstable_entries();
+        if let Some(first) = unwritten.first() {
+            image.entries.truncate((first.index - image.checkpoint.index.0 - 1) as usize);
+            image.entries.extend(unwritten.iter().map(Entry::from_raft));
+        }
+        image
+    }
+
+    /// Replaces the log by an image that holds every committed entry of ours.
+    pub(crate) fn adopt(&mut self, image: Image, epoch: Epoch, vote: Option<MemberId>) {
+        let gone = |id| self.node.store().roster.get(id).is_some() && image.roster.get(id).is_none();
+        if image.roster.index > self.node.store().roster.index {
+            self.lives.forget(gone);
+        }
+        let committed = image.committed;
+        let stored = Stored { me: self.me, image, pledges: Pledges { epoch, vote, committed, ..self.pledges() } };
+        self.outputs.push(Output::Erase(records::entry_slot(Index(0))..u64::MAX));
+        self.outputs.extend(stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)));
+        self.outputs.extend([Output::Reset, Output::RosterChanged]);
+        self.pledged = stored.pledges;
+        self.node = raft_node(self.me, stored.image, epoch, vote);
+        self.held.iter_mut().for_each(|held| held.ready = None);
+    }
+
+    pub(crate) fn vote(&self) -> Option<MemberId> {
+        Some(MemberId(self.node.raft.vote)).filter(|vote| vote.0 != raft::INVALID_ID)
+    }
+
+    pub(crate) fn contact(&self, id: MemberId) -> Option<Contact> {
+        let stranger = || self.strangers.iter().find(|(stranger, _)| *stranger == id).map(|&(_, contact)| contact);
+        self.roster().get(id).map(|member| member.contact).or_else(stranger)
+    }
+
+    pub(crate) fn envelope(&self, to: MemberId, epoch: Epoch, body: Body) -> Message {
+        Message { from: self.me, to, epoch, roster: self.roster().index, lives: self.lives.clone(), body }
+    }
+
+    pub(crate) fn tell(&mut self, to: MemberId, body: Body) {
+        if let Some(contact) = self.contact(to) {
+            self.outbox.push((contact, self.envelope(to, self.epoch(), body)));
+        }
+    }
+
+    pub(crate) fn note(&mut self, notable: Notable) {
+        self.outputs.push(Output::Noted(notable));
+    }
+
+    /// Turns away impostors and removed members. A member that we have not heard of yet is let in: it knows our
+    /// member id, which only the group does.
+    fn admits(&mut self, sender: Contact, message: &Message) -> bool {
+        if let Some(member) = self.roster().get(message.from) {
+            return member.contact.id == sender.id;
+        }
+        if message.roster <= self.roster().index {
+            if matches!(
+                message.body,
+                Body::Canvass { .. } | Body::Hail | Body::Confirm | Body::Heartbeat { .. } | Body::Append { .. }
+            ) {
+                self.outbox.push((sender, self.envelope(message.from, self.epoch(), Body::Removed)));
+                self.note(Notable::RemovedMemberReturned);
+            }
+            return false;
+        }
+        self.strangers.retain(|(id, _)| *id != message.from);
+        self.strangers.truncate(MAX_STRANGERS - 1);
+        self.strangers.insert(0, (message.from, sender));
+        message.from.0 != raft::INVALID_ID
+    }
+
+    fn step_raft(&mut self, now: Time, message: Message) {
+        let (from, last) = (message.from, self.tip().index);
+        match &message.body {
+            // Raft would panic on these, which no member in good order sends.
+            Body::Heartbeat { committed } if *committed > last => return,
+            Body::Appended { index, .. } if *index > last && message.epoch == self.epoch() => return,
+            Body::Append { after, entries, .. }
+                if message.epoch < self.epoch() && self.planted.has(Bug::AcceptDeposedCoordinator) =>
+            {
+                let body = Body::Appended { index: Index(after.index.0 + entries.len() as u64), committed: Index(0) };
+                self.outbox.extend(self.contact(from).map(|to| (to, self.envelope(from, message.epoch, body))));
+                return;
+            }
+            Body::Canvass { .. } => self.give_way(now),
+            Body::TakeOver => self.accept_handover(now),
+            _ => {}
+        }
+        if let Some(message) = message.into_raft() {
+            // An error is an answer from a member that has since been removed.
+            let _ = self.node.step(message);
+        }
+        self.track_role(now);
+    }
+}
+
+fn raft_node(me: MemberId, image: Image, epoch: Epoch, vote: Option<MemberId>) -> RawNode<Log> {
+    static SILENT: LazyLock<slog::Logger> = LazyLock::new(|| slog::Logger::root(slog::Discard, slog::o!()));
+    let config = Config {
+        id: me.0,
+        applied: image.committed.0,
+        max_inflight_msgs: MAX_IN_FLIGHT,
+        max_size_per_msg: MAX_APPEND_BYTES,
+        // The news that an entry is committed rides on the next one.
+        skip_bcast_commit: true,
+        pre_vote: true,
+        // Raft is never ticked. These only leave its own random generator nothing to choose from.
+        heartbeat_tick: 1,
+        election_tick: 2,
+        min_election_tick: 2,
+        max_election_tick: 3,
+        ..Config::default()
+    };
+    let vote = vote.map_or(raft::INVALID_ID, |vote| vote.0);
+    let start = HardState { term: epoch.0, vote, commit: image.committed.0, ..Default::default() };
+    RawNode::new(&config, Log::new(image, start), &SILENT).expect("the image was checked, and the settings are fixed")
+}

@@ -1,0 +1,222 @@
+//! A replica's log in memory, and its face to the `raft` crate.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use raft::eraftpb::{self, ConfState, EntryType, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode};
+
+use crate::{Change, Roster};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub epoch: Epoch,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Payload {
+    /// The owner's. Empty in the entry that opens an epoch.
+    Data(Bytes),
+    Change(Change),
+}
+
+/// The owner's state after the entry at `index`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub index: Index,
+    pub epoch: Epoch,
+    pub state: Bytes,
+    /// The bulk contents that the state refers to.
+    pub chunks: Arc<[ChunkRef]>,
+}
+
+/// A whole replica but for its chunks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    pub checkpoint: Checkpoint,
+    /// All that follow the checkpoint, committed or not.
+    pub entries: Vec<Entry>,
+    pub committed: Index,
+    /// As of `committed`.
+    pub roster: Roster,
+}
+
+/// The end of a log. Of two logs, the one with the greater tip is the more up to date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Tip {
+    pub epoch: Epoch,
+    pub index: Index,
+}
+
+impl Image {
+    /// The first state of a new group. Every founding voter must start from the same one.
+    pub fn first(roster: Roster, state: Bytes, chunks: Arc<[ChunkRef]>) -> Self {
+        let checkpoint = Checkpoint { index: Index(1), epoch: Epoch(1), state, chunks };
+        Self { checkpoint, entries: Vec::new(), committed: Index(1), roster }
+    }
+
+    pub(crate) fn tip(&self) -> Tip {
+        let epoch = self.entries.last().map_or(self.checkpoint.epoch, |entry| entry.epoch);
+        Tip { epoch, index: Index(self.checkpoint.index.0.saturating_add(self.entries.len() as u64)) }
+    }
+
+    /// Whether it holds this committed entry.
+    pub(crate) fn has(&self, index: Index, epoch: Epoch) -> bool {
+        let offset = index.0.checked_sub(self.checkpoint.index.0 + 1);
+        offset.is_none_or(|offset| self.entries.get(offset as usize).is_some_and(|entry| entry.epoch == epoch))
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        (1..u64::MAX / 2).contains(&self.checkpoint.index.0)
+            && self.checkpoint.epoch.0 > 0
+            && (self.checkpoint.index..=self.tip().index).contains(&self.committed)
+            && self.roster.index <= self.committed
+            && self.roster.is_sound()
+    }
+
+    /// The committed entries that follow the checkpoint.
+    pub fn history(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().take((self.committed.0 - self.checkpoint.index.0) as usize)
+    }
+}
+
+impl Entry {
+    pub(crate) fn to_raft(&self, index: u64) -> eraftpb::Entry {
+        let mut entry = eraftpb::Entry { index, term: self.epoch.0, ..Default::default() };
+        match &self.payload {
+            Payload::Data(data) => entry.data = data.clone(),
+            // The change rides in the context, so that no bytes from the network reach a protobuf parser.
+            Payload::Change(change) => (entry.entry_type, entry.context) = (EntryType::EntryConfChange, encode(change)),
+        }
+        entry
+    }
+
+    pub(crate) fn from_raft(entry: &eraftpb::Entry) -> Self {
+        let payload = match entry.entry_type {
+            EntryType::EntryNormal => Payload::Data(entry.data.clone()),
+            _ => Payload::Change(decode(&entry.context).expect("we encoded the change ourselves")),
+        };
+        Self { epoch: Epoch(entry.term), payload }
+    }
+
+    pub fn size(&self) -> usize {
+        match &self.payload {
+            Payload::Data(data) => data.len(),
+            Payload::Change(_) => size_of::<Change>(),
+        }
+    }
+}
+
+pub(crate) struct Log {
+    pub checkpoint: Checkpoint,
+    /// The entry just before `entries`. It may lie before the checkpoint: see [`Log::forget_through`].
+    base: Tip,
+    entries: VecDeque<Entry>,
+    /// As of `applied`.
+    pub roster: Roster,
+    /// The last entry handed to the owner.
+    pub applied: Index,
+    /// What Raft starts from. It keeps its own copy from then on.
+    start: HardState,
+}
+
+impl Log {
+    pub fn new(image: Image, start: HardState) -> Self {
+        let Image { checkpoint, entries, committed, roster } = image;
+        let base = Tip { epoch: checkpoint.epoch, index: checkpoint.index };
+        Self { checkpoint, base, entries: entries.into(), roster, applied: committed, start }
+    }
+
+    pub fn last(&self) -> Index {
+        Index(self.base.index.0 + self.entries.len() as u64)
+    }
+
+    /// The entries after `index`, which must not have been forgotten.
+    pub fn after(&self, index: Index) -> impl Iterator<Item = (Index, &Entry)> {
+        (index.0 + 1..).map(Index).zip(self.entries.range((index.0 - self.base.index.0) as usize..))
+    }
+
+    /// Puts `entry` at `index`, in place of everything from there on.
+    pub fn put(&mut self, index: Index, entry: Entry) {
+        assert!(index > self.applied, "a committed entry is never replaced");
+        self.entries.truncate((index.0 - self.base.index.0 - 1) as usize);
+        self.entries.push_back(entry);
+    }
+
+    /// Frees entries that the checkpoint covers. A busy group keeps a few, to spare a slow member an image.
+    pub fn forget_through(&mut self, index: Index) {
+        while self.base.index < index.min(self.checkpoint.index) {
+            let entry = self.entries.pop_front().expect("the checkpoint lies within the log");
+            self.base = Tip { epoch: entry.epoch, index: self.base.index.next() };
+        }
+        self.entries.shrink_to_fit();
+    }
+
+    pub fn image(&self) -> Image {
+        Image {
+            checkpoint: self.checkpoint.clone(),
+            entries: self.after(self.checkpoint.index).map(|(_, entry)| entry.clone()).collect(),
+            committed: self.applied,
+            roster: self.roster.clone(),
+        }
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let ids = |voter| self.roster.members.iter().filter(move |m| m.voter == voter).map(|m| m.id.0);
+        Ok(RaftState::new(self.start.clone(), ConfState::from((ids(true), ids(false)))))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index.0 {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut room = max_size.into().unwrap_or(u64::MAX);
+        let mut found = Vec::new();
+        for (index, entry) in self.after(Index(low - 1)).take((high - low) as usize) {
+            let size = entry.size() as u64;
+            if size > room && !found.is_empty() {
+                break;
+            }
+            room = room.saturating_sub(size);
+            found.push(entry.to_raft(index.0));
+        }
+        Ok(found)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index.checked_sub(self.base.index.0) {
+            None => Err(StorageError::Compacted.into()),
+            Some(0) => Ok(self.base.epoch.0),
+            Some(offset) => {
+                self.entries.get(offset as usize - 1).map(|entry| entry.epoch.0).ok_or(StorageError::Unavailable.into())
+            }
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index.0 + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().0)
+    }
+
+    /// Only a token: an [`Image`] is sent in its place.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        let mut snapshot = Snapshot::default();
+        snapshot.mut_metadata().index = self.checkpoint.index.0;
+        snapshot.mut_metadata().term = self.checkpoint.epoch.0;
+        Ok(snapshot)
+    }
+}

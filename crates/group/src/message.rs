@@ -1,0 +1,193 @@
+//! What members say to each other, and its translation to and from the `raft` crate's messages.
+
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+use wire::{Epoch, Index, MemberId};
+
+use crate::log::Tip;
+use crate::restart::Lives;
+use crate::{Entry, Image};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) from: MemberId,
+    pub(crate) to: MemberId,
+    pub(crate) epoch: Epoch,
+    /// The index of the sender's roster, by which a removed member is told from a new one.
+    pub(crate) roster: Index,
+    pub(crate) lives: Lives,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    // Raft's own.
+    Append {
+        after: Tip,
+        entries: Vec<Entry>,
+        committed: Index,
+    },
+    Appended {
+        index: Index,
+        committed: Index,
+    },
+    Mismatch {
+        index: Index,
+        hint: Tip,
+        committed: Index,
+    },
+    Heartbeat {
+        committed: Index,
+    },
+    HeartbeatReply {
+        committed: Index,
+    },
+    Canvass {
+        trial: bool,
+        tip: Tip,
+        committed: Tip,
+    },
+    Ballot {
+        trial: bool,
+        granted: bool,
+        committed: Tip,
+    },
+    TakeOver,
+    Install(Box<Image>),
+
+    /// Do you coordinate? Answered by a heartbeat or by `NotCoordinating`.
+    Hail,
+    NotCoordinating,
+    /// Your seat is not in the roster that this message names.
+    Removed,
+    /// This peer has no such seat, and never will again.
+    Vacant,
+    /// This peer keeps the seat, and waits for an image.
+    Unfilled,
+
+    // The restart rule.
+    Confirm,
+    Vouch(Tip),
+    Fetch,
+    Fetched(Box<Image>),
+}
+
+impl Message {
+    pub fn addressee(&self) -> MemberId {
+        self.to
+    }
+
+    /// The image in this message. Its chunks must be on disk before the message is stepped.
+    pub fn image(&self) -> Option<&Image> {
+        match &self.body {
+            Body::Install(image) | Body::Fetched(image) => Some(image),
+            _ => None,
+        }
+    }
+
+    /// Whether it belongs to an election, and so should never wait behind entries.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::TakeOver | Body::Removed)
+            && self.image().is_none()
+    }
+
+    /// The answer of a peer that has no replica for the addressee, though it may keep a `seat` for it.
+    pub fn bounce(&self, seat: bool) -> Option<Self> {
+        let body = match (&self.body, seat) {
+            (Body::Append { .. } | Body::Heartbeat { .. }, true) => Body::Unfilled,
+            (Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::Hail, false) => Body::Vacant,
+            _ => return None,
+        };
+        Some(self.answer(body))
+    }
+
+    /// What a peer would answer if it took an empty disk for a member's. Only for the planted bug.
+    pub fn answer_from_nothing(&self) -> Option<Self> {
+        let nothing = Tip { epoch: Epoch(0), index: Index(0) };
+        match &self.body {
+            &Body::Canvass { trial, .. } => {
+                Some(self.answer(Body::Ballot { trial, granted: true, committed: nothing }))
+            }
+            _ => self.bounce(true),
+        }
+    }
+
+    fn answer(&self, body: Body) -> Self {
+        Self { from: self.to, to: self.from, epoch: self.epoch, roster: self.roster, lives: self.lives.clone(), body }
+    }
+
+    /// `None` unless it is one of Raft's own.
+    pub(crate) fn into_raft(self) -> Option<eraftpb::Message> {
+        let mut m = eraftpb::Message { from: self.from.0, to: self.to.0, term: self.epoch.0, ..Default::default() };
+        m.msg_type = match self.body {
+            Body::Append { after, entries, committed } => {
+                (m.index, m.log_term, m.commit) = (after.index.0, after.epoch.0, committed.0);
+                let first = after.index.0.checked_add(1).filter(|&first| first < u64::MAX / 2)?;
+                m.entries = (first..).zip(&entries).map(|(index, entry)| entry.to_raft(index)).collect();
+                MessageType::MsgAppend
+            }
+            Body::Appended { index, committed } => {
+                (m.index, m.commit) = (index.0, committed.0);
+                MessageType::MsgAppendResponse
+            }
+            Body::Mismatch { index, hint, committed } => {
+                (m.index, m.commit) = (index.0, committed.0);
+                (m.reject, m.reject_hint, m.log_term) = (true, hint.index.0, hint.epoch.0);
+                MessageType::MsgAppendResponse
+            }
+            Body::Heartbeat { committed } => {
+                m.commit = committed.0;
+                MessageType::MsgHeartbeat
+            }
+            Body::HeartbeatReply { committed } => {
+                m.commit = committed.0;
+                MessageType::MsgHeartbeatResponse
+            }
+            Body::Canvass { trial, tip, committed } => {
+                (m.index, m.log_term) = (tip.index.0, tip.epoch.0);
+                (m.commit, m.commit_term) = (committed.index.0, committed.epoch.0);
+                if trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
+            }
+            Body::Ballot { trial, granted, committed } => {
+                (m.reject, m.commit, m.commit_term) = (!granted, committed.index.0, committed.epoch.0);
+                if trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
+            }
+            Body::TakeOver => MessageType::MsgTimeoutNow,
+            _ => return None,
+        };
+        // Raft takes a message without a term for one of its own.
+        (m.term > 0).then_some(m)
+    }
+}
+
+impl Body {
+    /// `None` for a snapshot, which needs the log, and for the kinds that we never cause.
+    pub(crate) fn from_raft(m: &eraftpb::Message) -> Option<Self> {
+        let tip = |index, term| Tip { epoch: Epoch(term), index: Index(index) };
+        let (index, committed) = (Index(m.index), Index(m.commit));
+        Some(match m.msg_type {
+            MessageType::MsgAppend => {
+                let entries = m.entries.iter().map(Entry::from_raft).collect();
+                Self::Append { after: tip(m.index, m.log_term), entries, committed }
+            }
+            MessageType::MsgAppendResponse if m.reject => {
+                Self::Mismatch { index, hint: tip(m.reject_hint, m.log_term), committed }
+            }
+            MessageType::MsgAppendResponse => Self::Appended { index, committed },
+            MessageType::MsgHeartbeat => Self::Heartbeat { committed },
+            MessageType::MsgHeartbeatResponse => Self::HeartbeatReply { committed },
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => Self::Canvass {
+                trial: m.msg_type == MessageType::MsgRequestPreVote,
+                tip: tip(m.index, m.log_term),
+                committed: tip(m.commit, m.commit_term),
+            },
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => Self::Ballot {
+                trial: m.msg_type == MessageType::MsgRequestPreVoteResponse,
+                granted: !m.reject,
+                committed: tip(m.commit, m.commit_term),
+            },
+            MessageType::MsgTimeoutNow => Self::TakeOver,
+            _ => return None,
+        })
+    }
+}

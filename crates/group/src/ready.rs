@@ -1,0 +1,184 @@
+//! Turning Raft's progress into writes, messages and committed entries, with nothing said before it is durable.
+
+use raft::eraftpb::{self, ConfChange, ConfChangeType, MessageType};
+use raft::{StateRole, Storage};
+use wire::{Bug, Contact, Epoch, Index, MemberId, Time, encode};
+
+use crate::message::Body;
+use crate::records::{self, Pledges};
+use crate::{Change, Entry, Group, Message, Notable, Output, Payload, Role};
+
+/// What waits for one write.
+pub(crate) struct Held {
+    write: u64,
+    /// Raft's number for the entries in it.
+    pub ready: Option<u64>,
+    /// It changed the epoch, the vote or the lives, so not even a coordinator may speak before it is durable.
+    solemn: bool,
+    messages: Vec<(Contact, Message)>,
+}
+
+impl Group {
+    /// Whether there is anything to [`flush`](Self::flush).
+    pub fn has_news(&self) -> bool {
+        !self.outputs.is_empty() || !self.outbox.is_empty() || self.node.has_ready() || self.has_new_pledges()
+    }
+
+    /// A higher commit index alone is not worth an fsync.
+    fn has_new_pledges(&self) -> bool {
+        let Pledges { epoch, vote, committed: _, lives, confirmed } = &self.pledged;
+        (*epoch, *vote, lives, *confirmed) != (self.epoch(), self.vote(), &self.lives, self.role() != Role::Unconfirmed)
+    }
+
+    /// Appends all outputs so far to `outputs`. The puts and erasures among them become the owner's write number
+    /// `write`; returns whether there are any, in which case [`written`](Self::written) must follow.
+    pub fn flush(&mut self, now: Time, write: u64, outputs: &mut Vec<Output>) -> bool {
+        let mut prompt = Vec::new();
+        let mut ready = None;
+        while self.node.has_ready() {
+            ready = Some(self.take_ready(now, &mut prompt));
+        }
+
+        let solemn = self.has_new_pledges();
+        let writes = solemn || self.outputs.iter().any(|out| matches!(out, Output::Put(..) | Output::Erase(_)));
+        if writes {
+            self.pledged = self.pledges();
+            self.outputs.push(Output::Put(records::PLEDGES, encode(&self.pledged)));
+            self.held.push_back(Held { write, ready: None, solemn, messages: Vec::new() });
+        }
+
+        // A coordinator sends entries while it writes them.
+        if self.held.iter().any(|held| held.solemn) {
+            self.outbox.append(&mut prompt);
+        }
+        match self.held.back_mut() {
+            Some(held) => {
+                held.ready = ready.or(held.ready);
+                held.messages.append(&mut self.outbox);
+            }
+            None => {
+                ready.inspect(|&ready| self.node.on_persist_ready(ready));
+                prompt.append(&mut self.outbox);
+            }
+        }
+        outputs.append(&mut self.outputs);
+        outputs.extend(prompt.into_iter().map(|(to, message)| Output::Send(to, message)));
+        // Most groups are idle most of the time.
+        (self.outputs, self.outbox) = (Vec::new(), Vec::new());
+        writes
+    }
+
+    /// The owner's writes up to number `write` are durable.
+    pub fn written(&mut self, write: u64) {
+        while let Some(held) = self.held.pop_front_if(|held| held.write <= write) {
+            held.ready.inspect(|&ready| self.node.on_persist_ready(ready));
+            self.outputs.extend(held.messages.into_iter().map(|(to, message)| Output::Send(to, message)));
+        }
+        if self.planted.has(Bug::AckBeforeMajority) && self.node.raft.state == StateRole::Leader {
+            let log = &mut self.node.raft.raft_log;
+            log.commit_to(log.persisted);
+        }
+    }
+
+    pub(crate) fn pledges(&self) -> Pledges {
+        Pledges {
+            epoch: self.epoch(),
+            vote: self.vote(),
+            committed: Index(self.node.raft.raft_log.committed),
+            lives: self.lives.clone(),
+            confirmed: self.role() != Role::Unconfirmed,
+        }
+    }
+
+    fn take_ready(&mut self, now: Time, prompt: &mut Vec<(Contact, Message)>) -> u64 {
+        let mut ready = self.node.ready();
+        let number = ready.number();
+        self.store(ready.entries());
+        prompt.extend(ready.take_messages().iter().filter_map(|message| self.translate(now, message)));
+        for message in ready.take_persisted_messages() {
+            let message = self.translate(now, &message);
+            self.outbox.extend(message);
+        }
+        let committed = ready.take_committed_entries();
+        self.node.advance_append_async(ready);
+        for entry in &committed {
+            self.apply(now, Index(entry.index), Entry::from_raft(entry));
+        }
+        self.node.advance_apply();
+        number
+    }
+
+    fn store(&mut self, entries: &[eraftpb::Entry]) {
+        let Some(first) = entries.first().map(|entry| Index(entry.index)) else { return };
+        let log = self.node.store();
+        if first <= log.last() {
+            if log.after(Index(first.0 - 1)).any(|(_, entry)| matches!(entry.payload, Payload::Change(_))) {
+                self.note(Notable::ChangeRolledBack);
+            }
+            self.outputs.push(Output::Erase(records::entry_slot(first)..u64::MAX));
+        }
+        for entry in entries {
+            let (index, entry) = (Index(entry.index), Entry::from_raft(entry));
+            self.outputs.push(Output::Put(records::entry_slot(index), encode(&entry)));
+            self.node.mut_store().put(index, entry);
+        }
+    }
+
+    fn translate(&mut self, now: Time, message: &eraftpb::Message) -> Option<(Contact, Message)> {
+        let to = MemberId(message.to);
+        let body = if message.msg_type == MessageType::MsgSnapshot {
+            // We may have been deposed since Raft asked, and then our log is no longer that epoch's.
+            if self.node.raft.state != StateRole::Leader || message.term != self.epoch().0 {
+                return None;
+            }
+            self.note(Notable::LaggardSentImage);
+            self.image_for(now, to)
+        } else {
+            Body::from_raft(message)?
+        };
+        Some((self.contact(to)?, self.envelope(to, Epoch(message.term), body)))
+    }
+
+    fn apply(&mut self, now: Time, index: Index, entry: Entry) {
+        debug_assert_eq!(self.node.store().term(index.0), Ok(entry.epoch.0));
+        self.node.mut_store().applied = index;
+        if let Payload::Change(change) = entry.payload {
+            self.apply_change(now, index, change);
+        }
+        self.outputs.push(Output::Committed(index, entry));
+    }
+
+    fn apply_change(&mut self, now: Time, index: Index, change: Change) {
+        let Some(roster) = self.roster().after(index, change) else { return };
+        let before = std::mem::replace(&mut self.node.mut_store().roster, roster);
+        self.outputs.push(Output::Put(records::ROSTER, encode(&(self.me, self.roster()))));
+        self.outputs.push(Output::RosterChanged);
+
+        let (change_type, member) = match change {
+            Change::Admit(member, _) => (ConfChangeType::AddLearnerNode, member),
+            Change::Promote(member) => (ConfChangeType::AddNode, member),
+            Change::Remove(member) => (ConfChangeType::RemoveNode, member),
+            Change::Readdress(..) => return,
+        };
+        let step = ConfChange { change_type, node_id: member.0, ..Default::default() };
+        self.node.apply_conf_change(&step).expect("Raft's roster is the same as ours, which took the change");
+
+        let coordinating = self.node.raft.state == StateRole::Leader;
+        match change {
+            Change::Admit(..) if coordinating => self.send_image(now, member),
+            Change::Remove(_) if member == self.me => {
+                // A coordinator can inherit its own removal, and Raft would go on leading without a seat.
+                self.step_down();
+                self.outputs.push(Output::Removed);
+            }
+            Change::Remove(_) => {
+                self.lives.forget(|id| id == member);
+                if let Some(removed) = before.get(member).filter(|_| coordinating) {
+                    // Like all in the outbox this waits for our write, so we never need its vote again.
+                    self.outbox.push((removed.contact, self.envelope(member, self.epoch(), Body::Removed)));
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! A replica on disk: a few fixed slots, and one for each entry after the checkpoint.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
+
+use crate::restart::Lives;
+use crate::{Checkpoint, Entry, Image, Payload, Roster};
+
+pub(crate) const PLEDGES: u64 = 0;
+/// Whose replica this is, and the roster. Put again whenever that changes.
+pub const ROSTER: u64 = 1;
+pub(crate) const CHECKPOINT: u64 = 2;
+/// Slots that a group never uses, for its owner.
+pub const SPARE: Range<u64> = 8..16;
+
+pub(crate) fn entry_slot(index: Index) -> u64 {
+    SPARE.end + index.0
+}
+
+/// What this member must not forget having said. It is written with every entry, since a roster takes effect when
+/// committed, and a member must not come back two rosters behind its log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pledges {
+    pub epoch: Epoch,
+    pub vote: Option<MemberId>,
+    pub committed: Index,
+    pub lives: Lives,
+    pub confirmed: bool,
+}
+
+/// A replica as read from its slots.
+pub struct Stored {
+    pub me: MemberId,
+    pub image: Image,
+    pub(crate) pledges: Pledges,
+}
+
+impl Stored {
+    /// A replica that has promised nothing yet.
+    pub fn fresh(me: MemberId, image: Image) -> Self {
+        let (epoch, committed) = (image.tip().epoch, image.committed);
+        let pledges = Pledges { epoch, vote: None, committed, lives: Lives::default(), confirmed: true };
+        Self { me, image, pledges }
+    }
+
+    /// `None` unless the slots, given in order, hold one whole replica.
+    pub fn read<'a>(slots: impl IntoIterator<Item = (u64, &'a Bytes)>) -> Option<Self> {
+        let mut slots = slots.into_iter().filter(|(slot, _)| !SPARE.contains(slot));
+        let mut take = |wanted| slots.next().filter(|&(slot, _)| slot == wanted).map(|(_, value)| value);
+        let pledges: Pledges = decode(take(PLEDGES)?).ok()?;
+        let (me, mut roster) = read_roster(take(ROSTER)?)?;
+        let checkpoint: Checkpoint = decode(take(CHECKPOINT)?).ok()?;
+
+        let mut entries = Vec::new();
+        for (offset, (slot, value)) in (1..).zip(slots) {
+            let index = Index(checkpoint.index.0.checked_add(offset).filter(|&index| index < u64::MAX / 2)?);
+            let entry: Entry = decode(value).ok().filter(|_| slot == entry_slot(index))?;
+            if let Payload::Change(change) = entry.payload
+                && (roster.index.next()..=pledges.committed).contains(&index)
+            {
+                roster = roster.after(index, change).unwrap_or(roster);
+            }
+            entries.push(entry);
+        }
+        let image = Image { checkpoint, entries, committed: pledges.committed, roster };
+        image.is_sound().then_some(Self { me, image, pledges })
+    }
+
+    /// The slots that [`read`](Self::read) would make this of.
+    pub fn slots(&self) -> Vec<(u64, Bytes)> {
+        let Image { checkpoint, entries, roster, .. } = &self.image;
+        let fixed =
+            [(PLEDGES, encode(&self.pledges)), (ROSTER, encode(&(self.me, roster))), (CHECKPOINT, encode(checkpoint))];
+        fixed.into_iter().chain((entry_slot(checkpoint.index.next())..).zip(entries.iter().map(encode))).collect()
+    }
+
+    /// The slots of another member that starts from the same image. They share their bulk with `slots`.
+    pub fn slots_for(slots: &[(u64, Bytes)], me: MemberId, roster: &Roster) -> Vec<(u64, Bytes)> {
+        let own = |(slot, value): &(u64, Bytes)| match *slot {
+            ROSTER => (ROSTER, encode(&(me, roster))),
+            _ => (*slot, value.clone()),
+        };
+        slots.iter().map(own).collect()
+    }
+}
+
+/// Reads the [`ROSTER`] slot: whose replica it is, and the roster.
+pub fn read_roster(value: &[u8]) -> Option<(MemberId, Roster)> {
+    decode(value).ok()
+}

@@ -1,0 +1,226 @@
+//! A coordinator's care for its members: chasing those that are behind, images, and handing over.
+
+use std::time::Duration;
+
+use raft::{ProgressState, SnapshotStatus, StateRole};
+use wire::{Epoch, Index, MemberId, Time};
+
+use crate::group::Phase;
+use crate::message::Body;
+use crate::{Group, Image, Liveness, Output, Standing};
+
+/// A member that owes an acknowledgment for this long is probed. Well over a round trip and a slow fsync.
+const OVERDUE: Duration = Duration::from_millis(400);
+/// Then it gets a heartbeat this often, whose answer makes Raft send again what it lacks.
+const CHASE: Duration = Duration::from_millis(1000);
+/// How long after the last entry the members are told that it is committed. Longer than the gap between the entries
+/// of a cell with players, so that it costs those nothing.
+const TELL_COMMITTED: Duration = Duration::from_millis(1500);
+/// An image is paced, and its receiver may have chunks to fetch before it answers.
+const IMAGE_PATIENCE: Duration = Duration::from_secs(8);
+/// A member that answers probes but makes no progress for this long is as good as gone.
+const STUCK: Duration = Duration::from_secs(30);
+/// A coordinator that commits nothing for this long resigns, whoever seems alive.
+const STALLED: Duration = Duration::from_secs(4);
+/// Proposals wait during a handover, so one that does not go through is soon called off.
+const HANDOVER: Duration = Duration::from_millis(600);
+
+pub(crate) struct Reign {
+    pub epoch: Epoch,
+    pub wake: Time,
+    since: Time,
+    /// The commit index, while entries wait behind it, and since when.
+    waiting: Option<(u64, Time)>,
+    handover_ends: Time,
+    debts: Vec<Debt>,
+    vacant: Vec<MemberId>,
+}
+
+/// A member that has not acknowledged all there is to know.
+struct Debt {
+    member: MemberId,
+    /// Its last entry and commit index when it last made progress, and when that was.
+    reached: (u64, u64),
+    since: Time,
+    chased: Option<Time>,
+    image_due: Time,
+}
+
+impl Reign {
+    pub fn new(now: Time, epoch: Epoch) -> Self {
+        let (debts, vacant) = (Vec::new(), Vec::new());
+        Self { epoch, wake: now, since: now, waiting: None, handover_ends: now, debts, vacant }
+    }
+
+    fn debt(&mut self, now: Time, member: MemberId) -> &mut Debt {
+        let at = self.debts.iter().position(|debt| debt.member == member).unwrap_or_else(|| {
+            self.debts.push(Debt { member, reached: (0, 0), since: now, chased: None, image_due: now });
+            self.debts.len() - 1
+        });
+        &mut self.debts[at]
+    }
+}
+
+impl Group {
+    /// Since when this member has coordinated.
+    pub fn reigning_since(&self) -> Option<Time> {
+        self.reign().map(|reign| reign.since)
+    }
+
+    /// Whether `member` has said that its replica is gone.
+    pub fn is_vacant(&self, member: MemberId) -> bool {
+        self.reign().is_some_and(|reign| reign.vacant.contains(&member))
+    }
+
+    /// Whether `member` has long stopped acknowledging.
+    pub fn is_stuck(&self, now: Time, member: MemberId) -> bool {
+        self.reign()
+            .is_some_and(|reign| reign.debts.iter().any(|debt| debt.member == member && now - debt.since >= STUCK))
+    }
+
+    /// Whether `member` takes entries as they come, and is no more than a round trip's worth behind.
+    pub fn keeps_up(&self, now: Time, member: MemberId) -> bool {
+        let Some((reign, progress)) = self.reign().zip(self.node.raft.prs().get(member.0)) else { return false };
+        let overdue = |debt: &Debt| debt.member == member && now - debt.since >= OVERDUE;
+        progress.state == ProgressState::Replicate
+            && !progress.ins.full()
+            && (progress.matched == self.tip().index.0 || !reign.debts.iter().any(overdue))
+    }
+
+    /// Asks `voter` to coordinate in our place. Proposals are not taken until it does or this is called off.
+    pub fn hand_over(&mut self, now: Time, voter: MemberId) {
+        if let (true, Phase::Coordinating(reign)) = (self.is_open(), &mut self.phase) {
+            reign.handover_ends = now + HANDOVER;
+            self.node.transfer_leader(voter.0);
+        }
+    }
+
+    fn reign(&self) -> Option<&Reign> {
+        match &self.phase {
+            Phase::Coordinating(reign) => Some(reign),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn mind_members(&mut self, now: Time, peers: &impl Liveness) {
+        let in_reach = self.voters_up(peers) >= self.roster().majority();
+        let (last, committed) = (self.node.raft.raft_log.last_index(), self.node.raft.raft_log.committed);
+        let Phase::Coordinating(reign) = &mut self.phase else { return };
+
+        reign.waiting = match reign.waiting {
+            _ if committed == last => None,
+            Some((index, since)) if index == committed => Some((index, since)),
+            _ => Some((committed, now)),
+        };
+        reign.wake = reign.waiting.map_or(Time::NEVER, |(_, since)| since + STALLED);
+        if !in_reach || now >= reign.wake {
+            return self.resign();
+        }
+        if self.node.raft.lead_transferee.is_some() {
+            if now >= reign.handover_ends {
+                self.node.raft.abort_leader_transfer();
+            } else {
+                reign.wake = reign.wake.min(reign.handover_ends);
+            }
+        }
+
+        let roster = &self.node.store().roster;
+        reign.debts.retain(|debt| roster.get(debt.member).is_some());
+        reign.vacant.retain(|&member| roster.get(member).is_some());
+        let mut chase = Vec::new();
+        for member in roster.members.iter().filter(|member| member.id != self.me) {
+            let progress = self.node.raft.prs().get(member.id.0).expect("Raft tracks every member");
+            let reached = (progress.matched, progress.committed_index);
+            let settled = reached.0 == last && reached.1 >= committed;
+            // One that is down is greeted when it comes back.
+            if settled || peers.standing(member.contact.id) == Standing::Down || reign.vacant.contains(&member.id) {
+                reign.debts.retain(|debt| debt.member != member.id);
+                continue;
+            }
+            let debt = reign.debt(now, member.id);
+            // A member that had every entry starts its wait afresh when another is added.
+            let owed = if reached.0 == last { (reached.0, u64::MAX) } else { reached };
+            if debt.reached != owed {
+                (debt.reached, debt.since, debt.chased) = (owed, now, None);
+            }
+            let first = debt.since + if reached.0 == last { TELL_COMMITTED } else { OVERDUE };
+            let awaits_image = progress.state == ProgressState::Snapshot;
+            let mut due =
+                if awaits_image { debt.image_due } else { debt.chased.map_or(first, |chased| chased + CHASE) };
+            if now >= due {
+                chase.push((*member, reached.0 < last));
+                (debt.chased, due) = (Some(now), now + CHASE);
+            }
+            reign.wake = reign.wake.min(due);
+        }
+        if reign.debts.is_empty() {
+            reign.debts = Vec::new();
+        }
+
+        for (member, behind) in chase {
+            self.node.report_snapshot(member.id.0, SnapshotStatus::Failure);
+            self.heartbeat(member.id);
+            self.outputs.extend(behind.then_some(Output::Doubt(member.contact)));
+        }
+    }
+
+    pub(crate) fn heartbeat(&mut self, member: MemberId) {
+        let Some(progress) = self.node.raft.prs().get(member.0) else { return };
+        let committed = Index(progress.matched.min(self.node.raft.raft_log.committed));
+        self.tell(member, Body::Heartbeat { committed });
+    }
+
+    /// Sends an image that Raft has not asked for.
+    pub(crate) fn send_image(&mut self, now: Time, member: MemberId) {
+        let index = self.checkpoint().index;
+        let Some(progress) = self.node.raft.mut_prs().get_mut(member.0) else { return };
+        progress.become_snapshot(index.0);
+        let body = self.image_for(now, member);
+        self.tell(member, body);
+    }
+
+    pub(crate) fn image_for(&mut self, now: Time, member: MemberId) -> Body {
+        if let Phase::Coordinating(reign) = &mut self.phase {
+            reign.debt(now, member).image_due = now + IMAGE_PATIENCE;
+        }
+        Body::Install(Box::new(self.image()))
+    }
+
+    pub(crate) fn on_unfilled(&mut self, now: Time, member: MemberId) {
+        let sent = self.node.raft.prs().get(member.0).is_none_or(|progress| progress.state == ProgressState::Snapshot);
+        if self.node.raft.state == StateRole::Leader && !sent {
+            self.send_image(now, member);
+        }
+    }
+
+    pub(crate) fn on_vacant(&mut self, member: MemberId) {
+        match &mut self.phase {
+            Phase::Coordinating(reign) if !reign.vacant.contains(&member) => reign.vacant.push(member),
+            _ => self.on_disclaimer(member, self.epoch()),
+        }
+    }
+
+    pub(crate) fn on_install(&mut self, coordinator: MemberId, epoch: Epoch, image: Image) {
+        let tip = image.tip();
+        let rival = epoch == self.epoch() && self.node.raft.state == StateRole::Leader;
+        if epoch < self.epoch()
+            || rival
+            || epoch < tip.epoch
+            || !image.is_sound()
+            || image.roster.get(self.me).is_none()
+        {
+            return;
+        }
+        self.node.raft.become_follower(epoch.0, coordinator.0);
+        let log = &self.node.raft.raft_log;
+        if tip.index.0 > log.committed && !log.match_term(tip.index.0, tip.epoch.0) {
+            // Whatever we have from this coordinator lies before the image's tip, so nothing acknowledged is dropped.
+            self.adopt(self.keeping_what_is_committed(image), epoch, self.vote());
+            self.node.raft.leader_id = coordinator.0;
+        }
+        self.tell(
+            coordinator,
+            Body::Appended { index: tip.index, committed: Index(self.node.raft.raft_log.committed) },
+        );
+    }
+}

@@ -1,0 +1,234 @@
+//! The restart rule: a disk cannot show that it is not an old backup, so the other voters must.
+//!
+//! An unconfirmed member neither votes nor acknowledges. It draws a new [`Life`] and asks the others for the tips of
+//! their logs. Whatever it once helped to commit or elect is known to a majority, hence to one of any majority made up
+//! of *other* voters. Once those have answered, it adopts the best log and the highest epoch among them.
+//!
+//! That leaves what was in flight. An acknowledgment from its former life may sit at a coordinator, waiting for a
+//! majority that none of the answers could know of yet. So each answerer records the new life first, and every message
+//! carries the lives that its sender knows. That majority would include an answerer, so the coordinator hears of the
+//! new life in time, and discards what the old one said. The same fences off a twin that runs under the same key.
+//!
+//! `crates/models` checks the rule, and that it fails without each of its parts.
+
+use std::time::Duration;
+
+use raft::StateRole;
+use serde::{Deserialize, Serialize};
+use wire::{Epoch, Index, MemberId, Rng, Time};
+
+use crate::election::Candidacy;
+use crate::group::Phase;
+use crate::log::Tip;
+use crate::message::Body;
+use crate::{Group, Image, Liveness, Message, Notable, Output, Payload, Roster, Standing};
+
+/// Between rounds of asking. A voter that comes back is asked at once.
+const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// How long a better log may take to arrive, chunks and all, before its holder's answer is set aside.
+const FETCH_PATIENCE: Duration = Duration::from_secs(10);
+/// A member that a twin has superseded waits this long before it takes the seat back.
+const TWIN_TRUCE: Duration = Duration::from_secs(5);
+
+/// Counts a member's unproven restarts. Its random part makes it a nonce too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Life(u32, [u8; 6]);
+
+impl Life {
+    fn next(self, rng: &mut Rng) -> Self {
+        Self(self.0.saturating_add(1), std::array::from_fn(|_| rng.u8(..)))
+    }
+}
+
+/// The latest known life of each member that has had more than one. Usually empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lives(Vec<(MemberId, Life)>);
+
+impl Lives {
+    fn of(&self, member: MemberId) -> Life {
+        self.0.iter().find(|(id, _)| *id == member).map_or(Life::default(), |&(_, life)| life)
+    }
+
+    fn set(&mut self, member: MemberId, life: Life) {
+        self.forget(|id| id == member);
+        self.0.push((member, life));
+    }
+
+    pub fn forget(&mut self, gone: impl Fn(MemberId) -> bool) {
+        self.0.retain(|&(id, _)| !gone(id));
+    }
+}
+
+pub(crate) struct Confirmation {
+    pub since: Time,
+    pub wake: Time,
+    answers: Vec<Answer>,
+    /// Whose log we have asked for, and until when.
+    fetching: Option<(MemberId, Time)>,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    member: MemberId,
+    epoch: Epoch,
+    tip: Tip,
+}
+
+impl Confirmation {
+    pub fn hurry(&mut self) {
+        self.wake = self.since;
+    }
+}
+
+impl Group {
+    /// Stops acting as a member, and begins a new life.
+    pub(crate) fn unconfirm(&mut self, now: Time) {
+        self.step_down();
+        self.node.raft.leader_id = raft::INVALID_ID;
+        self.track_role(now);
+        self.lives.set(self.me, self.lives.of(self.me).next(&mut self.rng));
+        let since = self.adrift_since().unwrap_or(now);
+        self.phase =
+            Phase::Unconfirmed(Box::new(Confirmation { since, wake: now, answers: Vec::new(), fetching: None }));
+    }
+
+    /// Learns the lives that a message carries, and says whether it passed between the current lives of both ends.
+    pub(crate) fn reconcile_lives(&mut self, now: Time, message: &Message) -> bool {
+        for &(member, life) in message.lives.0.iter().take(2 * Roster::MAX) {
+            // We may be too far behind to know the sender, but its answer must still be on record.
+            let relevant = member == message.from || self.roster().get(member).is_some();
+            if relevant && life > self.lives.of(member) {
+                self.lives.set(member, life);
+                self.disown(now, member);
+            }
+        }
+        let current = |member| message.lives.of(member) == self.lives.of(member);
+        if current(message.from) && (current(self.me) || matches!(message.body, Body::Confirm | Body::Removed)) {
+            return true;
+        }
+        // Any answer brings the sender's lives up to date.
+        if message.body != Body::NotCoordinating {
+            self.on_hail(message.from);
+        }
+        false
+    }
+
+    /// Discards what the former life of `member` has said.
+    fn disown(&mut self, now: Time, member: MemberId) {
+        if member == self.me {
+            let superseded = !matches!(self.phase, Phase::Unconfirmed(_));
+            self.unconfirm(now);
+            if let (true, Phase::Unconfirmed(confirmation)) = (superseded, &mut self.phase) {
+                confirmation.wake = now + TWIN_TRUCE;
+            }
+        } else if self.node.raft.state == StateRole::Leader {
+            let last = self.tip().index;
+            if let Some(progress) = self.node.raft.mut_prs().get_mut(member.0) {
+                (progress.matched, progress.committed_index) = (0, 0);
+                progress.become_probe();
+                progress.next_idx = last.next().0;
+            }
+        } else {
+            self.step_down();
+            self.on_disclaimer(member, self.epoch());
+        }
+    }
+
+    pub(crate) fn seek_confirmation(&mut self, now: Time, peers: &impl Liveness) {
+        let mut unanswered: Vec<_> = self.rosters().iter().flat_map(Roster::voters).copied().collect();
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        if now < confirmation.wake {
+            return;
+        }
+        confirmation.wake = now + ASK_AGAIN;
+        if let Some((holder, _)) = confirmation.fetching.take_if(|(_, until)| now >= *until) {
+            confirmation.answers.retain(|answer| answer.member != holder);
+        }
+        unanswered.sort_by_key(|voter| voter.id);
+        unanswered.dedup_by_key(|voter| voter.id);
+        unanswered.retain(|voter| {
+            voter.id != self.me
+                && peers.standing(voter.contact.id) != Standing::Down
+                && confirmation.answers.iter().all(|answer| answer.member != voter.id)
+        });
+        for voter in unanswered {
+            self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), Body::Confirm)));
+        }
+        self.weigh_answers(now);
+    }
+
+    pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip) {
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        confirmation.answers.retain(|answer| answer.member != message.from);
+        confirmation.answers.truncate(2 * Roster::MAX);
+        confirmation.answers.push(Answer { member: message.from, epoch: message.epoch, tip });
+        self.weigh_answers(now);
+    }
+
+    pub(crate) fn on_fetched(&mut self, now: Time, holder: MemberId, epoch: Epoch, image: Image) {
+        // A deposed coordinator's leavings can end in a later epoch than an entry that was committed after them.
+        let (committed, its_epoch) = self.node.raft.raft_log.commit_info();
+        let better = image.is_sound() && image.tip() > self.tip() && image.has(Index(committed), Epoch(its_epoch));
+        let tip = self.tip();
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        confirmation.fetching = None;
+        if !better {
+            confirmation.answers.retain(|answer| answer.member != holder || answer.tip <= tip);
+        } else if image.roster.get(self.me).is_none() && image.roster.index > self.node.store().roster.index {
+            self.outputs.push(Output::Removed);
+        } else {
+            // The roster may have changed, and with it whom to ask.
+            confirmation.hurry();
+            self.note(Notable::OldDiskRefuted);
+            let image = self.keeping_what_is_committed(image);
+            self.adopt(image, epoch.max(self.epoch()), Some(self.me));
+            self.weigh_answers(now);
+        }
+    }
+
+    /// The image has all our committed entries, but its holder may not know that they are.
+    pub(crate) fn keeping_what_is_committed(&self, mut image: Image) -> Image {
+        if (image.committed..=image.tip().index).contains(&self.applied()) {
+            (image.committed, image.roster) = (self.applied(), self.roster().clone());
+        }
+        image
+    }
+
+    fn weigh_answers(&mut self, now: Time) {
+        let (rosters, tip, me) = (self.rosters(), self.tip(), self.me);
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        if let Some(best) = confirmation.answers.iter().copied().filter(|a| a.tip > tip).max_by_key(|a| a.tip) {
+            if confirmation.fetching.is_none() {
+                confirmation.fetching = Some((best.member, now + FETCH_PATIENCE));
+                self.tell(best.member, Body::Fetch);
+            }
+            return;
+        }
+        let vouched = |roster: &Roster| {
+            let others = roster.voters().filter(|voter| voter.id != me);
+            let answered = others.clone().filter(|voter| confirmation.answers.iter().any(|a| a.member == voter.id));
+            // A whole majority, for it must also overlap those of the roster before.
+            answered.count() >= roster.majority().min(others.count())
+        };
+        if rosters.iter().all(vouched) {
+            let epoch = confirmation.answers.iter().map(|answer| answer.epoch.0).fold(self.node.raft.term, u64::max);
+            self.node.raft.become_follower(epoch, raft::INVALID_ID);
+            // We may have voted in this epoch, and cannot know for whom.
+            self.node.raft.vote = me.0;
+            self.phase = Phase::Member(Candidacy::default());
+            self.note(Notable::Confirmed);
+        }
+    }
+
+    /// Every roster that may be in force: the applied one, and those that later entries would make.
+    fn rosters(&self) -> Vec<Roster> {
+        let log = self.node.store();
+        let mut rosters = vec![log.roster.clone()];
+        for (index, entry) in log.after(log.applied) {
+            if let Payload::Change(change) = entry.payload {
+                rosters.extend(rosters.last().and_then(|roster| roster.after(index, change)));
+            }
+        }
+        rosters
+    }
+}

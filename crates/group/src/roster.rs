@@ -1,0 +1,83 @@
+//! Who is in a group.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use wire::{Contact, Index, MemberId, PeerId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: MemberId,
+    pub contact: Contact,
+    /// Otherwise a learner, which gets the log but does not count.
+    pub voter: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// The entry that made it so.
+    pub index: Index,
+    pub members: Vec<Member>,
+}
+
+/// One step from a roster to the next. Any two neighbouring rosters' majorities overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// As a learner.
+    Admit(MemberId, Contact),
+    Promote(MemberId),
+    Remove(MemberId),
+    Readdress(MemberId, SocketAddr),
+}
+
+impl Roster {
+    /// Room for a whole group and a recruit for each seat.
+    pub const MAX: usize = 24;
+
+    /// A new group's first roster.
+    pub fn of_voters(voters: &[(MemberId, Contact)]) -> Self {
+        let members = voters.iter().map(|&(id, contact)| Member { id, contact, voter: true }).collect();
+        Self { index: Index(1), members }
+    }
+
+    pub fn get(&self, id: MemberId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    pub fn on_peer(&self, peer: PeerId) -> Option<&Member> {
+        self.members.iter().find(|member| member.contact.id == peer)
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.members.iter().filter(|member| member.voter)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters().count() / 2 + 1
+    }
+
+    /// Whether Raft can run on it. A roster from the network or the disk is checked before use.
+    pub fn is_sound(&self) -> bool {
+        let distinct = |(at, member): (usize, &Member)| {
+            member.id.0 != 0
+                && self.members[..at].iter().all(|m| m.id != member.id && m.contact.id != member.contact.id)
+        };
+        self.members.len() <= Self::MAX
+            && self.voters().next().is_some()
+            && self.members.iter().enumerate().all(distinct)
+    }
+
+    /// The roster after `change`, or `None` if the change makes no sense here.
+    pub fn after(&self, index: Index, change: Change) -> Option<Self> {
+        let mut members = self.members.clone();
+        let place = |id| self.members.iter().position(|member| member.id == id);
+        match change {
+            Change::Admit(id, contact) => members.push(Member { id, contact, voter: false }),
+            Change::Promote(id) => members[place(id)?].voter = true,
+            Change::Remove(id) => _ = members.remove(place(id)?),
+            Change::Readdress(id, addr) => members[place(id)?].contact.addr = addr,
+        }
+        members.shrink_to_fit();
+        Some(Self { index, members }).filter(Self::is_sound)
+    }
+}

@@ -1,0 +1,453 @@
+//! What a cell's group replicates: the game, and the records that make it safe to retry, to travel and to be born.
+//!
+//! Every replica applies the same [`Proposal`]s in the same order and so reaches the same [`State`]. A command is
+//! judged when it is applied, never when it is proposed: whatever a coordinator believed, a command that has been
+//! overtaken or repeated changes nothing.
+
+mod border;
+mod passport;
+pub(crate) mod tree;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use api::{Committed, Outcome, Refusal};
+pub(crate) use border::{Border, Delivery, TransferNumber, Traveller, Whereabouts};
+pub(crate) use passport::{Badge, Login, Passport, RECORDED_ACTIONS, Recall, SIGNED_ACTION, signed_form};
+use rules::{Action, Avatar, Effects};
+use serde::{Deserialize, Serialize};
+use wire::{
+    ActionId, Bug, Bytes, CellId, ChunkRef, Contact, MemberId, Planted, PlayerId, Signature, Tick, Version, World,
+    decode,
+};
+
+/// One entry of a cell's log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub tick: Tick,
+    pub commands: Vec<Command>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Act {
+        badge: Badge,
+        id: ActionId,
+        action: Action,
+        signature: Option<Signature>,
+    },
+    Login {
+        player: Contact,
+        login: Login,
+        asked: u32,
+    },
+    Logout(Badge),
+    /// At its home: make this player's avatar, unless it was ever made.
+    Register {
+        player: Contact,
+        login: Login,
+        start: Start,
+    },
+
+    /// At the destination.
+    Reserve {
+        player: PlayerId,
+        from: CellId,
+        id: ActionId,
+    },
+    /// At the source. Of this and `Abort`, only the first for an action has any effect.
+    Depart {
+        badge: Badge,
+        id: ActionId,
+        action: Action,
+    },
+    Abort {
+        badge: Badge,
+        id: ActionId,
+        action: Action,
+        why: Refusal,
+    },
+    Arrive(CellId, Box<Delivery>),
+    Forget(TransferNumber),
+    /// At an avatar's home.
+    Moved {
+        player: PlayerId,
+        to: Whereabouts,
+        teller: CellId,
+    },
+    /// Its home knows of this many crossings, so the trail here is no longer needed.
+    Untrail(PlayerId, u64),
+
+    Beget(CellId, Vec<(MemberId, Contact)>),
+    /// The child's founders have woken.
+    Settle(CellId),
+}
+
+/// How a new avatar begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub name: String,
+    pub cell: CellId,
+    pub beside: Option<PlayerId>,
+}
+
+/// What applying a command has settled, for the coordinator to pass on.
+#[derive(Debug)]
+pub(crate) enum Fact {
+    /// `outcome` is `None` if the action was not considered, and `evident` if an event tells of it.
+    Acted {
+        badge: Badge,
+        player: Option<Contact>,
+        id: ActionId,
+        outcome: Option<Outcome>,
+        evident: bool,
+    },
+    /// The player may or may not have got in: the state says.
+    Knocked {
+        player: Contact,
+        login: Login,
+        asked: u32,
+    },
+    Reserved {
+        player: PlayerId,
+        from: CellId,
+        id: ActionId,
+        room: bool,
+    },
+    Aborted,
+    Departed {
+        player: PlayerId,
+        number: TransferNumber,
+    },
+    Arrived(PlayerId),
+    Delivered {
+        from: CellId,
+        number: TransferNumber,
+        repeated: bool,
+    },
+    Noted {
+        player: PlayerId,
+        crossings: u64,
+        teller: CellId,
+    },
+    Begot(CellId),
+}
+
+/// All that applying some proposals has brought about.
+#[derive(Debug, Default)]
+pub(crate) struct Applied {
+    pub events: Vec<Committed>,
+    pub sealed: Vec<(ChunkRef, Bytes)>,
+    pub facts: Vec<Fact>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub game: rules::Cell,
+    pub version: Version,
+    /// One for each avatar in the cell.
+    passports: BTreeMap<PlayerId, (Badge, Passport)>,
+    badges: BTreeMap<Badge, PlayerId>,
+    next_badge: Badge,
+    pub border: Border,
+    /// The avatars whose home this is. None is ever forgotten, so none is made twice.
+    pub homed: BTreeMap<PlayerId, Whereabouts>,
+    /// The children that have been born, with their founders until those have woken.
+    pub children: BTreeMap<CellId, Vec<(MemberId, Contact)>>,
+}
+
+/// The unchanging circumstances of one application.
+struct Setting<'a> {
+    world: &'a World,
+    planted: Planted,
+    out: &'a mut Applied,
+}
+
+impl State {
+    pub fn new(game: rules::Cell) -> Self {
+        Self {
+            game,
+            version: Version(0),
+            passports: BTreeMap::new(),
+            badges: BTreeMap::new(),
+            next_badge: Badge::default(),
+            border: Border::default(),
+            homed: BTreeMap::new(),
+            children: BTreeMap::new(),
+        }
+    }
+
+    /// The state after a checkpoint and some entries. `None` if the checkpoint cannot be read.
+    pub fn replay<'a>(
+        world: &World,
+        planted: Planted,
+        checkpoint: &group::Checkpoint,
+        entries: impl Iterator<Item = &'a group::Entry>,
+        out: &mut Applied,
+    ) -> Option<Self> {
+        let mut state: Self = decode(&checkpoint.state).ok()?;
+        entries.for_each(|entry| state.apply(world, planted, entry, out));
+        Some(state)
+    }
+
+    pub fn id(&self) -> CellId {
+        self.game.id()
+    }
+
+    pub fn passport(&self, player: PlayerId) -> Option<(Badge, &Passport)> {
+        self.passports.get(&player).map(|(badge, passport)| (*badge, passport))
+    }
+
+    pub fn contact(&self, player: PlayerId) -> Option<Contact> {
+        self.passport(player).map(|(_, passport)| Contact { id: player, addr: passport.addr })
+    }
+
+    /// Where to look next for an avatar that is not here.
+    pub fn lead_to(&self, player: PlayerId) -> Option<Whereabouts> {
+        let leads = [self.border.trails.get(&player), self.homed.get(&player)];
+        leads.into_iter().flatten().copied().max_by_key(|lead| lead.crossings)
+    }
+
+    pub fn audit(&self) -> api::Audit {
+        let outbound = self.border.outbound.values().map(|(to, traveller)| api::Outbound {
+            player: traveller.avatar.player(),
+            to: *to,
+            items: traveller.avatar.items().to_vec(),
+        });
+        let (view, ledger) = (self.game.view(), self.game.ledger());
+        api::Audit { cell: self.id(), version: self.version, view, ledger, outbound: outbound.collect() }
+    }
+
+    pub fn apply(&mut self, world: &World, planted: Planted, entry: &group::Entry, out: &mut Applied) {
+        // The entry that opens an epoch is empty, and does not decode.
+        let group::Payload::Data(data) = &entry.payload else { return };
+        let Ok(Proposal { tick, commands }) = decode(data) else { return };
+        let setting = &mut Setting { world, planted, out };
+        self.play(setting, None, |game, effects| game.advance(tick, effects));
+        self.border.expire_reservations(self.game.tick());
+        for command in commands {
+            self.obey(setting, command);
+        }
+    }
+
+    fn obey(&mut self, setting: &mut Setting, command: Command) {
+        match command {
+            Command::Act { badge, id, action, signature } => {
+                self.decide(setting, badge, id, &action, |cell, setting, player| {
+                    cell.act(setting, player, id, &action, signature)
+                })
+            }
+            Command::Depart { badge, id, action } => {
+                self.decide(setting, badge, id, &action, |cell, setting, player| {
+                    cell.depart(setting, player, id, &action)
+                });
+            }
+            Command::Abort { badge, id, action, why } => {
+                self.decide(setting, badge, id, &action, |_, setting, _| {
+                    setting.out.facts.push(Fact::Aborted);
+                    Some(Outcome::Refused { why })
+                });
+            }
+            Command::Login { player, login, asked } => {
+                self.login(setting, player, login);
+                setting.out.facts.push(Fact::Knocked { player, login, asked });
+            }
+            Command::Logout(badge) => {
+                if let Some(&player) = self.badges.get(&badge) {
+                    self.play(setting, None, |game, effects| game.set_present(player, false, effects));
+                }
+            }
+            Command::Register { player, login, start } => {
+                self.register(setting, player, login, start);
+                setting.out.facts.push(Fact::Knocked { player, login, asked: 0 });
+            }
+            Command::Reserve { player, from, id } => {
+                let room = self.border.reserve(&self.game, player);
+                setting.out.facts.push(Fact::Reserved { player, from, id, room });
+            }
+            Command::Arrive(from, delivery) => {
+                let Delivery { number, floor, traveller } = *delivery;
+                let fresh = self.border.take(from, number, floor);
+                if fresh {
+                    self.admit(setting, from, traveller);
+                }
+                setting.out.facts.push(Fact::Delivered { from, number, repeated: !fresh });
+            }
+            Command::Forget(number) => {
+                if let Some((to, traveller)) = self.border.outbound.remove(&number)
+                    && setting.planted.has(Bug::AbortAfterDeparture)
+                    && number.is_multiple_of(8)
+                {
+                    self.admit(setting, to, traveller);
+                }
+            }
+            Command::Moved { player, to, teller } => {
+                self.note_at_home(player, to);
+                setting.out.facts.push(Fact::Noted { player, crossings: to.crossings, teller });
+            }
+            Command::Untrail(player, crossings) => {
+                self.border.trails.retain(|&id, trail| id != player || trail.crossings > crossings);
+            }
+            Command::Beget(child, founders) => {
+                if tree::parent(child) == Some(self.id()) && !self.children.contains_key(&child) {
+                    self.children.insert(child, founders);
+                    setting.out.facts.push(Fact::Begot(child));
+                }
+            }
+            Command::Settle(child) => {
+                self.children.entry(child).and_modify(Vec::clear);
+            }
+        }
+    }
+
+    /// Runs a step of the game, and numbers its events.
+    fn play<T>(
+        &mut self,
+        setting: &mut Setting,
+        action: Option<ActionId>,
+        step: impl FnOnce(&mut rules::Cell, &mut Effects) -> T,
+    ) -> T {
+        let mut effects = Effects::default();
+        let result = step(&mut self.game, &mut effects);
+        for (tick, event) in effects.events {
+            self.version = self.version.next();
+            setting.out.events.push(Committed { version: self.version, tick, action, event });
+        }
+        setting.out.sealed.append(&mut effects.sealed);
+        result
+    }
+
+    /// Gives an action its one outcome: the recorded one if there is one, or else that of `first_time`.
+    fn decide(
+        &mut self,
+        setting: &mut Setting,
+        badge: Badge,
+        id: ActionId,
+        action: &Action,
+        first_time: impl FnOnce(&mut Self, &mut Setting, PlayerId) -> Option<Outcome>,
+    ) {
+        let player = self.badges.get(&badge).and_then(|&player| self.contact(player));
+        let (mut outcome, mut evident) = (None, false);
+        if let Some(Contact { id: player, .. }) = player {
+            outcome = match self.passports[&player].1.recall(id, action) {
+                Recall::Known(outcome) => Some(outcome),
+                Recall::New => {
+                    self.play(setting, None, |game, effects| game.set_present(player, true, effects));
+                    let outcome = first_time(self, setting, player);
+                    if let Some((outcome, (_, passport))) = outcome.zip(self.passports.get_mut(&player)) {
+                        passport.record(id, action, outcome);
+                    }
+                    evident = matches!(outcome, Some(Outcome::Saved { .. })) && !action.is_crossing();
+                    outcome
+                }
+            };
+        }
+        setting.out.facts.push(Fact::Acted { badge, player, id, outcome, evident });
+    }
+
+    fn act(
+        &mut self,
+        setting: &mut Setting,
+        player: PlayerId,
+        id: ActionId,
+        action: &Action,
+        signature: Option<Signature>,
+    ) -> Option<Outcome> {
+        let signed = |signature| player.signed(SIGNED_ACTION, &signed_form(setting.world, id, action), &signature);
+        if action.parts_with_items() && !signature.is_some_and(signed) {
+            return None;
+        }
+        let result = match self.game.destination(player, action) {
+            // A crossing that the rules allow goes by way of `Depart`.
+            Some(destination) => Err(destination.err()?),
+            None => self.play(setting, Some(id), |game, effects| game.act(player, action, effects)),
+        };
+        Some(result.map_or_else(|why| Outcome::AgainstRules { why }, |()| self.saved()))
+    }
+
+    fn saved(&self) -> Outcome {
+        Outcome::Saved { cell: self.id(), version: self.version }
+    }
+
+    fn depart(&mut self, setting: &mut Setting, player: PlayerId, id: ActionId, action: &Action) -> Option<Outcome> {
+        let to = match self.game.destination(player, action)? {
+            Ok(to) => to,
+            Err(why) => return Some(Outcome::AgainstRules { why }),
+        };
+        let avatar = self.play(setting, Some(id), |game, effects| game.depart(player, to, effects))?;
+        let (badge, mut passport) = self.passports.remove(&player).expect("every avatar has a passport");
+        self.badges.remove(&badge);
+        passport.record(id, action, self.saved());
+        passport.crossings += 1;
+        if setting.planted.has(Bug::ForgetActionsAtBorder) {
+            passport.forget_actions();
+        }
+
+        let trail = Whereabouts { cell: to, crossings: passport.crossings };
+        if !self.note_at_home(player, trail) {
+            self.border.trails.insert(player, trail);
+        }
+        let number = self.border.send(to, Traveller { avatar, passport, beside: None });
+        setting.out.facts.push(Fact::Departed { player, number });
+        Some(self.saved())
+    }
+
+    fn admit(&mut self, setting: &mut Setting, from: CellId, Traveller { avatar, passport, beside }: Traveller) {
+        let player = avatar.player();
+        self.border.end_journey(player);
+        self.note_at_home(player, Whereabouts { cell: self.id(), crossings: passport.crossings });
+        self.play(setting, None, |game, effects| game.arrive(avatar, from, beside, true, effects));
+        self.issue_badge(player, passport);
+        setting.out.facts.push(Fact::Arrived(player));
+    }
+
+    /// Gives an avatar a badge that no command has named yet. Commands that name its old one no longer count.
+    pub fn issue_badge(&mut self, player: PlayerId, passport: Passport) {
+        let badge = self.next_badge.advance();
+        self.badges.insert(badge, player);
+        if let Some((old, _)) = self.passports.insert(player, (badge, passport)) {
+            self.badges.remove(&old);
+        }
+    }
+
+    fn login(&mut self, setting: &mut Setting, player: Contact, login: Login) {
+        let Some((_, passport)) = self.passports.get_mut(&player.id) else { return };
+        if passport.login.fences(login) {
+            return;
+        }
+        passport.addr = player.addr;
+        if passport.login != login {
+            let passport = Passport { login, ..passport.clone() };
+            self.issue_badge(player.id, passport);
+        }
+        self.play(setting, None, |game, effects| game.set_present(player.id, true, effects));
+    }
+
+    fn register(&mut self, setting: &mut Setting, player: Contact, login: Login, start: Start) {
+        let home = tree::home_of(setting.world, player.id) == self.id();
+        if !home || self.homed.contains_key(&player.id) || !setting.world.contains(start.cell) {
+            return;
+        }
+        self.homed.insert(player.id, Whereabouts { cell: start.cell, crossings: 0 });
+        let avatar = Avatar::new(player.id, &start.name);
+        let traveller = Traveller { avatar, passport: Passport::new(login, player.addr), beside: start.beside };
+        if start.cell == self.id() {
+            self.admit(setting, start.cell, traveller);
+        } else {
+            let number = self.border.send(start.cell, traveller);
+            setting.out.facts.push(Fact::Departed { player: player.id, number });
+        }
+    }
+
+    /// Returns whether this is the avatar's home.
+    fn note_at_home(&mut self, player: PlayerId, seen: Whereabouts) -> bool {
+        let Some(known) = self.homed.get_mut(&player) else { return false };
+        if seen.crossings > known.crossings {
+            *known = seen;
+        }
+        true
+    }
+}
+
+/// The address in the passport of an avatar whose player has never logged in.
+pub(crate) const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::UNSPECIFIED), 0);

@@ -1,0 +1,147 @@
+//! What travels with an avatar so that a retry is applied once and an old login is fenced, in whichever cell.
+
+use std::net::SocketAddr;
+
+use api::{Outcome, Refusal};
+use rules::Action;
+use serde::{Deserialize, Serialize};
+use wire::{ActionId, Bytes, Hash, World, encode};
+
+/// How many outcomes an avatar remembers. They cross every border with it, at about a dozen bytes each.
+pub(crate) const RECORDED_ACTIONS: usize = 40;
+
+/// The purpose under which a player signs an action that parts them from an item.
+pub(crate) const SIGNED_ACTION: &str = "driftmoor action";
+
+pub(crate) fn signed_form(world: &World, id: ActionId, action: &Action) -> Bytes {
+    encode(&(world, id, action))
+}
+
+/// Stands for one login of one avatar during one stay in a cell. It is a tenth the size of a key, and it fences.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Badge(u64);
+
+impl Badge {
+    pub fn advance(&mut self) -> Self {
+        self.0 += 1;
+        *self
+    }
+}
+
+/// One run of a player's peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Login {
+    pub number: u32,
+    /// Tells apart two runs that chose the same number.
+    pub nonce: [u8; 8],
+}
+
+impl Login {
+    pub fn fences(self, other: Self) -> bool {
+        self.number >= other.number && self != other
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Passport {
+    pub login: Login,
+    /// Where a coordinator can reach the player, even one that the player has never heard of.
+    pub addr: SocketAddr,
+    pub crossings: u64,
+    /// In the order of their ids.
+    pub(super) recent: Vec<Record>,
+    /// Ids up to this one can no longer be told from retries, so they are never applied.
+    pub(super) forgotten: Option<ActionId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Record {
+    id: ActionId,
+    /// Catches two clients that use one id for different actions.
+    fingerprint: [u8; 4],
+    outcome: Outcome,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Recall {
+    New,
+    Known(Outcome),
+}
+
+impl Passport {
+    pub fn new(login: Login, addr: SocketAddr) -> Self {
+        Self { login, addr, crossings: 0, recent: Vec::new(), forgotten: None }
+    }
+
+    pub fn last_action(&self) -> ActionId {
+        self.recent.last().map_or(ActionId(0), |record| record.id)
+    }
+
+    pub fn recall(&self, id: ActionId, action: &Action) -> Recall {
+        match self.recent.binary_search_by_key(&id, |record| record.id).map(|at| &self.recent[at]) {
+            Ok(record) if record.fingerprint == fingerprint(action) => Recall::Known(record.outcome),
+            Ok(_) => Recall::Known(Outcome::Refused { why: Refusal::IdTaken }),
+            Err(_) if Some(id) <= self.forgotten => Recall::Known(Outcome::Unknown),
+            Err(_) => Recall::New,
+        }
+    }
+
+    pub(super) fn record(&mut self, id: ActionId, action: &Action, outcome: Outcome) {
+        let at = self.recent.partition_point(|record| record.id < id);
+        self.recent.insert(at, Record { id, fingerprint: fingerprint(action), outcome });
+        if self.recent.len() > RECORDED_ACTIONS {
+            self.forgotten = Some(self.recent.remove(0).id);
+        }
+    }
+
+    /// Only for the planted bug.
+    pub(super) fn forget_actions(&mut self) {
+        self.recent.drain(..self.recent.len().saturating_sub(1));
+        self.forgotten = None;
+    }
+}
+
+fn fingerprint(action: &Action) -> [u8; 4] {
+    *Hash::of(&encode(action)).0.first_chunk().expect("32 bytes hold 4")
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{CellId, Version};
+
+    use super::*;
+    use crate::cell::NOWHERE;
+
+    fn say(text: &str) -> Action {
+        Action::Say { text: text.into() }
+    }
+
+    fn saved(version: u64) -> Outcome {
+        Outcome::Saved { cell: CellId(1), version: Version(version) }
+    }
+
+    #[test]
+    fn a_retry_gets_the_first_outcome_whatever_the_order_of_ids() {
+        let mut passport = Passport::new(Login::default(), NOWHERE);
+        passport.record(ActionId(5), &say("five"), saved(1));
+        assert_eq!(passport.recall(ActionId(3), &say("three")), Recall::New);
+        passport.record(ActionId(3), &say("three"), saved(2));
+
+        assert_eq!(passport.recall(ActionId(5), &say("five")), Recall::Known(saved(1)));
+        assert_eq!(passport.recall(ActionId(3), &say("three")), Recall::Known(saved(2)));
+        assert_eq!(
+            passport.recall(ActionId(3), &say("other")),
+            Recall::Known(Outcome::Refused { why: Refusal::IdTaken })
+        );
+    }
+
+    #[test]
+    fn an_action_too_old_to_remember_is_unknown_and_never_new() {
+        let mut passport = Passport::new(Login::default(), NOWHERE);
+        for id in 0..=RECORDED_ACTIONS as u64 {
+            passport.record(ActionId(id), &say("hello"), saved(id));
+        }
+        assert_eq!(passport.recall(ActionId(0), &say("hello")), Recall::Known(Outcome::Unknown));
+        assert_eq!(passport.recall(ActionId(1), &say("hello")), Recall::Known(saved(1)));
+    }
+}

@@ -1,0 +1,30 @@
+//! The fixed relations between cells and players: who begets whom, and where an avatar is at home.
+
+use std::ops::Range;
+
+use wire::{CellId, Hash, PlayerId, World};
+
+/// Born with the world.
+pub(crate) const ROOT: CellId = CellId(0);
+
+/// Wide, so that no cell of 200,000 is more than two births from the root. A child costs its parent three bytes.
+const CHILDREN: u32 = 512;
+
+pub(crate) fn parent(cell: CellId) -> Option<CellId> {
+    cell.0.checked_sub(1).map(|n| CellId(n / CHILDREN))
+}
+
+pub(crate) fn children(world: &World, cell: CellId) -> Range<u32> {
+    let first = cell.0.saturating_mul(CHILDREN).saturating_add(1);
+    first.min(world.cells)..first.saturating_add(CHILDREN).min(world.cells)
+}
+
+/// The cell that makes a player's avatar, and can always lead to it.
+pub fn home_of(world: &World, player: PlayerId) -> CellId {
+    CellId((Hash::of(&player.0).short() % u64::from(world.cells)) as u32)
+}
+
+/// Where a founder starts: the middle of the map.
+pub(crate) fn middle(world: &World) -> CellId {
+    CellId((world.cells / world.width / 2 * world.width + world.width / 2).min(world.cells - 1))
+}

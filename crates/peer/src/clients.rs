@@ -1,0 +1,70 @@
+//! The client API's requests, each passed to whoever can answer it.
+
+use api::{API_VERSION, Reply, Request, Status, Uplink, WorldInfo};
+use group::Standing;
+use link::{Class, Condition};
+use overlay::Key;
+use wire::Invite;
+
+use crate::cell::tree;
+use crate::{ClientId, Effect, Peer};
+
+/// Beside the inviter. With half of all peers gone every 45 minutes, one of them is likely still there hours later.
+const INVITE_CONTACTS: usize = 5;
+
+impl Peer {
+    pub(crate) fn greet(&mut self, client: ClientId) {
+        let (world, player) = (self.env.net.world, self.env.net.me.id);
+        let world = WorldInfo { id: world.id(), seed: world.seed, width: world.width, cells: world.cells };
+        self.reply(client, Reply::Hello { api: API_VERSION, player, world });
+    }
+
+    pub(crate) fn on_request(&mut self, client: ClientId, request: Request) {
+        let env = &mut self.env;
+        match request {
+            Request::Subscribe { resume, seen } => self.player.subscribe(env.net.now, client, resume, seen),
+            Request::Act { id, action, retry } => self.player.act(env, client, id, action, retry),
+            Request::Look { tag } => self.player.look(env, client, tag),
+            Request::Audit { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, None),
+            Request::Read { tag, cell, hash } => self.inquiries.begin(&mut env.net, client, tag, cell, Some(hash)),
+            Request::Status { tag } => self.reply(client, Reply::Status { tag, status: Box::new(self.status()) }),
+            Request::Invite { tag } => self.reply(client, Reply::Invite { tag, invite: self.invite().to_string() }),
+        }
+    }
+
+    fn reply(&mut self, client: ClientId, reply: Reply) {
+        self.env.net.effects.push(Effect::Reply(client, reply));
+    }
+
+    pub fn invite(&self) -> Invite {
+        let net = &self.env.net;
+        let others = net.overlay.closest(Key::of_peer(net.me.id), INVITE_CONTACTS);
+        let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
+        Invite { world: net.world, inviter: net.me.id, cell, contacts: [net.me].into_iter().chain(others).collect() }
+    }
+
+    pub fn status(&self) -> Status {
+        let net = &self.env.net;
+        let (partners, usage) = (self.host.partners(net, net.me.id), net.links.usage());
+        let by_class =
+            Class::ALL.into_iter().map(|class| (format!("{class:?}").to_lowercase(), usage.sent[class as usize]));
+        let sent = by_class.chain([("upkeep".into(), usage.upkeep), ("forwarded".into(), usage.forwarded)]).collect();
+        let (hosted, copying) = self.host.status(&self.env);
+        Status {
+            peer: net.me.id,
+            world: net.world.id(),
+            addr: net.me.addr,
+            cell: self.player.cell(),
+            contacts: net.overlay.len() as u32,
+            partners: partners.len() as u32,
+            partners_down: partners.iter().filter(|partner| net.standing(partner.id) == Standing::Down).count() as u32,
+            round_trip_ms: Some(net.links.own_vitals().remoteness_ms).filter(|&ms| ms != u16::MAX).map(u32::from),
+            disk_stalled: net.condition() == Condition::Sick,
+            chunk_bytes: self.env.chunks.stored_bytes(),
+            uplink: Uplink { kbit: Some(usage.uplink_kbit).filter(|&kbit| kbit > 0), sent },
+            hosted,
+            copying,
+            feeding: self.env.feeds.children() as u32,
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! A cell's watchers: who is still there, and telling each where to get its events.
+
+use std::time::Duration;
+
+use link::Vitals;
+use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
+
+use super::tree::Tree;
+use crate::env::Net;
+use crate::message::{FeedTalk, Message};
+
+/// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
+pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
+const REVIEW: Duration = Duration::from_secs(1);
+/// Relays are reminded of their duty every so many reviews, which keeps their feeds alive.
+const REMIND_RELAYS: u32 = 4;
+/// From here on batches are signed, so that there are signed ones to hand when the first relay is needed.
+const SIGN_FROM: usize = 32;
+/// IP, UDP and QUIC headers, and the framing of a batch.
+const PACKET_OVERHEAD: usize = 75;
+/// A complaint says something of a relay only if there was something to relay.
+const FLOWING: Duration = Duration::from_millis(300);
+/// Complaints within one review that end a relay's duty.
+const STRIKES: usize = 3;
+
+pub(super) struct Audience {
+    cell: CellId,
+    epoch: Epoch,
+    watchers: Map<PeerId, Watcher>,
+    /// Of relays, whose players may have left.
+    relays: Map<PeerId, Contact>,
+    tree: Tree,
+    complaints: Vec<PeerId>,
+    reviewed: Time,
+    reviews: u32,
+    published: Time,
+    /// Since the last review, and as a smoothed rate.
+    streamed: usize,
+    stream_kbit: u32,
+}
+
+struct Watcher {
+    contact: Contact,
+    until: Time,
+    /// `None` for one that we know only from the cell's state, and has yet to enter.
+    vitals: Option<Vitals>,
+}
+
+impl Audience {
+    pub fn new(now: Time, cell: CellId, epoch: Epoch) -> Self {
+        Self {
+            cell,
+            epoch,
+            watchers: Map::default(),
+            relays: Map::default(),
+            tree: Tree::new(),
+            complaints: Vec::new(),
+            reviewed: now,
+            reviews: 0,
+            published: now,
+            streamed: 0,
+            stream_kbit: 0,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.watchers.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.watchers.is_empty()
+    }
+
+    pub fn direct(&self) -> usize {
+        self.tree.root_children() as usize
+    }
+
+    pub fn needs_signatures(&self) -> bool {
+        self.len() >= SIGN_FROM || !self.tree.relays().is_empty()
+    }
+
+    pub fn candidates(&self) -> impl Iterator<Item = (Contact, Vitals)> {
+        self.watchers.values().filter_map(|watcher| Some((watcher.contact, watcher.vitals?)))
+    }
+
+    pub fn vitals(&self, peer: PeerId) -> Vitals {
+        self.watchers.get(&peer).and_then(|watcher| watcher.vitals).unwrap_or_default()
+    }
+
+    /// Renews a watcher's lease, or begins one. Returns whether it has been given a parent.
+    pub fn touch(&mut self, now: Time, contact: Contact) -> bool {
+        let watcher = self.watchers.entry(contact.id).or_insert(Watcher { contact, until: now, vitals: None });
+        (watcher.contact, watcher.until) = (contact, now + WATCH_LEASE);
+        watcher.vitals.is_some()
+    }
+
+    pub fn enrol(&mut self, net: &mut Net, contact: Contact, vitals: Vitals) {
+        self.watchers.insert(contact.id, Watcher { contact, until: net.now + WATCH_LEASE, vitals: Some(vitals) });
+        // Our own player reads the root's mirror.
+        if contact.id != net.me.id {
+            self.tree.join(contact.id, vitals);
+            self.tree.changed.push(contact.id);
+            self.announce(net);
+        }
+    }
+
+    pub fn release(&mut self, peer: PeerId) {
+        self.watchers.remove(&peer);
+        self.tree.leave(peer);
+    }
+
+    pub fn on_goodbye(&mut self, net: &mut Net, peer: PeerId) {
+        self.release(peer);
+        self.tree.dismiss(peer);
+        self.announce(net);
+    }
+
+    pub fn on_starved(&mut self, net: &mut Net, peer: PeerId, relay: PeerId) {
+        match self.tree.place_of(peer) {
+            Some((parent, _)) if parent != Some(relay) => self.tree.changed.push(peer),
+            Some(_) if net.now - self.published <= FLOWING || self.stream_kbit < 10 => {
+                self.complaints.push(relay);
+                if self.complaints.iter().filter(|&&accused| accused == relay).count() >= STRIKES {
+                    self.tree.dismiss(relay);
+                } else {
+                    self.tree.rehang(peer);
+                }
+            }
+            _ => {}
+        }
+        self.announce(net);
+    }
+
+    pub fn count_published(&mut self, now: Time, bytes: usize) {
+        (self.published, self.streamed) = (now, self.streamed + bytes + PACKET_OVERHEAD);
+    }
+
+    pub fn wake(&self) -> Time {
+        if self.is_empty() { Time::NEVER } else { self.reviewed + REVIEW }
+    }
+
+    /// Returns the watchers whose leases have run out.
+    pub fn review(&mut self, net: &mut Net) -> Vec<PeerId> {
+        let span = net.now - self.reviewed;
+        if span < REVIEW {
+            return Vec::new();
+        }
+        let lapsed: Vec<_> =
+            self.watchers.values().filter(|watcher| watcher.until <= net.now).map(|w| w.contact.id).collect();
+        lapsed.iter().for_each(|&peer| self.release(peer));
+
+        let kbit = (self.streamed * 8 / span.as_millis() as usize) as u32;
+        self.stream_kbit = (self.stream_kbit * 3 + kbit).div_ceil(4);
+        (self.reviewed, self.reviews, self.streamed) = (net.now, self.reviews + 1, 0);
+        self.complaints.clear();
+        self.tree.rebalance(net.links.own_vitals().uplink_kbit, self.stream_kbit);
+        if self.reviews.is_multiple_of(REMIND_RELAYS) {
+            self.tree.changed.extend(self.tree.relays().to_vec());
+        }
+        self.announce(net);
+        lapsed
+    }
+
+    fn announce(&mut self, net: &mut Net) {
+        let mut changed = std::mem::take(&mut self.tree.changed);
+        for peer in &changed {
+            match (self.tree.place_of(*peer), self.watchers.get(peer)) {
+                (Some((_, true)), Some(watcher)) => _ = self.relays.insert(*peer, watcher.contact),
+                (Some((_, true)), None) => {}
+                _ => _ = self.relays.remove(peer),
+            }
+        }
+        changed.sort_by_key(|peer| (!self.relays.contains_key(peer), *peer));
+        changed.dedup();
+        for peer in changed {
+            let contact = self.watchers.get(&peer).map(|watcher| &watcher.contact).or(self.relays.get(&peer));
+            let Some((contact, (parent, relay))) = contact.zip(self.tree.place_of(peer)) else { continue };
+            let parent = parent.and_then(|parent| self.relays.get(&parent).copied()).unwrap_or(net.me);
+            net.send(contact, Message::Feed(self.cell, FeedTalk::Assign { epoch: self.epoch, parent, relay }));
+        }
+    }
+}

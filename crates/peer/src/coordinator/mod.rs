@@ -1,0 +1,425 @@
+//! What the coordinator of a cell that is awake does: it turns petitions into commands, proposes them, and passes on
+//! what they come to once they are committed.
+//!
+//! Nothing here needs to survive. A new coordinator rebuilds its errands from the cell's state, and everybody who was
+//! waiting for the old one asks again. Nothing is ever said on the strength of a proposal, only of an applied entry, so
+//! a coordinator that has been deposed without knowing it can be slow but not wrong.
+
+mod audience;
+mod births;
+mod errands;
+mod transfers;
+mod tree;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use api::{Outcome, Tag};
+pub(crate) use audience::WATCH_LEASE;
+use group::Group;
+use link::Vitals;
+use rules::Action;
+use wire::{ActionId, Bug, CellId, Contact, Epoch, Index, Map, PlayerId, Signature, Tick, Time, Version, encode};
+
+use self::audience::Audience;
+use self::births::Birth;
+use self::errands::{Errand, Errands};
+use self::transfers::Crossing;
+use crate::Rare;
+use crate::cell::{
+    Applied, Badge, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, Start, State, tree as family,
+};
+use crate::env::{Batch, Env};
+use crate::host::{Clock, hint_of};
+use crate::message::{Answer, Hint, Message, Petition, Welcome, Word};
+
+/// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
+const QUIET: Duration = Duration::from_secs(1);
+/// An action is proposed as it arrives. Only where many watch does it wait, this long for each of them, for company.
+const SPACING_EACH: Duration = Duration::from_micros(200);
+const MAX_SPACING: Duration = Duration::from_millis(25);
+/// The share of the uplink, in percent, that one cell's entries and events may take before the cell slows down.
+const UPLINK_SHARE: u64 = 80;
+const MAX_ENTRY_BYTES: usize = 8 << 10;
+/// Proposed and not yet committed.
+const MAX_BACKLOG: u64 = 24;
+/// Commands waiting to be proposed. Past the first figure a player may have two actions in, and past the second none.
+const CROWDED_QUEUE: usize = 512;
+const FULL_QUEUE: usize = 4096;
+const MAX_AUDITS: usize = 16;
+/// Routes to the neighbours are checked this often, which is also often enough to keep their connections open.
+const WARM_NEIGHBOURS: Duration = Duration::from_secs(12);
+
+/// What a coordinator works with.
+pub(crate) struct Desk<'a> {
+    pub env: &'a mut Env,
+    pub group: &'a mut Group,
+    pub state: &'a State,
+    pub clock: &'a Clock,
+}
+
+pub(crate) struct Coordinator {
+    cell: CellId,
+    epoch: Epoch,
+    audience: Audience,
+    queue: VecDeque<Command>,
+    /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
+    propose_by: Time,
+    not_before: Time,
+    last_proposed: (Time, Tick),
+    /// Actions that are queued or proposed.
+    undecided: Map<Badge, Vec<ActionId>>,
+    crossings: Map<PlayerId, Crossing>,
+    errands: Errands,
+    births: Map<CellId, Birth>,
+    /// Each is answered once an entry proposed after it is applied.
+    audits: Vec<(Contact, Tag, Option<Index>)>,
+    warm_at: Time,
+}
+
+impl Coordinator {
+    pub fn new(desk: &mut Desk) -> Self {
+        let (now, cell, epoch) = (desk.env.net.now, desk.state.id(), desk.group.epoch());
+        let mut coordinator = Self {
+            cell,
+            epoch,
+            audience: Audience::new(now, cell, epoch),
+            queue: VecDeque::new(),
+            propose_by: Time::NEVER,
+            not_before: now,
+            last_proposed: (now, desk.state.game.tick()),
+            undecided: Map::default(),
+            crossings: Map::default(),
+            errands: Errands::left_in(now, desk.state),
+            births: Map::default(),
+            audits: Vec::new(),
+            warm_at: now,
+        };
+        let present = desk.state.game.as_view().figures().filter_map(|(_, figure)| desk.state.contact(figure.player));
+        for player in present {
+            coordinator.audience.touch(now, player);
+            desk.env.net.answer(&player, cell, Answer::Lead(epoch));
+        }
+        coordinator
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn crowd(&self) -> usize {
+        self.audience.len()
+    }
+
+    /// The watchers, any of whom might make a better coordinator.
+    pub fn candidates(&self) -> impl Iterator<Item = (Contact, Vitals)> {
+        self.audience.candidates()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.audience.is_empty()
+            && self.queue.is_empty()
+            && self.errands.is_empty()
+            && self.births.is_empty()
+            && self.audits.is_empty()
+    }
+
+    pub fn on_petition(&mut self, desk: &mut Desk, from: Contact, petition: Petition) {
+        let now = desk.env.net.now;
+        match petition {
+            Petition::Act { login, id, action, signature } => self.on_act(desk, from, login, id, action, signature),
+            Petition::Goodbye => {
+                self.audience.on_goodbye(&mut desk.env.net, from.id);
+                self.log_out(desk, from.id);
+            }
+            Petition::Stay if desk.state.passport(from.id).is_none() => self.redirect(desk, from),
+            Petition::Stay => {
+                if !self.audience.touch(now, from) {
+                    desk.env.net.answer(&from, self.cell, Answer::Lead(self.epoch));
+                }
+            }
+            Petition::Starved(relay) => self.audience.on_starved(&mut desk.env.net, from.id, relay),
+            // All the rest are repeated by those who need them.
+            _ if self.queue.len() >= 2 * FULL_QUEUE => {}
+            Petition::Enter { login, asked, vitals, start } => self.on_enter(desk, from, login, asked, vitals, start),
+            Petition::Audit(tag) if self.audits.len() < MAX_AUDITS => {
+                self.audits.push((from, tag, None));
+                self.propose_by = now;
+            }
+            Petition::Audit(_) => {}
+            Petition::Beget(child) => self.on_beget(desk, from, child),
+            Petition::Word { from: cell, epoch, word } if desk.env.net.world.contains(cell) => {
+                desk.env.routes.learn_coordinator(&mut desk.env.net, cell, epoch, from);
+                self.on_word(desk, cell, word);
+            }
+            Petition::Word { .. } => {}
+        }
+    }
+
+    fn on_enter(
+        &mut self,
+        desk: &mut Desk,
+        player: Contact,
+        login: Login,
+        asked: u32,
+        vitals: Vitals,
+        start: Option<Box<(Start, Hint)>>,
+    ) {
+        let now = desk.env.net.now;
+        if let Some((_, passport)) = desk.state.passport(player.id) {
+            if passport.login.fences(login) {
+                return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
+            }
+            self.enrol(desk, player, vitals);
+            if desk.env.planted.has(Bug::ServeLaggingView) && passport.login == login {
+                return self.welcome(desk, player, login, asked);
+            }
+            return self.submit(now, Command::Login { player, login, asked });
+        }
+        let unborn =
+            family::home_of(&desk.env.net.world, player.id) == self.cell && desk.state.lead_to(player.id).is_none();
+        match start.filter(|start| unborn && desk.env.net.world.contains(start.0.cell)).map(|start| *start) {
+            Some((start, hint)) => {
+                desk.env.routes.learn(&mut desk.env.net, start.cell, player.id, hint);
+                desk.env.routes.warm(&mut desk.env.net, start.cell);
+                self.submit(now, Command::Register { player, login, start });
+            }
+            None => self.redirect(desk, player),
+        }
+    }
+
+    fn on_act(
+        &mut self,
+        desk: &mut Desk,
+        player: Contact,
+        login: u32,
+        id: ActionId,
+        action: Action,
+        signature: Option<Signature>,
+    ) {
+        let (net, cell) = (&mut desk.env.net, self.cell);
+        let Some((badge, passport)) =
+            desk.state.passport(player.id).filter(|(_, passport)| passport.login.number == login)
+        else {
+            return match desk.state.passport(player.id) {
+                Some((_, passport)) => net.answer(&player, cell, Answer::Fenced(passport.login)),
+                None => self.redirect(desk, player),
+            };
+        };
+        if !self.audience.touch(net.now, player) {
+            net.answer(&player, cell, Answer::Lead(self.epoch));
+        }
+        if let Recall::Known(outcome) = passport.recall(id, &action) {
+            net.rare(cell, Rare::RetryAnsweredFromRecord);
+            return net.answer(&player, cell, Answer::Outcome(id, outcome));
+        }
+
+        let allowance = [RECORDED_ACTIONS, 2, 0]
+            [usize::from(self.queue.len() >= CROWDED_QUEUE) + usize::from(self.queue.len() >= FULL_QUEUE)];
+        let undecided = self.undecided.get(&badge).map_or(&[][..], Vec::as_slice);
+        if undecided.contains(&id) {
+            return;
+        }
+        if undecided.len() >= allowance {
+            return net.answer(&player, cell, Answer::Overloaded(id));
+        }
+        if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
+            return self.begin_crossing(desk, player, badge, id, action, to);
+        }
+        self.undecided.entry(badge).or_default().push(id);
+        self.submit(net.now, Command::Act { badge, id, action, signature });
+    }
+
+    fn enrol(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals) {
+        self.root_feed(desk);
+        self.audience.enrol(&mut desk.env.net, player, vitals);
+    }
+
+    fn root_feed(&self, desk: &mut Desk) {
+        let (Env { net, chunks, feeds, .. }, state) = (&mut *desk.env, desk.state);
+        feeds.host(net, chunks, state.game.as_view(), state.version, state.game.tick(), self.epoch);
+    }
+
+    fn redirect(&self, desk: &mut Desk, player: Contact) {
+        let lead = desk
+            .state
+            .lead_to(player.id)
+            .map(|lead| (lead, desk.env.routes.hint(lead.cell).cloned().unwrap_or_default()));
+        desk.env.net.answer(&player, self.cell, Answer::Elsewhere(lead));
+    }
+
+    fn welcome(&mut self, desk: &mut Desk, player: Contact, login: Login, asked: u32) {
+        let state = desk.state;
+        let Some(((_, passport), satchel)) = state.passport(player.id).zip(state.game.satchel(player.id)) else {
+            return self.redirect(desk, player);
+        };
+        if passport.login != login {
+            return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
+        }
+        if !self.audience.touch(desk.env.net.now, player) {
+            self.enrol(desk, player, Vitals::default());
+        }
+        let welcome = Welcome {
+            login,
+            asked,
+            crossings: passport.crossings,
+            version: state.version,
+            slot: state.game.slot_of(player.id),
+            satchel,
+            last_action: passport.last_action(),
+            hint: hint_of(&desk.env.net, desk.group),
+        };
+        desk.env.net.answer(&player, self.cell, Answer::Welcome(Box::new(welcome)));
+    }
+
+    fn log_out(&mut self, desk: &mut Desk, player: PlayerId) {
+        if let Some((badge, _)) = desk.state.passport(player).filter(|_| desk.state.game.is_present(player)) {
+            self.submit_casually(desk.env.net.now, Command::Logout(badge));
+        }
+    }
+
+    fn submit(&mut self, now: Time, command: Command) {
+        self.queue.push_back(command);
+        self.propose_by = now;
+    }
+
+    /// For a command that nobody waits for. It rides on the next entry.
+    fn submit_casually(&mut self, now: Time, command: Command) {
+        self.queue.push_back(command);
+        self.propose_by = self.propose_by.min(now + QUIET);
+    }
+
+    fn send_word(&self, desk: &mut Desk, to: CellId, word: Word) -> bool {
+        desk.env.petition(to, Petition::Word { from: self.cell, epoch: self.epoch, word })
+    }
+
+    /// Passes on what has just been applied. The cell's version was `before` until then.
+    pub fn on_applied(&mut self, desk: &mut Desk, before: Version, Applied { events, facts, .. }: Applied) {
+        if !self.audience.is_empty() {
+            let batch = Batch::new(self.epoch, before, desk.state.game.tick(), events);
+            let Env { net, chunks, feeds, .. } = &mut *desk.env;
+            let view = Some(desk.state.game.as_view()).filter(|_| self.audience.needs_signatures());
+            // If the root's mirror is not at `before`, it starts afresh from the state after the batch.
+            let bytes = feeds.publish(net, chunks, self.cell, batch, view);
+            self.audience.count_published(net.now, bytes);
+            self.root_feed(desk);
+        }
+        for fact in facts {
+            self.on_fact(desk, fact);
+        }
+        let applied = Some(desk.group.applied());
+        for (asker, tag, _) in self.audits.extract_if(.., |(.., index)| index.is_some() && *index <= applied) {
+            desk.env.net.send(&asker, Message::Answer(self.cell, Answer::Audit(tag, Box::new(desk.state.audit()))));
+        }
+    }
+
+    /// Entries are about to be applied, whose events must follow on from the root's mirror.
+    pub fn before_applying(&self, desk: &mut Desk) {
+        if !self.audience.is_empty() {
+            self.root_feed(desk);
+        }
+    }
+
+    fn on_fact(&mut self, desk: &mut Desk, fact: Fact) {
+        let now = desk.env.net.now;
+        match fact {
+            Fact::Acted { badge, player, id, outcome, evident } => {
+                if let Some(undecided) = self.undecided.get_mut(&badge) {
+                    undecided.retain(|&other| other != id);
+                    if undecided.is_empty() {
+                        self.undecided.remove(&badge);
+                    }
+                }
+                let Some((player, outcome)) = player.zip(outcome) else { return };
+                let departed = matches!(outcome, Outcome::Saved { .. }) && desk.state.passport(player.id).is_none();
+                if !departed && !self.audience.touch(now, player) {
+                    desk.env.net.answer(&player, self.cell, Answer::Lead(self.epoch));
+                }
+                if !evident {
+                    desk.env.net.answer(&player, self.cell, Answer::Outcome(id, outcome));
+                }
+            }
+            Fact::Knocked { player, login, asked } => self.welcome(desk, player, login, asked),
+            Fact::Arrived(player) => {
+                if let Some((contact, (_, passport))) = desk.state.contact(player).zip(desk.state.passport(player)) {
+                    self.welcome(desk, contact, passport.login, 0);
+                }
+            }
+            Fact::Reserved { player, from, id, room } => {
+                self.send_word(desk, from, Word::Reserved { player, id, room });
+            }
+            Fact::Aborted => desk.env.net.rare(self.cell, Rare::TransferAborted),
+            Fact::Departed { player, number } => {
+                self.audience.release(player);
+                self.errands.add(now, Errand::Deliver(number));
+            }
+            Fact::Delivered { from, number, repeated } => self.confirm_delivery(desk, from, number, repeated),
+            Fact::Noted { player, crossings, teller } => {
+                self.send_word(desk, teller, Word::Noted(player, crossings));
+            }
+            Fact::Begot(child) => self.on_begot(desk, child),
+        }
+    }
+
+    /// Does what is due, and returns when more will be.
+    pub fn tend(&mut self, desk: &mut Desk) -> Time {
+        for player in self.audience.review(&mut desk.env.net) {
+            self.log_out(desk, player);
+        }
+        let crossings = self.tend_crossings(desk);
+        let errands = self.run_errands(desk);
+        let births = self.tend_births(desk);
+        if !self.audience.is_empty() && desk.env.net.now >= self.warm_at {
+            self.warm_at = desk.env.net.now + WARM_NEIGHBOURS;
+            let world = desk.env.net.world;
+            for neighbour in
+                rules::Direction::ALL.into_iter().filter_map(|side| rules::neighbour(&world, self.cell, side))
+            {
+                desk.env.routes.warm(&mut desk.env.net, neighbour);
+            }
+        }
+        self.propose(desk).min(self.audience.wake()).min(crossings).min(errands).min(births)
+    }
+
+    fn next_proposal(&self, desk: &Desk) -> Time {
+        let (last, stamped) = self.last_proposed;
+        let due =
+            desk.state.game.next_due().filter(|&due| due > stamped).map_or(Time::NEVER, |due| desk.clock.time_of(due));
+        let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + QUIET) };
+        self.propose_by.min(ticking).max(self.not_before)
+    }
+
+    fn propose(&mut self, desk: &mut Desk) -> Time {
+        let now = desk.env.net.now;
+        // Whatever opens the group again, or shortens its backlog, brings us back here.
+        if !desk.group.is_open() || desk.group.backlog() >= MAX_BACKLOG {
+            return Time::NEVER;
+        }
+        if now < self.next_proposal(desk) {
+            return self.next_proposal(desk);
+        }
+
+        let mut bytes = 0;
+        let fits = |command: &&Command| {
+            let fits = bytes < MAX_ENTRY_BYTES;
+            bytes += wire::encoded_len(command);
+            fits
+        };
+        let count = self.queue.iter().take_while(fits).count();
+        let proposal = Proposal { tick: desk.clock.tick_at(now), commands: self.queue.drain(..count).collect() };
+        let data = encode(&proposal);
+
+        // Events are a little smaller than their commands, which leaves room for their headers.
+        let copies = desk.group.roster().members.len() - 1 + self.audience.direct();
+        let uplink_kbit = u64::from(desk.env.net.links.own_vitals().uplink_kbit) * UPLINK_SHARE / 100;
+        let sending =
+            Duration::from_micros(((data.len() * copies) as u64 * 8_000).checked_div(uplink_kbit).unwrap_or(0));
+        self.not_before = now + (SPACING_EACH * self.audience.len() as u32).min(MAX_SPACING).max(sending);
+        self.last_proposed = (now, proposal.tick);
+        self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
+
+        let index = desk.group.propose(data);
+        self.audits.iter_mut().for_each(|(.., barrier)| *barrier = barrier.or(index));
+        self.next_proposal(desk)
+    }
+}

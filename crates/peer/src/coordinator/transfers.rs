@@ -1,0 +1,145 @@
+//! The coordinator's part in a transfer, at either end. The protocol is drawn in `cell::border`.
+
+use std::time::Duration;
+
+use api::Refusal;
+use rules::Action;
+use wire::{ActionId, CellId, Contact, PlayerId, Time};
+
+use super::errands::Errand;
+use super::{Coordinator, Desk};
+use crate::Rare;
+use crate::cell::{Badge, Command, TransferNumber};
+use crate::message::Word;
+
+/// The source gives up after this long, so the player is back in play within five seconds.
+const GIVE_UP: Duration = Duration::from_secs(4);
+/// An offer is repeated, and its route doubted, after longer than a handshake and a commit take.
+const OFFER_AGAIN: Duration = Duration::from_millis(500);
+
+/// A crossing that has been offered. Nothing of it is in the log yet.
+pub(super) struct Crossing {
+    player: Contact,
+    badge: Badge,
+    id: ActionId,
+    action: Action,
+    to: CellId,
+    offer_at: Time,
+    deadline: Time,
+}
+
+impl Coordinator {
+    pub(super) fn begin_crossing(
+        &mut self,
+        desk: &mut Desk,
+        player: Contact,
+        badge: Badge,
+        id: ActionId,
+        action: Action,
+        to: CellId,
+    ) {
+        let now = desk.env.net.now;
+        // One at a time. The player repeats any other.
+        if !self.crossings.contains_key(&player.id) {
+            let crossing =
+                Crossing { player, badge, id, action, to, offer_at: now + OFFER_AGAIN, deadline: now + GIVE_UP };
+            self.offer(desk, &crossing);
+            self.crossings.insert(player.id, crossing);
+        }
+    }
+
+    fn offer(&self, desk: &mut Desk, crossing: &Crossing) {
+        let vitals = self.audience.vitals(crossing.player.id);
+        self.send_word(desk, crossing.to, Word::Offer { player: crossing.player, id: crossing.id, vitals });
+    }
+
+    /// Commits how a crossing ends, which is the only way in which it does.
+    fn conclude(&mut self, now: Time, player: PlayerId, refusal: Option<Refusal>) {
+        let Some(Crossing { badge, id, action, .. }) = self.crossings.remove(&player) else { return };
+        self.undecided.entry(badge).or_default().push(id);
+        self.submit(
+            now,
+            match refusal {
+                None => Command::Depart { badge, id, action },
+                Some(why) => Command::Abort { badge, id, action, why },
+            },
+        );
+    }
+
+    pub(super) fn tend_crossings(&mut self, desk: &mut Desk) -> Time {
+        let now = desk.env.net.now;
+        let due = |crossing: &Crossing| crossing.offer_at.min(crossing.deadline);
+        let late = self.crossings.iter().filter(|(_, crossing)| now >= due(crossing)).map(|(&player, _)| player);
+        for player in late.collect::<Vec<_>>() {
+            let crossing = &self.crossings[&player];
+            if now >= crossing.deadline {
+                self.conclude(now, player, Some(Refusal::DestinationUnavailable));
+            } else {
+                desk.env.doubt(crossing.to);
+                self.offer(desk, crossing);
+                self.crossings.entry(player).and_modify(|crossing| crossing.offer_at = now + OFFER_AGAIN);
+            }
+        }
+        self.crossings.values().map(due).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Whatever waited for a way to `cell` can go now.
+    pub fn on_routed(&mut self, desk: &mut Desk, cell: CellId) {
+        for crossing in self.crossings.values().filter(|crossing| crossing.to == cell) {
+            self.offer(desk, crossing);
+        }
+        self.hurry_errands(desk, cell);
+    }
+
+    pub(super) fn on_word(&mut self, desk: &mut Desk, from: CellId, word: Word) {
+        let now = desk.env.net.now;
+        match word {
+            Word::Offer { player, id, vitals } => {
+                // The view, the mural and both handshakes then overlap the commits that follow.
+                self.enrol(desk, player, vitals);
+                self.submit(now, Command::Reserve { player: player.id, from, id });
+            }
+            Word::Reserved { player, id, room } => {
+                if self.crossings.get(&player).is_some_and(|crossing| crossing.id == id && crossing.to == from) {
+                    self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));
+                }
+            }
+            Word::Deliver(delivery) if desk.state.border.has_taken(from, delivery.number) => {
+                self.confirm_delivery(desk, from, delivery.number, true);
+            }
+            Word::Deliver(delivery) => self.submit(now, Command::Arrive(from, delivery)),
+            Word::Delivered(number) => {
+                if let Some((_, traveller)) = desk.state.border.outbound.get(&number).filter(|(to, _)| *to == from)
+                    && self.errands.finish(Errand::Deliver(number))
+                {
+                    self.errands.add(now, Errand::TellHome(traveller.avatar.player()));
+                    self.submit_casually(now, Command::Forget(number));
+                }
+            }
+            Word::Moved(player, to)
+                if desk.state.homed.get(&player).is_some_and(|known| known.crossings >= to.crossings) =>
+            {
+                self.send_word(desk, from, Word::Noted(player, to.crossings));
+            }
+            Word::Moved(player, to)
+                if desk.state.homed.contains_key(&player) && desk.env.net.world.contains(to.cell) =>
+            {
+                self.submit(now, Command::Moved { player, to, teller: from });
+            }
+            Word::Moved(..) => {}
+            Word::Noted(player, crossings) => {
+                let covered = desk.state.border.trails.get(&player).is_some_and(|trail| trail.crossings <= crossings);
+                if covered && self.errands.finish(Errand::TellHome(player)) {
+                    self.submit_casually(now, Command::Untrail(player, crossings));
+                }
+            }
+        }
+    }
+
+    pub(super) fn confirm_delivery(&mut self, desk: &mut Desk, source: CellId, number: TransferNumber, repeated: bool) {
+        if repeated {
+            desk.env.net.rare(self.cell, Rare::DeliveryRepeated);
+        }
+        self.send_word(desk, source, Word::Delivered(number));
+    }
+}

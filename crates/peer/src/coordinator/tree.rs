@@ -1,0 +1,327 @@
+//! Who feeds whom in one cell: a tree under the coordinator, as shallow as the uplinks allow.
+//!
+//! Every watcher hangs from the root while the root has room. Beyond that, central watchers with strong uplinks become
+//! relays. A relay stays one after its player has moved on: in a crowd somebody leaves every few milliseconds, and the
+//! tree would never rest.
+
+use link::Vitals;
+use wire::{Map, PeerId};
+
+/// The share of an uplink that one cell's events may take, in percent. The rest is for bursts and for other cells.
+const UPLINK_SHARE: u32 = 55;
+/// What the log costs a coordinator, counted in children.
+const MEMBERS_AS_CHILDREN: u32 = 11;
+/// However cheap the events, each child costs a packet a batch and delays the next child.
+const MAX_ROOT_CHILDREN: u32 = 48;
+const MAX_RELAY_CHILDREN: u32 = 32;
+/// Taken for an uplink that has not been measured.
+const UNKNOWN_KBIT: u32 = 2_000;
+/// Leaves that one rebalancing brings back to the root, so that a thinning crowd unfolds gently.
+const LIFTS: usize = 4;
+
+/// `None` is the root.
+pub(super) type Parent = Option<PeerId>;
+
+pub(super) struct Tree {
+    nodes: Map<PeerId, Node>,
+    relays: Vec<PeerId>,
+    root_children: u32,
+    root_kbit: u32,
+    /// What one child costs its parent.
+    stream_kbit: u32,
+    /// Nodes whose parent or duty has changed since this was last emptied.
+    pub changed: Vec<PeerId>,
+}
+
+struct Node {
+    vitals: Vitals,
+    parent: Parent,
+    children: u32,
+    duty: Duty,
+    watching: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    Leaf,
+    Relay,
+    /// It failed as a relay, and is not tried again.
+    Barred,
+}
+
+impl Tree {
+    pub fn new() -> Self {
+        Self {
+            nodes: Map::default(),
+            relays: Vec::new(),
+            root_children: 0,
+            root_kbit: 0,
+            stream_kbit: 1,
+            changed: Vec::new(),
+        }
+    }
+
+    pub fn relays(&self) -> &[PeerId] {
+        &self.relays
+    }
+
+    pub fn root_children(&self) -> u32 {
+        self.root_children
+    }
+
+    /// A node's parent, and whether it relays.
+    pub fn place_of(&self, peer: PeerId) -> Option<(Parent, bool)> {
+        self.nodes.get(&peer).map(|node| (node.parent, node.duty == Duty::Relay))
+    }
+
+    pub fn join(&mut self, peer: PeerId, vitals: Vitals) {
+        if let Some(node) = self.nodes.get_mut(&peer) {
+            node.watching = true;
+            // A relay's spare uplink no longer counts what it gives to us.
+            node.vitals = if node.duty == Duty::Relay || vitals.uplink_kbit == 0 { node.vitals } else { vitals };
+            return;
+        }
+        self.nodes.insert(peer, Node { vitals, parent: None, children: 0, duty: Duty::Leaf, watching: true });
+        self.root_children += 1;
+        self.place(peer, None);
+    }
+
+    /// Its player has gone. A relay carries on.
+    pub fn leave(&mut self, peer: PeerId) {
+        match self.nodes.get_mut(&peer) {
+            Some(node) if node.duty == Duty::Relay => node.watching = false,
+            Some(_) => self.remove(peer),
+            None => {}
+        }
+    }
+
+    /// It has failed as a relay, or is shutting down.
+    pub fn dismiss(&mut self, peer: PeerId) {
+        let Some(node) = self.nodes.get_mut(&peer).filter(|node| node.duty == Duty::Relay) else { return };
+        node.duty = Duty::Barred;
+        self.relays.retain(|&relay| relay != peer);
+        self.changed.push(peer);
+        let mut orphans = self.children_of(Some(peer));
+        orphans.sort_by_key(|orphan| self.nodes[orphan].duty != Duty::Relay);
+        for orphan in orphans {
+            if self.nodes[&orphan].parent == Some(peer) {
+                self.place(orphan, Some(Some(peer)));
+            }
+        }
+        if !self.nodes[&peer].watching {
+            self.remove(peer);
+        }
+    }
+
+    /// Moves a node that does not hear its parent.
+    pub fn rehang(&mut self, peer: PeerId) {
+        if let Some(node) = self.nodes.get(&peer) {
+            self.place(peer, Some(node.parent));
+        }
+    }
+
+    /// Adapts to a new rate of events.
+    pub fn rebalance(&mut self, root_kbit: u32, stream_kbit: u32) {
+        (self.root_kbit, self.stream_kbit) = (root_kbit, stream_kbit.max(1));
+        for parent in self.parents().collect::<Vec<_>>() {
+            // A little over is borne, so that a wavering rate moves nobody.
+            if self.load(parent) > self.slots(parent) + self.slots(parent) / 8 {
+                let mut children = self.children_of(parent);
+                children.sort_by_key(|child| (self.nodes[child].children, self.nodes[child].vitals.remoteness_ms));
+                children.truncate((self.load(parent) - self.slots(parent)) as usize);
+                children.into_iter().for_each(|child| self.place(child, Some(parent)));
+            }
+        }
+        for _ in 0..LIFTS {
+            let Some(&relay) = self.relays.iter().min_by_key(|relay| self.nodes[relay].children) else { return };
+            let roomy = self.root_children + self.root_children / 4 < self.slots(None);
+            let spare: u32 = self.parents().map(|parent| self.slots(parent).saturating_sub(self.load(parent))).sum();
+            match self.children_of(Some(relay)).first() {
+                Some(&child) if roomy => self.hang(child, None),
+                Some(&child) if spare > 3 * self.slots(Some(relay)) => self.place(child, Some(Some(relay))),
+                Some(_) => return,
+                None if roomy || spare > 2 * self.slots(Some(relay)) => self.retire(relay),
+                None => return,
+            }
+        }
+    }
+
+    fn retire(&mut self, relay: PeerId) {
+        self.dismiss(relay);
+        self.nodes.entry(relay).and_modify(|node| node.duty = Duty::Leaf);
+    }
+
+    fn remove(&mut self, peer: PeerId) {
+        if let Some(node) = self.nodes.remove(&peer) {
+            *self.load_mut(node.parent) -= 1;
+        }
+    }
+
+    /// Finds a node a parent other than `avoid`.
+    fn place(&mut self, peer: PeerId, avoid: Option<Parent>) {
+        if self.nodes[&peer].duty == Duty::Relay {
+            return self.raise(peer, avoid);
+        }
+        let free = |parent: &Parent| {
+            Some(*parent) != avoid
+                && self.load(*parent) < self.slots(*parent) + u32::from(self.nodes[&peer].parent == *parent)
+        };
+        let fullness = |parent: Parent| self.load(parent) * 100 / self.slots(parent).max(1);
+        let best = self.parents().filter(free).min_by_key(|&parent| (self.depth(parent), fullness(parent)));
+        let parent = best.or_else(|| self.promote(peer).map(Some)).or_else(|| {
+            self.parents()
+                .filter(|&parent| Some(parent) != avoid)
+                .min_by_key(|&parent| self.load(parent) * 100 / self.slots(parent).max(1))
+        });
+        self.hang(peer, parent.flatten());
+    }
+
+    /// Makes a relay of the best leaf but `except`.
+    fn promote(&mut self, except: PeerId) -> Option<PeerId> {
+        // A millisecond of distance counts as much as half a child.
+        let merit = |node: &Node| {
+            2 * u32::from(node.vitals.remoteness_ms) + 4 * MAX_RELAY_CHILDREN - 4 * self.relay_slots(node)
+        };
+        let fit = |&(&peer, node): &(&PeerId, &Node)| {
+            peer != except && node.duty == Duty::Leaf && self.relay_slots(node) >= 3
+        };
+        let (&relay, _) = self.nodes.iter().filter(fit).min_by_key(|&(peer, node)| (merit(node), *peer))?;
+        self.nodes.entry(relay).and_modify(|node| node.duty = Duty::Relay);
+        self.relays.push(relay);
+        self.raise(relay, None);
+        Some(relay)
+    }
+
+    /// Hangs a relay as high as it can go, in the place of a leaf if need be.
+    fn raise(&mut self, relay: PeerId, avoid: Option<Parent>) {
+        let relays_under =
+            |parent| self.relays.iter().filter(|&&r| r != relay && self.nodes[&r].parent == parent).count() as u32;
+        let allowed = |parent: &Parent| Some(*parent) != avoid && !self.ancestors(*parent).any(|above| above == relay);
+        let rank = |parent: &Parent| {
+            (relays_under(*parent) >= self.slots(*parent), self.depth(*parent), relays_under(*parent))
+        };
+        let parent = self.parents().filter(allowed).min_by_key(rank).flatten();
+        self.hang(relay, parent);
+        if self.load(parent) > self.slots(parent) {
+            // The most central leaf loses least by another hop.
+            let leaves = self.children_of(parent).into_iter().filter(|child| self.nodes[child].duty != Duty::Relay);
+            if let Some(leaf) = leaves.min_by_key(|leaf| self.nodes[leaf].vitals.remoteness_ms) {
+                self.hang(leaf, Some(relay));
+            }
+        }
+    }
+
+    fn hang(&mut self, peer: PeerId, parent: Parent) {
+        let node = self.nodes.get_mut(&peer).expect("only nodes are hung");
+        let former = std::mem::replace(&mut node.parent, parent);
+        *self.load_mut(former) -= 1;
+        *self.load_mut(parent) += 1;
+        self.changed.push(peer);
+    }
+
+    fn parents(&self) -> impl Iterator<Item = Parent> {
+        std::iter::once(None).chain(self.relays.iter().copied().map(Some))
+    }
+
+    fn children_of(&self, parent: Parent) -> Vec<PeerId> {
+        self.nodes.iter().filter(|(_, node)| node.parent == parent).map(|(&peer, _)| peer).collect()
+    }
+
+    /// The node itself and those above it.
+    fn ancestors(&self, node: Parent) -> impl Iterator<Item = PeerId> {
+        std::iter::successors(node, |peer| self.nodes[peer].parent)
+    }
+
+    fn depth(&self, parent: Parent) -> usize {
+        self.ancestors(parent).count()
+    }
+
+    fn load(&self, parent: Parent) -> u32 {
+        parent.map_or(self.root_children, |relay| self.nodes[&relay].children)
+    }
+
+    fn load_mut(&mut self, parent: Parent) -> &mut u32 {
+        match parent {
+            Some(relay) => &mut self.nodes.get_mut(&relay).expect("a parent outlives its children").children,
+            None => &mut self.root_children,
+        }
+    }
+
+    fn slots(&self, parent: Parent) -> u32 {
+        match parent {
+            Some(relay) => self.nodes.get(&relay).map_or(0, |node| self.relay_slots(node).max(2)),
+            None => self.streams_in(self.root_kbit).saturating_sub(MEMBERS_AS_CHILDREN).clamp(4, MAX_ROOT_CHILDREN),
+        }
+    }
+
+    fn relay_slots(&self, node: &Node) -> u32 {
+        self.streams_in(node.vitals.spare_kbit.min(node.vitals.uplink_kbit)).min(MAX_RELAY_CHILDREN)
+    }
+
+    fn streams_in(&self, kbit: u32) -> u32 {
+        (if kbit == 0 { UNKNOWN_KBIT } else { kbit }) / 100 * UPLINK_SHARE / self.stream_kbit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Hash, Rng};
+
+    use super::*;
+
+    fn peer(n: u32) -> PeerId {
+        PeerId(Hash::of(&n.to_le_bytes()).0)
+    }
+
+    fn crowd(size: u32) -> Tree {
+        let (mut tree, mut rng) = (Tree::new(), Rng::with_seed(1));
+        for n in 0..size {
+            tree.rebalance(17_000, 20 + n / 5);
+            let uplink_kbit = [3_000, 10_000, 10_000, 17_000][rng.usize(..4)];
+            tree.join(
+                peer(n),
+                Vitals { remoteness_ms: rng.u16(45..100), uplink_kbit, spare_kbit: uplink_kbit, ..Vitals::default() },
+            );
+        }
+        tree
+    }
+
+    fn deepest_within_budget(tree: &Tree) -> usize {
+        for parent in tree.parents() {
+            assert_eq!(tree.children_of(parent).len() as u32, tree.load(parent));
+            assert!(tree.load(parent) <= tree.slots(parent) + tree.slots(parent) / 8);
+        }
+        assert!(tree.nodes.values().all(|node| node.parent.is_none_or(|parent| tree.relays.contains(&parent))));
+        tree.nodes.keys().map(|&node| tree.depth(Some(node))).max().unwrap_or(0)
+    }
+
+    #[test]
+    fn thirty_hang_from_the_root_and_nine_hundred_need_one_level_of_relays() {
+        assert_eq!(deepest_within_budget(&crowd(30)), 1);
+        assert_eq!(deepest_within_budget(&crowd(900)), 2);
+        assert_eq!(deepest_within_budget(&crowd(2000)), 3);
+    }
+
+    #[test]
+    fn the_children_of_failed_relays_all_find_new_parents() {
+        let mut tree = crowd(2000);
+        for relay in tree.relays.clone().into_iter().step_by(3) {
+            tree.dismiss(relay);
+        }
+        assert!(deepest_within_budget(&tree) <= 4);
+        assert_eq!(tree.nodes.len(), 2000);
+    }
+
+    #[test]
+    fn relays_outstay_their_players_and_are_let_go_when_the_crowd_has_left() {
+        let mut tree = crowd(900);
+        let relays = tree.relays.clone();
+        relays.iter().for_each(|&relay| tree.leave(relay));
+        assert_eq!(tree.relays, relays);
+
+        (10..900).for_each(|n| tree.leave(peer(n)));
+        (0..20).for_each(|_| tree.rebalance(17_000, 20));
+        assert!(tree.relays.is_empty());
+        assert_eq!(deepest_within_budget(&tree), 1);
+    }
+}

@@ -1,0 +1,307 @@
+//! The chunks on disk: who needs them, fetching those that are missing from all their holders, and serving them.
+//!
+//! A chunk that nothing needs any more is kept for a while. A member that was shed wrongly, or that comes back
+//! tomorrow, then takes its seat again for the price of what has changed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use group::Standing;
+use link::{Class, Condition};
+use wire::{Blob, CellId, ChunkRef, Contact, Hash, Map, PeerId, Time};
+
+use super::{Net, Signal};
+use crate::message::{ChunkTalk, Message};
+use crate::{Effect, Note};
+
+/// Chunks asked for at once. With 64 KB pages this fills about half of a 50 Mbit/s downlink.
+const MAX_ASKED: usize = 8;
+/// A holder's uplink is shared by all its recruits.
+const ASK_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a holder that was busy, or lacked a chunk, is left alone.
+const SHUN: Duration = Duration::from_millis(500);
+/// A holder with this much waiting sends askers to the others: about a second's worth on a slow uplink.
+const BUSY_BYTES: usize = 256 << 10;
+const MAX_READS: usize = 64;
+/// Spare chunks are kept at least this long, which outlasts any write that still names them.
+const SPARE_AT_LEAST: Duration = Duration::from_secs(30);
+const SPARE_AT_MOST: Duration = Duration::from_secs(3600);
+const MAX_SPARE_BYTES: u64 = 128 << 20;
+
+#[derive(Default)]
+pub(crate) struct Chunks {
+    known: Map<Hash, Chunk>,
+    /// Stored and unpinned since the given time, oldest first. One that has been pinned again is skipped.
+    spare: VecDeque<(Time, Hash)>,
+    spare_bytes: u64,
+    stored_bytes: u64,
+    readers: Map<Hash, Vec<Reader>>,
+    /// The most endangered cell first.
+    copies: Vec<Copy>,
+    asked: Vec<Ask>,
+    shunned: Vec<(PeerId, Time)>,
+    wake: Option<Time>,
+}
+
+struct Chunk {
+    len: u32,
+    pins: u16,
+    presence: Presence,
+    /// How many times it stands in `spare`. Only its last entry there counts.
+    spared: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    Absent,
+    Storing,
+    Stored,
+}
+
+/// Who gets a chunk that is being read.
+#[derive(Clone, Copy)]
+pub(crate) enum Reader {
+    Peer(Contact, Class),
+    Mural(CellId),
+    /// It is read only to see that it is whole.
+    Nobody,
+}
+
+struct Copy {
+    cell: CellId,
+    missing: Vec<ChunkRef>,
+    holders: Vec<Contact>,
+    turn: usize,
+}
+
+struct Ask {
+    cell: CellId,
+    chunk: ChunkRef,
+    holder: Contact,
+    due: Time,
+}
+
+impl Chunks {
+    /// Nothing is pinned yet. Call [`spare_the_rest`](Self::spare_the_rest) once everything is.
+    pub fn new(stored: &[ChunkRef]) -> Self {
+        let chunk =
+            |chunk: &ChunkRef| (chunk.hash, Chunk { len: chunk.len, pins: 0, presence: Presence::Stored, spared: 0 });
+        let stored_bytes = stored.iter().map(|chunk| u64::from(chunk.len)).sum();
+        Self { known: stored.iter().map(chunk).collect(), stored_bytes, ..Self::default() }
+    }
+
+    pub fn spare_the_rest(&mut self, now: Time) {
+        let unpinned = self.known.iter().filter(|(_, chunk)| chunk.pins == 0).map(|(&hash, _)| hash);
+        for hash in unpinned.collect::<Vec<_>>() {
+            self.set_aside(now, hash);
+        }
+    }
+
+    pub fn has(&self, hash: Hash) -> bool {
+        self.known.get(&hash).is_some_and(|chunk| chunk.presence == Presence::Stored)
+    }
+
+    pub fn has_all(&self, chunks: &[ChunkRef]) -> bool {
+        chunks.iter().all(|chunk| self.has(chunk.hash))
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_bytes
+    }
+
+    /// Keeps these chunks, present or not, until as many calls of `unpin`.
+    pub fn pin(&mut self, chunks: &[ChunkRef]) {
+        for &ChunkRef { hash, len } in chunks {
+            let chunk = self.known.entry(hash).or_insert(Chunk { len, pins: 0, presence: Presence::Absent, spared: 0 });
+            if chunk.pins == 0 && chunk.spared > 0 && chunk.presence == Presence::Stored {
+                self.spare_bytes = self.spare_bytes.saturating_sub(chunk.len.into());
+            }
+            chunk.pins = chunk.pins.saturating_add(1);
+        }
+    }
+
+    pub fn unpin(&mut self, now: Time, chunks: &[ChunkRef]) {
+        for ChunkRef { hash, .. } in chunks {
+            // A count that has hit its ceiling is no longer known, so it never falls.
+            if let Some(chunk) = self.known.get_mut(hash).filter(|chunk| chunk.pins < u16::MAX) {
+                chunk.pins -= 1;
+                self.set_aside(now, *hash);
+            }
+        }
+    }
+
+    fn set_aside(&mut self, now: Time, hash: Hash) {
+        let Some(chunk) = self.known.get_mut(&hash).filter(|chunk| chunk.pins == 0) else { return };
+        match chunk.presence {
+            Presence::Absent if chunk.spared == 0 => _ = self.known.remove(&hash),
+            Presence::Stored if chunk.spared < u8::MAX => {
+                chunk.spared += 1;
+                self.spare_bytes += u64::from(chunk.len);
+                self.spare.push_back((now, hash));
+            }
+            _ => {}
+        }
+    }
+
+    /// Erases spare chunks that are too old or too many. No write may be under way.
+    pub fn collect(&mut self, net: &mut Net) {
+        while let Some(&(since, hash)) = self.spare.front() {
+            if net.now - since < if self.spare_bytes > MAX_SPARE_BYTES { SPARE_AT_LEAST } else { SPARE_AT_MOST } {
+                return;
+            }
+            self.spare.pop_front();
+            let Some(chunk) = self.known.get_mut(&hash) else { continue };
+            chunk.spared -= 1;
+            if chunk.pins == 0 && chunk.spared == 0 && chunk.presence != Presence::Storing {
+                self.lose(hash);
+                net.effects.push(Effect::EraseChunk(hash));
+            }
+        }
+    }
+
+    fn lose(&mut self, hash: Hash) {
+        let Some(chunk) = self.known.get_mut(&hash) else { return };
+        if std::mem::replace(&mut chunk.presence, Presence::Absent) == Presence::Stored {
+            self.stored_bytes -= u64::from(chunk.len);
+            self.spare_bytes = self.spare_bytes.saturating_sub(if chunk.pins == 0 { chunk.len.into() } else { 0 });
+        }
+        if chunk.pins == 0 && chunk.spared == 0 {
+            self.known.remove(&hash);
+        }
+    }
+
+    /// Stores a pinned chunk, unless it is there already.
+    pub fn store(&mut self, net: &mut Net, name: ChunkRef, contents: Blob) {
+        if let Some(chunk) = self.known.get_mut(&name.hash).filter(|chunk| chunk.presence == Presence::Absent) {
+            (chunk.presence, chunk.len) = (Presence::Storing, name.len);
+            net.effects.push(Effect::StoreChunk(name, contents));
+        }
+    }
+
+    pub fn on_stored(&mut self, net: &mut Net, hash: Hash) {
+        if let Some(chunk) = self.known.get_mut(&hash).filter(|chunk| chunk.presence == Presence::Storing) {
+            chunk.presence = Presence::Stored;
+            self.stored_bytes += u64::from(chunk.len);
+            self.set_aside(net.now, hash);
+            self.tend(net);
+        }
+    }
+
+    /// Returns false if the chunk is not here, or too many are being read.
+    pub fn read(&mut self, net: &mut Net, hash: Hash, reader: Reader) -> bool {
+        let present = self.known.get(&hash).is_some_and(|chunk| chunk.presence != Presence::Absent);
+        if !present || self.readers.values().map(Vec::len).sum::<usize>() >= MAX_READS {
+            return false;
+        }
+        let readers = self.readers.entry(hash).or_default();
+        if readers.is_empty() {
+            net.effects.push(Effect::ReadChunk(hash));
+        }
+        readers.push(reader);
+        true
+    }
+
+    /// Serves the peers that waited for a chunk, and returns the cells that wanted it as their mural.
+    pub fn on_read(&mut self, net: &mut Net, hash: Hash, contents: Option<&Blob>) -> Vec<CellId> {
+        if contents.is_none() && self.has(hash) {
+            self.lose(hash);
+            net.signals.push_back(Signal::ChunkLost(hash));
+        }
+        let mut murals = Vec::new();
+        for reader in self.readers.remove(&hash).unwrap_or_default() {
+            match (reader, contents) {
+                (Reader::Peer(to, class), Some(blob)) => {
+                    net.send_as(class, &to, Message::Chunk(hash, ChunkTalk::Have), blob.clone())
+                }
+                (Reader::Peer(to, _), None) => net.send(&to, Message::Chunk(hash, ChunkTalk::Lack)),
+                (Reader::Mural(cell), _) => murals.push(cell),
+                (Reader::Nobody, _) => {}
+            }
+        }
+        murals
+    }
+
+    /// Fetches those of a cell's pinned `chunks` that are missing. [`Signal::Copied`] follows.
+    pub fn fetch(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], mut holders: Vec<Contact>) {
+        let earlier = self.copies.iter().position(|copy| copy.cell == cell).map(|at| self.copies.remove(at));
+        let mut missing = earlier.map_or(Vec::new(), |copy| copy.missing);
+        missing.extend(chunks.iter().filter(|chunk| !self.has(chunk.hash)));
+        missing.sort();
+        missing.dedup();
+        holders.retain(|holder| holder.id != net.me.id);
+        let copy = Copy { cell, missing, turn: net.rng.usize(..=holders.len()), holders };
+        // Among equals, what is nearly done is finished first.
+        let need = |copy: &Copy| (copy.holders.len(), copy.missing.len());
+        self.copies.insert(self.copies.partition_point(|other| need(other) <= need(&copy)), copy);
+        self.tend(net);
+    }
+
+    pub fn on_talk(&mut self, net: &mut Net, from: Contact, hash: Hash, talk: ChunkTalk, body: &Blob) {
+        if let ChunkTalk::Want { urgent } = talk {
+            let class = if urgent { Class::Rescue } else { Class::Repair };
+            let waiting = net.links.backlog(Class::Rescue) + if urgent { 0 } else { net.links.backlog(Class::Repair) };
+            let busy = from.id != net.me.id && (waiting > BUSY_BYTES || net.condition() == Condition::Leaving);
+            if busy || !self.read(net, hash, Reader::Peer(from, class)) {
+                net.send(&from, Message::Chunk(hash, if self.has(hash) { ChunkTalk::Busy } else { ChunkTalk::Lack }));
+            }
+            return;
+        }
+        let asked = self.asked.iter().position(|ask| ask.chunk.hash == hash && ask.holder.id == from.id);
+        let Some(ask) = asked.map(|at| self.asked.swap_remove(at)) else { return };
+        if matches!(talk, ChunkTalk::Have) && body.name() == ask.chunk {
+            net.note(Note::Copied { cell: ask.cell, bytes: body.len() as u64 });
+            self.store(net, ask.chunk, body.clone());
+        } else {
+            self.shunned.push((from.id, net.now + SHUN));
+        }
+        self.tend(net);
+    }
+
+    pub fn wake(&self) -> Time {
+        self.wake.unwrap_or(Time::NEVER)
+    }
+
+    pub fn tend(&mut self, net: &mut Net) {
+        let now = net.now;
+        self.shunned.retain(|&(_, until)| until > now);
+        for ask in self
+            .asked
+            .extract_if(.., |ask| now >= ask.due || net.standing(ask.holder.id) == Standing::Down)
+            .collect::<Vec<_>>()
+        {
+            net.check(ask.holder);
+            self.shunned.push((ask.holder.id, now + ASK_PATIENCE));
+        }
+
+        let known = &self.known;
+        let presence =
+            |chunk: &ChunkRef| known.get(&chunk.hash).filter(|chunk| chunk.pins > 0).map(|chunk| chunk.presence);
+        self.copies.retain_mut(|copy| {
+            copy.missing.retain(|chunk| presence(chunk).is_some_and(|presence| presence != Presence::Stored));
+            net.signals.extend(copy.missing.is_empty().then_some(Signal::Copied(copy.cell)));
+            !copy.missing.is_empty()
+        });
+
+        for copy in self.copies.iter_mut().filter(|_| net.condition() == Condition::Well).collect::<Vec<_>>() {
+            let urgent = copy.holders.len() <= crate::host::SHED_FLOOR + 1;
+            // Holders are taken in turn, so that one who lacks a chunk is not always asked for the same.
+            copy.turn += 1;
+            for holder in
+                copy.holders.iter().cycle().skip(copy.turn % copy.holders.len().max(1)).take(copy.holders.len())
+            {
+                let engaged = self.asked.iter().any(|ask| ask.holder.id == holder.id)
+                    || self.shunned.iter().any(|&(shunned, _)| shunned == holder.id);
+                if self.asked.len() >= MAX_ASKED || engaged || net.standing(holder.id) != Standing::Up {
+                    continue;
+                }
+                let wanted = |chunk: &&ChunkRef| {
+                    presence(chunk) == Some(Presence::Absent) && self.asked.iter().all(|ask| ask.chunk != **chunk)
+                };
+                let Some(&chunk) = copy.missing.iter().find(wanted) else { break };
+                self.asked.push(Ask { cell: copy.cell, chunk, holder: *holder, due: now + ASK_PATIENCE });
+                net.send(holder, Message::Chunk(chunk.hash, ChunkTalk::Want { urgent }));
+            }
+        }
+        self.wake = (!self.copies.is_empty()).then(|| now + SHUN);
+    }
+}

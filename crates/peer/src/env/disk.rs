@@ -1,0 +1,142 @@
+//! The peer's one log: gathering edits into batches, and knowing who waits for which.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, CellId, Contact, Rng, Time, encode};
+
+use crate::message::Message;
+use crate::{Batch, Edit, Key, Mark};
+
+/// No cell has this number.
+pub(crate) const PEER_SHELF: u32 = u32::MAX;
+
+/// A write that takes this long means that the disk has stopped, and the peer counts as down.
+const STALL: Duration = Duration::from_secs(3);
+
+/// The slots of the peer's own shelf.
+#[derive(Clone, Copy)]
+pub(crate) enum Record {
+    Stamp,
+    Contacts,
+    Whereabouts,
+}
+
+impl Record {
+    pub fn key(self) -> Key {
+        Key { shelf: PEER_SHELF, slot: self as u64 }
+    }
+}
+
+/// How far this data folder has got. Every batch raises it, on the disk and in the [`Mark`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// Drawn afresh whenever the folder cannot be shown to continue its past.
+    lineage: [u8; 8],
+    count: u64,
+}
+
+impl Stamp {
+    pub fn first(rng: &mut Rng) -> Self {
+        Self { lineage: rng.u64(..).to_le_bytes(), count: 0 }
+    }
+
+    pub fn mark(self) -> Mark {
+        Mark((u128::from(u64::from_le_bytes(self.lineage)) << 64 | u128::from(self.count)).to_le_bytes())
+    }
+
+    /// Whether a folder with this stamp holds all that had been acknowledged when `mark` was kept.
+    pub fn reaches(self, mark: Mark) -> bool {
+        let (ours, kept) = (u128::from_le_bytes(self.mark().0), u128::from_le_bytes(mark.0));
+        ours >> 64 == kept >> 64 && ours >= kept
+    }
+}
+
+pub(crate) enum Waiter {
+    Replica(CellId),
+    /// A message that vouches for what was written.
+    Send(Contact, Box<Message>),
+}
+
+pub(crate) struct Disk {
+    stamp: Stamp,
+    /// The number of the batch being gathered.
+    next: u64,
+    edits: Vec<Edit>,
+    /// Edits that are not worth an fsync of their own.
+    casual: Vec<Edit>,
+    unfinished: VecDeque<(u64, Time)>,
+    waiters: VecDeque<(u64, Waiter)>,
+}
+
+impl Disk {
+    pub fn new(stamp: Stamp) -> Self {
+        let (edits, casual) = (Vec::new(), Vec::new());
+        Self { stamp, next: 1, edits, casual, unfinished: VecDeque::new(), waiters: VecDeque::new() }
+    }
+
+    /// The batch that edits made now will be part of.
+    pub fn next(&self) -> u64 {
+        self.next
+    }
+
+    pub fn edit(&mut self, edit: Edit) {
+        self.edits.push(edit);
+    }
+
+    pub fn put_casually(&mut self, record: Record, value: Bytes) {
+        self.casual.retain(|edit| !matches!(edit, Edit::Put(key, _) if *key == record.key()));
+        self.casual.push(Edit::Put(record.key(), value));
+    }
+
+    /// Sees to it that casual edits are written even if nothing else is.
+    pub fn hurry(&mut self) {
+        self.edits.append(&mut self.casual);
+    }
+
+    /// Waits for all edits so far.
+    pub fn wait(&mut self, waiter: Waiter) {
+        self.waiters.push_back((if self.edits.is_empty() { self.next - 1 } else { self.next }, waiter));
+    }
+
+    pub fn take_batch(&mut self, now: Time) -> Option<Batch> {
+        if self.edits.is_empty() {
+            return None;
+        }
+        self.hurry();
+        self.stamp.count += 1;
+        self.edits.push(Edit::Put(Record::Stamp.key(), encode(&self.stamp)));
+        self.unfinished.push_back((self.next, now));
+        self.next += 1;
+        Some(Batch { seq: self.next - 1, edits: std::mem::take(&mut self.edits), mark: self.stamp.mark() })
+    }
+
+    pub fn written(&mut self, seq: u64) {
+        while self.unfinished.pop_front_if(|(unfinished, _)| *unfinished <= seq).is_some() {}
+    }
+
+    /// The last batch that is durable.
+    pub fn durable(&self) -> u64 {
+        self.unfinished.front().map_or(self.next, |&(seq, _)| seq) - 1
+    }
+
+    pub fn next_released(&mut self) -> Option<Waiter> {
+        let durable = self.durable();
+        self.waiters.pop_front_if(|(seq, _)| *seq <= durable).map(|(_, waiter)| waiter)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.edits.is_empty() && self.unfinished.is_empty()
+    }
+
+    /// When the disk will count as stalled, if nothing is finished before.
+    pub fn stalls_at(&self) -> Time {
+        self.unfinished.front().map_or(Time::NEVER, |&(_, since)| since + STALL)
+    }
+
+    /// The peer was not running, so the time since says nothing about the disk.
+    pub fn forgive(&mut self, now: Time) {
+        self.unfinished.iter_mut().for_each(|(_, since)| *since = now);
+    }
+}

@@ -1,0 +1,469 @@
+//! How committed events reach the watchers.
+//!
+//! Every watcher of a cell has a feed: a [`Mirror`], a parent that fills it, and maybe children that it fills. The
+//! coordinator's is the root. In most cells all watchers are the root's children. In a crowd the coordinator makes
+//! some of them relays, and then signs each batch, so that a relay can delay events but not change them.
+//!
+//! The coordinator only *assigns* parents. A child *taps* its parent, saying how far it has got, and is sent the rest,
+//! or a snapshot. So any gap, from a lost connection to a new coordinator, is mended in the same way.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rules::View;
+use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Tick, Time, Version, decode, encode};
+
+use super::{Batch, Chunks, Mirror, Net, Reader, Routes};
+use crate::message::{FeedTalk, Message, Petition, Sealed};
+
+const SIGNED_BATCH: &str = "driftmoor events";
+/// How long a child is fed, and a feed is kept, without a word. Both are renewed three times as often.
+const LEASE: Duration = Duration::from_secs(12);
+/// Between taps that ask for the same thing.
+const TAP_AGAIN: Duration = Duration::from_millis(700);
+/// A relay is given up after eight times its usual gap, within these bounds. A relay gives up on its own parent
+/// sooner than its children do on it.
+const PATIENCE: (Duration, Duration) = (Duration::from_millis(300), Duration::from_millis(1200));
+const LEAF_PATIENCE: Duration = Duration::from_millis(200);
+const MAX_CHILDREN: usize = 128;
+/// Batches that may overtake a paced snapshot.
+const MAX_EARLY: usize = 256;
+/// Feeds that this peer keeps at others' bidding.
+const MAX_FEEDS: usize = 16;
+/// A player mostly strays to a neighbour and comes back.
+const MURALS_KEPT: usize = 6;
+
+#[derive(Default)]
+pub(crate) struct Feeds {
+    feeds: BTreeMap<CellId, Feed>,
+    /// The latest first.
+    murals: VecDeque<(CellId, Hash, Blob)>,
+    /// The player's cell, whose feed is never dropped.
+    followed: Option<CellId>,
+    /// Something has changed that the player may be waiting for.
+    pub stirred: bool,
+    wake: Option<Time>,
+}
+
+struct Feed {
+    cell: CellId,
+    mirror: Option<Mirror>,
+    /// `None` at the root.
+    parent: Option<Contact>,
+    /// A former parent, kept until the new one has been heard.
+    outgoing: Option<Contact>,
+    relay: bool,
+    until: Time,
+    /// The latest coordinators, whose word and signature count.
+    signers: VecDeque<(Epoch, PeerId)>,
+    /// Relays first, since their children wait on them.
+    children: Vec<Child>,
+    early: Vec<(Batch, Sealed)>,
+    tapped: Time,
+    /// When the parent was last heard, and the usual gap.
+    heard: Time,
+    gap: Duration,
+}
+
+struct Child {
+    contact: Contact,
+    until: Time,
+    mural: Option<Hash>,
+    /// It waits for a snapshot that we cannot give yet.
+    waiting: bool,
+}
+
+impl Feeds {
+    pub fn mirror(&self, cell: CellId) -> Option<&Mirror> {
+        self.feeds.get(&cell)?.mirror.as_ref()
+    }
+
+    pub fn mural(&self, hash: Hash) -> Option<&Blob> {
+        self.murals.iter().find(|(_, kept, _)| *kept == hash).map(|(.., contents)| contents)
+    }
+
+    pub fn children(&self) -> usize {
+        self.feeds.values().map(|feed| feed.children.len()).sum()
+    }
+
+    pub fn cells(&self) -> Vec<CellId> {
+        self.feeds.keys().copied().collect()
+    }
+
+    /// The player has moved on to `cell`.
+    pub fn follow(&mut self, net: &mut Net, cell: CellId) {
+        let left = self.followed.replace(cell).filter(|&left| left != cell);
+        if let Some(feed) =
+            left.and_then(|left| self.feeds.get_mut(&left)).filter(|feed| !feed.relay && feed.parent.is_some())
+        {
+            feed.until = net.now;
+            self.wake = Some(net.now);
+        }
+    }
+
+    /// Makes this peer the root of a cell's feed. `view` is as of `version`.
+    pub fn host(
+        &mut self,
+        net: &mut Net,
+        chunks: &mut Chunks,
+        view: &View,
+        version: Version,
+        tick: Tick,
+        epoch: Epoch,
+    ) {
+        let feed = self.feeds.entry(view.cell).or_insert_with(|| Feed::new(net.now, view.cell));
+        feed.until = net.now + LEASE;
+        if let Some(parent) = feed.parent.take() {
+            net.send(&parent, Message::Feed(view.cell, FeedTalk::Untap));
+        }
+        if feed.mirror.as_ref().is_none_or(|mirror| mirror.version < version) {
+            feed.mirror = Some(Mirror::new(view.clone(), version, tick, epoch));
+            feed.children.iter_mut().for_each(|child| child.waiting = true);
+            feed.serve_waiting(net);
+            self.stirred = true;
+        }
+        self.wake.get_or_insert(net.now + LEASE / 3);
+        self.mind_mural(net, chunks, view.cell);
+    }
+
+    /// Sends a committed batch down from the root. `view` is the one after it, if the batch is to be signed.
+    pub fn publish(
+        &mut self,
+        net: &mut Net,
+        chunks: &mut Chunks,
+        cell: CellId,
+        mut batch: Batch,
+        view: Option<&View>,
+    ) -> usize {
+        batch.digest = view.map(|view| Batch::digest_of(&encode(view)));
+        let bytes = encode(&batch);
+        let signature = view.map(|_| net.identity.sign(SIGNED_BATCH, &signed_form(net, cell, &bytes)));
+        let size = bytes.len() + signature.map_or(0, |signature| size_of_val(&signature));
+        if let Some(feed) = self.feeds.get_mut(&cell) {
+            feed.take(net, batch, Sealed { batch: bytes, signature });
+            self.stirred = true;
+            self.mind_mural(net, chunks, cell);
+        }
+        size
+    }
+
+    /// `expected` says whether the player may be on the way into a cell that has no feed yet.
+    pub fn on_talk(&mut self, net: &mut Net, from: Contact, cell: CellId, talk: FeedTalk, body: Blob, expected: bool) {
+        let welcome = expected || self.followed == Some(cell);
+        if matches!(talk, FeedTalk::Assign { .. })
+            && welcome
+            && (self.feeds.len() < MAX_FEEDS || self.followed == Some(cell))
+        {
+            self.feeds.entry(cell).or_insert_with(|| Feed::new(net.now, cell));
+        }
+        let kept = self.murals.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash);
+        let Some(feed) = self.feeds.get_mut(&cell) else {
+            if matches!(talk, FeedTalk::Batch(_)) {
+                net.send(&from, Message::Feed(cell, FeedTalk::Untap));
+            }
+            return;
+        };
+        match talk {
+            FeedTalk::Assign { epoch, parent, relay } => feed.on_assign(net, from, epoch, parent, relay, kept),
+            FeedTalk::Tap { have, mural, relay } => feed.on_tap(net, from, have, mural, relay),
+            FeedTalk::Renew => {
+                feed.children
+                    .iter_mut()
+                    .filter(|child| child.contact.id == from.id)
+                    .for_each(|child| child.until = net.now + LEASE);
+            }
+            FeedTalk::Untap => feed.children.retain(|child| child.contact.id != from.id),
+            FeedTalk::Batch(sealed) => feed.on_batch(net, from, sealed, kept),
+            FeedTalk::Snapshot { version, tick, view, proof } => {
+                feed.on_snapshot(net, from, (version, tick), &view, proof)
+            }
+            FeedTalk::Mural if feed.is_fed_by(from.id) => self.keep_mural(cell, body),
+            FeedTalk::Mural => {}
+        }
+        self.pass_on_mural(net, cell);
+        self.stirred = true;
+        let due = self.feeds.get(&cell).map_or(Time::NEVER, Feed::due);
+        self.wake = Some(self.wake().min(due));
+    }
+
+    pub fn on_mural_read(&mut self, net: &mut Net, cell: CellId, contents: Blob) {
+        self.keep_mural(cell, contents);
+        self.pass_on_mural(net, cell);
+        self.stirred = true;
+    }
+
+    fn keep_mural(&mut self, cell: CellId, contents: Blob) {
+        self.murals.retain(|(of, ..)| *of != cell);
+        self.murals.push_front((cell, contents.name().hash, contents));
+        // Those of cells with a feed stay.
+        let mut spare = 0;
+        self.murals.retain(|(of, ..)| {
+            spare += usize::from(!self.feeds.contains_key(of));
+            self.feeds.contains_key(of) || spare <= MURALS_KEPT
+        });
+    }
+
+    /// At the root, reads the mural from disk if it is not at hand.
+    fn mind_mural(&mut self, net: &mut Net, chunks: &mut Chunks, cell: CellId) {
+        match self.mirror(cell).and_then(|mirror| mirror.view.mural) {
+            Some(mural) if self.mural(mural.hash).is_none() => _ = chunks.read(net, mural.hash, Reader::Mural(cell)),
+            _ => self.pass_on_mural(net, cell),
+        }
+    }
+
+    fn pass_on_mural(&mut self, net: &mut Net, cell: CellId) {
+        let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| !feed.children.is_empty()) else { return };
+        let Some(hash) = feed.mirror.as_ref().and_then(|mirror| mirror.view.mural).map(|mural| mural.hash) else {
+            return;
+        };
+        let Some((.., contents)) = self.murals.iter().find(|(_, kept, _)| *kept == hash) else { return };
+        for child in feed.children.iter_mut().filter(|child| child.mural != Some(hash)) {
+            child.mural = Some(hash);
+            net.send_with(&child.contact, Message::Feed(cell, FeedTalk::Mural), contents.clone());
+        }
+    }
+
+    pub fn wake(&self) -> Time {
+        self.wake.unwrap_or(Time::NEVER)
+    }
+
+    pub fn tend(&mut self, net: &mut Net, routes: &mut Routes) {
+        let now = net.now;
+        self.feeds.retain(|&cell, feed| {
+            feed.children.retain(|child| child.until > now);
+            let kept = self.followed == Some(cell) || feed.until > now || !feed.children.is_empty();
+            for parent in feed.parent.iter().chain(&feed.outgoing).filter(|_| !kept) {
+                net.send(parent, Message::Feed(cell, FeedTalk::Untap));
+            }
+            kept
+        });
+        for feed in self.feeds.values_mut() {
+            let Some(parent) = feed.parent else { continue };
+            if now >= feed.starves_at() {
+                feed.heard = now;
+                routes.petition(net, feed.cell, Petition::Starved(parent.id));
+            }
+            if now >= feed.tapped + LEASE / 3 {
+                let wanted = feed.mirror.as_ref().and_then(|mirror| mirror.view.mural).map(|mural| mural.hash);
+                let kept = wanted.filter(|wanted| self.murals.iter().any(|(_, kept, _)| kept == wanted));
+                feed.renew(net, parent, kept == wanted, kept);
+            }
+        }
+        let soonest = self.feeds.values().map(Feed::due).min();
+        self.wake = soonest.map(|due| due.min(now + LEASE / 3));
+    }
+}
+
+fn signed_form(net: &Net, cell: CellId, batch: &Bytes) -> Bytes {
+    encode(&(&net.world, cell, batch))
+}
+
+impl Feed {
+    fn new(now: Time, cell: CellId) -> Self {
+        Self {
+            cell,
+            mirror: None,
+            parent: None,
+            outgoing: None,
+            relay: false,
+            until: now + LEASE,
+            signers: VecDeque::new(),
+            children: Vec::new(),
+            early: Vec::new(),
+            tapped: now,
+            heard: now,
+            gap: PATIENCE.1,
+        }
+    }
+
+    fn due(&self) -> Time {
+        if self.parent.is_some() { self.starves_at().min(self.tapped + LEASE / 3) } else { Time::NEVER }
+    }
+
+    /// When to complain of a silent relay. A silent coordinator is the player's concern, not the feed's.
+    fn starves_at(&self) -> Time {
+        if self.parent.is_none_or(|parent| self.is_signer(parent.id)) {
+            return Time::NEVER;
+        }
+        self.heard
+            + (self.gap * 8).clamp(PATIENCE.0, PATIENCE.1)
+            + if self.relay { Duration::ZERO } else { LEAF_PATIENCE }
+    }
+
+    fn is_signer(&self, peer: PeerId) -> bool {
+        self.signers.front().is_some_and(|&(_, signer)| signer == peer)
+    }
+
+    fn is_fed_by(&self, peer: PeerId) -> bool {
+        self.parent.iter().chain(&self.outgoing).any(|parent| parent.id == peer)
+    }
+
+    fn on_assign(
+        &mut self,
+        net: &mut Net,
+        from: Contact,
+        epoch: Epoch,
+        parent: Contact,
+        relay: bool,
+        mural: Option<Hash>,
+    ) {
+        match self.signers.front() {
+            Some(&latest) if latest == (epoch, from.id) => {}
+            Some(&(latest, _)) if latest >= epoch => return,
+            _ => {
+                self.signers.truncate(2);
+                self.signers.push_front((epoch, from.id));
+            }
+        }
+        (self.relay, self.until) = (relay, net.now + LEASE);
+        let former = std::mem::replace(&mut self.parent, Some(parent).filter(|parent| parent.id != net.me.id));
+        if former.map(|former| former.id) != Some(parent.id) {
+            if let Some(dropped) =
+                std::mem::replace(&mut self.outgoing, former).filter(|dropped| dropped.id != parent.id)
+            {
+                net.send(&dropped, Message::Feed(self.cell, FeedTalk::Untap));
+            }
+            // The new parent needs a handshake and a round trip before it can be heard.
+            self.heard = net.now + PATIENCE.0;
+        } else if relay && net.now - self.heard < PATIENCE.0 {
+            return;
+        }
+        self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), mural);
+    }
+
+    fn tap(&mut self, net: &mut Net, have: Option<Version>, mural: Option<Hash>) {
+        if let Some(parent) = self.parent {
+            self.tapped = net.now;
+            net.send(&parent, Message::Feed(self.cell, FeedTalk::Tap { have, mural, relay: self.relay }));
+        }
+    }
+
+    fn renew(&mut self, net: &mut Net, parent: Contact, has_mural: bool, mural: Option<Hash>) {
+        if has_mural && self.mirror.is_some() && net.now - self.heard < LEASE / 3 {
+            self.tapped = net.now;
+            net.send(&parent, Message::Feed(self.cell, FeedTalk::Renew));
+        } else {
+            self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), mural);
+        }
+    }
+
+    fn on_tap(&mut self, net: &mut Net, from: Contact, have: Option<Version>, mural: Option<Hash>, relay: bool) {
+        self.children.retain(|child| child.contact.id != from.id);
+        if self.children.len() >= MAX_CHILDREN {
+            return;
+        }
+        let root = self.parent.is_none();
+        let missed = self.mirror.as_ref().zip(have).and_then(|(mirror, have)| mirror.since(have));
+        let missed = missed.filter(|missed| root || missed.clone().all(|recent| recent.sealed.signature.is_some()));
+        let child = Child { contact: from, until: net.now + LEASE, mural, waiting: missed.is_none() };
+        for recent in missed.into_iter().flatten() {
+            net.send(&from, Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone())));
+        }
+        self.children.insert(if relay { 0 } else { self.children.len() }, child);
+        self.serve_waiting(net);
+    }
+
+    fn serve_waiting(&mut self, net: &mut Net) {
+        let Some(mirror) = self.mirror.as_ref().filter(|mirror| self.parent.is_none() || mirror.proof().is_some())
+        else {
+            return;
+        };
+        for child in self.children.iter_mut().filter(|child| child.waiting) {
+            child.waiting = false;
+            net.send(&child.contact, Message::Feed(self.cell, mirror.snapshot()));
+        }
+    }
+
+    /// Decodes a batch that comes from the coordinator, or that a coordinator signed.
+    fn open(&self, net: &Net, from: PeerId, sealed: &Sealed) -> Option<Batch> {
+        let batch: Batch = decode(&sealed.batch).ok().filter(|batch: &Batch| batch.after.0 < u64::MAX / 2)?;
+        let signer = self.signers.iter().find(|(epoch, _)| *epoch == batch.epoch).map(|&(_, signer)| signer);
+        let signed = |(signer, signature): (PeerId, _)| {
+            signer.signed(SIGNED_BATCH, &signed_form(net, self.cell, &sealed.batch), &signature)
+        };
+        (self.is_signer(from) || signer == Some(from) || signer.zip(sealed.signature).is_some_and(signed))
+            .then_some(batch)
+    }
+
+    fn on_batch(&mut self, net: &mut Net, from: Contact, sealed: Sealed, mural: Option<Hash>) {
+        if !self.is_fed_by(from.id) {
+            return net.send(&from, Message::Feed(self.cell, FeedTalk::Untap));
+        }
+        let overdue = net.now >= self.tapped + TAP_AGAIN;
+        let Some(batch) = self.open(net, from.id, &sealed) else { return };
+        if self.mirror.as_ref().is_none_or(|mirror| batch.after > mirror.version) {
+            if self.early.len() < MAX_EARLY {
+                self.early.push((batch, sealed));
+            }
+            // A parent sends what we lack first, unless that is a snapshot on its way or cannot be checked.
+            match &self.mirror {
+                Some(mirror) if overdue => self.tap(net, Some(mirror.version).filter(|_| self.early.len() == 1), mural),
+                Some(_) => {}
+                None => self.hear(net, from.id),
+            }
+            return;
+        }
+        if self.mirror.as_ref().is_some_and(|mirror| mirror.is_next(&batch)) || self.outgoing.is_some() {
+            self.hear(net, from.id);
+        }
+        self.take(net, batch, sealed);
+        self.take_early(net);
+    }
+
+    fn hear(&mut self, net: &mut Net, from: PeerId) {
+        if self.parent.is_some_and(|parent| parent.id == from) {
+            self.gap = (self.gap * 3 + (net.now - self.heard)) / 4;
+            self.heard = net.now;
+            self.outgoing.take().inspect(|former| net.send(former, Message::Feed(self.cell, FeedTalk::Untap)));
+        }
+    }
+
+    fn take(&mut self, net: &mut Net, batch: Batch, sealed: Sealed) {
+        let Some(mirror) = self.mirror.as_mut().filter(|mirror| mirror.is_next(&batch)) else { return };
+        if !self.children.is_empty() {
+            let fed = self.children.iter().filter(|child| !child.waiting).map(|child| &child.contact);
+            net.spread(fed, &Message::Feed(self.cell, FeedTalk::Batch(sealed.clone())));
+        }
+        mirror.take(batch, sealed);
+        self.serve_waiting(net);
+    }
+
+    fn take_early(&mut self, net: &mut Net) {
+        self.early.sort_by_key(|(batch, _)| batch.after);
+        for (batch, sealed) in std::mem::take(&mut self.early) {
+            if self.mirror.as_ref().is_some_and(|mirror| batch.after <= mirror.version) {
+                self.take(net, batch, sealed);
+            } else {
+                self.early.push((batch, sealed));
+            }
+        }
+    }
+
+    fn on_snapshot(
+        &mut self,
+        net: &mut Net,
+        from: Contact,
+        (version, tick): (Version, Tick),
+        view: &[u8],
+        proof: Option<Sealed>,
+    ) {
+        if !self.is_fed_by(from.id) || self.mirror.as_ref().is_some_and(|mirror| mirror.version >= version) {
+            return;
+        }
+        let proves = |batch: &Batch| batch.version() == version && batch.digest == Some(Batch::digest_of(view));
+        let proof = proof.and_then(|sealed| Some((self.open(net, from.id, &sealed).filter(proves)?, sealed)));
+        let Some(view) = decode::<View>(view).ok().filter(|view| view.cell == self.cell) else { return };
+        let (tick, epoch) = match (&proof, self.signers.front()) {
+            (_, Some(&(epoch, signer))) if signer == from.id => (tick, epoch),
+            (Some((batch, _)), _) => (batch.tick, batch.epoch),
+            _ => return,
+        };
+        let mirror = self.mirror.insert(Mirror::new(view, version, tick, epoch));
+        if let Some((batch, sealed)) = proof {
+            mirror.take(batch, sealed);
+        }
+        self.hear(net, from.id);
+        self.serve_waiting(net);
+        self.take_early(net);
+    }
+}

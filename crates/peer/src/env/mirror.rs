@@ -1,0 +1,126 @@
+//! A watcher's copy of a cell's view, and the recent events that led to it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use api::Committed;
+use rules::{Event, View};
+use serde::{Deserialize, Serialize};
+use wire::{ActionId, Epoch, Hash, Tick, Version, encode};
+
+use crate::message::Sealed;
+
+/// Recent batches are kept for a child or a client that has missed some: this many at least, which is a long while
+/// in a quiet cell, and in a busy one those of the last few seconds.
+const RECENT_BATCHES: usize = 32;
+const RECENT_TICKS: u64 = 6 * Tick::PER_SECOND;
+
+/// The events of one or more entries, as they go to the watchers.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub epoch: Epoch,
+    /// The version before the first event.
+    pub after: Version,
+    pub tick: Tick,
+    /// Each with how many ticks before `tick` it happened, which is nearly always none.
+    events: Vec<(u64, Option<ActionId>, Event)>,
+    /// Of the view after the last event, in a signed batch. By it a watcher checks the view that a relay gave it.
+    pub digest: Option<[u8; 16]>,
+}
+
+impl Batch {
+    pub fn new(epoch: Epoch, after: Version, tick: Tick, events: Vec<Committed>) -> Self {
+        let events = events.into_iter().map(|it| (tick.0 - it.tick.0, it.action, it.event)).collect();
+        Self { epoch, after, tick, events, digest: None }
+    }
+
+    pub fn version(&self) -> Version {
+        Version(self.after.0.saturating_add(self.events.len() as u64))
+    }
+
+    pub fn digest_of(encoded_view: &[u8]) -> [u8; 16] {
+        *Hash::of(encoded_view).0.first_chunk().expect("32 bytes hold 16")
+    }
+}
+
+pub(crate) struct Mirror {
+    pub view: View,
+    pub version: Version,
+    pub tick: Tick,
+    pub epoch: Epoch,
+    /// Oldest first, without a gap, and ending at `version`.
+    recent: VecDeque<Recent>,
+}
+
+pub(crate) struct Recent {
+    /// The version before the first of `events`.
+    after: Version,
+    pub tick: Tick,
+    pub events: Arc<[Committed]>,
+    pub sealed: Sealed,
+}
+
+impl Mirror {
+    pub fn new(view: View, version: Version, tick: Tick, epoch: Epoch) -> Self {
+        Self { view, version, tick, epoch, recent: VecDeque::new() }
+    }
+
+    /// Whether a batch can be taken, and tells anything new.
+    pub fn is_next(&self, batch: &Batch) -> bool {
+        batch.after <= self.version && (batch.version(), batch.tick) > (self.version, self.tick)
+    }
+
+    /// Applies the events of a batch that the view does not have yet, and remembers those that no earlier one had.
+    pub fn take(&mut self, batch: Batch, sealed: Sealed) {
+        let after = if self.recent.is_empty() { batch.after } else { self.version };
+        let numbered =
+            (1..).map(|n| Version(batch.after.0 + n)).zip(batch.events).filter(|(version, _)| *version > after);
+        let events: Arc<[_]> = numbered
+            .map(|(version, (ago, action, event))| Committed {
+                version,
+                tick: Tick(batch.tick.0.saturating_sub(ago)),
+                action,
+                event,
+            })
+            .collect();
+        for committed in events.iter() {
+            if committed.version > self.version {
+                self.view.apply(committed.tick, &committed.event);
+                self.version = committed.version;
+            }
+        }
+        (self.tick, self.epoch) = (self.tick.max(batch.tick), self.epoch.max(batch.epoch));
+
+        self.recent.pop_back_if(|last| last.events.is_empty());
+        self.recent.push_back(Recent { after, tick: self.tick, events, sealed });
+        while self.recent.len() > RECENT_BATCHES && self.recent[0].tick.0.saturating_add(RECENT_TICKS) < self.tick.0 {
+            self.recent.pop_front();
+        }
+    }
+
+    /// The batches with all events after `version`, the first perhaps with earlier ones too. `None` if some are gone.
+    pub fn since(&self, version: Version) -> Option<impl Iterator<Item = &Recent> + Clone> {
+        let oldest = self.recent.front().map_or(self.version, |recent| recent.after);
+        let start = self.recent.partition_point(|recent| recent.after.0 + recent.events.len() as u64 <= version.0);
+        (oldest <= version).then(|| self.recent.range(start..))
+    }
+
+    /// The signed batch that ends where the view stands.
+    pub fn proof(&self) -> Option<&Sealed> {
+        self.recent.back().map(|recent| &recent.sealed).filter(|sealed| sealed.signature.is_some())
+    }
+
+    pub fn snapshot(&self) -> crate::message::FeedTalk {
+        let (view, proof) = (encode(&self.view), self.proof().cloned());
+        crate::message::FeedTalk::Snapshot { version: self.version, tick: self.tick, view, proof }
+    }
+}
+
+impl Recent {
+    pub fn events_after(&self, version: Version) -> Arc<[Committed]> {
+        match version.0.saturating_sub(self.after.0) as usize {
+            0 => self.events.clone(),
+            seen => self.events.iter().skip(seen).cloned().collect(),
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! What all parts of a peer share: the network, the disk, and what is known of other cells.
+
+mod chunks;
+mod disk;
+mod feeds;
+mod mirror;
+mod net;
+mod routes;
+
+pub(crate) use chunks::{Chunks, Reader};
+pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
+pub(crate) use feeds::Feeds;
+pub(crate) use mirror::{Batch, Mirror};
+pub(crate) use net::{Net, Peers, Quest, Signal};
+pub(crate) use routes::Routes;
+use wire::{CellId, Planted};
+
+use crate::message::Petition;
+
+pub(crate) struct Env {
+    pub net: Net,
+    pub disk: Disk,
+    pub routes: Routes,
+    pub chunks: Chunks,
+    pub feeds: Feeds,
+    pub planted: Planted,
+}
+
+impl Env {
+    /// Sends to whoever is thought to coordinate `cell`. If nobody is, it looks, and [`Signal::Routed`] will follow.
+    pub fn petition(&mut self, cell: CellId, petition: Petition) -> bool {
+        self.routes.petition(&mut self.net, cell, petition)
+    }
+
+    /// A petition to `cell` has gone unanswered.
+    pub fn doubt(&mut self, cell: CellId) {
+        self.routes.doubt(&mut self.net, cell);
+    }
+}

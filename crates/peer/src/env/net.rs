@@ -1,0 +1,201 @@
+//! The peer's voice: sending to others and to itself, lookups, and effects for the shell.
+
+use std::collections::VecDeque;
+
+use group::{Liveness, Standing};
+use link::{Class, Condition, Health, Links, Vitals};
+use overlay::{Key, LookupId, Overlay};
+use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Rng, Time, World, encode};
+
+use crate::message::{Answer, ChunkTalk, FeedTalk, Hint, Message, Petition, SeatTalk};
+use crate::{Effect, Note, Rare};
+
+/// A message longer than this would hold up others on a slow uplink, so it is paced.
+const LONGEST_PROMPT: usize = 6 << 10;
+
+/// News from one part of the peer for the others.
+#[derive(Debug)]
+pub(crate) enum Signal {
+    Own(Box<Message>, Blob),
+    /// The cell has a coordinator that is new to us.
+    Routed(CellId),
+    /// The chunks that were being fetched for the cell are on disk.
+    Copied(CellId),
+    ChunkLost(Hash),
+}
+
+/// Why a lookup was begun.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Quest {
+    Route(CellId),
+    /// A member that has lost its group looks for it.
+    Kin(CellId),
+    Recruits(CellId),
+    Founders {
+        parent: CellId,
+        child: CellId,
+    },
+}
+
+pub(crate) struct Net {
+    pub now: Time,
+    pub booted: Time,
+    pub me: Contact,
+    pub identity: Identity,
+    pub world: World,
+    pub rng: Rng,
+    pub links: Links,
+    pub overlay: Overlay<Hint>,
+    pub quests: Map<LookupId, Quest>,
+    pub signals: VecDeque<Signal>,
+    pub effects: Vec<Effect>,
+}
+
+impl Net {
+    pub fn send(&mut self, to: &Contact, message: Message) {
+        self.send_with(to, message, Blob::default());
+    }
+
+    pub fn send_with(&mut self, to: &Contact, message: Message, body: Blob) {
+        let class = class_of(&message);
+        self.send_as(class, to, message, body);
+    }
+
+    pub fn send_as(&mut self, class: Class, to: &Contact, message: Message, body: Blob) {
+        tracing::trace!(to = ?to.id, ?message, "send");
+        if to.id == self.me.id {
+            return self.signals.push_back(Signal::Own(Box::new(message), body));
+        }
+        let head = encode(&message);
+        let entries = matches!(&message, Message::Group(_, message) if message.image().is_none());
+        let class = if head.len() + body.len() > LONGEST_PROMPT && !entries { class.max(Class::View) } else { class };
+        self.links.send(self.now, to, class, head, body);
+    }
+
+    /// Sends one message of events to many, none of whom is this peer.
+    pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message) {
+        let head = encode(message);
+        for contact in to {
+            self.links.send(self.now, contact, Class::Event, head.clone(), Blob::default());
+        }
+    }
+
+    pub fn answer(&mut self, to: &Contact, cell: CellId, answer: Answer) {
+        self.send(to, Message::Answer(cell, answer));
+    }
+
+    /// Probes a peer that ought to have answered.
+    pub fn check(&mut self, contact: Contact) {
+        if contact.id != self.me.id {
+            self.links.check(self.now, contact);
+        }
+    }
+
+    /// Starts to watch a peer's health, until as many calls of `release`.
+    pub fn hold(&mut self, contact: Contact) {
+        if contact.id != self.me.id {
+            self.links.hold(self.now, contact);
+        }
+    }
+
+    pub fn release(&mut self, peer: PeerId) {
+        if peer != self.me.id {
+            self.links.release(peer);
+        }
+    }
+
+    pub fn look_up(&mut self, quest: Quest) -> LookupId {
+        let lookup = match quest {
+            Quest::Route(cell) | Quest::Kin(cell) => self.overlay.find_cell(self.now, self.key(cell), cell),
+            Quest::Recruits(cell) | Quest::Founders { child: cell, .. } => {
+                self.overlay.find_peers(self.now, self.key(cell))
+            }
+        };
+        self.quests.insert(lookup, quest);
+        lookup
+    }
+
+    pub fn end_lookup(&mut self, lookup: LookupId) {
+        self.overlay.finish(lookup);
+        self.quests.remove(&lookup);
+    }
+
+    pub fn key(&self, cell: CellId) -> Key {
+        Key::of_cell(&self.world, cell)
+    }
+
+    pub fn vitals(&self, peer: PeerId) -> Vitals {
+        if peer == self.me.id { self.links.own_vitals() } else { self.links.vitals(peer).unwrap_or_default() }
+    }
+
+    pub fn condition(&self) -> Condition {
+        self.links.own_vitals().condition
+    }
+
+    pub fn standing(&self, peer: PeerId) -> Standing {
+        let health = if peer == self.me.id { Health::Up } else { self.links.health(peer) };
+        match (health, self.vitals(peer).condition) {
+            (Health::Down, _) | (_, Condition::Sick) => Standing::Down,
+            (Health::Suspect, _) | (_, Condition::Leaving) => Standing::Doubtful,
+            (Health::Up, Condition::Well) => Standing::Up,
+        }
+    }
+
+    /// A contact with the address that it was last heard from.
+    pub fn freshen(&self, contact: Contact) -> Contact {
+        if contact.id == self.me.id {
+            self.me
+        } else {
+            Contact { addr: self.links.addr(contact.id).unwrap_or(contact.addr), ..contact }
+        }
+    }
+
+    pub fn note(&mut self, note: Note) {
+        self.effects.push(Effect::Note(note));
+    }
+
+    pub fn rare(&mut self, cell: CellId, path: Rare) {
+        self.note(Note::Rare { cell, path });
+    }
+}
+
+fn class_of(message: &Message) -> Class {
+    match message {
+        Message::Group(_, message) if message.is_urgent() => Class::Vote,
+        Message::Group(..) | Message::Petition(_, Petition::Act { .. } | Petition::Word { .. }) => Class::Commit,
+        Message::Petition(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
+        Message::Feed(_, FeedTalk::Mural) => Class::View,
+        Message::Feed(..) => Class::Event,
+        Message::Chunk(_, ChunkTalk::Have) => Class::Repair,
+        Message::Overlay(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
+        Message::Seat(..) | Message::Offer(..) | Message::Chunk(..) => Class::Event,
+    }
+}
+
+/// The other peers, as a cell with `crowd` players sees them.
+pub(crate) struct Peers<'a> {
+    pub net: &'a Net,
+    pub crowd: usize,
+}
+
+impl Peers<'_> {
+    /// Milliseconds that an action would lose to this coordinator: to its distance from everybody, and to its uplink.
+    pub fn cost_of(&self, vitals: Vitals) -> u32 {
+        /// Taken for a peer that has not measured itself yet, so that it is chosen only for want of others.
+        const UNKNOWN: (u32, u32) = (400, 2_000);
+        /// Bits that a coordinator sends in one round, for each player or member.
+        const BITS_EACH: u32 = 500;
+        let uplink_kbit = if vitals.uplink_kbit == 0 { UNKNOWN.1 } else { vitals.uplink_kbit };
+        u32::from(vitals.remoteness_ms).min(UNKNOWN.0) + (self.crowd as u32 + 8) * BITS_EACH / uplink_kbit
+    }
+}
+
+impl Liveness for Peers<'_> {
+    fn standing(&self, peer: PeerId) -> Standing {
+        self.net.standing(peer)
+    }
+
+    fn cost(&self, peer: PeerId) -> u32 {
+        self.cost_of(self.net.vitals(peer))
+    }
+}

@@ -1,0 +1,51 @@
+//! Writing a world that already exists straight to its peers' disks, as the lab does.
+
+use group::records::Stored;
+use group::{Image, Roster};
+use wire::{Bytes, CellId, Contact, Hash, MemberId, PlayerId, Rng, World, encode};
+
+pub use crate::cell::tree::home_of;
+use crate::cell::{Login, NOWHERE, Passport, State, Whereabouts, tree};
+use crate::env::{Record, Stamp};
+pub use crate::host::{GROUP_SIZE, NEIGHBOURHOOD};
+use crate::{Key, Mark};
+
+/// One cell of a world in which all cells have been born.
+pub struct SeededCell {
+    cell: CellId,
+    roster: Roster,
+    slots: Vec<(u64, Bytes)>,
+}
+
+impl SeededCell {
+    /// `game` holds the avatars of `residents`, none of them present. `homed` says where the avatars are whose home
+    /// this is.
+    pub fn new(
+        world: &World,
+        game: rules::Cell,
+        residents: &[PlayerId],
+        homed: &[(PlayerId, CellId)],
+        voters: &[(MemberId, Contact)],
+    ) -> Self {
+        let mut state = State::new(game);
+        residents.iter().for_each(|&player| state.issue_badge(player, Passport::new(Login::default(), NOWHERE)));
+        state.homed = homed.iter().map(|&(player, cell)| (player, Whereabouts { cell, crossings: 0 })).collect();
+        state.children = tree::children(world, state.id()).map(|child| (CellId(child), Vec::new())).collect();
+        let roster = Roster::of_voters(voters);
+        let image = Image::first(roster.clone(), encode(&state), state.game.chunks().collect());
+        Self { cell: state.id(), roster, slots: Stored::fresh(voters[0].0, image).slots() }
+    }
+
+    /// The records of one voter. Those of different voters share their bytes.
+    pub fn records(&self, member: MemberId) -> Vec<(Key, Bytes)> {
+        let slots = Stored::slots_for(&self.slots, member, &self.roster);
+        slots.into_iter().map(|(slot, value)| (Key { shelf: self.cell.0, slot }, value)).collect()
+    }
+}
+
+/// The records of a peer that knows these others, and the mark that shows them to be current.
+pub fn peer_records(contacts: &[Contact]) -> (Vec<(Key, Bytes)>, Mark) {
+    let contacts = encode(contacts);
+    let stamp = Stamp::first(&mut Rng::with_seed(Hash::of(&contacts).short()));
+    (vec![(Record::Stamp.key(), encode(&stamp)), (Record::Contacts.key(), contacts)], stamp.mark())
+}

@@ -1,0 +1,352 @@
+//! A coordinator's care for its group, asleep or awake: notice, shed, recruit, copy, promote, and hand over.
+//!
+//! A member that seems dead is shed at once, before any copy is made. That lowers the majority, so a group survives a
+//! long run of deaths as long as they are noticed one by one. A recruit copies the cell's chunks before it is admitted,
+//! so a recruit that dies while copying costs the group nothing.
+
+use std::time::Duration;
+
+use group::{Change, Group, Liveness, Member, Standing};
+use link::Condition;
+use overlay::{Key, LookupId};
+use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
+
+use super::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
+use crate::coordinator::Coordinator;
+use crate::env::{Env, Net, Peers, Quest};
+use crate::message::{Message, OfferTalk, SeatTalk};
+
+/// After a start, how long a member that has not been heard yet is waited for. The whole world may be starting.
+const STARTING_UP: Duration = Duration::from_secs(20);
+/// The candidates have just answered a lookup, so their connections are open.
+const CANVASS: Duration = Duration::from_millis(400);
+/// After a search that found nobody. It doubles, up to the limit.
+const SEARCH_AGAIN: Duration = Duration::from_millis(500);
+const SLOWEST_SEARCH: Duration = Duration::from_secs(8);
+const INVITE_AGAIN: Duration = Duration::from_secs(3);
+/// A recruit that has not answered for this long, or has not finished in this long, is given up.
+const RECRUIT_SILENCE: Duration = Duration::from_secs(7);
+const RECRUIT_PATIENCE: Duration = Duration::from_secs(180);
+/// A lookup for the cell ends at the closest twenty peers. With this many members among them it cannot miss.
+const MEMBERS_NEAR_KEY: usize = 4;
+/// The routing table shows drift only to a coordinator near the key, so a lookup checks every so many rounds too.
+const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
+/// A better placed voter takes over if it would save this many milliseconds. More than its figures waver by.
+const WORTH_A_HANDOVER: u32 = 6;
+/// A crowd this big gets a coordinator from its own ranks, if that would save this many milliseconds.
+const CROWD: usize = 48;
+const WORTH_A_SEAT: u32 = 14;
+/// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
+const SETTLE_IN: Duration = Duration::from_secs(5);
+
+pub(super) struct Keeper {
+    cell: CellId,
+    pub epoch: Epoch,
+    search: Search,
+    fruitless: u32,
+    recruits: Vec<Recruit>,
+    /// Whether to take a recruit beyond a whole group, because too few members are near the key.
+    drifted: bool,
+    rounds: u32,
+    /// It is time to see whether somebody else should coordinate.
+    compare: bool,
+    handover_at: Time,
+}
+
+enum Search {
+    NotBefore(Time),
+    Looking(LookupId),
+    Canvassing { until: Time, unanswered: Vec<PeerId>, willing: Vec<(u32, Contact)> },
+}
+
+struct Recruit {
+    contact: Contact,
+    since: Time,
+    heard: Time,
+    invite_at: Time,
+    /// Once it has every chunk.
+    seat: Option<MemberId>,
+}
+
+impl Keeper {
+    pub fn new(now: Time, cell: CellId, epoch: Epoch) -> Self {
+        let (search, recruits) = (Search::NotBefore(now), Vec::new());
+        Self {
+            cell,
+            epoch,
+            search,
+            fruitless: 0,
+            recruits,
+            drifted: false,
+            rounds: 0,
+            compare: false,
+            handover_at: now + SETTLE_IN,
+        }
+    }
+
+    pub fn disband(self, env: &mut Env) {
+        self.recruits.iter().for_each(|recruit| env.net.release(recruit.contact.id));
+        if let Search::Looking(lookup) = self.search {
+            env.net.end_lookup(lookup);
+        }
+    }
+
+    pub fn has_recruit(&self, peer: PeerId) -> bool {
+        self.recruits.iter().any(|recruit| recruit.contact.id == peer)
+    }
+
+    /// New peers have appeared, so a search that found nobody may now succeed.
+    pub fn hurry(&mut self, now: Time) {
+        if let Search::NotBefore(time) = &mut self.search {
+            *time = now;
+        }
+    }
+
+    /// The slow round: is the group still near its key, and its coordinator the best there is?
+    pub fn look_in(&mut self, env: &mut Env, group: &Group, coordinator: Option<&Coordinator>) {
+        let net = &mut env.net;
+        (self.compare, self.rounds) = (true, self.rounds + 1);
+        if !self.recruits.is_empty()
+            || !matches!(self.search, Search::NotBefore(_))
+            || group.roster().members.len() != GROUP_SIZE
+        {
+            return;
+        }
+        let closest = net.overlay.closest(net.key(self.cell), overlay::CLOSEST);
+        if self.rounds.is_multiple_of(ROUNDS_BETWEEN_LOOKUPS) || self.has_drifted(net, group, &closest) {
+            self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
+        }
+
+        let Some(coordinator) = coordinator.filter(|coordinator| coordinator.crowd() >= CROWD) else { return };
+        let peers = Peers { net, crowd: coordinator.crowd() };
+        let best_member = group.roster().voters().map(|voter| peers.cost(voter.contact.id)).min().unwrap_or(0);
+        let outsiders = coordinator.candidates().filter(|(contact, _)| group.roster().on_peer(contact.id).is_none());
+        let best = outsiders
+            .map(|(contact, vitals)| (peers.cost_of(vitals), contact))
+            .min_by_key(|(cost, contact)| (*cost, contact.id));
+        if let Some((_, contact)) = best.filter(|(cost, _)| cost + WORTH_A_SEAT < best_member) {
+            self.recruit(net, contact);
+        }
+    }
+
+    /// Whether too many of `closest`, which are in order and do not include us, are nearer than our members.
+    fn has_drifted(&self, net: &Net, group: &Group, closest: &[Contact]) -> bool {
+        let Some(edge) = closest.get(overlay::CLOSEST - 1).map(|contact| self.distance(net, contact.id)) else {
+            return false;
+        };
+        group.roster().members.iter().filter(|member| self.distance(net, member.contact.id) <= edge).count()
+            < MEMBERS_NEAR_KEY
+    }
+
+    fn distance(&self, net: &Net, peer: PeerId) -> overlay::Distance {
+        net.key(self.cell).distance(Key::of_peer(peer))
+    }
+
+    pub fn on_found(&mut self, env: &mut Env, group: &Group, lookup: LookupId, closest: &[Contact]) {
+        let net = &mut env.net;
+        if !matches!(self.search, Search::Looking(ours) if ours == lookup) {
+            return;
+        }
+        self.drifted = self.has_drifted(net, group, closest);
+        self.search = Search::NotBefore(net.now);
+        if self.vacancies(net, group) == 0 {
+            return;
+        }
+        let outsider =
+            |contact: &&Contact| group.roster().on_peer(contact.id).is_none() && !self.has_recruit(contact.id);
+        // The neighbourhood widens if nobody in it will serve.
+        let width = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD };
+        let candidates: Vec<_> = closest.iter().take(width).filter(outsider).collect();
+        let sample = group.checkpoint().chunks.first().map(|chunk| chunk.hash);
+        for candidate in &candidates {
+            net.send(candidate, Message::Seat(self.cell, SeatTalk::Canvass { sample }));
+        }
+        let unanswered = candidates.iter().map(|candidate| candidate.id).collect();
+        self.search = Search::Canvassing { until: net.now + CANVASS, unanswered, willing: Vec::new() };
+    }
+
+    pub fn on_offer(&mut self, env: &mut Env, from: Contact, offer: OfferTalk) {
+        let now = env.net.now;
+        if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
+            && let Some(at) = unanswered.iter().position(|&candidate| candidate == from.id)
+        {
+            unanswered.swap_remove(at);
+            if let OfferTalk::Willing { burden } = offer {
+                willing.push((burden, from));
+            }
+        }
+        let Some(at) = self.recruits.iter().position(|recruit| recruit.contact.id == from.id) else { return };
+        self.recruits[at].heard = now;
+        match offer {
+            OfferTalk::Ready(seat) => self.recruits[at].seat = Some(seat),
+            OfferTalk::Unwilling => env.net.release(self.recruits.remove(at).contact.id),
+            _ => {}
+        }
+    }
+
+    /// Takes the next step, and returns when there may be another without anything else happening.
+    pub fn tend(&mut self, env: &mut Env, group: &mut Group, tick: Tick, crowd: usize) -> Time {
+        let net = &mut env.net;
+        if net.condition() != Condition::Well {
+            self.hand_over(net, group, crowd, |_| true);
+            return Time::NEVER;
+        }
+        if group.can_change() {
+            match self.next_change(net, group, crowd) {
+                Some(Change::Remove(member)) if member == group.me() => self.hand_over(net, group, crowd, |_| true),
+                Some(change) => _ = group.change(change),
+                None if self.compare && net.now >= self.handover_at => {
+                    let own = Peers { net, crowd }.cost(net.me.id);
+                    (self.compare, self.handover_at) = (false, net.now + SETTLE_IN);
+                    self.hand_over(net, group, crowd, |cost| cost + WORTH_A_HANDOVER < own);
+                }
+                None => {}
+            }
+        }
+        let search = self.search(net, group);
+        search.min(self.tend_recruits(net, group, tick))
+    }
+
+    fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
+        let peers = Peers { net, crowd };
+        let fit = |voter: &&Member| {
+            voter.id != group.me()
+                && net.standing(voter.contact.id) == Standing::Up
+                && group.keeps_up(net.now, voter.id)
+        };
+        let best = group.roster().voters().filter(fit).map(|voter| (peers.cost(voter.contact.id), voter.id)).min();
+        if let Some((_, voter)) = best.filter(|&(cost, _)| good_enough(cost)) {
+            group.hand_over(net.now, voter);
+        }
+    }
+
+    fn next_change(&mut self, net: &mut Net, group: &Group, crowd: usize) -> Option<Change> {
+        let roster = group.roster();
+        let voters = roster.voters().count();
+        let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
+        let shed = roster.members.iter().find(|member| match loss(net, group, member) {
+            None => false,
+            Some(_) if !member.voter => true,
+            Some(Loss::Suspected) => voters > SHED_FLOOR,
+            Some(Loss::Certain) => serving > (voters - 1) / 2 || voters > SHED_FLOOR,
+        });
+        if let Some(member) = shed {
+            return Some(Change::Remove(member.id));
+        }
+        if let Some(learner) = roster.members.iter().find(|member| !member.voter && group.keeps_up(net.now, member.id))
+        {
+            self.compare = crowd >= CROWD;
+            return Some(Change::Promote(learner.id));
+        }
+        if let Some(at) = self.recruits.iter().position(|recruit| recruit.seat.is_some()) {
+            let recruit = self.recruits.remove(at);
+            net.release(recruit.contact.id);
+            self.drifted = false;
+            return recruit.seat.map(|seat| Change::Admit(seat, recruit.contact));
+        }
+        if voters > GROUP_SIZE {
+            let peers = Peers { net, crowd };
+            let best = roster.voters().min_by_key(|voter| peers.cost(voter.contact.id)).filter(|_| crowd >= CROWD);
+            let spare = roster.voters().filter(|&voter| Some(voter) != best);
+            return spare
+                .max_by_key(|voter| self.distance(net, voter.contact.id))
+                .map(|voter| Change::Remove(voter.id));
+        }
+        if !self.compare {
+            return None;
+        }
+        let moved = roster.members.iter().find(|member| net.freshen(member.contact) != member.contact)?;
+        Some(Change::Readdress(moved.id, net.freshen(moved.contact).addr))
+    }
+
+    fn vacancies(&self, net: &Net, group: &Group) -> usize {
+        let serving = group.roster().members.iter().filter(|member| loss(net, group, member).is_none()).count();
+        let admitted = usize::from(!group.can_change() && group.is_admitting());
+        (GROUP_SIZE + usize::from(self.drifted)).saturating_sub(serving + admitted + self.recruits.len())
+    }
+
+    fn search(&mut self, net: &mut Net, group: &Group) -> Time {
+        let vacancies = self.vacancies(net, group);
+        match &mut self.search {
+            Search::NotBefore(_) if vacancies == 0 => return Time::NEVER,
+            Search::NotBefore(time) if net.now < *time => return *time,
+            Search::Canvassing { until, unanswered, .. } if net.now < *until && !unanswered.is_empty() => {
+                return *until;
+            }
+            Search::Looking(_) => return Time::NEVER,
+            Search::NotBefore(_) => {
+                // In a world no bigger than the group there is nobody to look for, until somebody joins.
+                let known =
+                    net.overlay.closest(net.key(self.cell), group.roster().members.len() + self.recruits.len() + 1);
+                if known
+                    .iter()
+                    .any(|contact| group.roster().on_peer(contact.id).is_none() && !self.has_recruit(contact.id))
+                {
+                    self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
+                    return Time::NEVER;
+                }
+            }
+            Search::Canvassing { willing, .. } => {
+                let mut willing = std::mem::take(willing);
+                willing.sort_by_key(|&(burden, contact)| (burden, contact.id));
+                willing.retain(|(_, contact)| {
+                    group.roster().on_peer(contact.id).is_none() && !self.has_recruit(contact.id)
+                });
+                willing.iter().take(vacancies).for_each(|&(_, contact)| self.recruit(net, contact));
+                if willing.len() >= vacancies {
+                    (self.search, self.fruitless) = (Search::NotBefore(net.now + SEARCH_AGAIN), 0);
+                    return Time::NEVER;
+                }
+            }
+        }
+        let again = net.now + (SEARCH_AGAIN * 2u32.pow(self.fruitless.min(5))).min(SLOWEST_SEARCH);
+        (self.search, self.fruitless) = (Search::NotBefore(again), self.fruitless + 1);
+        again
+    }
+
+    fn recruit(&mut self, net: &mut Net, contact: Contact) {
+        net.hold(contact);
+        self.recruits.push(Recruit { contact, since: net.now, heard: net.now, invite_at: net.now, seat: None });
+    }
+
+    fn tend_recruits(&mut self, net: &mut Net, group: &Group, tick: Tick) -> Time {
+        let now = net.now;
+        let before = self.recruits.len();
+        self.recruits.retain_mut(|recruit| {
+            let lost = net.standing(recruit.contact.id) == Standing::Down
+                || net.vitals(recruit.contact.id).condition == Condition::Leaving
+                || now - recruit.heard >= RECRUIT_SILENCE
+                || now - recruit.since >= RECRUIT_PATIENCE;
+            if lost {
+                net.release(recruit.contact.id);
+            } else if now >= recruit.invite_at {
+                recruit.invite_at = now + INVITE_AGAIN;
+                let voters = super::hint_of(net, group).voters;
+                let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, tick };
+                net.send(&recruit.contact, Message::Seat(self.cell, invite));
+            }
+            !lost
+        });
+        let replace = if self.recruits.len() < before { now } else { Time::NEVER };
+        self.recruits.iter().map(|recruit| recruit.invite_at).fold(replace, Time::min)
+    }
+}
+
+enum Loss {
+    /// It may yet come back, so it is not shed from a small group until it has been replaced.
+    Suspected,
+    /// It has said so itself.
+    Certain,
+}
+
+fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
+    let peer = member.contact.id;
+    if peer == net.me.id {
+        return None;
+    }
+    if group.is_vacant(member.id) || net.vitals(peer).condition == Condition::Leaving {
+        return Some(Loss::Certain);
+    }
+    let down = net.standing(peer) == Standing::Down && (net.now - net.booted >= STARTING_UP || net.links.heard(peer));
+    (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
+}

@@ -1,0 +1,404 @@
+//! The cells that this peer hosts: making, waking, driving and erasing their replicas.
+
+mod clock;
+mod keeper;
+mod replica;
+mod seats;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Duration;
+
+pub(crate) use clock::Clock;
+use group::records::Stored;
+use group::{Group, Image, Roster};
+use link::Condition;
+use overlay::LookupId;
+use wire::{Bug, Bytes, CellId, Contact, Hash, MemberId, PeerId, Time, decode, encode};
+
+use self::replica::{Fate, Replica};
+use self::seats::{Seat, Seats, prepared_key};
+use crate::cell::{State, tree};
+use crate::env::{Env, Net, Peers, Quest, Reader, Waiter};
+use crate::message::{Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk};
+use crate::{Key, Unreadable};
+
+/// How many voters a whole group has. See `journal/group-size.md`.
+pub const GROUP_SIZE: usize = 9;
+/// Suspicion alone never shrinks a group below this: a wrong guess must not leave a cell on one or two disks.
+pub(crate) const SHED_FLOOR: usize = 5;
+/// Members are drawn from this many peers closest to the cell's key, the least loaded first.
+pub const NEIGHBOURHOOD: usize = 16;
+
+/// Every replica is looked in on once in this many rounds of chores.
+const ROUNDS_A_TOUR: usize = 10;
+/// A member that has had no coordinator for this long looks whether the group has moved on without it.
+const ORPHANED: Duration = Duration::from_secs(30);
+/// A cell being copied counts as this many seats, so that one dead peer's cells go to many recruits.
+const COPYING_WEIGHT: u32 = 6;
+/// A candidate that already holds the chunks wins over any that does not.
+const WITHOUT_CHUNKS: u32 = 100_000;
+/// Chunks read back in a round of chores to find damage: a whole disk in about an hour, or in a minute or two after a
+/// reboot.
+const SCRUB: (usize, usize) = (1, 24);
+
+#[derive(Default)]
+pub(crate) struct Host {
+    replicas: BTreeMap<CellId, Box<Replica>>,
+    seats: Seats,
+    dirty: Vec<CellId>,
+    timers: BinaryHeap<Reverse<(Time, CellId)>>,
+    outputs: Vec<group::Output>,
+    /// How far the tour and the scrubbing have got.
+    toured: CellId,
+    scrubbed: (CellId, usize),
+    suspect_disk: bool,
+    known_peers: usize,
+}
+
+/// What a member tells others of its group.
+pub(crate) fn hint_of(net: &Net, group: &Group) -> Hint {
+    let roster = group.roster();
+    Hint {
+        epoch: group.epoch(),
+        coordinator: group.coordinator().map(|coordinator| net.freshen(coordinator)),
+        roster: roster.index,
+        voters: roster.voters().map(|voter| net.freshen(voter.contact)).collect(),
+        stranded: group.voters_up(&Peers { net, crowd: 0 }) < roster.majority(),
+    }
+}
+
+/// A cell as it is when born.
+fn newborn(net: &Net, cell: CellId, founders: &[(MemberId, Contact)]) -> Image {
+    let state = State::new(rules::Cell::new(&net.world, cell));
+    Image::first(Roster::of_voters(founders), encode(&state), [].into())
+}
+
+impl Host {
+    /// `proven` says whether the disk is known to be the one that was last written.
+    pub fn load(env: &mut Env, records: &[(Key, Bytes)], proven: bool) -> Result<Self, Unreadable> {
+        let mut host = Self { suspect_disk: !proven, ..Self::default() };
+        for shelf in records.chunk_by(|(a, _), (b, _)| a.shelf == b.shelf) {
+            let (first, cell) = (shelf[0].0, CellId(shelf[0].0.shelf));
+            if first == prepared_key(cell) {
+                host.seats.load(env, cell, decode(&shelf[0].1).map_err(|_| Unreadable(first))?, proven);
+            } else if env.net.world.contains(cell) {
+                let stored =
+                    Stored::read(shelf.iter().map(|(key, value)| (key.slot, value))).ok_or(Unreadable(first))?;
+                let group = Group::resume(env.net.now, stored, proven, env.net.rng.fork(), env.planted);
+                host.insert(env, cell, group, Clock::new(env.net.now));
+            }
+        }
+        env.chunks.spare_the_rest(env.net.now);
+        host.replicas.values_mut().for_each(|replica| replica.mend(env));
+        Ok(host)
+    }
+
+    /// Begins a world, as the one voter of its root.
+    pub fn found(&mut self, env: &mut Env) {
+        let seat = MemberId::draw(&mut env.net.rng);
+        let image = newborn(&env.net, tree::ROOT, &[(seat, env.net.me)]);
+        self.fill(env, tree::ROOT, seat, Seat { proven: true, clock: Clock::new(env.net.now) }, image);
+    }
+
+    fn insert(&mut self, env: &mut Env, cell: CellId, group: Group, clock: Clock) {
+        self.replicas.insert(cell, Box::new(Replica::new(env, cell, group, clock)));
+        self.touch(cell);
+    }
+
+    fn fill(&mut self, env: &mut Env, cell: CellId, member: MemberId, seat: Seat, image: Image) {
+        if let Some(group) = Group::fill(env.net.now, member, image, seat.proven, env.net.rng.fork(), env.planted) {
+            self.insert(env, cell, group, seat.clock);
+            self.seats.vacate(env, cell);
+        }
+    }
+
+    /// The replica, which will be driven before the next flush ends.
+    fn touch(&mut self, cell: CellId) -> Option<&mut Replica> {
+        let replica = self.replicas.get_mut(&cell)?;
+        if !std::mem::replace(&mut replica.dirty, true) {
+            self.dirty.push(cell);
+        }
+        Some(replica)
+    }
+
+    fn touch_where(&mut self, wanted: impl Fn(&Replica) -> bool, mut job: impl FnMut(&mut Replica)) {
+        for replica in self.replicas.values_mut().filter(|replica| wanted(replica)) {
+            if !std::mem::replace(&mut replica.dirty, true) {
+                self.dirty.push(replica.cell);
+            }
+            job(replica);
+        }
+    }
+
+    pub fn hint(&self, net: &Net, cell: CellId) -> Option<Hint> {
+        self.replicas.get(&cell).map(|replica| hint_of(net, &replica.group))
+    }
+
+    pub fn status(&self, env: &Env) -> (Vec<api::Hosted>, Vec<CellId>) {
+        (self.replicas.values().map(|replica| replica.status(env)).collect(), self.seats.copying().collect())
+    }
+
+    /// The other members of all groups that include `with`.
+    pub fn partners(&self, net: &Net, with: PeerId) -> Vec<Contact> {
+        let shared = self.replicas.values().filter(|replica| replica.group.roster().on_peer(with).is_some());
+        let mut partners: Vec<_> =
+            shared.flat_map(|replica| replica.members()).filter(|m| m.id != with && m.id != net.me.id).collect();
+        partners.sort_by_key(|partner| partner.id);
+        partners.dedup_by_key(|partner| partner.id);
+        partners
+    }
+
+    /// Whether any group would miss this peer and has somebody else to go on with.
+    pub fn is_needed(&self) -> bool {
+        self.replicas.values().any(|replica| replica.group.roster().members.len() > 1)
+    }
+
+    pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
+        let member = message.addressee();
+        if env.net.condition() == Condition::Sick {
+            return;
+        }
+        let hosted = self.replicas.get(&cell).map(|replica| replica.group.me());
+        if let (None, Some(image)) = (hosted, message.image()) {
+            let amnesiac = env
+                .planted
+                .has(Bug::VoteFromEmptyDisk)
+                .then_some(Seat { proven: true, clock: Clock::new(env.net.now) });
+            if let Some(seat) = self.seats.seat(env.net.now, cell, member).or(amnesiac) {
+                let (chunks, holders) =
+                    (&image.checkpoint.chunks, image.roster.voters().map(|voter| voter.contact).collect());
+                // The coordinator sends the image again when it finds the seat still unfilled.
+                if !env.chunks.has_all(chunks) && self.seats.also_copy(env, cell, chunks, holders) {
+                    return;
+                }
+                self.fill(env, cell, member, seat, image.clone());
+            }
+        }
+        if let Some(replica) = self.touch(cell).filter(|replica| replica.group.me() == member) {
+            return replica.step(env, from, message);
+        }
+        let amnesiac = message.answer_from_nothing().filter(|_| env.planted.has(Bug::VoteFromEmptyDisk));
+        if let Some(answer) = amnesiac.or_else(|| message.bounce(self.seats.keeps(cell, member))) {
+            env.net.send(&from, Message::Group(cell, answer));
+        }
+    }
+
+    pub fn on_petition(&mut self, env: &mut Env, from: Contact, cell: CellId, petition: Petition) {
+        let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
+        if replica
+            .and_then(|replica| {
+                replica.coordinate(env, |coordinator, desk| coordinator.on_petition(desk, from, petition))
+            })
+            .is_none()
+        {
+            self.on_where(env, from, cell, false);
+        }
+    }
+
+    pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool) {
+        let mut hint = self.hint(&env.net, cell);
+        if let Some(hint) = &mut hint {
+            hint.coordinator
+                .take_if(|coordinator| coordinator.id == env.net.me.id && env.net.condition() == Condition::Sick);
+            hint.coordinator.filter(|_| doubt).inspect(|&coordinator| env.net.check(coordinator));
+        }
+        env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
+    }
+
+    pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId) {
+        self.touch(cell).into_iter().for_each(|replica| replica.glimpse(env, from));
+    }
+
+    pub fn on_seat(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SeatTalk) {
+        let willing = env.net.condition() == Condition::Well
+            && !self.replicas.contains_key(&cell)
+            && env.net.world.contains(cell);
+        match talk {
+            SeatTalk::Canvass { sample } if willing && self.seats.has_room_for(cell) => {
+                let lacking = sample.is_some_and(|hash| !env.chunks.has(hash))
+                    && self.seats.copying().all(|copying| copying != cell);
+                let load = self.replicas.len() as u32 + COPYING_WEIGHT * self.seats.copying().count() as u32;
+                env.net.send(
+                    &from,
+                    Message::Offer(cell, OfferTalk::Willing { burden: load + WITHOUT_CHUNKS * u32::from(lacking) }),
+                );
+            }
+            SeatTalk::Invite { chunks, mut voters, tick } if willing && self.seats.has_room_for(cell) => {
+                voters.truncate(Roster::MAX);
+                self.seats.on_invite(env, cell, from, chunks, voters, tick);
+            }
+            SeatTalk::Canvass { .. } | SeatTalk::Invite { .. } => {
+                // If we have a replica, the group seems not to count it.
+                self.touch(cell).into_iter().for_each(|replica| replica.group.hail());
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
+            }
+            SeatTalk::Prepare { parent } if willing => self.seats.prepare(env, cell, parent, from),
+            SeatTalk::Prepare { .. } => {}
+            SeatTalk::Wake { parent, voters } => {
+                if let Some((member, seat)) =
+                    self.seats.prepared(cell).and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
+                {
+                    let image = newborn(&env.net, cell, &voters);
+                    self.fill(env, cell, member, seat, image);
+                    self.drive(env);
+                }
+                env.disk.wait(Waiter::Send(from, Box::new(Message::Offer(parent, OfferTalk::Woken { child: cell }))));
+            }
+        }
+    }
+
+    pub fn on_offer(&mut self, env: &mut Env, from: Contact, cell: CellId, offer: OfferTalk) {
+        let Some(replica) = self.touch(cell) else { return };
+        match offer {
+            OfferTalk::Prepared { child, seat } => {
+                replica.coordinate(env, |parent, desk| parent.on_prepared(desk.env.net.now, from, child, seat));
+            }
+            OfferTalk::Woken { child } => {
+                replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
+            }
+            offer => replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, from, offer.clone())),
+        }
+    }
+
+    pub fn on_peers_found(&mut self, env: &mut Env, lookup: LookupId, quest: Quest, closest: Vec<Contact>) {
+        match quest {
+            Quest::Recruits(cell) => {
+                if let Some(Replica { keeper: Some(keeper), group, .. }) = self.touch(cell) {
+                    keeper.on_found(env, group, lookup, &closest);
+                }
+            }
+            Quest::Founders { parent, child } => {
+                self.touch(parent).and_then(|replica| {
+                    replica.coordinate(env, |parent, desk| parent.on_founders_found(desk, child, closest))
+                });
+            }
+            Quest::Route(_) | Quest::Kin(_) => {}
+        }
+    }
+
+    /// An orphan's own lookup has met a host of its cell, whose roster may show that the group has gone on without it.
+    pub fn on_kin_found(&mut self, env: &mut Env, cell: CellId, hint: &Hint) {
+        let left_behind = |replica: &Replica| {
+            let voter = replica.group.roster().get(replica.group.me()).is_some_and(|me| me.voter);
+            let orphaned = replica.group.adrift_since().is_some_and(|since| env.net.now - since >= ORPHANED);
+            // A learner is in no hint. It gives up its seat only to a group that works without it.
+            orphaned && hint.roster > replica.group.roster().index && (voter || hint.coordinator.is_some())
+        };
+        if hint.voters.iter().all(|voter| voter.id != env.net.me.id)
+            && self.replicas.get(&cell).is_some_and(|it| left_behind(it))
+        {
+            self.replicas.remove(&cell).into_iter().for_each(|replica| replica.erase(env));
+        }
+    }
+
+    /// Something has changed about a peer. If it is `back`, it may have missed or lost something.
+    pub fn on_peer(&mut self, peer: PeerId, back: bool) {
+        let concerned = |replica: &Replica| {
+            replica.group.roster().on_peer(peer).is_some()
+                || replica.keeper.as_ref().is_some_and(|keeper| keeper.has_recruit(peer))
+        };
+        self.touch_where(concerned, |replica| {
+            if back {
+                replica.group.greet(peer)
+            }
+        });
+    }
+
+    /// This peer's own condition has changed, or it has been out of touch.
+    pub fn stir_all(&mut self, hail: bool) {
+        self.touch_where(
+            |_| true,
+            |replica| {
+                if hail {
+                    replica.group.hail()
+                }
+            },
+        );
+    }
+
+    pub fn on_routed(&mut self, env: &mut Env, cell: CellId) {
+        self.touch_where(Replica::is_coordinating_awake, |replica| {
+            replica.coordinate(env, |coordinator, desk| coordinator.on_routed(desk, cell));
+        });
+    }
+
+    pub fn on_copied(&mut self, env: &mut Env, cell: CellId) {
+        self.seats.on_copied(env, cell);
+        self.touch(cell).into_iter().for_each(|replica| replica.on_copied(env));
+    }
+
+    pub fn on_chunk_lost(&mut self, env: &mut Env, hash: Hash) {
+        self.replicas.values_mut().filter(|replica| replica.needs(hash)).for_each(|replica| replica.mend(env));
+    }
+
+    pub fn on_written(&mut self, cell: CellId, write: u64) {
+        self.touch(cell).into_iter().for_each(|replica| replica.group.written(write));
+    }
+
+    pub fn do_chores(&mut self, env: &mut Env) {
+        let now = env.net.now;
+        self.seats.expire(env);
+        if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
+            let short =
+                |replica: &Replica| replica.keeper.is_some() && replica.group.roster().members.len() < GROUP_SIZE;
+            self.touch_where(short, |replica| replica.keeper.iter_mut().for_each(|keeper| keeper.hurry(now)));
+        }
+        for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {
+            let Some(replica) = self.after(self.toured).and_then(|cell| self.touch(cell)) else { break };
+            replica.look_in(env);
+            let orphaned = replica.group.adrift_since().is_some_and(|since| now - since >= ORPHANED);
+            self.toured = replica.cell;
+            if orphaned && env.net.rng.u8(..3) == 0 {
+                env.net.look_up(Quest::Kin(self.toured));
+            }
+        }
+        for _ in 0..if self.suspect_disk { SCRUB.1 } else { SCRUB.0 } {
+            self.scrub(env);
+        }
+    }
+
+    /// The next hosted cell, going round.
+    fn after(&self, cell: CellId) -> Option<CellId> {
+        self.replicas.range(cell.next()..).chain(&self.replicas).next().map(|(&cell, _)| cell)
+    }
+
+    fn scrub(&mut self, env: &mut Env) {
+        let (cell, at) = self.scrubbed;
+        if let Some(chunk) = self.replicas.get(&cell).and_then(|replica| replica.chunks().get(at)) {
+            env.chunks.read(&mut env.net, chunk.hash, Reader::Nobody);
+            self.scrubbed.1 += 1;
+        } else {
+            let next = self.after(cell).unwrap_or(cell);
+            self.suspect_disk &= next > cell;
+            self.scrubbed = (next, 0);
+        }
+    }
+
+    pub fn wake(&self) -> Time {
+        self.timers.peek().map_or(Time::NEVER, |&Reverse((time, _))| time)
+    }
+
+    /// Drives every replica that something has happened to, or whose time has come.
+    pub fn drive(&mut self, env: &mut Env) {
+        while let Some(&Reverse((time, cell))) = self.timers.peek().filter(|Reverse((time, _))| *time <= env.net.now) {
+            self.timers.pop();
+            if self.replicas.get(&cell).is_some_and(|replica| replica.wake == time) {
+                self.touch(cell).into_iter().for_each(|replica| replica.wake = Time::NEVER);
+            }
+        }
+        while let Some(cell) = self.dirty.pop() {
+            let Some(replica) = self.replicas.get_mut(&cell) else { continue };
+            replica.dirty = false;
+            match replica.drive(env, &mut self.outputs) {
+                // A timer that is too early is left to fire: that is cheaper than moving it with every message.
+                Fate::WakeAt(time) if time < replica.wake => {
+                    replica.wake = time;
+                    self.timers.push(Reverse((time, cell)));
+                }
+                Fate::WakeAt(_) => {}
+                Fate::Removed => self.replicas.remove(&cell).into_iter().for_each(|replica| replica.erase(env)),
+            }
+        }
+    }
+}

@@ -1,0 +1,443 @@
+//! One cell on one peer: its group, its state while it is awake, and, on the coordinator, those who tend it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{Hosted, Scene, Staleness};
+use group::{Group, Notable, Output, Payload, Role};
+use link::Condition;
+use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, encode};
+
+use super::keeper::Keeper;
+use super::{Clock, hint_of};
+use crate::cell::{Applied, State};
+use crate::coordinator::{Coordinator, Desk};
+use crate::env::{Env, Peers, Waiter};
+use crate::message::{Answer, Message};
+use crate::{Edit, Key, Note, Rare};
+
+/// A cell in which nothing has happened for this long is put to sleep. A player who strays is often back sooner.
+const DOZE: Duration = Duration::from_secs(5);
+/// A checkpoint is written once the log is as big as the last one, but not before it has this many bytes, counting
+/// each entry's own record too.
+const MIN_LOG_BYTES: usize = 24 << 10;
+const ENTRY_OVERHEAD: usize = 64;
+/// Entries kept in memory from before the checkpoint, for a member that is a few seconds behind.
+const ENTRIES_KEPT: u64 = 128;
+/// Changes of roster pile up in a sleeping cell's log. So many wake it for a checkpoint.
+const MAX_ASLEEP_ENTRIES: u64 = 32;
+/// How often an idle member checks that its group still has it.
+const HAIL_EVERY: Duration = Duration::from_secs(180);
+/// How long an image waits for its chunks. Its sender will send another.
+const IMAGE_PATIENCE: Duration = Duration::from_secs(60);
+
+pub(super) struct Replica {
+    pub cell: CellId,
+    pub group: Group,
+    pub clock: Clock,
+    /// When the replica was loaded or made, which its stored tick is no later than.
+    loaded: Time,
+    awake: Option<Box<Awake>>,
+    pub keeper: Option<Box<Keeper>>,
+    /// The members whose health we watch, and the chunks that we have pinned.
+    partners: Vec<PeerId>,
+    pinned: Arc<[ChunkRef]>,
+    awaited: Option<Box<AwaitedImage>>,
+    hail_at: Time,
+    /// When it is to be driven again, as the host has noted it.
+    pub wake: Time,
+    pub dirty: bool,
+}
+
+struct Awake {
+    state: State,
+    /// The last entry that `state` includes.
+    index: Index,
+    active: Time,
+    log_bytes: usize,
+    /// Pinned, and not in the checkpoint yet.
+    sealed: Vec<ChunkRef>,
+    coordinator: Option<Coordinator>,
+}
+
+/// A message that may be stepped only when the chunks of its image are on disk.
+struct AwaitedImage {
+    from: Contact,
+    message: group::Message,
+    chunks: Arc<[ChunkRef]>,
+    until: Time,
+}
+
+pub(super) enum Fate {
+    WakeAt(Time),
+    Removed,
+}
+
+impl Replica {
+    pub fn new(env: &mut Env, cell: CellId, group: Group, clock: Clock) -> Self {
+        let now = env.net.now;
+        let mut replica = Self {
+            cell,
+            group,
+            clock,
+            loaded: now,
+            awake: None,
+            keeper: None,
+            partners: Vec::new(),
+            pinned: Arc::new([]),
+            awaited: None,
+            hail_at: now + HAIL_EVERY + HAIL_EVERY * env.net.rng.u32(..100) / 100,
+            wake: Time::NEVER,
+            dirty: false,
+        };
+        replica.hold_partners(env);
+        replica.pin_checkpoint(env);
+        replica
+    }
+
+    /// Gives up all that the replica holds, on disk too.
+    pub fn erase(mut self, env: &mut Env) {
+        self.unload(env);
+        self.drop_keeper(env);
+        self.give_up_image(env);
+        self.partners.iter().for_each(|&partner| env.net.release(partner));
+        env.chunks.unpin(env.net.now, &self.pinned);
+        env.disk.edit(Edit::Erase { shelf: self.cell.0, slots: 0..u64::MAX });
+    }
+
+    pub fn is_awake(&self) -> bool {
+        self.awake.is_some()
+    }
+
+    pub fn chunks(&self) -> &[ChunkRef] {
+        &self.pinned
+    }
+
+    pub fn crowd(&self) -> usize {
+        self.awake.as_ref().map_or(0, |awake| awake.state.game.present_count())
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Contact> {
+        self.group.roster().members.iter().map(|member| member.contact)
+    }
+
+    pub fn status(&self, env: &Env) -> Hosted {
+        let peers =
+            |voter| self.group.roster().members.iter().filter(|m| m.voter == voter).map(|m| m.contact.id).collect();
+        Hosted {
+            cell: self.cell,
+            role: match self.group.role() {
+                Role::Coordinator => api::Role::Coordinator,
+                Role::Follower => api::Role::Follower,
+                Role::Learner => api::Role::Learner,
+                Role::Unconfirmed => api::Role::Unconfirmed,
+            },
+            epoch: self.group.epoch(),
+            coordinator: self.group.coordinator().map(|coordinator| coordinator.id),
+            voters: peers(true),
+            learners: peers(false),
+            voters_up: self.group.voters_up(&Peers { net: &env.net, crowd: 0 }) as u32,
+            awake: self.is_awake(),
+        }
+    }
+
+    pub fn step(&mut self, env: &mut Env, from: Contact, message: group::Message) {
+        if let Some(image) = message.image() {
+            env.net.note(Note::Copied { cell: self.cell, bytes: image.checkpoint.state.len() as u64 });
+            if !env.chunks.has_all(&image.checkpoint.chunks) {
+                let (chunks, holders) =
+                    (image.checkpoint.chunks.clone(), image.roster.voters().map(|m| m.contact).collect());
+                env.chunks.pin(&chunks);
+                self.give_up_image(env);
+                env.chunks.fetch(&mut env.net, self.cell, &chunks, holders);
+                self.awaited =
+                    Some(Box::new(AwaitedImage { from, message, chunks, until: env.net.now + IMAGE_PATIENCE }));
+                return;
+            }
+        }
+        self.hail_at = self.hail_at.max(env.net.now + HAIL_EVERY);
+        self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
+    }
+
+    pub fn on_copied(&mut self, env: &mut Env) {
+        if let Some(awaited) = self.awaited.take_if(|awaited| env.chunks.has_all(&awaited.chunks)) {
+            self.group.step(env.net.now, awaited.from, awaited.message, &Peers { net: &env.net, crowd: 0 });
+            env.chunks.unpin(env.net.now, &awaited.chunks);
+        }
+    }
+
+    fn give_up_image(&mut self, env: &mut Env) {
+        self.awaited.take().inspect(|awaited| env.chunks.unpin(env.net.now, &awaited.chunks));
+    }
+
+    /// Fetches those of the checkpoint's chunks that the disk has lost.
+    pub fn mend(&mut self, env: &mut Env) {
+        if !env.chunks.has_all(&self.pinned) {
+            env.net.rare(self.cell, Rare::ChunkMended);
+            env.chunks.fetch(
+                &mut env.net,
+                self.cell,
+                &self.pinned,
+                self.group.roster().voters().map(|m| m.contact).collect(),
+            );
+        }
+    }
+
+    pub fn needs(&self, hash: Hash) -> bool {
+        self.pinned.iter().any(|chunk| chunk.hash == hash)
+    }
+
+    /// The slow round that every replica gets, asleep or not.
+    pub fn look_in(&mut self, env: &mut Env) {
+        let now = env.net.now;
+        if now >= self.hail_at {
+            self.hail_at = now + HAIL_EVERY;
+            self.group.hail();
+            self.mend(env);
+        }
+        if self.awaited.as_ref().is_some_and(|awaited| now >= awaited.until) {
+            self.give_up_image(env);
+        }
+        if self.group.applied().0 - self.group.checkpoint().index.0 > MAX_ASLEEP_ENTRIES && !self.is_awake() {
+            self.rouse(env, self.group.applied());
+        }
+        if let Some(keeper) = &mut self.keeper {
+            let coordinator = self.awake.as_ref().and_then(|awake| awake.coordinator.as_ref());
+            keeper.look_in(env, &self.group, coordinator);
+        }
+    }
+
+    /// Shows a player the last committed state, whether or not the group has a majority.
+    pub fn glimpse(&mut self, env: &mut Env, player: Contact) {
+        if self.group.role() == Role::Unconfirmed {
+            return;
+        }
+        let (hint, cell) = (hint_of(&env.net, &self.group), self.cell);
+        let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
+        let Some(((_, passport), satchel)) = state.passport(player.id).zip(state.game.satchel(player.id)) else {
+            return;
+        };
+        let scene = Scene {
+            cell,
+            epoch: hint.epoch,
+            version: state.version,
+            tick: state.game.tick(),
+            stale: Some(if hint.stranded { Staleness::NoMajority } else { Staleness::OutOfTouch }),
+            coordinator: hint.coordinator.map(|coordinator| coordinator.id),
+            voters: hint.voters.iter().map(|voter| voter.id).collect(),
+            view: state.game.view(),
+            satchel,
+            mural: Default::default(),
+            last_action: passport.last_action(),
+        };
+        env.net.answer(&player, cell, Answer::Glimpse(Box::new(scene)));
+    }
+
+    /// Runs `job` as the cell's coordinator, waking the cell for it. `None` if this member does not coordinate.
+    pub fn coordinate<T>(&mut self, env: &mut Env, job: impl FnOnce(&mut Coordinator, &mut Desk) -> T) -> Option<T> {
+        if self.group.role() != Role::Coordinator {
+            return None;
+        }
+        let index = self.awake.as_ref().map_or(self.group.applied(), |awake| awake.index);
+        self.rouse(env, index)?;
+        let awake = self.awake.as_mut()?;
+        let desk = &mut Desk { env, group: &mut self.group, state: &awake.state, clock: &self.clock };
+        awake.coordinator.take_if(|coordinator| coordinator.epoch() != desk.group.epoch());
+        let coordinator = match &mut awake.coordinator {
+            Some(coordinator) => coordinator,
+            vacant => vacant.insert(Coordinator::new(desk)),
+        };
+        Some(job(coordinator, desk))
+    }
+
+    pub fn is_coordinating_awake(&self) -> bool {
+        self.awake.as_ref().is_some_and(|awake| awake.coordinator.is_some())
+    }
+
+    /// Loads the state as of `index`, unless it is loaded.
+    fn rouse(&mut self, env: &mut Env, index: Index) -> Option<&mut Awake> {
+        if self.awake.is_none() {
+            let (checkpoint, mut applied) = (self.group.checkpoint(), Applied::default());
+            let entries = self.group.history().take((index.0 - checkpoint.index.0) as usize);
+            let state = State::replay(&env.net.world, env.planted, checkpoint, entries, &mut applied)?;
+            self.clock.observe(state.game.tick(), self.loaded);
+            let log_bytes = self.group.history().map(log_bytes).sum();
+            let mut awake =
+                Awake { state, index, active: env.net.now, log_bytes, sealed: Vec::new(), coordinator: None };
+            awake.store_sealed(env, &mut applied);
+            self.awake = Some(Box::new(awake));
+        }
+        self.awake.as_deref_mut()
+    }
+
+    fn unload(&mut self, env: &mut Env) {
+        self.awake.take().inspect(|awake| env.chunks.unpin(env.net.now, &awake.sealed));
+    }
+
+    fn drop_keeper(&mut self, env: &mut Env) {
+        if let Some(keeper) = self.keeper.take() {
+            env.net.note(Note::SteppedDown { cell: self.cell, epoch: keeper.epoch });
+            keeper.disband(env);
+        }
+    }
+
+    /// Lets everybody react to what has happened, until nothing more comes of it.
+    pub fn drive(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> Fate {
+        loop {
+            // First the log, since nothing may look at the state while it is behind.
+            if self.group.has_news() {
+                let wrote = self.group.flush(env.net.now, env.disk.next(), outputs);
+                if !self.carry_out(env, outputs) {
+                    return Fate::Removed;
+                }
+                if wrote {
+                    env.disk.wait(Waiter::Replica(self.cell));
+                }
+            }
+            self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
+            let wake = self.tend(env).min(self.group.next_wake());
+            if !self.group.has_news() {
+                return Fate::WakeAt(wake);
+            }
+        }
+    }
+
+    fn tend(&mut self, env: &mut Env) -> Time {
+        let mut wake = Time::NEVER;
+        if self.is_coordinating_awake() && env.net.condition() != Condition::Sick {
+            wake = self.coordinate(env, |coordinator, desk| coordinator.tend(desk)).unwrap_or(wake);
+        }
+        let crowd = self.crowd();
+        if let Some(keeper) = &mut self.keeper {
+            wake = wake.min(keeper.tend(env, &mut self.group, self.clock.tick_at(env.net.now), crowd));
+        }
+        wake.min(self.rest(env))
+    }
+
+    /// Writes a checkpoint when one is due, and puts an idle cell to sleep. Returns when to look again.
+    fn rest(&mut self, env: &mut Env) -> Time {
+        let Some(awake) = &mut self.awake else { return Time::NEVER };
+        let now = env.net.now;
+        if awake.coordinator.as_ref().is_some_and(|coordinator| !coordinator.is_idle()) {
+            awake.active = now;
+        }
+        let idle = now >= awake.active + DOZE;
+        let long = awake.log_bytes >= MIN_LOG_BYTES.max(self.group.checkpoint().state.len());
+        if (idle || long) && env.chunks.has_all(&awake.sealed) && env.net.condition() != Condition::Sick {
+            if awake.log_bytes > 0 {
+                let same = awake.state.game.chunks().eq(self.pinned.iter().copied());
+                let chunks = if same { self.pinned.clone() } else { awake.state.game.chunks().collect() };
+                self.group.save_checkpoint(encode(&awake.state), chunks, if idle { 0 } else { ENTRIES_KEPT });
+                awake.log_bytes = 0;
+                let sealed = std::mem::take(&mut awake.sealed);
+                self.pin_checkpoint(env);
+                env.chunks.unpin(now, &sealed);
+            }
+            if idle {
+                self.unload(env);
+            }
+        }
+        self.awake.as_ref().map_or(Time::NEVER, |awake| if idle { now + DOZE } else { awake.active + DOZE })
+    }
+
+    /// Returns false if the member has been removed.
+    fn carry_out(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> bool {
+        let (cell, mut committed, mut elected, mut removed) = (self.cell, Vec::new(), false, false);
+        for output in outputs.drain(..) {
+            match output {
+                Output::Send(to, message) => env.net.send(&to, Message::Group(cell, message)),
+                Output::Put(slot, value) => env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value)),
+                Output::Erase(slots) => env.disk.edit(Edit::Erase { shelf: cell.0, slots }),
+                Output::Committed(index, entry) => committed.push((index, entry)),
+                Output::Reset => {
+                    self.pin_checkpoint(env);
+                    self.unload(env);
+                    self.loaded = env.net.now;
+                }
+                Output::RosterChanged => self.hold_partners(env),
+                Output::Elected { epoch, handover } => {
+                    self.drop_keeper(env);
+                    self.keeper = Some(Box::new(Keeper::new(env.net.now, cell, epoch)));
+                    env.net.note(Note::Elected { cell, epoch, handover });
+                    elected = true;
+                }
+                Output::SteppedDown { .. } => {
+                    self.drop_keeper(env);
+                    self.awake.iter_mut().for_each(|awake| awake.coordinator = None);
+                }
+                Output::Doubt(contact) => env.net.check(contact),
+                Output::Removed => removed = true,
+                Output::Noted(notable) => env.net.rare(cell, rare(notable)),
+            }
+        }
+        if let Some(&(first, _)) = committed.first() {
+            self.apply(env, Index(first.0 - 1), elected, &committed);
+        } else if elected {
+            // The last coordinator may have left players or errands.
+            self.coordinate(env, |_, _| ());
+        }
+        !removed
+    }
+
+    fn apply(&mut self, env: &mut Env, before: Index, elected: bool, entries: &[(Index, group::Entry)]) {
+        let stirring =
+            entries.iter().any(|(_, entry)| matches!(&entry.payload, Payload::Data(data) if !data.is_empty()));
+        if !(stirring || elected || self.is_awake()) || self.rouse(env, before).is_none() {
+            return;
+        }
+        if stirring || elected {
+            self.coordinate(env, |coordinator, desk| coordinator.before_applying(desk));
+        }
+        let Some(awake) = &mut self.awake else { return };
+        let (version, mut applied) = (awake.state.version, Applied::default());
+        for (index, entry) in entries {
+            awake.state.apply(&env.net.world, env.planted, entry, &mut applied);
+            (awake.index, awake.log_bytes) = (*index, awake.log_bytes + log_bytes(entry));
+        }
+        awake.store_sealed(env, &mut applied);
+        if stirring {
+            awake.active = env.net.now;
+            self.clock.observe(awake.state.game.tick(), env.net.now);
+            self.coordinate(env, |coordinator, desk| coordinator.on_applied(desk, version, applied));
+        }
+    }
+
+    fn hold_partners(&mut self, env: &mut Env) {
+        self.members().for_each(|member| env.net.hold(member));
+        let partners = self.members().map(|member| member.id).collect();
+        std::mem::replace(&mut self.partners, partners).into_iter().for_each(|former| env.net.release(former));
+    }
+
+    fn pin_checkpoint(&mut self, env: &mut Env) {
+        let chunks = self.group.checkpoint().chunks.clone();
+        if !Arc::ptr_eq(&chunks, &self.pinned) {
+            env.chunks.pin(&chunks);
+            env.chunks.unpin(env.net.now, &std::mem::replace(&mut self.pinned, chunks));
+        }
+    }
+}
+
+impl Awake {
+    fn store_sealed(&mut self, env: &mut Env, applied: &mut Applied) {
+        for (name, contents) in applied.sealed.drain(..) {
+            env.chunks.pin(&[name]);
+            env.chunks.store(&mut env.net, name, wire::Blob::Bytes(contents));
+            self.sealed.push(name);
+        }
+    }
+}
+
+fn log_bytes(entry: &group::Entry) -> usize {
+    ENTRY_OVERHEAD + entry.size()
+}
+
+fn rare(notable: Notable) -> Rare {
+    match notable {
+        Notable::ChangeRolledBack => Rare::MembershipRolledBack,
+        Notable::OldDiskRefuted => Rare::OldDiskRefuted,
+        Notable::Confirmed => Rare::RestartConfirmed,
+        Notable::Resigned => Rare::CoordinatorResigned,
+        Notable::LaggardSentImage => Rare::LaggardSentCheckpoint,
+        Notable::RemovedMemberReturned => Rare::RemovedMemberReturned,
+    }
+}

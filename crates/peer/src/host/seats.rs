@@ -1,0 +1,155 @@
+//! Seats that this peer keeps for replicas that it does not have yet.
+//!
+//! A replica comes into being only by filling a seat, and a seat is filled only once. That is why a peer that has lost
+//! its disk can never be talked into being a member that it used to be.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::{CellId, ChunkRef, Contact, MemberId, Tick, Time, encode};
+
+use super::Clock;
+use crate::env::{Env, Waiter};
+use crate::message::{Message, OfferTalk};
+use crate::{Edit, Key};
+
+/// An invitation stands for this long after it was last repeated.
+const INVITATION: Duration = Duration::from_secs(20);
+/// Cells that a peer copies at once. More would only make each wait longer.
+const MAX_COPYING: usize = 12;
+/// Prepared seats of births that came to nothing are never called for, so the excess is dropped.
+const MAX_PREPARED: usize = 256;
+
+pub(crate) fn prepared_key(cell: CellId) -> Key {
+    Key { shelf: cell.0, slot: group::records::SPARE.start }
+}
+
+#[derive(Default)]
+pub(super) struct Seats {
+    /// In memory only: if one is lost, the group admits a learner that says it is vacant, and sheds it.
+    invited: BTreeMap<CellId, Invited>,
+    /// On disk: a founder is a voter from the start.
+    prepared: BTreeMap<CellId, (Prepared, Time)>,
+}
+
+struct Invited {
+    seat: MemberId,
+    inviter: Contact,
+    chunks: Vec<ChunkRef>,
+    clock: Clock,
+    until: Time,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Prepared {
+    seat: MemberId,
+    /// False once the disk may be an old one, on which the seat is empty though it has been filled since.
+    proven: bool,
+}
+
+/// A seat that is being filled.
+pub(super) struct Seat {
+    pub proven: bool,
+    pub clock: Clock,
+}
+
+impl Seats {
+    pub fn load(&mut self, env: &mut Env, cell: CellId, mut prepared: Prepared, proven: bool) {
+        if prepared.proven && !proven {
+            prepared.proven = false;
+            env.disk.edit(Edit::Put(prepared_key(cell), encode(&prepared)));
+        }
+        self.prepared.insert(cell, (prepared, env.net.now));
+    }
+
+    pub fn copying(&self) -> impl Iterator<Item = CellId> {
+        self.invited.keys().copied()
+    }
+
+    pub fn has_room_for(&self, cell: CellId) -> bool {
+        self.invited.len() < MAX_COPYING || self.invited.contains_key(&cell)
+    }
+
+    pub fn keeps(&self, cell: CellId, seat: MemberId) -> bool {
+        self.invited.get(&cell).is_some_and(|invited| invited.seat == seat) || self.prepared(cell) == Some(seat)
+    }
+
+    pub fn prepared(&self, cell: CellId) -> Option<MemberId> {
+        self.prepared.get(&cell).map(|(prepared, _)| prepared.seat)
+    }
+
+    pub fn on_invite(
+        &mut self,
+        env: &mut Env,
+        cell: CellId,
+        inviter: Contact,
+        chunks: Vec<ChunkRef>,
+        holders: Vec<Contact>,
+        tick: Tick,
+    ) {
+        let now = env.net.now;
+        env.chunks.pin(&chunks);
+        let earlier = self.invited.remove(&cell).inspect(|earlier| env.chunks.unpin(now, &earlier.chunks));
+        let seat = earlier.map_or_else(|| MemberId::draw(&mut env.net.rng), |earlier| earlier.seat);
+        let mut clock = Clock::new(now);
+        clock.observe(tick, now);
+        if !env.chunks.has_all(&chunks) {
+            env.net.send(&inviter, Message::Offer(cell, OfferTalk::Copying));
+        }
+        env.chunks.fetch(&mut env.net, cell, &chunks, holders);
+        self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until: now + INVITATION });
+    }
+
+    /// Fetches what an image names beyond what the invitation did. Returns false if there is no invitation.
+    pub fn also_copy(&mut self, env: &mut Env, cell: CellId, chunks: &[ChunkRef], holders: Vec<Contact>) -> bool {
+        let Some(invited) = self.invited.get(&cell) else { return false };
+        let (inviter, tick) = (invited.inviter, invited.clock.tick_at(env.net.now));
+        self.on_invite(env, cell, inviter, chunks.to_vec(), holders, tick);
+        true
+    }
+
+    pub fn on_copied(&self, env: &mut Env, cell: CellId) {
+        if let Some(invited) = self.invited.get(&cell).filter(|invited| env.chunks.has_all(&invited.chunks)) {
+            env.net.send(&invited.inviter, Message::Offer(cell, OfferTalk::Ready(invited.seat)));
+        }
+    }
+
+    pub fn prepare(&mut self, env: &mut Env, child: CellId, parent: CellId, asker: Contact) {
+        if !self.prepared.contains_key(&child) {
+            let oldest = self.prepared.iter().min_by_key(|(_, (_, since))| *since).map(|(&cell, _)| cell);
+            oldest.filter(|_| self.prepared.len() >= MAX_PREPARED).inspect(|&oldest| self.unprepare(env, oldest));
+            let prepared = Prepared { seat: MemberId::draw(&mut env.net.rng), proven: true };
+            env.disk.edit(Edit::Put(prepared_key(child), encode(&prepared)));
+            self.prepared.insert(child, (prepared, env.net.now));
+        }
+        let answer = Message::Offer(parent, OfferTalk::Prepared { child, seat: self.prepared[&child].0.seat });
+        env.disk.wait(Waiter::Send(asker, Box::new(answer)));
+    }
+
+    fn unprepare(&mut self, env: &mut Env, cell: CellId) {
+        if self.prepared.remove(&cell).is_some() {
+            let slot = prepared_key(cell).slot;
+            env.disk.edit(Edit::Erase { shelf: cell.0, slots: slot..slot + 1 });
+        }
+    }
+
+    /// What a replica that fills `seat` starts with. The caller must [`vacate`](Self::vacate) in the same batch.
+    pub fn seat(&self, now: Time, cell: CellId, seat: MemberId) -> Option<Seat> {
+        let invited = self.invited.get(&cell).filter(|invited| invited.seat == seat);
+        let prepared = self.prepared.get(&cell).filter(|(prepared, _)| prepared.seat == seat);
+        (invited.map(|invited| Seat { proven: true, clock: invited.clock }))
+            .or(prepared.map(|(prepared, _)| Seat { proven: prepared.proven, clock: Clock::new(now) }))
+    }
+
+    pub fn vacate(&mut self, env: &mut Env, cell: CellId) {
+        self.invited.remove(&cell).inspect(|invited| env.chunks.unpin(env.net.now, &invited.chunks));
+        self.unprepare(env, cell);
+    }
+
+    pub fn expire(&mut self, env: &mut Env) {
+        for (_, lapsed) in self.invited.extract_if(.., |_, invited| env.net.now >= invited.until) {
+            env.chunks.unpin(env.net.now, &lapsed.chunks);
+        }
+    }
+}

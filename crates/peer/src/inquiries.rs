@@ -1,0 +1,131 @@
+//! A client's questions about any cell: its audit, and its chunks.
+
+use std::time::Duration;
+
+use api::{Audit, Reply, Tag};
+use wire::{Blob, CellId, Data, Hash, Time};
+
+use crate::env::{Env, Net};
+use crate::message::{ChunkTalk, Message, Petition};
+use crate::{ClientId, Effect};
+
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+const DEADLINE: Duration = Duration::from_secs(12);
+const MAX_OPEN: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    open: Vec<Inquiry>,
+    /// Tells a late answer from the answer to a later question.
+    serial: Tag,
+    wake: Option<Time>,
+}
+
+struct Inquiry {
+    client: ClientId,
+    tag: Tag,
+    cell: CellId,
+    subject: Subject,
+    tries: usize,
+    next: Time,
+    deadline: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Subject {
+    Audit(Tag),
+    Chunk(Hash),
+}
+
+impl Inquiries {
+    pub fn new(net: &mut Net) -> Self {
+        Self { serial: net.rng.u32(..), ..Self::default() }
+    }
+
+    /// Asks for a chunk of `cell`, or without one for its audit.
+    pub fn begin(&mut self, net: &mut Net, client: ClientId, tag: Tag, cell: CellId, chunk: Option<Hash>) {
+        if !net.world.contains(cell) {
+            return fail(
+                net,
+                client,
+                tag,
+                format!("this world has no cell {cell}: its cells are 0 to {}", net.world.cells - 1),
+            );
+        }
+        if self.open.len() >= MAX_OPEN {
+            return fail(net, client, tag, "too many requests are waiting; try again".into());
+        }
+        self.serial = self.serial.wrapping_add(1);
+        let subject = chunk.map_or(Subject::Audit(self.serial), Subject::Chunk);
+        self.open.push(Inquiry { client, tag, cell, subject, tries: 0, next: net.now, deadline: net.now + DEADLINE });
+        self.wake = Some(net.now);
+    }
+
+    pub fn on_routed(&mut self, now: Time, cell: CellId) {
+        for inquiry in self.open.iter_mut().filter(|inquiry| inquiry.cell == cell) {
+            (inquiry.next, self.wake) = (now, Some(now));
+        }
+    }
+
+    pub fn on_audit(&mut self, net: &mut Net, serial: Tag, audit: &Audit) {
+        for Inquiry { client, tag, .. } in
+            self.open.extract_if(.., |it| it.subject == Subject::Audit(serial) && it.cell == audit.cell)
+        {
+            net.effects.push(Effect::Reply(client, Reply::Audit { tag, audit: Box::new(audit.clone()) }));
+        }
+    }
+
+    pub fn on_chunk(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
+        if self.open.iter().all(|inquiry| inquiry.subject != Subject::Chunk(hash)) || contents.name().hash != hash {
+            return;
+        }
+        let data = match contents {
+            Blob::Bytes(bytes) => Data(bytes.clone()),
+            Blob::StandIn(_) => Data::default(),
+        };
+        for Inquiry { client, tag, .. } in self.open.extract_if(.., |inquiry| inquiry.subject == Subject::Chunk(hash)) {
+            net.effects.push(Effect::Reply(client, Reply::Read { tag, data: data.clone() }));
+        }
+    }
+
+    pub fn wake(&self) -> Time {
+        self.wake.unwrap_or(Time::NEVER)
+    }
+
+    pub fn tend(&mut self, env: &mut Env) {
+        let now = env.net.now;
+        for Inquiry { client, tag, cell, .. } in self.open.extract_if(.., |inquiry| now >= inquiry.deadline) {
+            fail(
+                &mut env.net,
+                client,
+                tag,
+                format!("the hosts of cell {cell} did not answer, or do not have that; try again later"),
+            );
+        }
+        for inquiry in self.open.iter_mut().filter(|inquiry| now >= inquiry.next) {
+            let voters = env.routes.hint(inquiry.cell).map_or(&[][..], |hint| &hint.voters);
+            let unknown = voters.is_empty();
+            match inquiry.subject {
+                Subject::Audit(serial) => _ = env.petition(inquiry.cell, Petition::Audit(serial)),
+                Subject::Chunk(hash) if env.chunks.has(hash) => {
+                    let me = env.net.me;
+                    env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { urgent: false }));
+                }
+                Subject::Chunk(_) if unknown => {}
+                Subject::Chunk(hash) => {
+                    let holder = voters[(hash.short() as usize).wrapping_add(inquiry.tries) % voters.len()];
+                    env.net.send(&holder, Message::Chunk(hash, ChunkTalk::Want { urgent: false }));
+                }
+            }
+            if unknown || inquiry.tries > 0 {
+                env.doubt(inquiry.cell);
+            }
+            (inquiry.tries, inquiry.next) = (inquiry.tries + 1, now + ASK_AGAIN);
+        }
+        self.wake = self.open.iter().map(|inquiry| inquiry.next.min(inquiry.deadline)).min();
+    }
+}
+
+fn fail(net: &mut Net, client: ClientId, tag: Tag, message: String) {
+    net.effects.push(Effect::Reply(client, Reply::Error { tag: Some(tag), message }));
+}

@@ -1,0 +1,218 @@
+//! Everything that one peer says to another. A peer says the same things to itself, so no part of it needs to know
+//! whether a coordinator, a relay or a neighbouring cell is near or far.
+
+use api::{Outcome, Tag};
+use link::Vitals;
+use rules::{Action, Satchel, Slot};
+use serde::{Deserialize, Serialize};
+use wire::{
+    ActionId, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Index, MemberId, PeerId, PlayerId, Signature, Tick,
+    Version,
+};
+
+use crate::cell::{Delivery, Login, Start, TransferNumber, Whereabouts};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Overlay(overlay::Message<Hint>),
+    Group(CellId, group::Message),
+    Petition(CellId, Petition),
+    Answer(CellId, Answer),
+    Route(CellId, RouteTalk),
+    Feed(CellId, FeedTalk),
+    Seat(CellId, SeatTalk),
+    Offer(CellId, OfferTalk),
+    Chunk(Hash, ChunkTalk),
+}
+
+/// What somebody believes about a cell's group. Nothing but speed depends on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hint {
+    pub epoch: Epoch,
+    pub coordinator: Option<Contact>,
+    /// The index of the roster that `voters` come from.
+    pub roster: Index,
+    pub voters: Vec<Contact>,
+    /// The member who said this cannot reach a majority.
+    pub stranded: bool,
+}
+
+/// To a cell's coordinator. Any other peer answers with what it knows of the group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Petition {
+    /// Log in, or show that a view is current. `asked` comes back in the welcome.
+    Enter {
+        login: Login,
+        asked: u32,
+        vitals: Vitals,
+        start: Option<Box<(Start, Hint)>>,
+    },
+    Act {
+        login: u32,
+        id: ActionId,
+        action: Action,
+        signature: Option<Signature>,
+    },
+    /// Still watching.
+    Stay,
+    Goodbye,
+    /// This relay has gone quiet.
+    Starved(PeerId),
+    Audit(Tag),
+    /// Somebody needs this child of yours, and cannot find it.
+    Beget(CellId),
+    /// From the coordinator of another cell.
+    Word {
+        from: CellId,
+        epoch: Epoch,
+        word: Word,
+    },
+}
+
+/// Between cells. Each but `Offer` reports something committed, and each may be repeated at any time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Word {
+    Offer {
+        player: Contact,
+        id: ActionId,
+        vitals: Vitals,
+    },
+    Reserved {
+        player: PlayerId,
+        id: ActionId,
+        room: bool,
+    },
+    Deliver(Box<Delivery>),
+    Delivered(TransferNumber),
+    /// To an avatar's home.
+    Moved(PlayerId, Whereabouts),
+    /// From it: it knows of this many crossings.
+    Noted(PlayerId, u64),
+}
+
+/// From a cell to a player.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Welcome(Box<Welcome>),
+    /// Not sent for a saved action whose event is on its way.
+    Outcome(ActionId, Outcome),
+    /// This copy of the action was not proposed, for want of room.
+    Overloaded(ActionId),
+    /// I coordinate, and you are not among my watchers: enter.
+    Lead(Epoch),
+    /// Your avatar has gone there, or with `None`, this cell knows nothing of it.
+    Elsewhere(Option<(Whereabouts, Hint)>),
+    /// Your avatar has this login, which is not yours.
+    Fenced(Login),
+    /// One member's last committed state.
+    Glimpse(Box<api::Scene>),
+    Audit(Tag, Box<api::Audit>),
+    /// To a newcomer, from its inviter: I am in this cell.
+    Beside(Hint),
+}
+
+/// An avatar's private state at a version that was committed after it was asked for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Welcome {
+    pub login: Login,
+    /// Zero if it was not asked for, but sent on arrival.
+    pub asked: u32,
+    pub crossings: u64,
+    pub version: Version,
+    pub slot: Option<Slot>,
+    pub satchel: Satchel,
+    pub last_action: ActionId,
+    pub hint: Hint,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RouteTalk {
+    /// Who coordinates? With `doubt`, the one that the asker knew does not answer.
+    Where {
+        doubt: bool,
+    },
+    Here(Hint),
+    NotHere,
+    /// To any member: show me your last committed state.
+    Peek,
+    /// To an inviter. The cell is the invite's.
+    WhereAreYou,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum FeedTalk {
+    /// From the coordinator: take your events from `parent`, and, as a `relay`, pass them on.
+    Assign {
+        epoch: Epoch,
+        parent: Contact,
+        relay: bool,
+    },
+    /// Send me what follows this version, or a snapshot, and the mural unless it is this one.
+    Tap {
+        have: Option<Version>,
+        mural: Option<Hash>,
+        relay: bool,
+    },
+    Renew,
+    Untap,
+    Batch(Sealed),
+    /// `proof` is the signed batch that ends at `version`. A coordinator needs none.
+    Snapshot {
+        version: Version,
+        tick: Tick,
+        view: Bytes,
+        proof: Option<Sealed>,
+    },
+    /// In the body.
+    Mural,
+}
+
+/// An encoded batch of events, signed by its coordinator if it may pass through other hands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sealed {
+    pub batch: Bytes,
+    pub signature: Option<Signature>,
+}
+
+/// To a peer that might take a seat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SeatTalk {
+    /// Would you? `sample` is one of the cell's chunks.
+    Canvass { sample: Option<Hash> },
+    /// Copy these from the voters. Repeated for as long as it stands.
+    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, tick: Tick },
+    /// Keep a seat on disk in a cell that `parent` may beget.
+    Prepare { parent: CellId },
+    /// The parent has committed this founding roster.
+    Wake { parent: CellId, voters: Vec<(MemberId, Contact)> },
+}
+
+/// The answers to [`SeatTalk`], addressed to the cell that asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum OfferTalk {
+    /// Lower is more willing.
+    Willing {
+        burden: u32,
+    },
+    Unwilling,
+    Copying,
+    Ready(MemberId),
+    Prepared {
+        child: CellId,
+        seat: MemberId,
+    },
+    Woken {
+        child: CellId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ChunkTalk {
+    Want {
+        urgent: bool,
+    },
+    /// In the body.
+    Have,
+    Lack,
+    Busy,
+}

@@ -1,0 +1,391 @@
+//! The peer as a whole: starting, passing each input to the part that it concerns, and leaving.
+
+use std::time::Duration;
+
+use link::{Condition, Health, Links};
+use overlay::Overlay;
+use wire::{Blob, Bug, Contact, Rng, Time, decode, encode};
+
+use crate::env::{Chunks, Disk, Env, Feeds, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
+use crate::host::Host;
+use crate::inquiries::Inquiries;
+use crate::message::{Answer, ChunkTalk, Message, RouteTalk};
+use crate::player::Player;
+use crate::{Batch, Boot, Effect, Input, Key, Origin};
+
+/// The one periodic timer of an idle peer.
+const CHORES: Duration = Duration::from_secs(1);
+/// Woken this much too late, the peer knows that it was paused.
+const PAUSED: Duration = Duration::from_secs(1);
+/// Rounds of chores between savings of the routing table, once it has more than a few contacts.
+const ROUNDS_A_SAVE: u32 = 120;
+const FEW_CONTACTS: usize = 40;
+/// A goodbye must be over in two seconds, and the shell needs a little of that.
+const GOODBYE: Duration = Duration::from_millis(1600);
+/// The least that a goodbye lasts, so that its messages get out.
+const SHORTEST_GOODBYE: Duration = Duration::from_millis(150);
+/// How long the planted bug leaves writes in the page cache.
+const UNSYNCED: Duration = Duration::from_secs(5);
+
+/// The data folder holds a record that this version cannot read.
+#[derive(Debug, thiserror::Error)]
+#[error("record {0:?} in the data folder cannot be read by this version")]
+pub struct Unreadable(pub Key);
+
+pub struct Peer {
+    pub(crate) env: Env,
+    pub(crate) host: Host,
+    pub(crate) player: Player,
+    pub(crate) inquiries: Inquiries,
+    chores_at: Time,
+    rounds: u32,
+    saved_contacts: usize,
+    course: Course,
+    unsynced: Vec<(Time, Batch)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Course {
+    Running,
+    Leaving { since: Time },
+    Gone,
+}
+
+impl Peer {
+    pub fn boot(now: Time, boot: Boot) -> Result<Self, Unreadable> {
+        let Boot { identity, world, addr, name, origin, entropy, records, chunks, mark, planted } = boot;
+        let (mut rng, me) = (Rng::with_seed(entropy), Contact { id: identity.id(), addr });
+        let (cells, own) = records.split_at(records.partition_point(|(key, _)| key.shelf < PEER_SHELF));
+        let record = |record: Record| own.iter().find(|(key, _)| *key == record.key()).map(|(_, value)| value);
+
+        let stamp = record(Record::Stamp).and_then(|stamp| decode::<Stamp>(stamp).ok());
+        let proven = stamp.filter(|stamp| mark.is_some_and(|mark| stamp.reaches(mark)));
+        let invite = if let Origin::Invited(invite) = &origin { Some(invite) } else { None };
+        let mut known: Vec<Contact> =
+            record(Record::Contacts).and_then(|contacts| decode(contacts).ok()).unwrap_or_default();
+        known.extend(invite.iter().flat_map(|invite| &invite.contacts));
+        let rosters = cells.iter().filter_map(|(key, value)| crate::stored::roster(*key, value));
+        known.extend(
+            rosters
+                .flat_map(|(_, roster)| roster.members)
+                .map(|member| member.contact)
+                .take(if known.len() < FEW_CONTACTS { FEW_CONTACTS } else { 0 }),
+        );
+
+        let net = Net {
+            now,
+            booted: now,
+            me,
+            links: Links::new(identity.clone(), rng.fork(), now),
+            overlay: Overlay::new(me.id, known, rng.fork(), now),
+            identity,
+            world,
+            rng: rng.fork(),
+            quests: Default::default(),
+            signals: Default::default(),
+            effects: Vec::new(),
+        };
+        let disk = Disk::new(proven.unwrap_or_else(|| Stamp::first(&mut rng)));
+        let mut env = Env {
+            net,
+            disk,
+            routes: Routes::default(),
+            chunks: Chunks::new(&chunks),
+            feeds: Feeds::default(),
+            planted,
+        };
+        let mut host = Host::load(&mut env, cells, proven.is_some())?;
+        if matches!(origin, Origin::Found) && records.is_empty() {
+            host.found(&mut env);
+        }
+        // Every replica's doubt of its disk must be in the first batch, whose mark will vouch for the disk.
+        host.drive(&mut env);
+        let remembered = record(Record::Whereabouts).and_then(|whereabouts| decode(whereabouts).ok());
+        let player = Player::new(&mut env, name, invite, remembered);
+        let inquiries = Inquiries::new(&mut env.net);
+        let chores_at = now + CHORES * rng.u32(..100) / 100;
+        Ok(Self {
+            env,
+            host,
+            player,
+            inquiries,
+            chores_at,
+            rounds: rng.u32(..ROUNDS_A_SAVE),
+            saved_contacts: 0,
+            course: Course::Running,
+            unsynced: Vec::new(),
+        })
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        self.set_time(now);
+        let Env { net, disk, chunks, feeds, planted, .. } = &mut self.env;
+        match input {
+            Input::Packet { from, packet } => {
+                net.links.receive(now, from, packet);
+                self.drain_links();
+            }
+            Input::Written { seq } if !planted.has(Bug::SkipFsync) => disk.written(seq),
+            Input::Written { .. } => {}
+            Input::ChunkStored(hash) => chunks.on_stored(net, hash),
+            Input::ChunkRead(hash, contents) => {
+                for cell in chunks.on_read(net, hash, contents.as_ref()) {
+                    contents.clone().into_iter().for_each(|contents| feeds.on_mural_read(net, cell, contents));
+                }
+            }
+            Input::ClientCame(client) => self.greet(client),
+            Input::Request(client, request) => self.on_request(client, request),
+            Input::ClientLeft(client) => self.player.forget(client),
+            Input::Leave if self.course == Course::Running => {
+                self.course = Course::Leaving { since: now };
+                net.links.set_condition(now, Condition::Leaving);
+                self.player.say_goodbye(&mut self.env);
+                self.save_contacts();
+                self.host.stir_all(false);
+            }
+            Input::Leave => {}
+        }
+    }
+
+    /// Does what is due by `now`, and appends all effects so far to `effects`.
+    pub fn flush(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        self.set_time(now);
+        self.fire_timers();
+        loop {
+            self.settle();
+            let Some(batch) = self.env.disk.take_batch(now) else { break };
+            if !self.env.planted.has(Bug::SkipFsync) {
+                // First, so that the disk works while the packets go out.
+                effects.push(Effect::Write(batch));
+                break;
+            }
+            self.env.disk.written(batch.seq);
+            self.unsynced.push((now + UNSYNCED, batch));
+        }
+        effects.extend(self.unsynced.extract_if(.., |(due, _)| now >= *due).map(|(_, batch)| Effect::Write(batch)));
+        effects.append(&mut self.env.net.effects);
+        if now >= self.exit_at() {
+            self.course = Course::Gone;
+            effects.push(Effect::Exit);
+        }
+    }
+
+    /// When `flush` must be called again even if nothing arrives.
+    pub fn next_wake(&self) -> Time {
+        let Env { net, routes, chunks, feeds, .. } = &self.env;
+        let parts =
+            [routes.wake(), chunks.wake(), feeds.wake(), self.host.wake(), self.player.wake, self.inquiries.wake()];
+        parts
+            .into_iter()
+            .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at()])
+            .fold(self.chores_at, Time::min)
+    }
+
+    fn exit_at(&self) -> Time {
+        match self.course {
+            Course::Leaving { since } if self.host.is_needed() || !self.env.disk.is_idle() => since + GOODBYE,
+            Course::Leaving { since } => since + SHORTEST_GOODBYE,
+            Course::Running | Course::Gone => Time::NEVER,
+        }
+    }
+
+    fn set_time(&mut self, now: Time) {
+        self.env.net.now = now;
+        if now - self.chores_at > PAUSED {
+            self.chores_at = now;
+            self.env.disk.forgive(now);
+            self.host.stir_all(true);
+        }
+    }
+
+    fn fire_timers(&mut self) {
+        let Env { net, routes, chunks, feeds, .. } = &mut self.env;
+        let now = net.now;
+        if now >= net.links.next_wake() {
+            net.links.tick(now);
+        }
+        if now >= net.overlay.next_wake() {
+            net.overlay.tick(now);
+        }
+        if now >= routes.wake() {
+            routes.tend(net);
+        }
+        if now >= chunks.wake() {
+            chunks.tend(net);
+        }
+        if now >= feeds.wake() {
+            feeds.tend(net, routes);
+        }
+        if now >= self.chores_at {
+            self.chores_at = now + CHORES;
+            self.do_chores();
+        }
+    }
+
+    fn do_chores(&mut self) {
+        let Env { net, disk, chunks, .. } = &mut self.env;
+        let condition = if net.now >= disk.stalls_at() { Condition::Sick } else { Condition::Well };
+        if self.course == Course::Running && condition != net.condition() {
+            net.links.set_condition(net.now, condition);
+            self.host.stir_all(condition == Condition::Well);
+        }
+        if condition == Condition::Sick {
+            return;
+        }
+        if disk.is_idle() {
+            chunks.collect(net);
+        }
+        self.rounds += 1;
+        let contacts = net.overlay.len();
+        if self.rounds.is_multiple_of(ROUNDS_A_SAVE)
+            || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
+        {
+            self.save_contacts();
+        } else if self.rounds.is_multiple_of(5) {
+            disk.hurry();
+        }
+        self.host.do_chores(&mut self.env);
+    }
+
+    fn save_contacts(&mut self) {
+        self.saved_contacts = self.env.net.overlay.len();
+        self.env.disk.put_casually(Record::Contacts, encode(&self.env.net.overlay.contacts()));
+        self.env.disk.hurry();
+    }
+
+    /// Lets the parts react to each other until all are quiet.
+    fn settle(&mut self) {
+        loop {
+            while let Some(waiter) = self.env.disk.next_released() {
+                match waiter {
+                    Waiter::Replica(cell) => self.host.on_written(cell, self.env.disk.durable()),
+                    Waiter::Send(to, message) => self.env.net.send(&to, *message),
+                }
+            }
+            self.host.drive(&mut self.env);
+            if std::mem::take(&mut self.env.feeds.stirred) || self.env.net.now >= self.player.wake {
+                self.player.tend(&mut self.env);
+            }
+            if self.env.net.now >= self.inquiries.wake() {
+                self.inquiries.tend(&mut self.env);
+            }
+            if !(self.drain_signals() | self.drain_overlay() | self.drain_links()) {
+                return;
+            }
+        }
+    }
+
+    /// Each of these returns whether some part may now have more to do.
+    fn drain_signals(&mut self) -> bool {
+        let stirred = !self.env.net.signals.is_empty();
+        while let Some(signal) = self.env.net.signals.pop_front() {
+            let env = &mut self.env;
+            match signal {
+                Signal::Own(message, body) => self.dispatch(self.env.net.me, *message, body),
+                Signal::Routed(cell) => {
+                    env.routes.on_routed(&mut env.net, cell);
+                    self.host.on_routed(env, cell);
+                    self.player.on_routed(env, cell);
+                    self.inquiries.on_routed(env.net.now, cell);
+                }
+                Signal::Copied(cell) => self.host.on_copied(env, cell),
+                Signal::ChunkLost(hash) => self.host.on_chunk_lost(env, hash),
+            }
+        }
+        stirred
+    }
+
+    fn drain_overlay(&mut self) -> bool {
+        let (env, mut stirred) = (&mut self.env, false);
+        while let Some(output) = env.net.overlay.poll() {
+            match output {
+                overlay::Output::Send { to, message } => env.net.send(&to, Message::Overlay(message)),
+                overlay::Output::Found { lookup, from, value } => match env.net.quests.get(&lookup) {
+                    Some(&Quest::Route(cell)) => env.routes.learn(&mut env.net, cell, from.id, value),
+                    Some(&Quest::Kin(cell)) => self.host.on_kin_found(env, cell, &value),
+                    _ => {}
+                },
+                overlay::Output::Done { lookup, closest } => match env.net.quests.remove(&lookup) {
+                    Some(Quest::Route(cell)) => env.routes.on_lookup_done(&mut env.net, cell),
+                    Some(quest) => self.host.on_peers_found(env, lookup, quest, closest),
+                    None => {}
+                },
+            }
+            stirred = true;
+        }
+        stirred
+    }
+
+    fn drain_links(&mut self) -> bool {
+        let mut stirred = false;
+        while let Some(output) = self.env.net.links.poll() {
+            stirred |= !matches!(output, link::Output::Transmit { .. });
+            let net = &mut self.env.net;
+            match output {
+                link::Output::Transmit { to, packet } => net.effects.push(Effect::Send { to, packet }),
+                link::Output::Disconnect(peer) => net.effects.push(Effect::Disconnect(peer)),
+                link::Output::Message { from, head, body } => match decode(&head) {
+                    Ok(message) => self.dispatch(from, message, body),
+                    Err(error) => tracing::debug!(from = ?from.id, %error, "dropped a message"),
+                },
+                link::Output::Health { peer, health, firsthand } => {
+                    tracing::debug!(?peer, ?health, firsthand, "health");
+                    match health {
+                        Health::Suspect => net.links.alarm(net.now, peer, &self.host.partners(net, peer)),
+                        Health::Down => net.overlay.lost(peer),
+                        Health::Up => net
+                            .links
+                            .addr(peer)
+                            .into_iter()
+                            .for_each(|addr| net.overlay.heard(net.now, Contact { id: peer, addr })),
+                    }
+                    self.host.on_peer(peer, health == Health::Up);
+                }
+                link::Output::Condition { peer, condition } => {
+                    if condition == Condition::Leaving {
+                        net.overlay.lost(peer);
+                    }
+                    self.host.on_peer(peer, condition == Condition::Well);
+                }
+                link::Output::Restarted(peer) => self.host.on_peer(peer, true),
+            }
+        }
+        stirred
+    }
+
+    fn dispatch(&mut self, from: Contact, message: Message, body: Blob) {
+        let (env, host) = (&mut self.env, &mut self.host);
+        match message {
+            Message::Overlay(message) => {
+                let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
+                env.net.overlay.receive(env.net.now, from, message, |_| hint);
+            }
+            Message::Group(cell, message) => host.on_group(env, from, cell, message),
+            Message::Petition(cell, petition) => host.on_petition(env, from, cell, petition),
+            Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),
+            Message::Offer(cell, offer) => host.on_offer(env, from, cell, offer),
+            Message::Answer(_, Answer::Audit(serial, audit)) => self.inquiries.on_audit(&mut env.net, serial, &audit),
+            Message::Answer(cell, answer) if env.net.world.contains(cell) => {
+                self.player.on_answer(env, from, cell, answer)
+            }
+            Message::Answer(..) => {}
+            Message::Route(cell, RouteTalk::Where { doubt }) => host.on_where(env, from, cell, doubt),
+            Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell),
+            Message::Route(cell, RouteTalk::Here(hint)) => env.routes.learn(&mut env.net, cell, from.id, hint),
+            Message::Route(cell, RouteTalk::NotHere) => env.routes.on_not_here(&mut env.net, cell, from.id),
+            Message::Route(invited_to, RouteTalk::WhereAreYou) => {
+                let cell = self.player.cell().unwrap_or(invited_to);
+                env.net.answer(&from, cell, Answer::Beside(env.routes.hint(cell).cloned().unwrap_or_default()));
+            }
+            Message::Feed(cell, talk) => {
+                env.feeds.on_talk(&mut env.net, from, cell, talk, body, self.player.is_on_the_move())
+            }
+            Message::Chunk(hash, talk) => {
+                if matches!(talk, ChunkTalk::Have) {
+                    self.inquiries.on_chunk(&mut env.net, hash, &body);
+                }
+                env.chunks.on_talk(&mut env.net, from, hash, talk, &body);
+            }
+        }
+    }
+}

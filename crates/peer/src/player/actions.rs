@@ -1,0 +1,136 @@
+//! The player's actions, from a client's request until each has its one outcome.
+//!
+//! An action is sent again and again, to whoever coordinates wherever the avatar is: the avatar's passport sees to it
+//! that it applies once. It is *refused* only if every copy that left was turned away unproposed. Otherwise, when time
+//! runs out, it is *unknown*.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use api::{Outcome, Refusal, Reply};
+use rules::Action;
+use wire::{ActionId, CellId, Signature, Time};
+
+use crate::cell::{RECORDED_ACTIONS, SIGNED_ACTION, signed_form};
+use crate::env::{Env, Net};
+use crate::message::Petition;
+use crate::{ClientId, Effect};
+
+/// Long enough to sit out a failover and a slow crossing.
+const DEADLINE: Duration = Duration::from_secs(10);
+/// Past the slowest ordinary answer, the coordinator is doubted.
+const OVERDUE: Duration = Duration::from_millis(350);
+const SEND_AGAIN: Duration = Duration::from_secs(1);
+/// Fewer than a passport records, so that none is forgotten while it is open.
+const MAX_OPEN: usize = RECORDED_ACTIONS * 3 / 4;
+const MAX_ASKERS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Actions {
+    open: BTreeMap<ActionId, Open>,
+    /// The highest id that is known to have been used.
+    pub last: ActionId,
+}
+
+struct Open {
+    action: Action,
+    signature: Option<Signature>,
+    askers: Vec<ClientId>,
+    deadline: Time,
+    /// When it was last sent, unless that is known to have come to nothing.
+    sent: Option<Time>,
+    doubted: bool,
+    /// Copies that may have been proposed, counting one for any that an earlier request sent.
+    at_large: u32,
+}
+
+impl Actions {
+    pub fn is_crossing(&self) -> bool {
+        self.open.values().any(|open| open.action.is_crossing())
+    }
+
+    pub fn take(&mut self, net: &mut Net, client: ClientId, id: ActionId, action: Action, retry: bool) {
+        let used = retry || id <= self.last;
+        let full = self.open.len() >= MAX_OPEN;
+        let outcome = match self.open.get_mut(&id) {
+            Some(open) if open.action != action => Outcome::Refused { why: Refusal::IdTaken },
+            Some(open) if open.askers.len() < MAX_ASKERS => return open.askers.push(client),
+            Some(_) => Outcome::Unknown,
+            None if full && used => Outcome::Unknown,
+            None if full => Outcome::Refused { why: Refusal::Overloaded },
+            None => {
+                let sign = || net.identity.sign(SIGNED_ACTION, &signed_form(&net.world, id, &action));
+                let signature = action.parts_with_items().then(sign);
+                let (askers, deadline) = (vec![client], net.now + DEADLINE);
+                self.open.insert(
+                    id,
+                    Open { action, signature, askers, deadline, sent: None, doubted: false, at_large: used.into() },
+                );
+                self.last = self.last.max(id);
+                return;
+            }
+        };
+        net.effects.push(Effect::Reply(client, Reply::Outcome { id, outcome }));
+    }
+
+    pub fn conclude(&mut self, net: &mut Net, id: ActionId, outcome: Outcome) {
+        for asker in self.open.remove(&id).into_iter().flat_map(|open| open.askers) {
+            net.effects.push(Effect::Reply(asker, Reply::Outcome { id, outcome }));
+        }
+    }
+
+    /// An event of the player's own says that the action with this id was saved.
+    pub fn witness(&mut self, net: &mut Net, cell: CellId, id: ActionId, committed: &api::Committed) {
+        self.last = self.last.max(id);
+        if self.open.get(&id).is_some_and(|open| committed.event.answers(&open.action)) {
+            self.conclude(net, id, Outcome::Saved { cell, version: committed.version });
+        }
+    }
+
+    pub fn on_overloaded(&mut self, net: &mut Net, id: ActionId) {
+        let Some(open) = self.open.get_mut(&id) else { return };
+        open.at_large = open.at_large.saturating_sub(1);
+        if open.at_large == 0 {
+            self.conclude(net, id, Outcome::Refused { why: Refusal::Overloaded });
+        }
+    }
+
+    /// There is a new coordinator, or a new cell, that has seen none of them.
+    pub fn send_afresh(&mut self) {
+        self.open.values_mut().for_each(|open| open.sent = None);
+    }
+
+    /// Sends what is due to `way`, or, if that says why none can be sent, only keeps the deadlines. Returns when to
+    /// be called again, and whether anything was sent.
+    pub fn tend(&mut self, env: &mut Env, way: Result<(CellId, u32), Refusal>) -> (Time, bool) {
+        let now = env.net.now;
+        let hopeless = way == Err(Refusal::PlayingElsewhere);
+        while let Some((&id, open)) = self.open.iter().find(|(_, open)| now >= open.deadline || hopeless) {
+            let refused = Outcome::Refused { why: way.err().unwrap_or(Refusal::NoMajority) };
+            self.conclude(&mut env.net, id, if open.at_large == 0 { refused } else { Outcome::Unknown });
+        }
+
+        let (mut wake, mut spoke) = (self.open.values().map(|open| open.deadline).min().unwrap_or(Time::NEVER), false);
+        let Ok((cell, login)) = way else { return (wake, spoke) };
+        for (&id, open) in &mut self.open {
+            let crossing = open.action.is_crossing();
+            if open.sent.is_none_or(|sent| now >= sent + SEND_AGAIN) {
+                let act = Petition::Act { login, id, action: open.action.clone(), signature: open.signature };
+                let left = env.petition(cell, act);
+                (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));
+                spoke |= left;
+            }
+            let sent = open.sent.unwrap_or(now);
+            if !open.doubted && now >= sent + OVERDUE {
+                open.doubted = true;
+                env.routes.coordinator(cell).inspect(|&coordinator| env.net.check(coordinator));
+            }
+            wake = wake.min(sent + if open.doubted { SEND_AGAIN } else { OVERDUE });
+            // What follows a crossing is meant for the other side.
+            if crossing {
+                break;
+            }
+        }
+        (wake, spoke)
+    }
+}

@@ -1,0 +1,429 @@
+//! The player at this peer: finding the avatar, following it from cell to cell, and hiding failovers from the clients.
+//!
+//! One petition does most of it. *Enter*, a knock, logs in, asks for events, and shows that the view is current, since
+//! its *welcome* is sent only once it has been committed. The player knocks whenever it is unsure of anything.
+
+mod actions;
+mod viewers;
+mod visit;
+
+use std::time::Duration;
+
+use api::{Position, Refusal, Scene, Staleness, Tag, Wait};
+use rules::Action;
+use wire::{ActionId, CellId, Contact, Invite, Time, encode};
+
+use self::actions::Actions;
+use self::viewers::{Showing, Viewers};
+use self::visit::{Progress, Visit, has_mural};
+use crate::ClientId;
+use crate::cell::{Login, Start, Whereabouts, tree};
+use crate::coordinator::WATCH_LEASE;
+use crate::env::{Env, Record};
+use crate::message::{Answer, Hint, Message, Petition, RouteTalk, Welcome};
+
+/// Longer than a handshake and a commit take. It grows while the knocks go unanswered.
+const KNOCK_AGAIN: Duration = Duration::from_millis(600);
+const SLOWEST_KNOCK: Duration = Duration::from_secs(2);
+/// A watched cell commits every second. After this long the player knocks, and after that long the view is stale.
+const SILENCE: Duration = Duration::from_millis(1400);
+const STALE: Duration = Duration::from_secs(3);
+/// How long a welcome waits for what should come with it: the mural, or the last events of the cell that was left.
+const TRIMMINGS: Duration = Duration::from_millis(1200);
+/// How long a newcomer waits to hear where its inviter is now.
+const INVITER: Duration = Duration::from_secs(1);
+/// Every so many unanswered knocks also go to the avatar's home, which can always lead to it.
+const KNOCKS_A_HOME: u32 = 4;
+
+pub(crate) struct Player {
+    login: Login,
+    /// Until it has been welcomed once, this run takes over from any other. Afterwards it yields.
+    logged_in: bool,
+    /// How the avatar begins, should it not exist yet.
+    start: (Start, Hint),
+    inviter: Option<(Contact, Time)>,
+    /// The newest that we have heard of where the avatar is.
+    lead: Option<Whereabouts>,
+    place: Place,
+    /// Welcomed, and waiting for the mirror to get that far.
+    welcome: Option<(CellId, Box<Welcome>, Time)>,
+    /// Numbers the knocks. The next may be the same, unless somebody has since asked for a view.
+    asked: u32,
+    knock: Option<Knock>,
+    spoke: Time,
+    actions: Actions,
+    viewers: Viewers,
+    pub wake: Time,
+}
+
+enum Place {
+    /// `landed` once the cell has welcomed us. `glimpse` is the best that its members had to show meanwhile.
+    Seeking {
+        landed: bool,
+        glimpse: Option<Box<Scene>>,
+    },
+    In(Visit),
+    Fenced,
+}
+
+struct Knock {
+    at: Time,
+    unanswered: u32,
+}
+
+impl Player {
+    pub fn new(env: &mut Env, name: String, invite: Option<&Invite>, remembered: Option<(Whereabouts, u32)>) -> Self {
+        let now = env.net.now;
+        let cell = invite.map_or(tree::middle(&env.net.world), |invite| invite.cell);
+        let inviter = invite.and_then(|invite| invite.contacts.first().copied()).filter(|_| remembered.is_none());
+        inviter.inspect(|inviter| env.net.send(inviter, Message::Route(cell, RouteTalk::WhereAreYou)));
+        let mut player = Self {
+            login: Login {
+                number: remembered.map_or(0, |(_, login)| login).saturating_add(1),
+                nonce: env.net.rng.u64(..).to_le_bytes(),
+            },
+            logged_in: false,
+            start: (Start { name, cell, beside: invite.map(|invite| invite.inviter) }, Hint::default()),
+            inviter: inviter.map(|inviter| (inviter, now + INVITER)),
+            lead: None,
+            place: Place::Seeking { landed: false, glimpse: None },
+            welcome: None,
+            asked: 1,
+            knock: Some(Knock { at: now, unanswered: 0 }),
+            spoke: now,
+            actions: Actions::default(),
+            viewers: Viewers::default(),
+            wake: now,
+        };
+        match remembered.filter(|(lead, _)| env.net.world.contains(lead.cell)) {
+            Some((lead, _)) => player.follow_lead(env, lead, now),
+            None => env.doubt(player.home(env)),
+        }
+        player
+    }
+
+    pub fn cell(&self) -> Option<CellId> {
+        self.lead.map(|lead| lead.cell)
+    }
+
+    /// Whether a cell that we do not know of may be about to receive the avatar.
+    pub fn is_on_the_move(&self) -> bool {
+        !matches!(self.place, Place::In(_)) || self.actions.is_crossing()
+    }
+
+    fn home(&self, env: &Env) -> CellId {
+        tree::home_of(&env.net.world, env.net.me.id)
+    }
+
+    pub fn act(&mut self, env: &mut Env, client: ClientId, id: ActionId, action: Action, retry: bool) {
+        self.actions.take(&mut env.net, client, id, action, retry);
+        self.wake = env.net.now;
+    }
+
+    pub fn subscribe(&mut self, now: Time, client: ClientId, resume: Option<Position>, seen: Vec<Position>) {
+        let asked = self.ask(now);
+        self.viewers.subscribe(now, client, asked, resume, seen);
+    }
+
+    pub fn look(&mut self, env: &mut Env, client: ClientId, tag: Tag) {
+        let asked = self.ask(env.net.now);
+        self.viewers.look(&mut env.net, client, tag, asked);
+    }
+
+    pub fn forget(&mut self, client: ClientId) {
+        self.viewers.forget(client);
+    }
+
+    /// Knocks anew, so that the welcome is later than anything saved so far.
+    fn ask(&mut self, now: Time) -> u32 {
+        self.asked += 1;
+        self.knock_at(now);
+        self.asked
+    }
+
+    fn knock_at(&mut self, time: Time) {
+        self.knock = Some(Knock { at: time, unanswered: 0 });
+        self.wake = self.wake.min(time);
+    }
+
+    pub fn on_routed(&mut self, env: &mut Env, cell: CellId) {
+        let now = env.net.now;
+        if self.cell().unwrap_or(self.home(env)) == cell {
+            self.actions.send_afresh();
+            // On the way into a cell, its welcome comes unasked.
+            if self.welcome.is_none() && !matches!(self.knock, Some(Knock { at, unanswered: 0 }) if at > now) {
+                self.knock_at(now);
+            }
+            self.wake = now;
+        } else if cell == self.home(env) && self.knock.as_ref().is_some_and(|knock| knock.unanswered >= KNOCKS_A_HOME) {
+            self.enter(env, cell);
+        }
+    }
+
+    pub fn on_answer(&mut self, env: &mut Env, from: Contact, cell: CellId, answer: Answer) {
+        let now = env.net.now;
+        self.wake = now;
+        match answer {
+            Answer::Beside(hint) if self.inviter.take_if(|(inviter, _)| inviter.id == from.id).is_some() => {
+                (self.start.0.cell, self.start.1) = (cell, hint);
+                self.knock_at(now);
+            }
+            Answer::Outcome(id, outcome) => self.actions.conclude(&mut env.net, id, outcome),
+            Answer::Overloaded(id) => self.actions.on_overloaded(&mut env.net, id),
+            Answer::Lead(epoch) if self.cell() == Some(cell) => {
+                env.routes.learn_coordinator(&mut env.net, cell, epoch, from);
+                if self.knock.as_ref().is_none_or(|knock| knock.at > now + KNOCK_AGAIN / 2 || knock.unanswered > 0) {
+                    self.knock_at(now);
+                }
+            }
+            Answer::Welcome(welcome)
+                if welcome.login == self.login && self.lead.is_none_or(|lead| welcome.crossings >= lead.crossings) =>
+            {
+                self.logged_in = true;
+                self.actions.last = self.actions.last.max(welcome.last_action);
+                env.routes.learn(&mut env.net, cell, from.id, welcome.hint.clone());
+                let same = |(_, waiting, _): &&(_, Box<Welcome>, _)| waiting.crossings == welcome.crossings;
+                let earlier = self.welcome.as_ref().filter(same).map(|(_, waiting, since)| (waiting.asked, *since));
+                if earlier.is_none_or(|(asked, _)| asked <= welcome.asked) {
+                    self.welcome = Some((cell, welcome, earlier.map_or(now, |(_, since)| since)));
+                }
+            }
+            Answer::Elsewhere(Some((lead, hint)))
+                if env.net.world.contains(lead.cell)
+                    && self.lead.is_none_or(|known| lead.crossings > known.crossings) =>
+            {
+                env.routes.learn(&mut env.net, lead.cell, from.id, hint);
+                // In a cell that still sends events, the departure is among those to come.
+                if !matches!(&self.place, Place::In(visit) if now - visit.heard < TRIMMINGS) {
+                    self.follow_lead(env, lead, now);
+                }
+            }
+            Answer::Fenced(login) if login.fences(self.login) && self.logged_in => {
+                (self.place, self.knock) = (Place::Fenced, None);
+                self.viewers.interrupt(now, true);
+            }
+            Answer::Fenced(login) if login.fences(self.login) => {
+                self.login.number = login.number.saturating_add(1);
+                self.knock_at(now);
+            }
+            Answer::Glimpse(scene) if Some(cell) == self.cell() && scene.cell == cell => {
+                if let Place::Seeking { glimpse, .. } = &mut self.place
+                    && glimpse.as_ref().is_none_or(|best| best.version < scene.version)
+                {
+                    *glimpse = Some(Box::new(Scene { stale: scene.stale.or(Some(Staleness::OutOfTouch)), ..*scene }));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn follow_lead(&mut self, env: &mut Env, lead: Whereabouts, knock_at: Time) {
+        if matches!(self.place, Place::Fenced) {
+            return;
+        }
+        self.viewers.interrupt(env.net.now, self.lead.is_some_and(|known| known.cell != lead.cell));
+        (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, glimpse: None });
+        self.welcome.take_if(|(_, welcome, _)| welcome.crossings < lead.crossings);
+        env.feeds.follow(&mut env.net, lead.cell);
+        self.knock_at(knock_at);
+    }
+
+    pub fn say_goodbye(&mut self, env: &mut Env) {
+        for cell in env.feeds.cells() {
+            env.petition(cell, Petition::Goodbye);
+        }
+        (self.place, self.knock) = (Place::Fenced, None);
+    }
+
+    pub fn tend(&mut self, env: &mut Env) {
+        let now = env.net.now;
+        self.follow_events(env);
+        let mut wake = self.take_welcome(env);
+        let stranded = self.cell().and_then(|cell| env.routes.hint(cell)).is_some_and(|hint| hint.stranded);
+        let lapse = if stranded { Staleness::NoMajority } else { Staleness::OutOfTouch };
+
+        if let Place::In(visit) = &mut self.place {
+            let silence = now - visit.heard;
+            // Once stale, always stale until a knock made since has been welcomed.
+            if silence >= STALE && visit.stale.is_none() {
+                self.asked += 1;
+            }
+            visit.stale = (silence >= STALE || visit.stale.is_some()).then_some(lapse);
+            let unsure =
+                silence >= SILENCE || visit.stale.is_some() || visit.fresh < self.asked || visit.is_out_of_sight();
+            wake = [SILENCE, STALE]
+                .map(|span| visit.heard + span)
+                .into_iter()
+                .filter(|&time| time > now)
+                .fold(wake, Time::min);
+            if !unsure {
+                self.knock.take_if(|knock| knock.unanswered > 0);
+            } else if self.knock.is_none() {
+                self.knock = Some(Knock { at: now, unanswered: u32::from(silence >= SILENCE) });
+            }
+        }
+        wake = wake.min(self.tend_knock(env));
+
+        let way = match (&self.place, self.cell()) {
+            (Place::Fenced, _) => Err(Refusal::PlayingElsewhere),
+            (Place::In(Visit { stale: Some(_), .. }), _) | (Place::Seeking { glimpse: Some(_), .. }, _) => {
+                Err(Refusal::NoMajority)
+            }
+            (Place::In(_) | Place::Seeking { landed: true, .. }, Some(cell)) => Ok((cell, self.login.number)),
+            _ => Err(Refusal::NotInPlay),
+        };
+        let (due, spoke) = self.actions.tend(env, way);
+        if let Ok((cell, _)) = way {
+            if spoke {
+                self.spoke = now;
+            } else if now >= self.spoke + WATCH_LEASE / 3 {
+                self.spoke = now;
+                env.petition(cell, Petition::Stay);
+            }
+            wake = wake.min(self.spoke + WATCH_LEASE / 3);
+        }
+        self.wake = wake.min(due).min(self.show(env, lapse));
+    }
+
+    fn follow_events(&mut self, env: &mut Env) {
+        let now = env.net.now;
+        let (Place::In(visit), Some(lead)) = (&mut self.place, self.lead) else { return };
+        let mirror = env.feeds.mirror(visit.cell);
+        match mirror
+            .map_or(Progress::Gap, |mirror| visit.follow(&mut env.net, mirror, &mut self.actions, &mut self.viewers))
+        {
+            Progress::Stayed => {}
+            Progress::Departed(cell) => {
+                self.follow_lead(env, Whereabouts { cell, crossings: lead.crossings + 1 }, now + KNOCK_AGAIN)
+            }
+            Progress::Gap => {
+                self.viewers.interrupt(now, false);
+                self.place = Place::Seeking { landed: true, glimpse: None };
+                self.ask(now);
+            }
+        }
+    }
+
+    /// Makes use of a welcome once the mirror has caught up with it. Returns when to stop waiting for trimmings.
+    fn take_welcome(&mut self, env: &mut Env) -> Time {
+        let now = env.net.now;
+        let Some((cell, welcome, since)) = &self.welcome else { return Time::NEVER };
+        let (cell, impatient) = (*cell, *since + TRIMMINGS);
+        let lead = Whereabouts { cell, crossings: welcome.crossings };
+        if self.lead != Some(lead) {
+            if matches!(self.place, Place::In(_)) && now < impatient {
+                return impatient;
+            }
+            self.follow_lead(env, lead, now + KNOCK_AGAIN);
+        }
+
+        let Some((_, welcome, _)) = &self.welcome else { return Time::NEVER };
+        match &mut self.place {
+            Place::In(visit) if visit.version >= welcome.version => {
+                visit.fresh = visit.fresh.max(welcome.asked);
+                if visit.fresh >= self.asked {
+                    (visit.stale, visit.heard, self.knock) = (None, now, None);
+                }
+            }
+            Place::In(_) => return Time::NEVER,
+            Place::Seeking { landed, .. } => {
+                if !std::mem::replace(landed, true) {
+                    self.actions.send_afresh();
+                    env.disk.put_casually(Record::Whereabouts, encode(&(lead, self.login.number)));
+                }
+                let Some(mirror) = env.feeds.mirror(cell).filter(|mirror| mirror.version >= welcome.version) else {
+                    return Time::NEVER;
+                };
+                if !has_mural(env, mirror) && now < impatient {
+                    return impatient;
+                }
+                if let Some((_, welcome, _)) = self.welcome.take() {
+                    // A welcome that came unasked is current for those who were already subscribed.
+                    let fresh = if welcome.asked == 0 { self.confirmed() } else { welcome.asked };
+                    (self.place, self.knock) =
+                        (Place::In(Visit::begin(now, cell, Welcome { asked: fresh, ..*welcome })), None);
+                    self.follow_events(env);
+                }
+            }
+            Place::Fenced => {}
+        }
+        self.welcome = None;
+        Time::NEVER
+    }
+
+    /// The last knock that nobody is still waiting on.
+    fn confirmed(&self) -> u32 {
+        self.viewers.earliest_asked().map_or(self.asked, |asked| asked - 1)
+    }
+
+    fn tend_knock(&mut self, env: &mut Env) -> Time {
+        let now = env.net.now;
+        if let Some((_, until)) = self.inviter.filter(|&(_, until)| now < until) {
+            return until;
+        }
+        let Some(knock) = self.knock.as_mut().filter(|knock| now >= knock.at) else {
+            return self.knock.as_ref().map_or(Time::NEVER, |knock| knock.at);
+        };
+        let unanswered = knock.unanswered;
+        *knock = Knock {
+            at: now + (KNOCK_AGAIN + KNOCK_AGAIN * unanswered / 4).min(SLOWEST_KNOCK),
+            unanswered: unanswered + 1,
+        };
+        let again = knock.at;
+
+        let home = self.home(env);
+        let cell = self.cell().unwrap_or(home);
+        self.enter(env, cell);
+        if unanswered > 0 {
+            env.doubt(cell);
+        }
+        if let Place::Seeking { landed, .. } = self.place {
+            if !landed && cell != home && unanswered % KNOCKS_A_HOME == KNOCKS_A_HOME - 1 {
+                self.enter(env, home);
+                env.doubt(home);
+            }
+            if self.lead.is_some() && self.viewers.would_settle(now) {
+                for voter in env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default() {
+                    env.net.send(&voter, Message::Route(cell, RouteTalk::Peek));
+                }
+            }
+        }
+        again
+    }
+
+    fn enter(&mut self, env: &mut Env, cell: CellId) {
+        let start = (!self.logged_in && cell == self.home(env)).then(|| Box::new(self.start.clone()));
+        let vitals = env.net.links.own_vitals();
+        env.petition(cell, Petition::Enter { login: self.login, asked: self.asked, vitals, start });
+        self.spoke = env.net.now;
+    }
+
+    fn show(&mut self, env: &mut Env, lapse: Staleness) -> Time {
+        let Env { net, feeds, routes, .. } = env;
+        let wait = match (&self.place, self.lead) {
+            (Place::Fenced, _) => Wait::PlayingElsewhere,
+            (Place::Seeking { landed: false, .. }, Some(lead)) if self.logged_in => Wait::InTransit { to: lead.cell },
+            _ => Wait::Joining,
+        };
+        let last_action = self.actions.last;
+        match &self.place {
+            Place::In(visit) if let Some(mirror) = feeds.mirror(visit.cell) => {
+                let scene = &|| visit.scene(feeds, routes.hint(visit.cell), mirror, last_action);
+                let position = Position { cell: visit.cell, version: visit.version };
+                let showing = Showing { fresh: visit.fresh, stale: visit.stale, position, mirror: Some(mirror), scene };
+                self.viewers.serve(net, Some(showing), wait, lapse)
+            }
+            Place::Seeking { glimpse: Some(glimpse), .. } => {
+                let scene = &|| Scene { last_action: last_action.max(glimpse.last_action), ..(**glimpse).clone() };
+                let position = Position { cell: glimpse.cell, version: glimpse.version };
+                self.viewers.serve(
+                    net,
+                    Some(Showing { fresh: 0, stale: glimpse.stale, position, mirror: None, scene }),
+                    wait,
+                    lapse,
+                )
+            }
+            _ => self.viewers.serve(net, None, wait, lapse),
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! The clients that want to see the player's cell, and the two promises made to them: a view that is not marked stale
+//! includes all that was saved before it was asked for, and no client is ever shown less than it has seen.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
+use wire::{CellId, Epoch, Tick, Time, Version};
+
+use crate::env::{Mirror, Net};
+use crate::{ClientId, Effect, Rare};
+
+/// How long a client waits for a current view before it is given a stale one. Longer than a failover.
+const SETTLE_FOR_STALE: Duration = Duration::from_millis(2500);
+/// A subscriber without a view is told why after this long, which spares it the news of an ordinary crossing.
+const EXPLAIN: Duration = Duration::from_secs(1);
+/// Somewhat before that, stale views are sent for, and one that is still on show is marked.
+const GIVE_WARNING: Duration = Duration::from_millis(1500);
+const LOOK_DEADLINE: Duration = Duration::from_secs(10);
+const MAX_LOOKS: usize = 64;
+/// Cells for which this peer remembers how far any of its clients has seen.
+const MAX_SEEN: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Viewers {
+    subscribers: BTreeMap<ClientId, Subscriber>,
+    looks: Vec<(ClientId, Tag, Request)>,
+    seen: BTreeMap<CellId, Version>,
+}
+
+/// A wish for a view.
+#[derive(Clone, Copy)]
+struct Request {
+    /// The first of the player's knocks that was made after it.
+    asked: u32,
+    since: Time,
+}
+
+struct Subscriber {
+    /// How far the client says that it has seen. It binds this client alone, since a client may be wrong.
+    seen: Vec<Position>,
+    feed: Feed,
+    /// The cell that it has a view of, and whether it has been told that this is stale.
+    showing: Option<(CellId, bool)>,
+}
+
+enum Feed {
+    Wanting { request: Request, resume: Option<Position>, told: Option<Wait> },
+    Following,
+}
+
+/// What the player has to show just now.
+pub(super) struct Showing<'a> {
+    /// The last knock that this includes all before, unless it is stale.
+    pub fresh: u32,
+    pub stale: Option<Staleness>,
+    pub position: Position,
+    /// `None` for a member's glimpse, which no events follow.
+    pub mirror: Option<&'a Mirror>,
+    pub scene: &'a dyn Fn() -> Scene,
+}
+
+impl Viewers {
+    pub fn subscribe(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        asked: u32,
+        resume: Option<Position>,
+        mut seen: Vec<Position>,
+    ) {
+        seen.truncate(MAX_SEEN);
+        seen.extend(resume);
+        let feed = Feed::Wanting { request: Request { asked, since: now }, resume, told: None };
+        self.subscribers.insert(client, Subscriber { seen, feed, showing: resume.map(|resume| (resume.cell, false)) });
+    }
+
+    pub fn look(&mut self, net: &mut Net, client: ClientId, tag: Tag, asked: u32) {
+        if self.looks.len() < MAX_LOOKS {
+            self.looks.push((client, tag, Request { asked, since: net.now }));
+        } else {
+            reply(
+                net,
+                client,
+                Reply::Error { tag: Some(tag), message: "too many looks are waiting; try again".into() },
+            );
+        }
+    }
+
+    pub fn forget(&mut self, client: ClientId) {
+        self.subscribers.remove(&client);
+        self.looks.retain(|&(asker, ..)| asker != client);
+    }
+
+    pub fn pass_on(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, tick: Tick, events: &Arc<[Committed]>) {
+        events.last().inspect(|last| self.note_seen(Position { cell, version: last.version }));
+        for (&client, _) in self.subscribers.iter().filter(|(_, subscriber)| matches!(subscriber.feed, Feed::Following))
+        {
+            reply(net, client, Reply::Events { cell, epoch, tick, events: events.clone() });
+        }
+    }
+
+    /// No more events follow what the subscribers have. They are still in that cell unless they `departed`.
+    pub fn interrupt(&mut self, now: Time, departed: bool) {
+        for subscriber in self.subscribers.values_mut() {
+            if matches!(subscriber.feed, Feed::Following) {
+                subscriber.feed = Feed::Wanting { request: Request { asked: 0, since: now }, resume: None, told: None };
+            }
+            subscriber.showing.take_if(|_| departed);
+        }
+    }
+
+    /// The earliest knock that somebody waits for.
+    pub fn earliest_asked(&self) -> Option<u32> {
+        let wanting = self.subscribers.values().filter_map(|subscriber| match subscriber.feed {
+            Feed::Wanting { request, .. } => Some(request),
+            Feed::Following => None,
+        });
+        wanting
+            .chain(self.looks.iter().map(|&(.., request)| request))
+            .map(|request| request.asked)
+            .filter(|&asked| asked > 0)
+            .min()
+    }
+
+    /// Whether somebody has waited so long that a stale view would do.
+    pub fn would_settle(&self, now: Time) -> bool {
+        let unshown = self.subscribers.values().filter_map(|subscriber| match subscriber.feed {
+            Feed::Wanting { request, .. } if subscriber.showing.is_none() => Some(request),
+            _ => None,
+        });
+        unshown
+            .chain(self.looks.iter().map(|&(.., request)| request))
+            .any(|request| now >= request.since + GIVE_WARNING)
+    }
+
+    fn note_seen(&mut self, Position { cell, version }: Position) {
+        if self.seen.len() >= MAX_SEEN && !self.seen.contains_key(&cell) {
+            self.seen.pop_first();
+        }
+        let seen = self.seen.entry(cell).or_default();
+        *seen = version.max(*seen);
+    }
+
+    /// Serves whoever can be served, and returns when to be called again. `lapse` is why a view would be stale.
+    pub fn serve(&mut self, net: &mut Net, showing: Option<Showing>, wait: Wait, lapse: Staleness) -> Time {
+        let now = net.now;
+        let showing =
+            showing.filter(|it| self.seen.get(&it.position.cell).is_none_or(|&seen| it.position.version >= seen));
+        // `Some(stale)` if the request can be met.
+        let verdict = |request: Request| {
+            let showing = showing.as_ref()?;
+            let current = showing.stale.is_none() && showing.fresh >= request.asked;
+            let given_up =
+                now >= request.since + SETTLE_FOR_STALE || showing.stale.is_some() && showing.mirror.is_some();
+            (current || given_up).then_some((showing, showing.stale.or(Some(lapse)).filter(|_| !current)))
+        };
+        let mut wake = Time::NEVER;
+        let mut await_next = |request: Request| {
+            let steps = [EXPLAIN, GIVE_WARNING, SETTLE_FOR_STALE, LOOK_DEADLINE].map(|step| request.since + step);
+            wake = steps.into_iter().filter(|&time| time > now).fold(wake, Time::min);
+        };
+        let mut shown = None;
+        let mut show = |net: &mut Net, showing: &Showing, stale: Option<Staleness>| {
+            shown = Some(showing.position);
+            stale.inspect(|_| net.rare(showing.position.cell, Rare::StaleViewServed));
+            Box::new(Scene { stale, ..(showing.scene)() })
+        };
+
+        self.looks.retain(|&(client, tag, request)| {
+            let answer = match verdict(request) {
+                Some((showing, stale)) => Reply::Look { tag, scene: show(net, showing, stale) },
+                None if now >= request.since + LOOK_DEADLINE => {
+                    Reply::Error { tag: Some(tag), message: wait.to_string() }
+                }
+                None => {
+                    await_next(request);
+                    return true;
+                }
+            };
+            reply(net, client, answer);
+            false
+        });
+
+        for (&client, subscriber) in &mut self.subscribers {
+            let Feed::Wanting { request, resume, told } = &mut subscriber.feed else {
+                let why = showing.as_ref().and_then(|showing| showing.stale);
+                subscriber.mark(net, client, why);
+                continue;
+            };
+            let request = *request;
+            let behind = |it: &Showing| {
+                subscriber.seen.iter().any(|seen| seen.cell == it.position.cell && seen.version > it.position.version)
+            };
+            match verdict(request)
+                .filter(|(showing, stale)| !behind(showing) && (stale.is_none() || subscriber.showing.is_none()))
+            {
+                Some((showing, stale)) => {
+                    let cell = showing.position.cell;
+                    let resume = resume.take().filter(|resume| resume.cell == cell && stale.is_none());
+                    match resume
+                        .zip(showing.mirror)
+                        .and_then(|(from, mirror)| Some((from.version, mirror, mirror.since(from.version)?)))
+                    {
+                        Some((version, mirror, missed)) => {
+                            reply(net, client, Reply::Resumed { cell, version });
+                            for recent in missed {
+                                reply(
+                                    net,
+                                    client,
+                                    Reply::Events {
+                                        cell,
+                                        epoch: mirror.epoch,
+                                        tick: recent.tick,
+                                        events: recent.events_after(version),
+                                    },
+                                );
+                            }
+                        }
+                        None => {
+                            let scene = show(net, showing, stale);
+                            reply(net, client, Reply::View { scene });
+                        }
+                    }
+                    subscriber.showing = Some((cell, stale.is_some()));
+                    // After a stale view it still waits for a current one.
+                    if stale.is_none() {
+                        subscriber.feed = Feed::Following;
+                    }
+                }
+                None => {
+                    await_next(request);
+                    if subscriber.showing.is_none() && *told != Some(wait) && now >= request.since + EXPLAIN {
+                        *told = Some(wait);
+                        reply(net, client, Reply::Waiting { why: wait });
+                    } else if now >= request.since + GIVE_WARNING {
+                        subscriber.mark(net, client, Some(lapse));
+                    }
+                }
+            }
+        }
+        shown.inspect(|&position| self.note_seen(position));
+        wake
+    }
+}
+
+impl Subscriber {
+    fn mark(&mut self, net: &mut Net, client: ClientId, why: Option<Staleness>) {
+        if let Some((cell, marked)) = self.showing.as_mut().filter(|(_, marked)| *marked != why.is_some()) {
+            *marked = why.is_some();
+            reply(net, client, Reply::Stale { cell: *cell, why });
+        }
+    }
+}
+
+fn reply(net: &mut Net, client: ClientId, reply: Reply) {
+    net.effects.push(Effect::Reply(client, reply));
+}

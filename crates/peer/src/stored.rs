@@ -1,0 +1,50 @@
+//! Reading a peer's records from outside, without taking the peer's word for anything.
+
+use group::Roster;
+use group::records::{ROSTER, Stored, read_roster};
+use wire::{Bytes, CellId, ChunkRef, Index, MemberId, PeerId, Planted, World};
+
+use crate::Key;
+use crate::cell::{Applied, State};
+use crate::env::PEER_SHELF;
+
+/// A cell's group, as one replica last saw it committed. The one with the highest index is the truth.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Group {
+    pub cell: CellId,
+    pub index: Index,
+    pub voters: Vec<(MemberId, PeerId)>,
+    pub learners: Vec<(MemberId, PeerId)>,
+}
+
+/// The record that is put whenever a replica learns of a change to its group, and erased with the replica.
+pub fn group_key(cell: CellId) -> Key {
+    Key { shelf: cell.0, slot: ROSTER }
+}
+
+/// Reads a record, if it is a [`group_key`]'s: whose replica this is, and its group.
+pub fn group(key: Key, value: &[u8]) -> Option<(MemberId, Group)> {
+    let (me, roster) = roster(key, value)?;
+    let members = |voter| roster.members.iter().filter(|m| m.voter == voter).map(|m| (m.id, m.contact.id)).collect();
+    Some((me, Group { cell: CellId(key.shelf), index: roster.index, voters: members(true), learners: members(false) }))
+}
+
+pub(crate) fn roster(key: Key, value: &[u8]) -> Option<(MemberId, Roster)> {
+    (key.slot == ROSTER && key.shelf != PEER_SHELF).then(|| read_roster(value))?
+}
+
+/// The chunks that a replica needs, given the records on its shelf.
+pub fn chunks(shelf: &[(Key, Bytes)]) -> Option<Vec<ChunkRef>> {
+    Some(read(shelf)?.image.checkpoint.chunks.to_vec())
+}
+
+/// A replica's contents, as far as it knows its log to be committed, and how far that is.
+pub fn audit(world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, api::Audit)> {
+    let image = read(shelf)?.image;
+    let state = State::replay(world, Planted::default(), &image.checkpoint, image.history(), &mut Applied::default())?;
+    Some((image.committed, state.audit()))
+}
+
+fn read(shelf: &[(Key, Bytes)]) -> Option<Stored> {
+    Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)))
+}
