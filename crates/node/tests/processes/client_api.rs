@@ -1,0 +1,110 @@
+//! The client API, attacked and misused.
+
+use api::{Outcome, Reply, Request};
+use client::{Action, Address, Connection};
+use futures_util::future::join_all;
+use futures_util::{SinkExt, StreamExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::Message;
+use wire::ActionId;
+
+use crate::world::{World, fresh, within};
+
+async fn get(address: &Address, path: &str, headers: &str) -> BufReader<TcpStream> {
+    let mut stream = TcpStream::connect(address.http).await.unwrap();
+    stream.write_all(format!("GET {path} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
+    BufReader::new(stream)
+}
+
+#[tokio::test]
+async fn only_the_token_from_the_peers_own_origin_opens_the_socket() {
+    let world = World::of(1).await;
+    let address = Address::in_folder(&world.folder(0)).unwrap();
+    let (host, token) = (address.http.to_string(), address.token.as_str());
+    let own = format!("Host: {host}");
+    let attempts = [
+        (token, own.clone(), "101"),
+        (token, format!("{own}\r\nOrigin: http://{host}"), "101"),
+        (token, "Host: localhost:1\r\nOrigin: http://localhost:1".into(), "101"),
+        ("", own.clone(), "401"),
+        (&token[1..], own.clone(), "401"),
+        (token, format!("{own}\r\nOrigin: http://example.com"), "403"),
+        (token, format!("{own}\r\nOrigin: http://localhost:1"), "403"),
+        (token, format!("{own}\r\nOrigin: null"), "403"),
+        (token, "Host: example.com\r\nOrigin: http://example.com".into(), "403"),
+        (token, "Host: 127.0.0.1.example.com".into(), "403"),
+    ];
+    for (token, headers, expected) in attempts {
+        let upgrade =
+            "Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: a2V5";
+        let response = get(&address, &format!("/api?token={token}"), &format!("{headers}\r\n{upgrade}")).await;
+        let status = response.lines().next_line().await.unwrap().unwrap();
+        assert_eq!(status.split(' ').nth(1), Some(expected), "{token} {headers}");
+    }
+}
+
+#[tokio::test]
+async fn health_and_metrics_need_no_token() {
+    let world = World::of(1).await;
+    let address = Address::in_folder(&world.folder(0)).unwrap();
+    for (path, expected) in [("/healthz", "\r\n\r\nok\n"), ("/metrics", "\ndriftmoor_cells_hosted ")] {
+        let mut response = String::new();
+        let mut stream = get(&address, path, "Host: localhost\r\nConnection: close").await;
+        within(path, stream.read_to_string(&mut response)).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 200") && response.contains(expected), "{response}");
+    }
+}
+
+#[tokio::test]
+async fn a_malformed_message_is_answered_and_a_huge_one_ends_only_its_own_connection() {
+    let world = World::of(1).await;
+    let address = Address::in_folder(&world.folder(0)).unwrap();
+    let stream = TcpStream::connect(address.http).await.unwrap();
+    let (mut socket, _) = tokio_tungstenite::client_async(address.to_string(), stream).await.unwrap();
+    assert!(socket.next().await.unwrap().unwrap().to_text().unwrap().contains(r#""type":"hello""#));
+
+    let texts = ["", "{", "[]", r#"{"type":"dance"}"#, r#"{"type":"act","id":-1}"#, &"[".repeat(100_000)];
+    for message in texts.into_iter().map(Message::text).chain([Message::binary(vec![0xff])]) {
+        socket.send(message).await.unwrap();
+        let reply = within("an error", socket.next()).await.unwrap().unwrap();
+        assert!(matches!(serde_json::from_str(reply.to_text().unwrap()), Ok(Reply::Error { tag: None, .. })));
+    }
+    let _ = socket.send(Message::text(" ".repeat(1 << 20))).await;
+    assert!(!matches!(within("the end", socket.next()).await, Some(Ok(Message::Text(_)))));
+    fresh(world.client(0)).await;
+}
+
+#[tokio::test]
+async fn a_retry_applies_once_even_after_the_peer_has_crashed() {
+    let mut world = World::of(1).await;
+    let address = Address::in_folder(&world.folder(0)).unwrap();
+    let gather = async |retry| {
+        let mut connection = Connection::open(&address).await.unwrap();
+        let action = Action::Gather { node: None };
+        connection.requests.send(&Request::Act { id: ActionId(1), action, retry }).await.unwrap();
+        within("an outcome", connection.replies.recv()).await.unwrap()
+    };
+    let first = gather(false).await;
+    assert!(matches!(first, Reply::Outcome { outcome: Outcome::Saved { .. }, .. }), "{first:?}");
+    assert_eq!(gather(true).await, first);
+
+    world.kill(&[0]).await;
+    world.start(0, &["run"]);
+    fresh(world.client(0)).await;
+    assert_eq!(gather(true).await, first);
+    assert_eq!(fresh(world.client(0)).await.satchel.items.len(), 1);
+}
+
+#[tokio::test]
+async fn clients_of_one_player_act_side_by_side_and_a_subscription_agrees_with_a_look() {
+    let world = World::of(2).await;
+    let said = join_all((0..12).map(async |line| world.cli(1, &["act", "say", &line.to_string()]).await)).await;
+    assert!(said.iter().all(|ran| ran.code == 0), "{said:?}");
+    assert_eq!(world.cli(1, &["act", "gather"]).await.code, 0);
+
+    let look = fresh(world.client(1)).await;
+    assert_eq!(look.view.chat.len(), said.len());
+    let watched = within("the events", world.client(1).until(|scene| scene.version >= look.version)).await;
+    assert_eq!((watched.view, watched.satchel), (look.view, look.satchel));
+}

@@ -1,0 +1,141 @@
+//! What the commands print, how they exit, and how they fail.
+
+use std::net::{TcpListener, UdpSocket};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use wire::{CellId, Contact, Invite, PeerId};
+
+use crate::world::{Ran, World, eventually, fresh, within};
+
+const LOOPBACK: [&str; 2] = ["--listen", "127.0.0.1:0"];
+
+#[track_caller]
+fn assert_fails(ran: Ran, code: i32, saying: &str) {
+    assert!(ran.code == code && ran.err.contains(saying) && ran.out.is_empty(), "{ran:?}");
+}
+
+/// An invite to a world whose one peer, at this socket, never answers.
+fn invite_to_nowhere(socket: &UdpSocket) -> String {
+    let inviter = Contact { id: PeerId([7; 32]), addr: socket.local_addr().unwrap() };
+    let world = wire::World::new([1; 32], 2, 100);
+    Invite { world, inviter: inviter.id, cell: CellId(0), contacts: vec![inviter] }.to_string()
+}
+
+#[tokio::test]
+async fn a_bad_invite_is_explained_and_leaves_no_folder() {
+    let world = World::empty();
+    let invite = invite_to_nowhere(&UdpSocket::bind("127.0.0.1:0").unwrap());
+    assert_fails(world.cli(0, &["join", "hello"]).await, 1, "not an invite");
+    assert_fails(world.cli(0, &["join", &invite[..invite.len() - 8]]).await, 1, "cut short");
+    assert!(!world.folder(0).exists());
+}
+
+#[tokio::test]
+async fn an_invite_whose_peers_do_not_answer_is_reported() {
+    let (world, silent) = (World::empty(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let _peer = world.spawn(0, &["join", &invite_to_nowhere(&silent), LOOPBACK[0], LOOPBACK[1]]);
+    eventually("a warning", async || world.log(0).find("none of the peers in the invite answers")).await;
+}
+
+#[tokio::test]
+async fn a_taken_port_is_explained_and_founds_nothing() {
+    let world = World::empty();
+    let (udp, tcp) = (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let [udp, tcp] = [udp.local_addr(), tcp.local_addr()].map(|addr| addr.unwrap().to_string());
+    assert_fails(world.cli(0, &["new", "--listen", &udp]).await, 1, "another port with --listen");
+    assert_fails(world.cli(0, &["new", LOOPBACK[0], LOOPBACK[1], "--http", &tcp]).await, 1, "another port with --http");
+    assert_fails(world.cli(0, &["new", "--http", "0.0.0.0:0"]).await, 2, "loopback");
+    assert_fails(world.cli(0, &["run"]).await, 1, "holds no world");
+}
+
+#[tokio::test]
+async fn commands_without_a_peer_say_how_to_start_one() {
+    let world = World::empty();
+    for command in ["status", "look", "invite"] {
+        assert_fails(world.cli(0, &[command]).await, 1, "driftmoor new");
+    }
+    assert_fails(world.cli(0, &["act", "gather"]).await, 3, "nothing was done");
+}
+
+#[tokio::test]
+async fn a_folder_in_use_or_of_another_world_is_refused_and_loses_nothing() {
+    let mut world = World::of(1).await;
+    assert_eq!(world.cli(0, &["act", "say", "still", "here"]).await.code, 0);
+    let (addr, own_invite) = (world.client(0).status().await.unwrap().addr, world.cli(0, &["invite"]).await.out);
+    assert_fails(world.cli(0, &["run"]).await, 1, "in use by another peer");
+
+    for command in [&["run"][..], &["join", &own_invite]] {
+        assert!(world.stop(0, Signal::TERM).await.success());
+        let other_invite = invite_to_nowhere(&UdpSocket::bind("127.0.0.1:0").unwrap());
+        assert_fails(world.cli(0, &["join", &other_invite]).await, 1, "belongs to another world");
+        assert_fails(world.cli(0, &["new"]).await, 1, "already holds a world");
+        assert_fails(world.cli(0, &["look"]).await, 1, "driftmoor run");
+
+        world.start(0, command);
+        assert_eq!(fresh(world.client(0)).await.view.chat[0].text, "still here");
+        assert_eq!(world.client(0).status().await.unwrap().addr, addr);
+    }
+}
+
+#[tokio::test]
+async fn invite_status_and_look_print_what_scripts_rely_on() {
+    let world = World::of(2).await;
+    let me = Value::from(world.client(1).player().to_string());
+    let invite = world.cli(1, &["invite"]).await.out;
+    assert_eq!(invite, format!("{}\n", invite.parse::<Invite>().unwrap()));
+    let status: Value = serde_json::from_str(&world.cli(1, &["status", "--json"]).await.out).unwrap();
+    assert_eq!(status["peer"], me);
+
+    assert_eq!(world.cli(1, &["act", "gather"]).await.code, 0);
+    assert_eq!(world.cli(0, &["act", "say", "hello"]).await.code, 0);
+    let scene = world.settled(0).await;
+    let look = world.look(1).await.unwrap();
+    assert_eq!((&look["cell"], &look["stale"]), (&scene.cell.0.into(), &false.into()));
+    assert!(look["epoch"].is_u64() && look["version"].is_u64() && look["inventory"][0]["id"].is_string());
+    assert!([&me, &look["coordinator"]].iter().all(|peer| look["voters"].as_array().unwrap().contains(peer)));
+    assert_eq!(look["chat"], serde_json::json!([{ "name": "P0", "text": "hello" }]));
+    assert!(world.cli(1, &["look"]).await.out.contains("P0: hello"));
+    assert!(world.cli(1, &["status"]).await.out.contains(me.as_str().unwrap()));
+}
+
+#[tokio::test]
+async fn every_action_can_be_done_from_the_command_line() {
+    let world = World::of(2).await;
+    let act = async |peer, words: &str, code| {
+        let ran = world.cli(peer, &["act"].into_iter().chain(words.split(' ')).collect::<Vec<_>>()).await;
+        assert_eq!(ran.code, code, "{words}: {ran:?}");
+    };
+    let (client, start) = (world.client(0), fresh(world.client(0)).await);
+    let driftwood = start.view.nodes.iter().position(|node| node.kind.to_string() == "driftwood").unwrap();
+
+    act(0, "craft plank", 1).await;
+    act(0, "craft unobtainium", 2).await;
+    act(0, "dance", 2).await;
+    act(0, "say \x1b[2J", 1).await;
+    for _ in 0..4 {
+        act(0, &format!("gather {driftwood}"), 0).await;
+    }
+    act(0, "craft plank", 0).await;
+    within("a plank", client.until(|scene| scene.satchel.count("plank".parse().unwrap()) == 1)).await;
+    for words in ["walk 100 100", "build chest mine", "drop driftwood", "pick-up driftwood", "write dear diary"] {
+        act(0, words, 0).await;
+    }
+    let chest = fresh(client).await.view.chests().next().unwrap().id.0;
+    act(0, &format!("put {chest} driftwood"), 0).await;
+    act(1, &format!("take {chest} driftwood"), 0).await;
+    act(0, &format!("take {chest} driftwood"), 1).await;
+    for words in ["offer --give driftwood", "cancel", "offer --give driftwood --to P0"] {
+        act(1, words, 0).await;
+    }
+    let scene = fresh(client).await;
+    let offer = scene.view.figures().find_map(|(slot, _)| scene.view.offer(slot, scene.tick)).unwrap().id.0;
+    act(0, &format!("accept {offer}"), 0).await;
+    act(0, &format!("paint {}/Cargo.toml", env!("CARGO_MANIFEST_DIR")), 0).await;
+
+    for (words, cell) in [("sail 77", 77), ("cross east", 78)] {
+        act(0, words, 0).await;
+        let arrived = within("the next cell", client.until(|scene| scene.cell == CellId(cell))).await;
+        assert_eq!(arrived.satchel.items.len(), 1);
+    }
+}

@@ -1,0 +1,7 @@
+//! Real `driftmoor` processes, with real sockets and disks. A test that fails keeps its folders and logs, and says where.
+
+mod client_api;
+mod command_line;
+mod scribe;
+mod survival;
+mod world;

@@ -1,0 +1,215 @@
+//! A world of processes for one test.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use api::{Outcome, Scene};
+use client::{Action, Client};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
+use wire::PeerId;
+
+/// For anything that must happen in the end. It takes seconds, even on a loaded machine.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct World {
+    peers: Vec<Peer>,
+    root: TempDir,
+}
+
+struct Peer {
+    process: Option<Child>,
+    client: Client,
+}
+
+/// What a command that has ended printed.
+#[derive(Debug)]
+pub struct Ran {
+    pub code: i32,
+    pub out: String,
+    pub err: String,
+}
+
+impl World {
+    pub fn empty() -> Self {
+        Self { peers: Vec::new(), root: TempDir::with_prefix("driftmoor-").unwrap() }
+    }
+
+    /// A founder and its guests, all in play in one cell.
+    pub async fn of(size: usize) -> Self {
+        let mut world = Self::empty();
+        world.add(&["new"]).await;
+        for _ in 1..size {
+            world.join(0).await;
+        }
+        world
+    }
+
+    pub async fn join(&mut self, inviter: usize) -> usize {
+        let invite = eventually("an invite", async || self.client(inviter).invite().await.ok()).await;
+        self.add(&["join", &invite]).await
+    }
+
+    async fn add(&mut self, command: &[&str]) -> usize {
+        let peer = self.peers.len();
+        let (addr, name) = (format!("{}:0", self.ip(peer)), format!("P{peer}"));
+        let process =
+            Some(self.spawn(peer, &[command, &["--listen", &addr, "--http", &addr, "--name", &name]].concat()));
+        let client = eventually("a peer to start", async || Client::in_folder(self.folder(peer)).await.ok()).await;
+        within(&format!("peer {peer} to be in play"), client.scene()).await;
+        self.peers.push(Peer { process, client });
+        peer
+    }
+
+    /// Where there are many loopback addresses each peer has its own, so nobody takes its ports while it is down.
+    fn ip(&self, peer: usize) -> Ipv4Addr {
+        let [a, b, ..] = wire::Hash::of(self.root.path().as_os_str().as_encoded_bytes()).0;
+        if cfg!(target_os = "linux") { Ipv4Addr::new(127, a | 128, b, peer as u8 + 1) } else { Ipv4Addr::LOCALHOST }
+    }
+
+    pub fn folder(&self, peer: usize) -> PathBuf {
+        self.root.path().join(peer.to_string())
+    }
+
+    pub fn log(&self, peer: usize) -> String {
+        fs::read_to_string(self.folder(peer).with_extension("log")).unwrap_or_default()
+    }
+
+    /// It reconnects by itself when its peer restarts.
+    pub fn client(&self, peer: usize) -> &Client {
+        &self.peers[peer].client
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.peers.len()).filter(|peer| self.peers[*peer].process.is_some()).collect()
+    }
+
+    pub fn number_of(&self, id: PeerId) -> usize {
+        self.peers.iter().position(|peer| peer.client.player() == id).unwrap()
+    }
+
+    fn command(&self, peer: usize, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_driftmoor"));
+        command.arg(arguments[0]).arg("--dir").arg(self.folder(peer)).args(&arguments[1..]);
+        command.env("DRIFTMOOR_MARKS", self.root.path().join("marks")).stdin(Stdio::null()).kill_on_drop(true);
+        command
+    }
+
+    pub fn spawn(&self, peer: usize, arguments: &[&str]) -> Child {
+        let log = File::options().create(true).append(true).open(self.folder(peer).with_extension("log")).unwrap();
+        self.command(peer, arguments).args(["--log-format", "json"]).stdout(Stdio::null()).stderr(log).spawn().unwrap()
+    }
+
+    /// Runs a command on a peer's folder to its end.
+    pub async fn cli(&self, peer: usize, arguments: &[&str]) -> Ran {
+        let output = within(&arguments.join(" "), self.command(peer, arguments).output()).await.unwrap();
+        let [out, err] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert!(!err.contains("panicked"), "{err}");
+        Ran { code: output.status.code().unwrap(), out, err }
+    }
+
+    /// `driftmoor look --json`, if it has an answer.
+    pub async fn look(&self, peer: usize) -> Option<Value> {
+        serde_json::from_str(&self.cli(peer, &["look", "--json"]).await.out).ok()
+    }
+
+    /// SIGKILL, for all at once.
+    pub async fn kill(&mut self, victims: &[usize]) {
+        let mut processes: Vec<_> = victims.iter().map(|peer| self.peers[*peer].process.take().unwrap()).collect();
+        processes.iter_mut().for_each(|process| process.start_kill().unwrap());
+        for (peer, mut process) in victims.iter().zip(processes) {
+            assert_eq!(process.wait().await.unwrap().code(), None, "peer {peer} had already ended");
+        }
+    }
+
+    pub async fn stop(&mut self, peer: usize, signal: Signal) -> ExitStatus {
+        let mut process = self.peers[peer].process.take().unwrap();
+        kill_process(Pid::from_raw(process.id().unwrap() as i32).unwrap(), signal).unwrap();
+        within("a peer to leave", process.wait()).await.unwrap()
+    }
+
+    pub fn start(&mut self, peer: usize, command: &[&str]) {
+        self.peers[peer].process = Some(self.spawn(peer, command));
+    }
+
+    /// What a reboot of every machine does to all that is not in a data folder.
+    pub fn forget_marks(&self) {
+        fs::remove_dir_all(self.root.path().join("marks")).unwrap();
+    }
+
+    /// The scene of `player`, once its cell has a whole group and no running peer has a group that is changing.
+    pub async fn settled(&self, player: usize) -> Scene {
+        let whole = self.running().len().min(9);
+        let alive: BTreeSet<_> = self.running().into_iter().map(|peer| self.client(peer).player()).collect();
+        eventually("every group to be whole", async || {
+            let before = fresh(self.client(player)).await;
+            for peer in self.running() {
+                let status = self.client(peer).status().await.ok()?;
+                let steady = |cell: &api::Hosted| {
+                    cell.learners.is_empty()
+                        && cell.voters.len() == whole
+                        && cell.voters.iter().all(|v| alive.contains(v))
+                };
+                (status.copying.is_empty() && status.hosted.iter().all(steady)).then_some(())?;
+            }
+            let after = fresh(self.client(player)).await;
+            (after.voters.len() == whole && (before.epoch, before.voters) == (after.epoch, after.voters.clone()))
+                .then_some(after)
+        })
+        .await
+    }
+}
+
+impl Drop for World {
+    fn drop(&mut self) {
+        let logs = (0..=self.peers.len()).map(|peer| self.log(peer));
+        let panicked = logs.into_iter().find(|log| log.contains("panicked"));
+        if let Some(log) = &panicked {
+            eprintln!("a peer panicked: {}", &log[log.find("panicked").unwrap()..]);
+        }
+        if std::thread::panicking() || panicked.is_some() {
+            eprintln!("the peers' folders and logs are kept in {}", self.root.path().display());
+            self.root.disable_cleanup(true);
+        }
+        assert!(std::thread::panicking() || panicked.is_none());
+    }
+}
+
+pub async fn within<T>(what: &str, future: impl Future<Output = T>) -> T {
+    timeout(PATIENCE, future).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"))
+}
+
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    within(what, async {
+        loop {
+            match attempt().await {
+                Some(found) => return found,
+                None => sleep(Duration::from_millis(50)).await,
+            }
+        }
+    })
+    .await
+}
+
+/// A scene that shows everything saved so far.
+pub async fn fresh(client: &Client) -> Scene {
+    eventually("a look that is not stale", async || client.look().await.ok().filter(|scene| scene.stale.is_none()))
+        .await
+}
+
+/// Does something legal, as often as it is refused.
+pub async fn save(client: &Client, action: Action) {
+    eventually(&format!("{action:?} to be saved"), async || match client.act_within(PATIENCE, action.clone()).await {
+        Outcome::Saved { .. } => Some(()),
+        Outcome::Refused { .. } => None,
+        outcome => panic!("{action:?} ended as {outcome:?}"),
+    })
+    .await;
+}
