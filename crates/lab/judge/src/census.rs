@@ -6,10 +6,11 @@ use std::time::Duration;
 use api::{Audit, Position};
 use rayon::prelude::*;
 use rules::{ItemId, Place};
+use serde::{Deserialize, Serialize};
 use wire::{CellId, Map, Set};
 
 use crate::at::{At, Who};
-use crate::player::{Player, Players};
+use crate::player::{Luggage, Player, Players, Trace};
 use crate::tally::Tally;
 use crate::violation::{Kind, Violation};
 
@@ -17,12 +18,36 @@ use crate::violation::{Kind, Violation};
 pub(crate) const QUIET: Duration = Duration::from_secs(2);
 
 /// What the census needs of one cell's audit.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Holdings {
-    at: At,
-    position: Position,
-    avatars: Vec<(Who, Vec<ItemId>)>,
+    pub at: At,
+    pub position: Position,
+    avatars: Vec<Resident>,
     items: Vec<ItemId>,
     outbound: Vec<(Who, CellId)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Resident {
+    who: Who,
+    luggage: Luggage,
+    /// Too much to send to another machine.
+    #[serde(skip)]
+    items: Vec<ItemId>,
+}
+
+/// What a player knows of its own avatar at the end.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    who: Who,
+    last_acted: At,
+    trace: Option<Trace>,
+}
+
+impl Claim {
+    pub fn of(player: &Player) -> Self {
+        Self { who: player.who, last_acted: player.last_acted(), trace: player.trace() }
+    }
 }
 
 impl Holdings {
@@ -36,10 +61,26 @@ impl Holdings {
         Self {
             at,
             position: Position { cell: audit.cell, version: audit.version },
-            avatars: avatars.into_iter().collect(),
+            avatars: avatars
+                .into_iter()
+                .map(|(who, items)| Resident { who, luggage: Luggage::of(&items), items })
+                .collect(),
             items: audit.ledger.items.iter().map(|(item, _)| item.id).collect(),
             outbound: audit.outbound.iter().map(|transfer| (transfer.player.into(), transfer.to)).collect(),
         }
+    }
+
+    /// Shows the avatars here to those of their players who are on this machine, for each to explain in full.
+    pub fn show(&self, players: &mut Players) {
+        for Resident { who, items, .. } in &self.avatars {
+            if let Some(player) = players.get_mut(*who).filter(|p| p.has_run() && p.last_acted() + QUIET <= self.at) {
+                player.audited(self.at, self.position, items.clone());
+            }
+        }
+    }
+
+    pub fn keep_items(&mut self, wanted: impl FnMut(&ItemId) -> bool) {
+        self.items.retain(wanted);
     }
 
     fn cell(&self) -> CellId {
@@ -50,7 +91,7 @@ impl Holdings {
 /// Where the audits have one avatar.
 #[derive(Default)]
 struct Whereabouts<'a> {
-    held: Vec<(&'a Holdings, &'a [ItemId])>,
+    held: Vec<(&'a Holdings, Luggage)>,
     sent: Vec<(&'a Holdings, CellId)>,
 }
 
@@ -75,26 +116,28 @@ impl<'a> Census<'a> {
         self.audited.len()
     }
 
-    pub fn take(&self, players: &mut Players, tally: &mut Tally) {
+    pub fn take(&self, claims: impl Iterator<Item = Claim>, tally: &mut Tally) {
         let Some(began) = self.audits.iter().map(|audit| audit.at).min() else { return };
         let mut everybody: Map<Who, Whereabouts> = Map::default();
         for &audit in &self.audits {
-            audit.avatars.iter().for_each(|(who, items)| everybody.entry(*who).or_default().held.push((audit, items)));
+            for Resident { who, luggage, .. } in &audit.avatars {
+                everybody.entry(*who).or_default().held.push((audit, *luggage));
+            }
             audit.outbound.iter().for_each(|(who, to)| everybody.entry(*who).or_default().sent.push((audit, *to)));
         }
-        let mut moving = false;
-        for player in players.iter_mut() {
-            let found = everybody.remove(&player.who).unwrap_or_default();
-            if player.has_acted_since(began - QUIET) {
-                moving = true;
-            } else {
-                self.check_places(player.who, &found, tally);
-                self.check_player(player, &found, began, tally);
+        let mut still = true;
+        for Claim { who, last_acted, trace } in claims {
+            let found = everybody.remove(&who).unwrap_or_default();
+            if last_acted + QUIET > began {
+                still = false;
+                continue;
             }
+            self.check_places(who, &found, tally);
+            trace.into_iter().for_each(|trace| self.check_trace(who, trace, &found, began, tally));
         }
-        // The rest play on other machines.
+        // Nobody speaks for the rest: their machines were lost.
         everybody.iter().for_each(|(who, found)| self.check_places(*who, found, tally));
-        if !moving {
+        if still {
             self.check_items(tally);
         }
     }
@@ -113,18 +156,26 @@ impl<'a> Census<'a> {
         }
     }
 
-    fn check_player(&self, player: &mut Player, found: &Whereabouts, at: At, tally: &mut Tally) {
-        if let [(audit, items)] = found.held[..] {
-            return player.audited(audit.at, audit.position, items.to_vec());
-        }
-        let Some(trace) = player.trace().filter(|_| found.held.len() + found.sent.len() == 0) else { return };
+    fn check_trace(&self, who: Who, trace: Trace, found: &Whereabouts, at: At, tally: &mut Tally) {
         let searched = trace.source.into_iter().chain([trace.cell]).all(|cell| self.audited.contains(&cell));
-        if searched && (self.complete || !trace.anywhere) {
-            let violation = Violation::new(Kind::Vanished, trace.cell, "an avatar is nowhere")
-                .given(trace.at, format!("{} was in, or had departed for, this cell", player.who))
-                .given(at, "no audit has it, in a cell or on the way");
-            tally.violated(violation);
-        }
+        let (kind, what, fact) = match (&found.held[..], trace.luggage) {
+            ([], _) if found.sent.is_empty() && searched && (self.complete || !trace.anywhere) => {
+                (Kind::Vanished, "an avatar is nowhere", "no audit has it, in a cell or on the way".to_owned())
+            }
+            ([(audit, _)], _) if audit.cell() != trace.cell && !trace.anywhere => (
+                Kind::Duplicated,
+                "an avatar is in a cell that it did not go to",
+                format!("cell {} has it", audit.cell()),
+            ),
+            ([(_, has)], Some(had)) if *has != had => {
+                let kind = if has.count > had.count { Kind::Duplicated } else { Kind::Vanished };
+                let fact = format!("the audit has it with {} items, which are not its {}", has.count, had.count);
+                (kind, "an avatar's things changed while nothing happened to it", fact)
+            }
+            _ => return,
+        };
+        let last = format!("{who} was in, or had departed for, this cell");
+        tally.violated(Violation::new(kind, trace.cell, what).given(trace.at, last).given(at, fact));
     }
 
     fn check_items(&self, tally: &mut Tally) {

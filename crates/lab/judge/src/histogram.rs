@@ -41,6 +41,18 @@ impl Histogram {
         self.max = self.max.max(other.max);
     }
 
+    /// Makes each sample stand for `times` as many.
+    pub fn scale(&mut self, times: u64) {
+        self.buckets.values_mut().chain([&mut self.weight]).for_each(|weight| *weight *= times);
+    }
+
+    /// Gives up precision for size: a percentile may then be up to an eighth too high.
+    pub fn coarsen(&mut self) {
+        for (bucket, weight) in std::mem::take(&mut self.buckets) {
+            *self.buckets.entry(bucket.next_multiple_of(1 << (PRECISION - 3))).or_default() += weight;
+        }
+    }
+
     pub fn count(&self) -> u64 {
         (self.weight + WHOLE / 2) / WHOLE
     }

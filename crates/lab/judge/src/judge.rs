@@ -1,6 +1,6 @@
 //! The judge's round: facts in, through the hosts, the players and the cells, and back to the players.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use rules::Place;
@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, PeerId, Time};
 
 use crate::at::{At, Who};
-use crate::census::Census;
+use crate::cell;
+use crate::census::Claim;
 use crate::fact::{CutKind, Happening, Tape};
 use crate::hosts::{Hosts, Reach};
 use crate::player::{Excuse, Players};
@@ -16,10 +17,11 @@ use crate::post::{CellNews, Post, ToCell, shard_of};
 use crate::record::{Error, Reader, Writer};
 use crate::report::{Findings, Mark, Report};
 use crate::setup::{Machine, Setup};
+use crate::share::{Part, Sample};
 use crate::tally::Tally;
 use crate::violation::{Kind, Violation};
-use crate::{cell, player};
 
+const RECORDING: &str = "facts.zst";
 /// Shards are counted from the peers, never from the threads, so that no result depends on the machine.
 const PEERS_PER_SHARD: u32 = 256;
 const MAX_SHARDS: u32 = 96;
@@ -52,6 +54,8 @@ pub struct Judge {
     marks: Vec<Mark>,
     unreadable: Vec<(At, CellId)>,
     pages_read: u64,
+    /// What the other machines' judges need to hear, if there are any.
+    sample: Option<Sample>,
     recording: Option<Writer>,
     /// A failure to record, kept for the next call that can report it.
     failure: Option<Error>,
@@ -60,16 +64,17 @@ pub struct Judge {
 impl Judge {
     /// With a folder to `record` into, the run can be judged again by [`check`].
     pub fn new(setup: Setup, record: Option<&Path>) -> Result<Self, Error> {
-        let mut recording = record.map(Writer::create).transpose()?;
+        let mut recording = record.map(|dir| Writer::create(dir, RECORDING)).transpose()?;
         recording.as_mut().map_or(Ok(()), |recording| recording.write(&setup))?;
         let shards = (setup.peers / PEERS_PER_SHARD).clamp(1, MAX_SHARDS);
         let tally = || Tally::new(At(0) + setup.timed.start..At(0) + setup.timed.end);
-        let players = (0..shards).map(|_| player::Shard { players: Default::default(), tally: tally() });
+
         Ok(Self {
             now: At(0),
             happenings: Vec::new(),
-            hosts: Hosts::default(),
-            players: Players(players.collect()),
+            hosts: Hosts::new(setup.share.is_some()),
+            sample: setup.share.map(|share| Sample::new(share, setup.peers)),
+            players: Players::new(shards as usize, tally().timed),
             cells: (0..shards).map(|_| cell::Shard::new(tally())).collect(),
             tally: tally(),
             marks: Vec::new(),
@@ -103,13 +108,14 @@ impl Judge {
     }
 
     /// Ends the run. Whatever is still awaited counts as infinitely slow.
-    pub fn finish(mut self, now: Time, machine: Machine) -> Result<Report, Error> {
-        self.feed(now, Vec::new(), &|_, _| true)?;
-        if let Some(mut recording) = self.recording.take() {
-            recording.write(&Frame::End(now.into(), machine.clone()))?;
-            recording.close()?;
-        }
-        Ok(Report::new(self.conclude(now.into(), machine)))
+    pub fn finish(self, now: Time, machine: Machine) -> Result<Report, Error> {
+        Ok(self.end(now, machine)?.report())
+    }
+
+    /// Ends one machine's [`Share`](crate::Share) of a run, and writes what [`merge`](crate::merge) needs of it into
+    /// `dir`. Gives the file's path.
+    pub fn finish_part(self, now: Time, machine: Machine, dir: &Path) -> Result<PathBuf, Error> {
+        self.end(now, machine)?.write(dir)
     }
 
     /// The cell's voters, as the disks have them.
@@ -150,6 +156,15 @@ impl Judge {
         self.tally.violations.count()
     }
 
+    fn end(mut self, now: Time, machine: Machine) -> Result<Part, Error> {
+        self.feed(now, Vec::new(), &|_, _| true)?;
+        if let Some(mut recording) = self.recording.take() {
+            recording.write(&Frame::End(now.into(), machine.clone()))?;
+            recording.close()?;
+        }
+        Ok(self.conclude(now.into(), machine))
+    }
+
     fn watchers(&self, cell: CellId) -> impl Iterator<Item = Who> {
         self.cells[shard_of(cell.0.into(), self.cells.len())].watchers(cell).filter(|who| self.hosts.is_running(*who))
     }
@@ -180,6 +195,9 @@ impl Judge {
             work.map(|(shard, tapes)| shard.play(now, tapes, &self.hosts, shards)).unzip();
         self.hosts.suspect(suspects.into_iter().flatten());
         self.hosts.convict(now, &mut self.tally);
+        if let Some(sample) = &mut self.sample {
+            posts.iter_mut().flat_map(Post::letters).for_each(|letter| sample.overhear(letter));
+        }
         posts.push(news);
         self.judge_cells(now, posts);
     }
@@ -193,6 +211,7 @@ impl Judge {
             while let Some((at, happening)) = happenings.next_if(|(earlier, _)| *earlier <= at) {
                 self.happen(at, happening, news);
             }
+            self.sample.iter_mut().for_each(|sample| sample.record(at, peer, fact));
             self.hosts.record(at, peer, fact, reach, &mut self.tally);
         }
         happenings.for_each(|(at, happening)| self.happen(at, happening, news));
@@ -203,6 +222,7 @@ impl Judge {
     }
 
     fn happen(&mut self, at: At, happening: Happening, news: &mut Post<ToCell>) {
+        self.sample.iter_mut().for_each(|sample| sample.happen(at, &happening));
         self.hosts.happen(at, &happening, &mut self.tally);
         match happening {
             Happening::Seeded { group, ledger, .. } => {
@@ -214,7 +234,10 @@ impl Judge {
                 news.tell(group.cell, Who::default(), at, CellNews::Seeded(ledger.pages));
             }
             Happening::Mark { label, lasts } => self.marks.push(Mark { label, lasts: at..at + lasts }),
-            Happening::Crowd { cell, lasts } => self.each_tally(|_, tally| tally.crowds.push((cell, at..at + lasts))),
+            Happening::Crowd { cell, lasts } => {
+                self.tally.crowds.push((cell, at..at + lasts));
+                self.each_tally(|sum, tally| tally.crowds.clone_from(&sum.crowds));
+            }
             Happening::Cut { kind: CutKind::Partial, .. } => {}
             Happening::Cut { id, who, .. } => {
                 who.into_iter().for_each(|key| self.players.entry(key).excuses.begin(at, Excuse::Cut(id)));
@@ -254,34 +277,45 @@ impl Judge {
         self.cells.iter_mut().for_each(|shard| visit(&mut self.tally, &mut shard.tally));
     }
 
-    fn conclude(mut self, now: At, machine: Machine) -> Findings {
+    /// Decides all that is still open, apart from the census.
+    fn conclude(mut self, now: At, machine: Machine) -> Part {
         self.judge_cells(At::NEVER, Vec::new());
         let (mut frozen_ever, mut frozen_at_end) = self.hosts.finish(&mut self.tally);
         for &(at, cell) in &self.unreadable {
             // After a reboot, a bare majority waits for one more voter: it cannot know that its disks are current.
-            if self.hosts.is_frozen(cell) || self.hosts.has_bare_majority(cell) {
-                frozen_ever.insert(cell);
-                frozen_at_end.insert(cell);
-            } else {
+            if self.hosts.has_voters_to_spare(cell) {
                 let violation = Violation::new(Kind::Vanished, cell, "a cell with a running majority does not answer");
                 self.tally.violated(violation.given(at, "its final audit failed"));
+            } else {
+                frozen_ever.insert(cell);
+                frozen_at_end.insert(cell);
             }
         }
-        let census = Census::new(self.cells.iter().flat_map(|shard| &shard.audited), &frozen_at_end, self.setup.cells);
-        census.take(&mut self.players, &mut self.tally);
-        let cells_audited = census.audited() as u64;
+        // Every machine is told of every seeded avatar, but only one has run its player.
+        let ran = self.players.iter_mut().filter(|player| self.sample.is_none() || player.has_run());
+        let claims = ran.map(|player| Claim::of(player)).collect();
+        let audits: Vec<_> = self.cells.iter_mut().flat_map(|shard| shard.audited.drain(..)).collect();
+        audits.iter().for_each(|audit| audit.show(&mut self.players));
         self.players.0.par_iter_mut().for_each(|shard| {
             shard.players.values_mut().for_each(|player| player.finish(now, &mut shard.tally));
         });
         self.each_tally(Tally::absorb);
-        let Self { setup, tally, marks, pages_read, .. } = self;
-        Findings { setup, machine, tally, marks, frozen_ever, frozen_at_end, cells_audited, pages_read }
+        self.tally.sum_up();
+        let sample = self.sample.take().map(|sample| sample.seal(&mut self.players));
+        let (Self { setup, tally, marks, pages_read, .. }, cells_audited, sampling) = (self, 0, None);
+        let findings =
+            Findings { setup, machine, tally, marks, frozen_ever, frozen_at_end, cells_audited, pages_read, sampling };
+        Part { findings, audits, claims, sample }
     }
 }
 
-/// Judges a recorded run again.
+/// Judges a run again from its recording, or from its parts if it ran on many machines.
 pub fn check(dir: &Path) -> Result<Report, Error> {
-    let mut recording = Reader::open(dir)?;
+    let parts = Part::paths_in(dir);
+    if !parts.is_empty() {
+        return crate::merge(&parts);
+    }
+    let mut recording = Reader::open(dir.join(RECORDING))?;
     let mut judge = Judge::new(recording.read()?, None)?;
     loop {
         match recording.read()? {
@@ -289,7 +323,7 @@ pub fn check(dir: &Path) -> Result<Report, Error> {
                 let mut answers = recording.read::<Vec<bool>>()?.into_iter();
                 judge.judge(round, &mut |_, _| answers.next().unwrap_or(true));
             }
-            Frame::End(now, machine) => return Ok(Report::new(judge.conclude(now, machine))),
+            Frame::End(now, machine) => return Ok(judge.conclude(now, machine).report()),
         }
     }
 }

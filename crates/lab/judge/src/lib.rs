@@ -28,6 +28,7 @@ mod record;
 mod recorder;
 mod report;
 mod setup;
+mod share;
 mod tally;
 mod violation;
 
@@ -37,4 +38,5 @@ pub use record::Error;
 pub use recorder::Recorder;
 pub use report::{Line, Report, Verdict, is_figure};
 pub use setup::{Expect, Machine, Mode, Setup, Share};
+pub use share::merge;
 pub use violation::{Kind, Violation};

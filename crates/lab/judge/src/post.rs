@@ -71,6 +71,10 @@ impl<T> Post<T> {
         self.0[shard].push(letter);
     }
 
+    pub fn letters(&mut self) -> impl Iterator<Item = &mut T> {
+        self.0.iter_mut().flatten()
+    }
+
     pub fn into_bundles(self) -> Vec<Vec<T>> {
         self.0
     }

@@ -1,6 +1,6 @@
-//! The facts of a run as a file, from which it can be judged again.
+//! The judge's files: a run's facts, from which it can be judged again, and one machine's part of a report.
 //!
-//! The file is one zstd stream of frames in postcard, each after its length. A crowd's many copies of one event lie
+//! Each is one zstd stream of frames in postcard, each after its length. A crowd's many copies of one event lie
 //! close together, so they cost little more than one.
 
 use std::fs::File;
@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 
 use serde::{Serialize, de::DeserializeOwned};
 
-const FILE: &str = "facts.zst";
 /// Raised whenever a fact changes its encoding.
 const HEADER: &[u8] = b"driftmoor facts 1\n";
 /// The quickest level that still finds the copies.
@@ -21,6 +20,8 @@ pub enum Error {
     Write(PathBuf, io::Error),
     #[error("cannot read {0}: {1}. Give the folder of a run that was recorded to its end by this version")]
     Read(PathBuf, io::Error),
+    #[error("these are not the parts of one run. Give each machine's part once, and no other")]
+    NotOneRun,
 }
 
 pub(crate) struct Writer {
@@ -29,8 +30,8 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn create(dir: &Path) -> Result<Self, Error> {
-        let path = dir.join(FILE);
+    pub fn create(dir: &Path, name: &str) -> Result<Self, Error> {
+        let path = dir.join(name);
         let open = || {
             std::fs::create_dir_all(dir)?;
             let mut stream = zstd::Encoder::new(File::create(&path)?, LEVEL)?;
@@ -57,8 +58,7 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub fn open(dir: &Path) -> Result<Self, Error> {
-        let path = dir.join(FILE);
+    pub fn open(path: PathBuf) -> Result<Self, Error> {
         let open = || {
             let (mut stream, mut header) = (zstd::Decoder::new(File::open(&path)?)?, [0; HEADER.len()]);
             stream.read_exact(&mut header)?;

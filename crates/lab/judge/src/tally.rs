@@ -95,7 +95,6 @@ pub(crate) enum Gauge {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Span {
     Step(u32),
-    /// For figures over peers or players, which are no sum of their steps.
     Whole,
 }
 
@@ -202,6 +201,22 @@ impl Tally {
 
     pub fn digest(&mut self, fact: impl Hash) {
         self.digest = self.digest.wrapping_add(fingerprint(fact));
+    }
+
+    /// Adds the steps up to the whole. Figures over peers or over players are no such sum, and are kept as they go.
+    pub fn sum_up(&mut self) {
+        let mut sum = Self::new(self.timed.clone());
+        for (&(_, measure), histogram) in &self.measures {
+            if !matches!(measure, Measure::Packets | Measure::Cpu | Measure::Memory) {
+                sum.histogram(Span::Whole, measure).merge(histogram);
+            }
+        }
+        for (&(_, count), &more) in &self.counts {
+            if !matches!(count, Count::Players | Count::StalledPlayers) {
+                sum.count_in(Span::Whole, count, more);
+            }
+        }
+        self.absorb(&mut sum);
     }
 
     /// Moves all that `other` has found into this.

@@ -62,7 +62,7 @@ pub(super) struct History {
 
 impl History {
     pub fn compare(&mut self, cell: CellId, committed: &Committed, tally: &mut Tally) -> Account {
-        let print = short(fingerprint(&wire::encode(committed)[..]));
+        let print = print_of(committed);
         match &mut self.line(committed.version).event {
             known @ 0 => {
                 *known = print;
@@ -159,6 +159,10 @@ impl Ack {
     fn fact(&self, version: Version) -> String {
         format!("{} was told that action {} is saved as version {version}", self.who, self.id)
     }
+}
+
+pub(crate) fn print_of(committed: &Committed) -> u32 {
+    short(fingerprint(&wire::encode(committed)[..]))
 }
 
 fn short(fingerprint: u64) -> u32 {

@@ -9,9 +9,10 @@ mod sightings;
 
 use api::{Audit, Position};
 use history::History;
+pub(crate) use history::print_of;
 use replay::{Replay, Snapshot};
 use rules::Ledger;
-use sightings::Sightings;
+pub(crate) use sightings::Sightings;
 use wire::{CellId, ChunkRef, Map, Set};
 
 use crate::at::{At, Who};
@@ -111,7 +112,8 @@ impl Shard {
             }
             CellNews::Saved(saved) => {
                 history.acknowledged(at, who, saved.id, Position { cell: id, version: saved.version }, tally);
-                sightings.saved(at, who, &saved);
+                sightings.commit(saved.sent, at);
+                sightings.time(at, who, &saved);
             }
             CellNews::Audited(audit) => {
                 history.audited(at, audit.version);

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use wire::{CellId, Map, Version};
 
 use crate::at::{At, Who};
@@ -18,6 +19,7 @@ use crate::tally::{Laggard, Measure, Slow, Tally};
 /// rounded up to the oldest that is kept, so it is never flattered.
 const KEEP: Duration = Duration::from_secs(12);
 
+#[derive(Serialize, Deserialize)]
 struct Visit {
     who: Who,
     since: At,
@@ -28,6 +30,7 @@ struct Visit {
     progress: VecDeque<(Version, At)>,
     entered: Version,
     /// Where in `progress` the last search ended. Actions are timed in order, so the next ends close by.
+    #[serde(skip)]
     cursor: usize,
 }
 
@@ -55,7 +58,7 @@ impl Visit {
             self.cursor += 1;
         }
         match self.progress.get(self.cursor).map(|(_, at)| *at) {
-            seen if excuses.cover(due, seen.unwrap_or(now)) => Fate::NotWatching,
+            seen if excuses.cover(due, seen.unwrap_or(now.min(self.until))) => Fate::NotWatching,
             Some(at) => Fate::Seen(at),
             None if self.until == At::NEVER && now != At::NEVER => Fate::Awaited,
             None => Fate::Seen(At::NEVER),
@@ -63,16 +66,18 @@ impl Visit {
     }
 }
 
+#[derive(Serialize, Deserialize)]
 struct Action {
     who: Who,
     due: At,
     acknowledged: At,
 }
 
-#[derive(Default)]
-pub(super) struct Sightings {
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Sightings {
     visits: Vec<Visit>,
     /// Where each present watcher's visit is in `visits`.
+    #[serde(skip)]
     open: Map<Who, usize>,
     untimed: BTreeMap<Version, Action>,
     /// Coordinators that vanished, and when, since the cell last committed.
@@ -126,11 +131,32 @@ impl Sightings {
         self.orphaned.push((at, coordinator));
     }
 
-    pub fn saved(&mut self, at: At, who: Who, saved: &Saved) {
-        self.commits.push((saved.sent, at));
+    /// An action that was first `sent` then has been saved.
+    pub fn commit(&mut self, sent: At, at: At) {
+        self.commits.push((sent, at));
+    }
+
+    pub fn time(&mut self, at: At, who: Who, saved: &Saved) {
         if let Some(due) = saved.due {
             self.untimed.insert(saved.version, Action { who, due, acknowledged: at });
         }
+    }
+
+    /// How far a present watcher has got.
+    pub fn reached(&self, who: Who) -> Option<Version> {
+        self.open.get(&who).map(|index| self.visits[*index].reached())
+    }
+
+    /// Keeps the visits that `matter`, given the versions from which and to which each lasted.
+    pub fn thin(&mut self, matter: impl Fn(Version, Version) -> bool) {
+        self.visits.retain(|visit| matter(visit.entered, visit.last.unwrap_or(Version(u64::MAX))));
+        self.open.clear();
+    }
+
+    /// Adds the visits and actions of other players.
+    pub fn merge(&mut self, mut other: Self) {
+        self.visits.append(&mut other.visits);
+        self.untimed.append(&mut other.untimed);
     }
 
     /// Times all that can be timed by `now`; if that is never, everything.
@@ -174,18 +200,18 @@ impl Sightings {
 
     fn time_failovers(&mut self, cell: CellId, now: At, excuses: &[&Excuses], tally: &mut Tally) {
         self.orphaned.retain(|&(began, coordinator)| {
-            let has_players = |at: At| {
-                let present = |visit: &Visit| visit.who != coordinator && (visit.since..visit.until).contains(&at);
-                self.visits.iter().zip(excuses).any(|(visit, excuses)| present(visit) && !excuses.touch(at..at))
+            let visits = self.visits.iter().zip(excuses).filter(|(_, excuses)| !excuses.touch(began..began));
+            let others = visits.filter(|(visit, _)| visit.who != coordinator && visit.since <= began);
+            // Only while one of those who were there stays is anybody sure to be trying.
+            let Some(deserted) = others.map(|(visit, _)| visit.until).max().filter(|until| *until > began) else {
+                return false;
             };
-            let commit = self.commits.iter().filter(|(sent, _)| *sent >= began).map(|(_, at)| *at).min();
-            let ended = match commit {
-                _ if now < began + KEEP && !has_players(began) => return false,
+            let commits = self.commits.iter().filter(|(sent, _)| (began..=deserted).contains(sent));
+            let ended = match commits.map(|(_, at)| *at).min() {
                 Some(at) => at,
-                None if now == At::NEVER => now,
-                None if has_players(now) => return true,
-                // Nobody is left to probe. How long it took at least is worth knowing only if that is long.
-                None if now > began + STALL => now,
+                None if now < deserted + STALL => return true,
+                // How long it took at least is worth knowing only if that is long.
+                None if deserted > began + STALL => deserted,
                 None => return false,
             };
             let ms = ended.ms_since(began);

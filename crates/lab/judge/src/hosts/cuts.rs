@@ -40,7 +40,8 @@ impl Cuts {
     pub fn healed_between(&self, a: Who, b: Who, span: Range<At>) -> bool {
         let healed = |cut: &&Cut| cut.lasts.start < span.end && (span.start..At::NEVER).contains(&cut.lasts.end);
         self.0.iter().filter(healed).any(|cut| match cut.kind {
-            CutKind::Partial => cut.who.contains(&a) || cut.who.contains(&b),
+            // A cut that names nobody is one whose peers are not known.
+            CutKind::Partial => cut.who.is_empty() || cut.who.contains(&a) || cut.who.contains(&b),
             CutKind::Both | CutKind::OneWay => !cut.on_one_side(a, b),
         })
     }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use api::Position;
+use serde::{Deserialize, Serialize};
 use wire::{ActionId, CellId};
 
 use super::Hosts;
@@ -21,7 +22,7 @@ const NOTICE: Duration = Duration::from_secs(5);
 /// The lab notes a real signal a little before or after it strikes.
 pub(crate) const BLUR: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Ack {
     pub who: Who,
     pub id: ActionId,

@@ -48,6 +48,8 @@ struct Host {
 
 #[derive(Default)]
 pub(crate) struct Hosts {
+    /// Set when most peers are on other machines. Questions are then answered as well as may be, and nothing is judged.
+    partial: bool,
     hosts: Map<Who, Host>,
     groups: Map<CellId, Group>,
     cuts: Cuts,
@@ -62,18 +64,24 @@ pub(crate) struct Hosts {
 }
 
 impl Hosts {
+    pub fn new(partial: bool) -> Self {
+        Self { partial, ..Self::default() }
+    }
+
     pub fn happen(&mut self, at: At, happening: &Happening, tally: &mut Tally) {
         match happening {
-            Happening::Seeded { group, bytes, .. } => {
-                for &(member, peer) in &group.voters {
-                    self.hold(peer, group.cell, member, true);
-                }
-                self.learn(at, group, Some(*bytes), tally);
-            }
-            Happening::Cut { id, who, kind } => self.cuts.begin(at, *id, who, *kind),
+            Happening::Seeded { group, bytes, .. } => self.seed(at, group, *bytes, tally),
+            Happening::Cut { id, who, kind } if !self.partial => self.cuts.begin(at, *id, who, *kind),
             Happening::Healed { id } => self.cuts.heal(at, *id),
             _ => {}
         }
+    }
+
+    pub fn seed(&mut self, at: At, group: &Voters, bytes: u64, tally: &mut Tally) {
+        for &(member, peer) in &group.voters {
+            self.hold(peer, group.cell, member, true);
+        }
+        self.learn(at, group, Some(bytes), tally);
     }
 
     pub fn record(&mut self, at: At, peer: PeerId, fact: &HostFact, reach: Reach, tally: &mut Tally) {
@@ -126,12 +134,13 @@ impl Hosts {
     }
 
     pub fn is_frozen(&self, cell: CellId) -> bool {
-        self.groups.get(&cell).is_some_and(|group| !group.voters.is_empty() && group.spare_voters().is_none())
+        let lacks_majority = |group: &Group| !group.voters.is_empty() && group.spare_voters().is_none();
+        !self.partial && self.groups.get(&cell).is_some_and(lacks_majority)
     }
 
-    /// Whether the cell would freeze if one more voter stopped.
-    pub fn has_bare_majority(&self, cell: CellId) -> bool {
-        self.groups.get(&cell).is_some_and(|group| group.spare_voters() == Some(0))
+    /// Whether the cell surely has more than a bare majority.
+    pub fn has_voters_to_spare(&self, cell: CellId) -> bool {
+        !self.partial && self.groups.get(&cell).is_some_and(|group| group.spare_voters() > Some(0))
     }
 
     pub fn key(&self, who: Who) -> Option<PeerId> {
@@ -180,7 +189,7 @@ impl Hosts {
         self.running = self.running + usize::from(state == State::Running) - usize::from(was == State::Running);
         let vanishes = was == State::Running && state != State::Running;
         let takes_its_disk = matches!((was, state), (State::Running | State::Paused, State::Down | State::Leaving));
-        if vanishes && state != State::Leaving {
+        if vanishes && state != State::Leaving && !self.partial {
             let lost: Vec<_> = self.coordinated_by(who).map(|cell| (at, cell, who)).collect();
             self.vanished.extend(lost);
         }
@@ -188,7 +197,7 @@ impl Hosts {
             let Some(group) = self.groups.get_mut(&cell) else { continue };
             group.holders.iter_mut().filter(|holder| holder.who == who).for_each(|holder| holder.state = state);
             if group.seated().any(|holder| holder.who == who) {
-                if vanishes {
+                if vanishes && !self.partial {
                     self.repairing += usize::from(group.repairs.is_empty());
                     group.repairs.push((at, who));
                 }
@@ -232,7 +241,7 @@ impl Hosts {
 
     /// Draws the consequences of any change to a group or to those who hold its cell.
     fn reassess(&mut self, at: At, cell: CellId, tally: &mut Tally) {
-        let Some(group) = self.groups.get_mut(&cell) else { return };
+        let Some(group) = self.groups.get_mut(&cell).filter(|_| !self.partial) else { return };
         if !group.repairs.is_empty() && group.is_whole(self.running) {
             self.repairing -= 1;
             end_repairs(at, cell, group, tally);
@@ -254,7 +263,7 @@ impl Hosts {
         if last.is_some_and(|last| last.epoch >= reign.epoch) {
             return;
         }
-        if let Some(last) = last.filter(|_| !planned) {
+        if let Some(last) = last.filter(|_| !planned && !self.partial) {
             tally.count(at, Count::Elections, 1);
             if last.ended_while_fit.unwrap_or_else(|| self.fit_to_reign(at, cell, reach)) {
                 tally.count(at, Count::NeedlessElections, 1);

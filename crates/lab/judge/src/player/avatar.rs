@@ -6,6 +6,7 @@
 
 use api::Position;
 use rules::{Action, Event, Item, ItemId, LedgerEntry, Place, Slot, limits::MAX_TRADED};
+use serde::{Deserialize, Serialize};
 use wire::{CellId, Map, Version};
 
 use super::actions::Deed;
@@ -182,9 +183,11 @@ impl Avatar {
 
     /// Somebody saw the avatar arrive or depart.
     pub fn pass(&mut self, at: At, position: Position, event: &Event) {
-        let border = |from: CellId, to: CellId, other, items: &[ItemId]| {
-            let luggage = items.iter().map(fingerprint).fold(0, u64::wrapping_add);
-            Border { at, route: fingerprint((from, to, luggage)), other, carried: items.len() }
+        let border = |from: CellId, to: CellId, other, items: &[ItemId]| Border {
+            at,
+            route: fingerprint((from, to, Luggage::of(items))),
+            other,
+            carried: items.len(),
         };
         match event {
             Event::Departed { to, items, .. } => {
@@ -200,8 +203,10 @@ impl Avatar {
     /// When and in which cells the avatar was last known to be, if it surely exists. With a crossing that it did not
     /// see, it may also be `anywhere`.
     pub fn last_known(&self, untraced: &[&Deed]) -> Option<Trace> {
-        let unseen = self.leeway(&self.seen, At::NEVER, untraced).crossings > 0;
-        Some(Trace { at: self.known?, cell: self.cell?, source: self.source, anywhere: unseen })
+        let mut unseen = self.leeway(&self.seen, At::NEVER, untraced);
+        unseen.add(&self.offer);
+        let luggage = (unseen == Leeway::default()).then(|| Luggage::of(&self.items));
+        Some(Trace { at: self.known?, cell: self.cell?, source: self.source, anywhere: unseen.crossings > 0, luggage })
     }
 
     /// Reports every difference and every arrival that nothing explains.
@@ -272,12 +277,27 @@ impl Avatar {
 }
 
 /// Where to look for an avatar.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Trace {
     pub at: At,
     pub cell: CellId,
     pub source: Option<CellId>,
     pub anywhere: bool,
+    /// What it carries, unless something may have changed that.
+    pub luggage: Option<Luggage>,
+}
+
+/// A set of items, in brief.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Luggage {
+    pub count: usize,
+    print: u32,
+}
+
+impl Luggage {
+    pub fn of(items: &[ItemId]) -> Self {
+        Self { count: items.len(), print: items.iter().map(fingerprint).fold(0, u64::wrapping_add) as u32 }
+    }
 }
 
 pub(super) fn ids(items: impl IntoIterator<Item = Item>) -> Vec<ItemId> {

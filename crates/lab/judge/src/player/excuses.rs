@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::at::At;
 
 /// A wait this long is a stall. It counts even if the player's peer goes down before it ends.
@@ -10,7 +12,7 @@ pub(crate) const STALL: Duration = Duration::from_secs(2);
 /// How long a peer that has just started is excused for not having joined.
 const JOINING: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Excuse {
     /// Down, or leaving.
     Away,
@@ -19,7 +21,7 @@ pub(crate) enum Excuse {
     Cut(u64),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Excuses(Vec<(Excuse, Range<At>)>);
 
 impl Default for Excuses {
@@ -37,6 +39,10 @@ impl Excuses {
         for (_, span) in self.0.iter_mut().filter(|(cause, span)| *cause == excuse && span.end > at) {
             span.end = at;
         }
+    }
+
+    pub fn has_run(&self) -> bool {
+        self.0.iter().any(|(cause, _)| *cause == Excuse::Joining)
     }
 
     /// Whether a wait that began at `due` and lasted until `ended` is left out.

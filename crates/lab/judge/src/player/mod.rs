@@ -10,10 +10,12 @@ mod excuses;
 mod stream;
 mod waits;
 
+use std::ops::Range;
+
 use actions::{Actions, Sighted, Witness};
 use api::{Outcome, Position};
 use avatar::Avatar;
-pub(crate) use avatar::Trace;
+pub(crate) use avatar::{Luggage, Trace};
 pub(crate) use excuses::{Excuse, Excuses, STALL};
 use rules::ItemId;
 use stream::Stream;
@@ -35,7 +37,7 @@ pub(crate) struct Desk<'a> {
 }
 
 pub(crate) struct Player {
-    key: PlayerId,
+    pub key: PlayerId,
     pub who: Who,
     pub excuses: Excuses,
     stream: Stream,
@@ -141,8 +143,12 @@ impl Player {
         self.avatar.last_known(&untraced)
     }
 
-    pub fn has_acted_since(&self, at: At) -> bool {
-        self.actions.last_sent > at
+    pub fn has_run(&self) -> bool {
+        self.excuses.has_run()
+    }
+
+    pub fn last_acted(&self) -> At {
+        self.actions.last_sent
     }
 
     pub fn audited(&mut self, at: At, position: Position, items: Vec<ItemId>) {
@@ -187,8 +193,17 @@ impl Shard {
 pub(crate) struct Players(pub Vec<Shard>);
 
 impl Players {
+    pub fn new(shards: usize, timed: Range<At>) -> Self {
+        Self((0..shards).map(|_| Shard { players: Map::default(), tally: Tally::new(timed.clone()) }).collect())
+    }
+
     pub fn get(&self, who: Who) -> Option<&Player> {
         self.0[shard_of(who.0, self.0.len())].players.get(&who)
+    }
+
+    pub fn get_mut(&mut self, who: Who) -> Option<&mut Player> {
+        let shard = shard_of(who.0, self.0.len());
+        self.0[shard].players.get_mut(&who)
     }
 
     pub fn entry(&mut self, key: PlayerId) -> &mut Player {

@@ -1,7 +1,6 @@
-//! Every field of `report.json`. `docs/LAB.md` defines them.
+//! Every field of `report.json`. `docs/CHECKER.md` says how they are taken.
 
 use serde_json::{Value, json};
-use wire::Map;
 
 use super::{Findings, name_of};
 use crate::at::At;
@@ -11,36 +10,24 @@ use crate::tally::{Company, Count, Gauge, Laggard, Measure, STEP, Span, Tally};
 use crate::violation::{Kind, Violation};
 
 /// The figures of one step of the timeline, or of all steps together.
-#[derive(Default)]
-struct Sheet {
-    measures: Map<Measure, Histogram>,
-    counts: Map<Count, u64>,
+struct Sheet<'a> {
+    measures: Vec<(Measure, &'a Histogram)>,
+    tally: &'a Tally,
+    span: Span,
 }
 
-impl Sheet {
-    fn of(tally: &Tally, span: Span) -> Self {
-        let mut sheet = Self::default();
-        // Figures over peers and players are kept for the whole run as well. All others are the sum of their steps.
-        let belongs = |part: Span, kept_whole: bool| part == span || (span == Span::Whole && !kept_whole);
-        for (&(part, measure), histogram) in &tally.measures {
-            if belongs(part, matches!(measure, Measure::Packets | Measure::Cpu | Measure::Memory)) {
-                sheet.measures.entry(measure).or_default().merge(histogram);
-            }
-        }
-        for (&(part, count), more) in &tally.counts {
-            if belongs(part, matches!(count, Count::Players | Count::StalledPlayers)) {
-                *sheet.counts.entry(count).or_default() += more;
-            }
-        }
-        sheet
+impl<'a> Sheet<'a> {
+    fn of(tally: &'a Tally, span: Span) -> Self {
+        let measures = tally.measures.iter().filter(|((part, _), _)| *part == span);
+        Self { measures: measures.map(|((_, measure), histogram)| (*measure, histogram)).collect(), tally, span }
     }
 
     fn count(&self, count: Count) -> u64 {
-        self.counts.get(&count).copied().unwrap_or(0)
+        self.tally.counts.get(&(self.span, count)).copied().unwrap_or(0)
     }
 
     fn sum(&self, wanted: impl Fn(Measure) -> bool) -> Histogram {
-        self.measures.iter().filter(|(measure, _)| wanted(**measure)).map(|(_, histogram)| histogram).collect()
+        self.measures.iter().filter(|(measure, _)| wanted(*measure)).map(|(_, histogram)| *histogram).collect()
     }
 
     fn of_measure(&self, measure: Measure) -> Value {
@@ -104,6 +91,9 @@ pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
     let of_kind = |kind: Kind| (name_of(&kind), violations.iter().filter(|found| found.kind == kind).count());
     all["violations"] = Kind::ALL.map(of_kind).into_iter().chain([("total".to_owned(), violations.len())]).collect();
     all["run"] = run(findings);
+    if let Some(sampling) = findings.sampling {
+        all["sampling"] = json!(sampling);
+    }
     all["audit"] = json!({ "cells": findings.cells_audited, "pages_read": findings.pages_read });
     all["lab"] = findings.machine.lab.iter().map(|(name, value)| (name.clone(), number(Some(*value)))).collect();
     let with_company = |(company, name): (Company, &str)| (name.to_owned(), whole.seen(|_, _, other| other == company));
@@ -201,8 +191,9 @@ pub fn is_figure(path: &str) -> bool {
         expect: Vec::new(),
         share: None,
     };
-    let (marks, frozen_ever, frozen_at_end, cells_audited, pages_read) = Default::default();
+    let (marks, frozen_ever, frozen_at_end, cells_audited, pages_read, sampling) = Default::default();
     let (machine, tally) = (Machine::default(), Tally::new(At(0)..At(0)));
-    let nothing = Findings { setup, machine, tally, marks, frozen_ever, frozen_at_end, cells_audited, pages_read };
+    let nothing =
+        Findings { setup, machine, tally, marks, frozen_ever, frozen_at_end, cells_audited, pages_read, sampling };
     at(&all(&nothing, &[]), path).is_some_and(|value| value.is_number() || value.is_null())
 }

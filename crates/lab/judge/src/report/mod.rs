@@ -41,6 +41,15 @@ pub(crate) struct Findings {
     pub frozen_at_end: BTreeSet<CellId>,
     pub cells_audited: u64,
     pub pages_read: u64,
+    pub sampling: Option<Sampling>,
+}
+
+/// How much a report on many machines rests on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Sampling {
+    pub one_in: u64,
+    /// Machines that handed in no part.
+    pub parts_missing: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -80,6 +80,13 @@ impl Report {
     }
 
     fn verdict(&self, out: &mut String) -> fmt::Result {
+        if let Some((one_in, missing)) = self.figure("sampling.one_in").zip(self.figure("sampling.parts_missing")) {
+            writeln!(
+                out,
+                "seen_ms rests on one action in {one_in}; repairs, failovers, elections and frozen.cells_ever"
+            )?;
+            writeln!(out, "on one cell in {one_in}. Machines that handed in no part: {missing}.\n")?;
+        }
         for Line { expect, value, verdict } in &self.lines {
             let word = match verdict {
                 Verdict::Held => "ok",

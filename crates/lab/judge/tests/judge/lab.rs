@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use api::{Audit, Committed, Outcome, Reply, Request, Scene};
-use driftmoor_judge::{Happening, Judge, Kind, Life, Machine, Mode, Recorder, Replica, Report, Setup};
+use driftmoor_judge::{Happening, Judge, Kind, Life, Machine, Mode, Recorder, Replica, Report, Setup, Share, check};
 use peer::stored::Group;
 use rules::{Action, Avatar, Effects, Spot};
 use wire::{ActionId, CellId, ChunkRef, Epoch, Hash, Index, MemberId, PeerId, Tick, Time, Version, World};
@@ -38,8 +38,13 @@ pub fn group(cell: CellId, index: u64, voters: impl IntoIterator<Item = u8>) -> 
 /// Tells one story twice. With `wrong` it must break exactly these promises, and without, none.
 #[track_caller]
 pub fn twins(broken: &[Kind], story: impl Fn(&mut Lab, bool)) {
+    twins_in(Lab::setup(), broken, story);
+}
+
+#[track_caller]
+pub fn twins_in(setup: Setup, broken: &[Kind], story: impl Fn(&mut Lab, bool)) {
     for wrong in [false, true] {
-        let mut lab = Lab::new();
+        let mut lab = Lab::with(setup.clone(), None);
         lab.join(ADA, HERE);
         lab.join(BOB, HERE);
         story(&mut lab, wrong);
@@ -60,7 +65,8 @@ pub struct Cell {
 }
 
 pub struct Lab {
-    pub judge: Judge,
+    /// One for each machine.
+    pub judges: Vec<Judge>,
     pub now: Time,
     pub cells: BTreeMap<CellId, Cell>,
     /// Who is sent each cell's events.
@@ -94,8 +100,15 @@ impl Lab {
 
     pub fn with(setup: Setup, record: Option<&Path>) -> Self {
         let (cells, watching, recorders, now, last_id) = Default::default();
-        let judge = Judge::new(setup, record).unwrap();
-        let mut lab = Self { judge, now, cells, watching, reachable: |_, _| true, recorders, last_id };
+        let judges = match setup.share {
+            None => vec![Judge::new(setup, record).unwrap()],
+            Some(Share { of, .. }) => {
+                let judge =
+                    |index| Judge::new(Setup { share: Some(Share { index, of }), ..setup.clone() }, None).unwrap();
+                (0..of).map(judge).collect()
+            }
+        };
+        let mut lab = Self { judges, now, cells, watching, reachable: |_, _| true, recorders, last_id };
         for cell in (0..CELLS).map(CellId) {
             let mut game = rules::Cell::new(&World::new([0; 32], 1, CELLS), cell);
             game.furnish(vec![ChunkRef { hash: Hash::of(b"a page"), len: 1000 }], None);
@@ -120,7 +133,7 @@ impl Lab {
     }
 
     pub fn observe(&mut self, happening: Happening) {
-        self.judge.observe(self.now, happening);
+        self.judges.iter_mut().for_each(|judge| judge.observe(self.now, happening.clone()));
     }
 
     /// Lets time pass, and feeds the judge at each whole second.
@@ -134,8 +147,11 @@ impl Lab {
     }
 
     pub fn feed(&mut self) {
-        let tapes = self.recorders.values_mut().filter_map(Recorder::take).collect();
-        self.judge.feed(self.now, tapes, &self.reachable).unwrap();
+        let machines = self.judges.len();
+        for (machine, judge) in self.judges.iter_mut().enumerate() {
+            let ours = self.recorders.iter_mut().filter(|(peer, _)| usize::from(**peer) % machines == machine);
+            judge.feed(self.now, ours.filter_map(|(_, recorder)| recorder.take()).collect(), &self.reachable).unwrap();
+        }
     }
 
     pub fn life(&mut self, peers: impl IntoIterator<Item = u8>, life: Life) {
@@ -289,13 +305,21 @@ impl Lab {
         for (&cell, Cell { game, version, outbound }) in &self.cells {
             let audit =
                 Audit { cell, version: *version, view: game.view(), ledger: game.ledger(), outbound: outbound.clone() };
-            self.judge.observe(self.now, Happening::Audited(Box::new(audit)));
+            let machine = cell.0 as usize % self.judges.len();
+            self.judges[machine].observe(self.now, Happening::Audited(Box::new(audit)));
         }
         self.feed();
     }
 
     pub fn finish(mut self) -> Report {
         self.audit();
-        self.judge.finish(self.now, Machine::default()).unwrap()
+        if self.judges.len() == 1 {
+            return self.judges.remove(0).finish(self.now, Machine::default()).unwrap();
+        }
+        let dir = tempfile::tempdir().unwrap();
+        for judge in self.judges {
+            judge.finish_part(self.now, Machine::default(), dir.path()).unwrap();
+        }
+        check(dir.path()).unwrap()
     }
 }

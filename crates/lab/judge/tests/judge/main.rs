@@ -4,5 +4,6 @@ mod figures;
 mod history;
 mod items;
 mod lab;
+mod machines;
 mod majority;
 mod random;

@@ -144,7 +144,7 @@ fn frozen_cells_are_counted_whether_or_not_they_thaw() {
     lab.life(0..4, Life::Stopped);
     lab.holds(4, group(HERE, 1, HOSTS), false);
     lab.wait(3000);
-    assert!(lab.judge.is_frozen(HERE) && !lab.judge.is_frozen(THERE));
+    assert!(lab.judges[0].is_frozen(HERE) && !lab.judges[0].is_frozen(THERE));
     lab.holds(4, group(HERE, 1, HOSTS), true);
     let now = lab.now;
     lab.recorder(5).replica_gone(now, THERE);
@@ -167,8 +167,8 @@ fn a_repair_lasts_until_the_recruit_votes_and_has_every_byte() {
     let now = lab.now;
     lab.recorder(9).note(now, Note::Copied { cell: HERE, bytes: CELL_BYTES });
     lab.wait(1000);
-    assert_eq!(lab.judge.voters(HERE).len(), 9);
-    assert!(lab.judge.voters(HERE).contains(&key(9)) && !lab.judge.voters(THERE).contains(&key(9)));
+    assert_eq!(lab.judges[0].voters(HERE).len(), 9);
+    assert!(lab.judges[0].voters(HERE).contains(&key(9)) && !lab.judges[0].voters(THERE).contains(&key(9)));
     let report = lab.finish();
     let repairs = report.json()["slowest"]["repairs"].as_array().unwrap();
     let times: Vec<_> = repairs.iter().map(|repair| repair["ms"].to_string()).collect();
@@ -182,7 +182,7 @@ fn an_election_is_needless_only_if_the_last_coordinator_could_have_gone_on() {
         let mut lab = Lab::new();
         elect(&mut lab, 0, 1, false);
         lab.wait(20_000);
-        assert_eq!(lab.judge.coordinator(HERE), Some(key(0)));
+        assert_eq!(lab.judges[0].coordinator(HERE), Some(key(0)));
         before(&mut lab);
         lab.wait(1000);
         elect(&mut lab, 1, 2, handover);
@@ -207,7 +207,7 @@ fn a_failover_lasts_until_an_action_sent_after_it_began_is_saved() {
     lab.join(ADA, HERE);
     let in_flight = lab.send(ADA, &WALK);
     lab.wait(1000);
-    assert_eq!((lab.judge.coordinators(), lab.judge.players_in(HERE)), (vec![key(0)], vec![key(ADA)]));
+    assert_eq!((lab.judges[0].coordinators(), lab.judges[0].players_in(HERE)), (vec![key(0)], vec![key(ADA)]));
     lab.life([0], Life::Stopped);
     lab.commit(ADA, HERE, in_flight, &WALK);
     lab.acknowledge(ADA, in_flight, HERE);

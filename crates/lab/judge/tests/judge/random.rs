@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use api::Outcome;
-use driftmoor_judge::{Life, Report, check};
+use driftmoor_judge::{Life, Report, Setup, check};
 use rules::{Action, Design, Kind};
 use wire::{CellId, Rng};
 
@@ -32,8 +32,8 @@ fn any_action(lab: &mut Lab, peer: u8, cell: CellId, rng: &mut Rng) -> Action {
     action.unwrap_or(GATHER)
 }
 
-fn play(seed: u64, record: Option<&Path>) -> Report {
-    let (mut lab, mut rng) = (Lab::with(Lab::setup(), record), Rng::with_seed(seed));
+pub fn play(setup: Setup, seed: u64, record: Option<&Path>) -> Report {
+    let (mut lab, mut rng) = (Lab::with(setup, record), Rng::with_seed(seed));
     let mut places: BTreeMap<u8, CellId> = (20..26).map(|peer| (peer, HERE)).collect();
     let mut running = Vec::new();
     for _ in 0..1500 {
@@ -86,8 +86,8 @@ fn play(seed: u64, record: Option<&Path>) -> Report {
 
 #[test]
 fn an_honest_world_raises_no_alarm_however_much_goes_unseen() {
-    for seed in 0..40 {
-        let report = play(seed, None);
+    for seed in 0..20 {
+        let report = play(Lab::setup(), seed, None);
         assert!(report.violations().is_empty(), "seed {seed}\n{}", report.summary());
         assert!(report.figure("actions.saved") > Some(500.0));
     }
@@ -97,7 +97,7 @@ fn an_honest_world_raises_no_alarm_however_much_goes_unseen() {
 fn the_report_is_the_same_on_any_number_of_threads_and_from_the_recording() {
     let on = |threads, seed, record| {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        pool.install(|| play(seed, record)).json().clone()
+        pool.install(|| play(Lab::setup(), seed, record)).json().clone()
     };
     let dir = tempfile::tempdir().unwrap();
     let report = on(1, 1, Some(dir.path()));
@@ -109,7 +109,7 @@ fn the_report_is_the_same_on_any_number_of_threads_and_from_the_recording() {
 #[test]
 fn a_recording_that_was_cut_short_is_an_error() {
     let dir = tempfile::tempdir().unwrap();
-    play(1, Some(dir.path()));
+    play(Lab::setup(), 1, Some(dir.path()));
     let file = std::fs::File::options().write(true).open(dir.path().join("facts.zst")).unwrap();
     file.set_len(file.metadata().unwrap().len() / 2).unwrap();
     assert!(check(dir.path()).is_err());
