@@ -5,13 +5,15 @@
 //! in the cache. Hosts are dealt into many more shards than there are threads, and idle threads steal shards, so one
 //! busy coordinator does not hold the others up. Stretches in which nothing happens are skipped.
 
-use std::time::Duration;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use peer::Effect;
 use rayon::prelude::*;
 use stage::{Path, PeerNo, Population};
 use wire::Time;
 
+use crate::calendar::Calendar;
 use crate::host::{Context, Flight, Host, Mailbox, Network};
 
 /// Fewer steps than this in a window are done sooner than other threads could be woken.
@@ -20,13 +22,15 @@ const SHARDS_PER_THREAD: usize = 8;
 const LEAST_SHARD: usize = 32;
 
 /// The hosts whose numbers leave one remainder.
-#[derive(Default)]
 #[repr(align(128))]
 struct Shard {
     hosts: Vec<Host>,
-    /// Each host's next event, kept apart so that a quiet host is never touched.
+    /// Each host's next timer, kept apart so that a quiet host is never touched.
     due: Vec<Time>,
+    calendar: Calendar,
+    /// The rest is scratch space.
     mail: Vec<Flight>,
+    flights: BinaryHeap<Flight>,
     effects: Vec<Effect>,
 }
 
@@ -46,32 +50,40 @@ impl Progress {
 }
 
 impl Shard {
+    fn new(window_us: u64) -> Self {
+        let (calendar, flights) = (Calendar::new(window_us), BinaryHeap::new());
+        Self { hosts: Vec::new(), due: Vec::new(), calendar, mail: Vec::new(), flights, effects: Vec::new() }
+    }
+
     fn run(&mut self, index: usize, network: &Network, start: Time, end: Time) -> Progress {
+        let Self { hosts, due, calendar, mail, flights, effects } = self;
         // Other shards may be adding to the mailbox already. What they add is for a later window either way.
-        std::mem::swap(&mut self.mail, &mut network.mailboxes[index].0.lock().expect("no panic"));
-        for flight in self.mail.drain(..) {
-            let place = flight.to.peer.index() / network.mailboxes.len();
-            self.due[place] = self.due[place].min(flight.at);
-            self.hosts[place].post(flight);
-        }
-        let mut context = Context { now: start, network, first_arrival: Time::NEVER, effects: &mut self.effects };
+        std::mem::swap(mail, &mut network.mailboxes[index].0.lock().expect("no panic"));
+        mail.drain(..).for_each(|flight| calendar.file(flight));
+        calendar.take(end, mail);
+        mail.sort_unstable_by_key(|flight| Reverse(flight.to.peer));
+
+        let mut context = Context { now: start, network, first_arrival: Time::NEVER, effects };
         let mut progress = Progress::NONE;
-        for (host, due) in self.hosts.iter_mut().zip(&mut self.due) {
+        let numbers = (index..).step_by(network.mailboxes.len());
+        for ((host, due), number) in hosts.iter_mut().zip(due).zip(numbers) {
+            flights.extend(std::iter::from_fn(|| mail.pop_if(|flight| flight.to.peer.index() == number)));
             let mut steps = 0;
-            if *due < end {
+            if *due < end || !flights.is_empty() {
                 context.now = start;
-                (steps, *due) = host.run(&mut context, end);
+                (steps, *due) = host.run(&mut context, flights, end);
+                flights.drain().for_each(|flight| calendar.file(flight));
             }
             progress = progress.and(Progress { steps, next: *due });
         }
-        progress.and(Progress { steps: 0, next: context.first_arrival })
+        progress.and(Progress { steps: 0, next: context.first_arrival.min(calendar.next_at()) })
     }
 }
 
 pub struct Engine {
     pub network: Network,
     shards: Vec<Shard>,
-    lookahead: Duration,
+    window_us: u64,
     now: Time,
     last: Progress,
     steps: u64,
@@ -81,10 +93,11 @@ impl Engine {
     pub fn new(population: &Population) -> Self {
         let peers = population.scenario().peers.online as usize;
         let shards = (peers / LEAST_SHARD).clamp(1, rayon::current_num_threads() * SHARDS_PER_THREAD);
+        let window_us = Path::least_delay(population).as_micros() as u64;
         Self {
             network: Network { mailboxes: (0..shards).map(|_| Mailbox::default()).collect(), ..Network::default() },
-            shards: (0..shards).map(|_| Shard::default()).collect(),
-            lookahead: Path::least_delay(population),
+            shards: (0..shards).map(|_| Shard::new(window_us)).collect(),
+            window_us,
             now: Time(0),
             last: Progress::NONE,
             steps: 0,
@@ -130,7 +143,7 @@ impl Engine {
         let Shard { hosts, due, effects, .. } = &mut self.shards[shard];
         let mut context = Context { now: self.now, network: &self.network, first_arrival: Time::NEVER, effects };
         let result = deed(&mut hosts[place], &mut context);
-        due[place] = hosts[place].next_at();
+        due[place] = hosts[place].next_timer();
         self.last.next = self.last.next.min(due[place]).min(context.first_arrival);
         result
     }
@@ -143,7 +156,7 @@ impl Engine {
             let (deed, mut context) = (&deed, Context { now, network, first_arrival: Time::NEVER, effects });
             hosts.iter_mut().zip(due).filter_map(move |(host, due)| {
                 let result = deed(host, &mut context);
-                *due = host.next_at();
+                *due = host.next_timer();
                 result
             })
         });
@@ -162,7 +175,7 @@ impl Engine {
     fn run_windows(&mut self, end: Time) {
         while self.last.next.max(self.now) < end {
             let start = self.last.next.max(self.now);
-            self.now = end.min(start + self.lookahead);
+            self.now = end.min(Time((start.0 / self.window_us + 1) * self.window_us));
             let run = |(index, shard): (usize, &mut Shard)| shard.run(index, &self.network, start, self.now);
             self.last = if self.shards.len() == 1 || self.last.steps < WORTH_SHARING {
                 self.shards.iter_mut().enumerate().map(run).fold(Progress::NONE, Progress::and)

@@ -15,6 +15,7 @@
 //! starting world's pages, which are stand-ins with a size and a hash.
 
 mod address;
+mod calendar;
 mod clock;
 mod disk;
 mod engine;

@@ -52,7 +52,6 @@ pub struct Host {
     process: Option<Box<Process>>,
     /// While the process is frozen: what has come for it.
     socket: Option<Vec<Flight>>,
-    flights: BinaryHeap<Flight>,
     /// What the peer has yet to be given.
     inputs: Vec<Input>,
     moves: Vec<Move>,
@@ -76,7 +75,6 @@ impl Host {
         Self {
             process: None,
             socket: None,
-            flights: BinaryHeap::new(),
             inputs: Vec::new(),
             moves: Vec::new(),
             line: Line { me: no, link, router, meter: Meter::default(), serial: 0 },
@@ -104,34 +102,25 @@ impl Host {
         self.has_process() && self.socket.is_none()
     }
 
-    pub fn post(&mut self, flight: Flight) {
-        self.flights.push(flight);
-    }
-
-    /// When it next has something to do.
-    pub fn next_at(&self) -> Time {
-        self.next_timer().min(self.flights.peek().map_or(Time::NEVER, |flight| flight.at))
-    }
-
-    fn next_timer(&self) -> Time {
+    pub fn next_timer(&self) -> Time {
         let process = self.process.as_ref().filter(|_| self.socket.is_none());
         let timers = |process: &Process| process.wake.min(process.transport.next_wake()).min(self.disk.next_wake());
         process.map_or(Time::NEVER, |process| timers(process)).min(self.player.next_wake())
     }
 
-    /// Does all that falls between `context.now` and `end`. Says how many things that was, and when the next is.
-    pub fn run(&mut self, context: &mut Context, end: Time) -> (usize, Time) {
+    /// Does all that falls between `context.now` and `end`. Says how many things that was, and when its next timer is.
+    pub fn run(&mut self, context: &mut Context, flights: &mut BinaryHeap<Flight>, end: Time) -> (usize, Time) {
         let mut steps = 0;
         loop {
-            let (timer, flight) = (self.next_timer(), self.flights.peek().map_or(Time::NEVER, |flight| flight.at));
+            let (timer, flight) = (self.next_timer(), flights.peek().map_or(Time::NEVER, |flight| flight.at));
             if timer.min(flight) >= end {
-                return (steps, timer.min(flight));
+                return (steps, timer);
             }
             steps += 1;
             context.now = context.now.max(timer.min(flight));
             trace::enter(context.now, self.no());
-            match (flight <= timer).then(|| self.flights.pop()).flatten() {
-                Some(flight) if flight.leg == Leg::ToHome => self.let_in(flight),
+            match (flight <= timer).then(|| flights.pop()).flatten() {
+                Some(flight) if flight.leg == Leg::ToHome => self.let_in(flight, flights),
                 Some(flight) => self.deliver(context, flight),
                 None => self.wake(context),
             }
@@ -161,11 +150,11 @@ impl Host {
         self.made_invite.take()?.parse().ok()
     }
 
-    fn let_in(&mut self, flight: Flight) {
+    fn let_in(&mut self, flight: Flight, flights: &mut BinaryHeap<Flight>) {
         if self.process.is_some() && self.line.router.inbound(flight.at, flight.from, flight.to.port) {
             let copies = self.line.link.receive(flight.at, flight.datagram.bytes.into());
-            self.flights.extend(copies.duplicate.map(|at| Flight { at, leg: Leg::ToProcess, ..flight.clone() }));
-            self.flights.extend(copies.first.map(|at| Flight { at, leg: Leg::ToProcess, ..flight }));
+            flights.extend(copies.duplicate.map(|at| Flight { at, leg: Leg::ToProcess, ..flight.clone() }));
+            flights.extend(copies.first.map(|at| Flight { at, leg: Leg::ToProcess, ..flight }));
         }
     }
 

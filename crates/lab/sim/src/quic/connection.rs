@@ -42,8 +42,6 @@ pub struct Connection {
     pub theirs: ConnectionId,
     pub phase: Phase,
     pub outbox: Outbox,
-    /// The earliest timer that is set for it.
-    pub armed: Time,
     path: Path,
     owed: Owed,
     recovery: Recovery,
@@ -63,7 +61,6 @@ impl Connection {
             theirs: ConnectionId::default(),
             phase: Phase::Dialling,
             outbox: Outbox::default(),
-            armed: Time::NEVER,
             path,
             owed: Owed::Flight,
             recovery: Recovery::default(),
@@ -120,9 +117,9 @@ impl Connection {
         self.last_heard + if self.phase == Phase::Open { IDLE_TIMEOUT } else { DIAL_TIMEOUT }
     }
 
-    pub fn deadline(&self) -> Time {
+    pub fn deadline(&self) -> Option<Time> {
         let again = if self.phase == Phase::Open { self.recovery.deadline() } else { self.recovery.flight_deadline() };
-        again.min(self.ack_due).min(self.ends_at())
+        Some(again.min(self.ack_due)).filter(|at| *at != Time::NEVER).map(|at| at.min(self.ends_at()))
     }
 
     /// Sends all that is due. `pieces` is scratch space.

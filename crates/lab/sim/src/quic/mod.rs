@@ -12,8 +12,6 @@ mod recovery;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use connection::{Connection, Phase};
@@ -42,8 +40,10 @@ pub struct Transport {
     last_id: ConnectionId,
     /// Connections that may have something to send.
     touched: Vec<PeerNo>,
-    /// A timer is not taken out when its deadline moves later. It fires, finds nothing to do, and is set again.
-    timers: BinaryHeap<Reverse<(Time, PeerNo)>>,
+    /// Only the few connections that await or owe something have one. The rest are found dead when next used.
+    timers: Vec<(PeerNo, Time)>,
+    next_wake: Time,
+    next_sweep: Time,
     pieces: Vec<Piece>,
 }
 
@@ -54,7 +54,9 @@ impl Transport {
             connections: Map::default(),
             last_id: ConnectionId(boots << 20),
             touched: Vec::new(),
-            timers: BinaryHeap::new(),
+            timers: Vec::new(),
+            next_wake: Time::NEVER,
+            next_sweep: Time(0),
             pieces: Vec::new(),
         }
     }
@@ -84,6 +86,9 @@ impl Transport {
         wire: &mut impl Wire,
         deliver: &mut impl FnMut(Packet),
     ) {
+        if self.connections.get(&from.peer).is_some_and(|connection| connection.ends_at() <= now) {
+            self.connections.remove(&from.peer);
+        }
         let known = self.connections.get(&from.peer).map(|connection| (connection.ours, connection.theirs));
         let unknown = ConnectionId::default();
         match (&datagram.body, known) {
@@ -114,30 +119,31 @@ impl Transport {
 
     /// Sends whatever is waiting or has fallen due.
     pub fn flush(&mut self, now: Time, wire: &mut impl Wire) {
-        while let Some(&Reverse((at, peer))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
-            self.timers.pop();
-            if let Some(connection) = self.connections.get_mut(&peer).filter(|connection| connection.armed == at) {
-                connection.armed = Time::NEVER;
-                self.touched.push(peer);
-            }
+        if self.next_wake <= now {
+            self.touched.extend(self.timers.iter().filter(|(_, at)| *at <= now).map(|(peer, _)| *peer));
+        }
+        if self.touched.is_empty() && self.next_wake > now {
+            return;
+        }
+        if self.next_sweep <= now {
+            self.next_sweep = now + IDLE_TIMEOUT;
+            self.connections.retain(|_, connection| now < connection.ends_at());
         }
         for peer in self.touched.drain(..) {
-            let Some(connection) = self.connections.get_mut(&peer) else { continue };
-            if connection.ends_at() <= now {
-                self.connections.remove(&peer);
-                continue;
-            }
-            connection.flush(now, wire, &mut self.pieces);
-            let deadline = connection.deadline().max(Time(now.0 + 1));
-            if deadline < connection.armed {
-                connection.armed = deadline;
-                self.timers.push(Reverse((deadline, peer)));
+            self.timers.retain(|(other, _)| *other != peer);
+            match self.connections.get_mut(&peer) {
+                Some(connection) if now < connection.ends_at() => {
+                    connection.flush(now, wire, &mut self.pieces);
+                    self.timers.extend(connection.deadline().map(|at| (peer, at.max(Time(now.0 + 1)))));
+                }
+                _ => drop(self.connections.remove(&peer)),
             }
         }
+        self.next_wake = self.timers.iter().map(|(_, at)| *at).min().unwrap_or(Time::NEVER);
     }
 
     pub fn next_wake(&self) -> Time {
-        self.timers.peek().map_or(Time::NEVER, |timer| timer.0.0)
+        self.next_wake
     }
 
     fn connection(&mut self, now: Time, remote: Endpoint, wire: &impl Wire) -> &mut Connection {

@@ -154,8 +154,11 @@ fn a_restarted_peer_resets_the_old_connection_which_loses_what_it_held() {
 }
 
 #[test]
-fn a_silent_connection_ends_without_a_word() {
+fn a_silent_connection_ends_without_a_word_and_the_next_packet_dials_again() {
     let mut pair = Pair::connected();
     pair.run_ms(15_000);
-    assert!(pair.ends.iter().all(|end| end.connections.is_empty()) && pair.line.sizes.is_empty());
+    assert!(pair.line.sizes.is_empty());
+    pair.send(0, [packet(Lane::Prompt, 40)]);
+    pair.run_ms(100);
+    assert_eq!(pair.got[1][0].0, Time(16_000_000 + 3 * ONE_WAY_US));
 }
