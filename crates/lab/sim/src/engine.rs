@@ -89,6 +89,13 @@ pub struct Engine {
     steps: u64,
 }
 
+/// Freeing a large world takes one thread many seconds.
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.shards.par_drain(..).for_each(drop);
+    }
+}
+
 impl Engine {
     pub fn new(population: &Population) -> Self {
         let peers = population.scenario().peers.online as usize;

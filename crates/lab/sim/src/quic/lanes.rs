@@ -59,6 +59,10 @@ impl Outbox {
             self.bytes -= piece.len as usize;
             pieces.push(piece);
         }
+        if self.pieces.is_empty() {
+            // The allocator hands this block, still in the cache, to the next outbox that needs one.
+            self.pieces = VecDeque::new();
+        }
         used
     }
 

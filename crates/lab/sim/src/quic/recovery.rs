@@ -1,8 +1,8 @@
 //! Which datagrams are in flight, and when to give one up for lost (RFC 9002).
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use wire::Time;
 
 use super::MAX_ACK_DELAY;
@@ -25,7 +25,8 @@ struct Sent {
 
 #[derive(Debug, Default)]
 pub struct Recovery {
-    sent: VecDeque<Sent>,
+    /// Oldest first. There is rarely more than one, and it is then in the connection's own cache lines.
+    sent: SmallVec<[Sent; 1]>,
     in_flight: usize,
     last_number: u32,
     largest_acked: u32,
@@ -48,7 +49,7 @@ impl Recovery {
 
     pub fn sent(&mut self, now: Time, load: Load, bytes: u16) {
         self.in_flight += usize::from(bytes);
-        self.sent.push_back(Sent { load, at: now, bytes });
+        self.sent.push(Sent { load, at: now, bytes });
         self.last_sent = now;
     }
 
@@ -73,6 +74,9 @@ impl Recovery {
             }
             !acked
         });
+        if self.sent.is_empty() {
+            self.sent = SmallVec::new();
+        }
         let Some((number, at)) = newest else { return };
         if number == ack.received.largest {
             self.measure((now.0 - at.0).saturating_sub(ack.delay_us.into()));
@@ -95,7 +99,7 @@ impl Recovery {
     }
 
     pub fn deadline(&self) -> Time {
-        match self.sent.front() {
+        match self.sent.first() {
             None => Time::NEVER,
             Some(oldest) if oldest.load.number < self.largest_acked => self.lost_at(oldest),
             Some(_) => self.last_sent + (self.timeout() + MAX_ACK_DELAY) * (1 << self.backoff),
@@ -105,7 +109,7 @@ impl Recovery {
     /// The deadline has come. Says whether it is a probe timeout, at which quinn sends pings and not the data: that
     /// goes again only when their acknowledgment shows it lost.
     pub fn expire(&mut self, now: Time, outbox: &mut Outbox) -> bool {
-        if self.sent.front().is_some_and(|oldest| oldest.load.number < self.largest_acked) {
+        if self.sent.first().is_some_and(|oldest| oldest.load.number < self.largest_acked) {
             self.resend_lost(now, outbox);
             return false;
         }
@@ -114,13 +118,13 @@ impl Recovery {
     }
 
     fn resend_lost(&mut self, now: Time, outbox: &mut Outbox) {
-        while let Some(oldest) = self.sent.front()
+        while let Some(oldest) = self.sent.first()
             && let passed_by @ 1.. = self.largest_acked.saturating_sub(oldest.load.number)
             && (passed_by >= PACKET_THRESHOLD || self.lost_at(oldest) <= now)
         {
             outbox.resend(&oldest.load.pieces);
             self.in_flight -= usize::from(oldest.bytes);
-            self.sent.pop_front();
+            self.sent.remove(0);
         }
     }
 
