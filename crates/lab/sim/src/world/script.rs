@@ -35,13 +35,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 impl Sim {
     /// A small world in which nothing happens by itself, and whose players are all in play. `keys` are a scenario's,
     /// such as `"peers.online = 14"` or `"world.start = 'founded'"`. They replace these: 12 peers, cells of 100 KB,
-    /// no churn and no actions.
+    /// no churn, no actions, and a quarter of an hour to tell the story in.
     pub fn story(keys: &str) -> Self {
         Self::story_with(keys, Planted::default())
     }
 
     pub fn story_with(keys: &str, planted: Planted) -> Self {
-        let mut base = Scenario { warmup: Span::secs(20), duration: Span::secs(86_400), ..Scenario::default() };
+        let mut base = Scenario { warmup: Span::secs(20), duration: Span::secs(900), ..Scenario::default() };
         (base.peers.online, base.world.cell_kb) = (12, 100.0);
         (base.churn.median_session, base.players.actions_per_s) = (Session::Endless, 0.0);
         let scenario = base.with(keys, Overrides::default()).expect("a story's keys are a scenario's");
