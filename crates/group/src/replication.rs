@@ -82,9 +82,9 @@ impl Group {
     pub fn keeps_up(&self, now: Time, member: MemberId) -> bool {
         let Some((reign, progress)) = self.reign().zip(self.node.raft.prs().get(member.0)) else { return false };
         let overdue = |debt: &Debt| debt.member == member && now - debt.since >= OVERDUE;
-        progress.state == ProgressState::Replicate
-            && !progress.ins.full()
-            && (progress.matched == self.tip().index.0 || !reign.debts.iter().any(overdue))
+        // Raft goes on probing a member that an image has brought right up to date, until there is another entry.
+        progress.matched == self.tip().index.0
+            || progress.state == ProgressState::Replicate && !progress.ins.full() && !reign.debts.iter().any(overdue)
     }
 
     /// Asks `voter` to coordinate in our place. Proposals are not taken until it does or this is called off.
