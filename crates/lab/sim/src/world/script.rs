@@ -53,11 +53,16 @@ impl Sim {
         sim
     }
 
-    /// Lets the world come to rest, audits it, and panics with the judge's proof if a promise was broken.
-    pub fn assert_promises_kept(mut self) {
+    /// Lets the world come to rest, audits it, and judges the story.
+    pub fn conclude(mut self) -> judge::Report {
         self.obey(Order::Settle);
         self.run_for(PATIENCE);
-        let report = self.finish().expect("nothing is recorded");
+        self.finish().expect("nothing is recorded")
+    }
+
+    /// Concludes, and panics with the judge's proof if a promise was broken.
+    pub fn assert_promises_kept(self) {
+        let report = self.conclude();
         assert!(report.violations().is_empty(), "{}", report.summary());
     }
 
