@@ -247,6 +247,10 @@ impl Judge {
             }
             // What is left of a frozen cell may lack anything.
             Happening::Audited(audit) if self.hosts.is_frozen(audit.cell) => {}
+            // Until it has a coordinator again, none of its disks need know how much of its log is committed.
+            Happening::Audited(audit) if self.hosts.awaits_one_more(audit.cell) => {
+                self.unreadable.push((at, audit.cell))
+            }
             Happening::Audited(audit) => news.tell(audit.cell, Who::default(), at, CellNews::Audited(audit)),
             Happening::AuditFailed(cell) => self.unreadable.push((at, cell)),
             Happening::PageRead { cell, hash, intact } => {
@@ -282,7 +286,6 @@ impl Judge {
         self.judge_cells(At::NEVER, Vec::new());
         let (mut frozen_ever, mut frozen_at_end) = self.hosts.finish(&mut self.tally);
         for &(at, cell) in &self.unreadable {
-            // After a reboot, a bare majority waits for one more voter: it cannot know that its disks are current.
             if self.hosts.has_voters_to_spare(cell) {
                 let violation = Violation::new(Kind::Vanished, cell, "a cell with a running majority does not answer");
                 self.tally.violated(violation.given(at, "its final audit failed"));

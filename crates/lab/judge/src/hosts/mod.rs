@@ -143,6 +143,13 @@ impl Hosts {
         !self.partial && self.groups.get(&cell).is_some_and(|group| group.spare_voters() > Some(0))
     }
 
+    /// Whether a bare majority runs and has no coordinator. After a reboot it waits like that for one more voter, since
+    /// it cannot know that its disks are current.
+    pub fn awaits_one_more(&self, cell: CellId) -> bool {
+        let bare = !self.partial && self.groups.get(&cell).is_some_and(|group| group.spare_voters() == Some(0));
+        bare && !self.coordinator(cell).is_some_and(|who| self.is_running(who))
+    }
+
     pub fn key(&self, who: Who) -> Option<PeerId> {
         self.hosts.get(&who).map(|host| host.key)
     }

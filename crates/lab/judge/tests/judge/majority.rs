@@ -139,6 +139,19 @@ fn a_look_at_a_frozen_cell_is_marked() {
 }
 
 #[test]
+fn the_disks_of_a_bare_majority_are_held_to_account_only_once_it_has_a_coordinator() {
+    twins(&[LostAck], |lab, wrong| {
+        let before = lab.cell(HERE).clone();
+        lab.act(ADA, &WALK);
+        *lab.cell(HERE) = before;
+        lab.life(0..4, Life::Stopped);
+        if wrong {
+            elect(lab, 8, 1, false);
+        }
+    });
+}
+
+#[test]
 fn frozen_cells_are_counted_whether_or_not_they_thaw() {
     let mut lab = Lab::new();
     lab.life(0..4, Life::Stopped);
@@ -147,7 +160,8 @@ fn frozen_cells_are_counted_whether_or_not_they_thaw() {
     assert!(lab.judges[0].is_frozen(HERE) && !lab.judges[0].is_frozen(THERE));
     lab.holds(4, group(HERE, 1, HOSTS), true);
     let now = lab.now;
-    lab.recorder(5).replica_gone(now, THERE);
+    (4..9).for_each(|host| lab.recorder(host).replica_gone(now, THERE));
+    lab.life(0..4, Life::Started);
     let report = lab.finish();
     assert_eq!((report.figure("frozen.cells_ever"), report.figure("frozen.cells_at_end")), (Some(2.0), Some(1.0)));
 }
