@@ -149,11 +149,8 @@ impl Feeds {
 
     /// `expected` says whether the player may be on the way into a cell that has no feed yet.
     pub fn on_talk(&mut self, net: &mut Net, from: Contact, cell: CellId, talk: FeedTalk, body: Blob, expected: bool) {
-        let welcome = expected || self.followed == Some(cell);
-        if matches!(talk, FeedTalk::Assign { .. })
-            && welcome
-            && (self.feeds.len() < MAX_FEEDS || self.followed == Some(cell))
-        {
+        let has_room = || self.feeds.values().filter(|feed| feed.parent.is_some()).count() < MAX_FEEDS;
+        if matches!(talk, FeedTalk::Assign { .. }) && (self.followed == Some(cell) || expected && has_room()) {
             self.feeds.entry(cell).or_insert_with(|| Feed::new(net.now, cell));
         }
         let kept = self.murals.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash);

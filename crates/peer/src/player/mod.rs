@@ -377,15 +377,14 @@ impl Player {
         if unanswered > 0 {
             env.doubt(cell);
         }
-        if let Place::Seeking { landed, .. } = self.place {
-            if !landed && cell != home && unanswered % KNOCKS_A_HOME == KNOCKS_A_HOME - 1 {
-                self.enter(env, home);
-                env.doubt(home);
-            }
-            if self.lead.is_some() && self.viewers.would_settle(now) {
-                for voter in env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default() {
-                    env.net.send(&voter, Message::Route(cell, RouteTalk::Peek));
-                }
+        // The avatar may have left unseen, so long ago that the cell has forgotten where to.
+        if cell != home && unanswered % KNOCKS_A_HOME == KNOCKS_A_HOME - 1 {
+            self.enter(env, home);
+            env.doubt(home);
+        }
+        if matches!(self.place, Place::Seeking { .. }) && self.lead.is_some() && self.viewers.would_settle(now) {
+            for voter in env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default() {
+                env.net.send(&voter, Message::Route(cell, RouteTalk::Peek));
             }
         }
         again
