@@ -78,10 +78,10 @@ fn run(command: Command) -> anyhow::Result<bool> {
 fn simulate(play: &Play, record: Option<bool>) -> anyhow::Result<Report> {
     let (scenario, setup) = play.prepare(Mode::Sim)?;
     let record = record.unwrap_or(scenario.peers.online <= RECORDED_PEERS).then(|| play.out.clone());
-    let progress = Progress::new(&scenario);
+    let (progress, before) = (Progress::new(&scenario), ::live::Processors::read());
     let mut sim = Sim::new(&scenario, setup, Options { record, ..Options::default() })?;
     sim.play(|now| progress.reach(now));
-    let report = sim.finish()?;
+    let report = sim.finish_on(Some(::live::Processors::read().busy_since(before)))?;
     play.publish(&report)?;
     Ok(report)
 }

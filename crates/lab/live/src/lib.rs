@@ -32,6 +32,7 @@ use std::time::SystemTime;
 pub use clock::Clock;
 use hdrhistogram::Histogram;
 use judge::{Judge, Machine};
+pub use machine::load::Processors;
 pub use run::run;
 use wire::Time;
 

@@ -42,13 +42,20 @@ pub struct Sim {
     next_meter: Time,
     /// The first failure to record, which is told at the end.
     failure: Result<(), judge::Error>,
+    spent: Spent,
+}
+
+/// Where the wall time goes. Nothing in a run depends on it.
+struct Spent {
     began: Instant,
+    setting_up: Duration,
+    judging: Duration,
 }
 
 impl Sim {
     pub fn new(scenario: &Scenario, setup: Setup, options: Options) -> Result<Self, judge::Error> {
         trace::install();
-        let population = Population::new(scenario);
+        let (began, population) = (Instant::now(), Population::new(scenario));
         let mut sim = Self {
             engine: Engine::new(&population),
             director: Director::new(&population),
@@ -56,7 +63,7 @@ impl Sim {
             next_feed: Time(0) + FEED_EVERY,
             next_meter: Time(scenario.timed_from().0 % METER_EVERY.as_micros() as u64),
             failure: Ok(()),
-            began: Instant::now(),
+            spent: Spent { began, setting_up: Duration::ZERO, judging: Duration::ZERO },
             population,
             options,
         };
@@ -65,6 +72,7 @@ impl Sim {
             sim.seed();
         }
         sim.run_to(Time(0));
+        sim.spent.setting_up = began.elapsed();
         Ok(sim)
     }
 
@@ -105,24 +113,37 @@ impl Sim {
     }
 
     /// Audits every cell, and judges the run.
-    pub fn finish(mut self) -> Result<Report, judge::Error> {
+    pub fn finish(self) -> Result<Report, judge::Error> {
+        self.finish_on(None)
+    }
+
+    /// The same, for a caller who knows how busy the machine was.
+    pub fn finish_on(mut self, busy: Option<f64>) -> Result<Report, judge::Error> {
         self.feed();
+        let Spent { began, setting_up, judging } = self.spent;
+        let (now, played) = (self.now(), began.elapsed());
         self.audit();
         self.feed();
         self.failure?;
-        let (now, wall_s) = (self.engine.now(), self.began.elapsed().as_secs_f64());
-        let lab = vec![
-            ("wall_s_per_simulated_s".into(), wall_s * 1e6 / now.0.max(1) as f64),
-            ("steps".into(), self.engine.steps() as f64),
+        let pace = |spent: Duration| spent.as_secs_f64() * 1e6 / now.0.max(1) as f64;
+        let lab = [
+            ("setup_wall_s", setting_up.as_secs_f64()),
+            ("wall_s_per_simulated_s", pace(played - setting_up)),
+            ("judge_wall_s_per_simulated_s", pace(judging)),
+            ("audit_wall_s", (began.elapsed() - played).as_secs_f64()),
+            ("steps", self.engine.steps() as f64),
         ];
-        self.judge.finish(now, Machine { wall_s, machines: 1, busy: None, lab })
+        let lab = lab.map(|(name, value)| (name.to_owned(), value)).into();
+        self.judge.finish(now, Machine { wall_s: began.elapsed().as_secs_f64(), machines: 1, busy, lab })
     }
 
     fn feed(&mut self) {
+        let began = Instant::now();
         let tapes = self.engine.with_all(|host, _| host.recorder.take());
         let network = &self.engine.network;
         let reaches = |from, to| !network.cuts.sever(network.numbers[&from], network.numbers[&to]);
         let fed = self.judge.feed(self.engine.now(), tapes, &reaches);
+        self.spent.judging += began.elapsed();
         if self.failure.is_ok() {
             self.failure = fed;
         }
