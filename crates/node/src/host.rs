@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail};
 use client::{Address, URL_FILE};
 use peer::{Boot, Origin, Peer};
 use store::{Disk, Folder, MarkFile, Profile};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use wire::{Hash, Identity, Invite, Map, Planted, World};
 
@@ -64,6 +65,8 @@ fn loopback(text: &str) -> Result<SocketAddr, String> {
 /// Hosts in the foreground, until a signal.
 pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     options.log_format.install();
+    // A write past `ulimit -f` then fails like one to a full disk, where the signal would end the process.
+    let _ignored = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     if matches!(start, Start::Run) && !dir.join(store::PROFILE_FILE).exists() {
         bail!(no_world(dir));
     }

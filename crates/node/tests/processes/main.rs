@@ -1,7 +1,9 @@
 //! Real `driftmoor` processes, with real sockets and disks. A test that fails keeps its folders and logs, and says where.
 
+mod belongings;
 mod client_api;
 mod command_line;
+mod disks;
 mod scribe;
 mod survival;
 mod world;

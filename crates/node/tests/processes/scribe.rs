@@ -1,7 +1,7 @@
 //! Load that can be checked afterwards: a player who keeps writing numbered words in the logbook of its cell.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use api::Outcome;
@@ -13,6 +13,9 @@ use wire::{CellId, Data};
 use crate::world::{PATIENCE, eventually, within};
 
 const PAUSE: Duration = Duration::from_millis(25);
+
+/// Numbers every word, so that no two scribes write the same, even as one player in one logbook.
+static WORDS: AtomicUsize = AtomicUsize::new(0);
 
 pub struct Scribe {
     stop: Arc<AtomicBool>,
@@ -27,7 +30,7 @@ impl Scribe {
         let task = tokio::spawn(async move {
             let mut record = Vec::new();
             while !stopped.load(Ordering::Relaxed) {
-                let word = format!("<{:.8} {}>", client.player(), record.len());
+                let word = format!("<word {}>", WORDS.fetch_add(1, Ordering::Relaxed));
                 let outcome = client.act_within(PATIENCE, Action::Write { data: Data(word.clone().into()) }).await;
                 count.send_modify(|count| *count += usize::from(matches!(outcome, Outcome::Saved { .. })));
                 record.push((word, outcome));
@@ -48,12 +51,7 @@ impl Scribe {
     pub async fn check(self, reader: &Client, cell: CellId) {
         self.stop.store(true, Ordering::Relaxed);
         let record = self.task.await.unwrap();
-        let ledger = eventually("an audit", async || reader.audit(cell).await.ok()).await.ledger;
-        let mut logbook = Vec::new();
-        for page in ledger.pages {
-            logbook.extend(eventually("a page", async || reader.read(cell, page.hash).await.ok()).await);
-        }
-        logbook.extend(ledger.open_page.0);
+        let logbook = logbook(reader, cell).await;
         let logbook = String::from_utf8_lossy(&logbook);
 
         let mut last = None;
@@ -66,4 +64,15 @@ impl Scribe {
             }
         }
     }
+}
+
+/// A cell's sealed pages and its open one, end to end.
+pub async fn logbook(reader: &Client, cell: CellId) -> Vec<u8> {
+    let ledger = eventually("an audit", async || reader.audit(cell).await.ok()).await.ledger;
+    let mut logbook = Vec::new();
+    for page in ledger.pages {
+        logbook.extend(eventually("a page", async || reader.read(cell, page.hash).await.ok()).await);
+    }
+    logbook.extend(ledger.open_page.0);
+    logbook
 }

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use api::{Outcome, Scene};
 use client::{Action, Client};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -57,7 +57,8 @@ impl World {
         self.add(&["join", &invite]).await
     }
 
-    async fn add(&mut self, command: &[&str]) -> usize {
+    /// Starts a peer in the next folder, and waits until its player is in play.
+    pub async fn add(&mut self, command: &[&str]) -> usize {
         let peer = self.peers.len();
         let (addr, name) = (format!("{}:0", self.ip(peer)), format!("P{peer}"));
         let process =
@@ -68,10 +69,10 @@ impl World {
         peer
     }
 
-    /// Where there are many loopback addresses each peer has its own, so nobody takes its ports while it is down.
+    /// Each peer has a loopback address of its own, so nobody takes its ports while it is down.
     fn ip(&self, peer: usize) -> Ipv4Addr {
         let [a, b, ..] = wire::Hash::of(self.root.path().as_os_str().as_encoded_bytes()).0;
-        if cfg!(target_os = "linux") { Ipv4Addr::new(127, a | 128, b, peer as u8 + 1) } else { Ipv4Addr::LOCALHOST }
+        Ipv4Addr::new(127, a | 128, b, peer as u8 + 1)
     }
 
     pub fn folder(&self, peer: usize) -> PathBuf {
@@ -130,9 +131,19 @@ impl World {
     }
 
     pub async fn stop(&mut self, peer: usize, signal: Signal) -> ExitStatus {
-        let mut process = self.peers[peer].process.take().unwrap();
-        kill_process(Pid::from_raw(process.id().unwrap() as i32).unwrap(), signal).unwrap();
-        within("a peer to leave", process.wait()).await.unwrap()
+        kill_process(self.pid(peer), signal).unwrap();
+        within("a peer to leave", self.peers[peer].process.take().unwrap().wait()).await.unwrap()
+    }
+
+    /// While it is full, the kernel fails every write of this peer to any file.
+    pub fn set_disk_full(&self, peer: usize, full: bool) {
+        let usual = getrlimit(Resource::Fsize);
+        let limit = Rlimit { current: if full { Some(0) } else { usual.current }, ..usual };
+        prlimit(Some(self.pid(peer)), Resource::Fsize, limit).unwrap();
+    }
+
+    fn pid(&self, peer: usize) -> Pid {
+        Pid::from_raw(self.peers[peer].process.as_ref().unwrap().id().unwrap() as i32).unwrap()
     }
 
     pub fn start(&mut self, peer: usize, command: &[&str]) {
@@ -179,6 +190,16 @@ impl Drop for World {
             self.root.disable_cleanup(true);
         }
         assert!(std::thread::panicking() || panicked.is_none());
+    }
+}
+
+/// Makes `to` a copy of `from`, whatever it held.
+pub fn copy_folder(from: &Path, to: &Path) {
+    let _ = fs::remove_dir_all(to);
+    fs::create_dir(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_folder(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
     }
 }
 
