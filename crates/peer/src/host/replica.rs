@@ -170,8 +170,15 @@ impl Replica {
         self.awaited.take().inspect(|awaited| env.chunks.unpin(env.net.now, &awaited.chunks));
     }
 
-    /// Fetches those of the checkpoint's chunks that the disk has lost.
+    /// Replaces chunks that the disk has lost: the checkpoint's from other members, and later ones from the log.
     pub fn mend(&mut self, env: &mut Env) {
+        if self.awake.as_ref().is_some_and(|awake| !env.chunks.has_all(&awake.sealed)) {
+            let mut applied = Applied::default();
+            State::replay(&env.net.world, env.planted, self.group.checkpoint(), self.group.history(), &mut applied);
+            for (name, contents) in applied.sealed {
+                env.chunks.store(&mut env.net, name, wire::Blob::Bytes(contents));
+            }
+        }
         if !env.chunks.has_all(&self.pinned) {
             env.net.rare(self.cell, Rare::ChunkMended);
             env.chunks.fetch(
@@ -184,7 +191,8 @@ impl Replica {
     }
 
     pub fn needs(&self, hash: Hash) -> bool {
-        self.pinned.iter().any(|chunk| chunk.hash == hash)
+        let sealed = self.awake.iter().flat_map(|awake| &awake.sealed);
+        self.pinned.iter().chain(sealed).any(|chunk| chunk.hash == hash)
     }
 
     /// The slow round that every replica gets, asleep or not.
