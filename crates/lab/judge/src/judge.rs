@@ -14,7 +14,7 @@ use crate::fact::{CutKind, Happening, Tape};
 use crate::hosts::{Hosts, Reach};
 use crate::player::{Excuse, Players};
 use crate::post::{CellNews, Post, ToCell, shard_of};
-use crate::record::{Error, Reader, Writer};
+use crate::record::{Error, QUICK, Reader, Writer};
 use crate::report::{Findings, Mark, Report};
 use crate::setup::{Machine, Setup};
 use crate::share::{Part, Sample};
@@ -64,7 +64,7 @@ pub struct Judge {
 impl Judge {
     /// With a folder to `record` into, the run can be judged again by [`check`].
     pub fn new(setup: Setup, record: Option<&Path>) -> Result<Self, Error> {
-        let mut recording = record.map(|dir| Writer::create(dir, RECORDING)).transpose()?;
+        let mut recording = record.map(|dir| Writer::create(dir, RECORDING, QUICK)).transpose()?;
         recording.as_mut().map_or(Ok(()), |recording| recording.write(&setup))?;
         let shards = (setup.peers / PEERS_PER_SHARD).clamp(1, MAX_SHARDS);
         let tally = || Tally::new(At(0) + setup.timed.start..At(0) + setup.timed.end);

@@ -11,8 +11,10 @@ use serde::{Serialize, de::DeserializeOwned};
 
 /// Raised whenever a fact changes its encoding.
 const HEADER: &[u8] = b"driftmoor facts 1\n";
-/// The quickest level that still finds the copies.
-const LEVEL: i32 = 1;
+/// The quickest level of zstd that still finds the copies, for what is written while a run goes on.
+pub(crate) const QUICK: i32 = 1;
+/// For what is written once, and collected from hundreds of machines.
+pub(crate) const SMALL: i32 = 19;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -30,11 +32,11 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn create(dir: &Path, name: &str) -> Result<Self, Error> {
+    pub fn create(dir: &Path, name: &str, level: i32) -> Result<Self, Error> {
         let path = dir.join(name);
         let open = || {
             std::fs::create_dir_all(dir)?;
-            let mut stream = zstd::Encoder::new(File::create(&path)?, LEVEL)?;
+            let mut stream = zstd::Encoder::new(File::create(&path)?, level)?;
             stream.write_all(HEADER).map(|()| stream)
         };
         Ok(Self { stream: open().map_err(|error| Error::Write(path.clone(), error))?, path })

@@ -182,8 +182,8 @@ impl Shard {
 
     pub fn read(&mut self, letters: Vec<Vec<ToPlayer>>) {
         for letter in letters.into_iter().flatten() {
-            // A player that is not here plays on another machine, or never played at all.
-            if let Some(player) = self.players.get_mut(&letter.who) {
+            // A player whose peer has not run here plays on another machine.
+            if let Some(player) = self.players.get_mut(&letter.who).filter(|player| player.has_run()) {
                 player.told(letter, &mut self.tally);
             }
         }

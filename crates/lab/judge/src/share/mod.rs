@@ -12,7 +12,7 @@ pub(crate) use sample::Sample;
 use serde::{Deserialize, Serialize};
 
 use crate::census::{Census, Claim, Holdings};
-use crate::record::{Error, Reader, Writer};
+use crate::record::{Error, Reader, SMALL, Writer};
 use crate::report::{Findings, Report, Sampling};
 use crate::tally::Span;
 
@@ -42,7 +42,7 @@ impl Part {
         let steps = self.findings.tally.measures.iter_mut().filter(|((span, _), _)| *span != Span::Whole);
         steps.for_each(|(_, histogram)| histogram.coarsen());
         let name = format!("{PREFIX}{}{SUFFIX}", self.index());
-        let mut file = Writer::create(dir, &name)?;
+        let mut file = Writer::create(dir, &name, SMALL)?;
         file.write(&self)?;
         file.close().map(|()| dir.join(name))
     }

@@ -2,7 +2,7 @@
 
 use api::{Reply, Staleness};
 use driftmoor_judge::Kind::*;
-use driftmoor_judge::{Life, Setup, Share};
+use driftmoor_judge::{Happening, Life, Setup, Share};
 use rules::{Avatar, Effects};
 
 use crate::lab::*;
@@ -37,6 +37,19 @@ fn a_sample_of_the_actions_stands_for_all() {
         let ratio = many.figure(figure).unwrap() / one.figure(figure).unwrap();
         assert!((0.85..1.15).contains(&ratio), "{figure}: {ratio}");
     }
+}
+
+#[test]
+fn a_machine_does_not_speak_for_a_seeded_player_of_another() {
+    let mut lab = Lab::with(spread(FEW), None);
+    lab.cell(HERE).game.arrive(Avatar::new(key(ADA), ""), HERE, None, false, &mut Effects::default());
+    let ledger = lab.cell(HERE).game.ledger();
+    lab.observe(Happening::Seeded { group: group(HERE, 1, HOSTS).into(), bytes: CELL_BYTES, ledger });
+    lab.join(ADA, HERE);
+    lab.join(BOB, HERE);
+    lab.act(ADA, &GATHER);
+    lab.cross(ADA, THERE);
+    assert_eq!(lab.finish().violations(), []);
 }
 
 #[test]
