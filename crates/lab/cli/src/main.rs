@@ -69,7 +69,14 @@ fn run(command: Command) -> anyhow::Result<bool> {
         }
         Command::Live(live) => return live.run(),
         Command::Swarm(swarm) => return swarm.run(),
-        Command::Check { dir } => judge::check(&dir).with_context(|| format!("cannot check {}", dir.display()))?,
+        Command::Check { dir } => {
+            let report = judge::check(&dir).with_context(|| format!("cannot check {}", dir.display()))?;
+            // The parts of a run on many machines have no report until now.
+            if !dir.join("report.json").exists() {
+                report.write(&dir).with_context(|| format!("cannot write the report to {}", dir.display()))?;
+            }
+            report
+        }
     };
     print!("{}", report.summary());
     Ok(report.passed())

@@ -115,6 +115,9 @@ impl<'a> Conductor<'a> {
 
     fn obey(&mut self, order: Order) -> Result<()> {
         let (venue, population) = (self.venue, &self.venue.population);
+        if let Some(peer) = order.peer().filter(|peer| venue.network.plan().is_here(*peer)) {
+            venue.log.write(venue.clock.now(), peer, &format!("{order:?}"));
+        }
         let id = |peer| population.identity(peer).id();
         for happening in judging::happenings(&order, venue.clock.now(), population.scenario(), id) {
             self.observe(happening);

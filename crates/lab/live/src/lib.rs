@@ -57,7 +57,7 @@ pub struct Options {
 }
 
 impl Options {
-    /// All that this machine's peers printed, apart from their notes.
+    /// What this machine's peers printed, and what was done to them.
     pub fn peer_log(&self) -> PathBuf {
         self.out.join(format!("peers-{}.log", self.machine))
     }

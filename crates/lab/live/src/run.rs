@@ -14,7 +14,7 @@ use wire::{CellId, Time};
 
 use crate::ask::{self, Inquiry};
 use crate::conductor::Conductor;
-use crate::machine::{Computer, Places, Scratch};
+use crate::machine::{Computer, Places, Scratch, load};
 use crate::net::{Network, Plan, Ports};
 use crate::seat::{PeerLog, Seat, Venue, launch};
 use crate::{Clock, Ending, Options, machines, seed, show};
@@ -30,6 +30,10 @@ const PEERS_A_THREAD: usize = 100;
 pub fn run(population: &Population, mut judge: Judge, options: &Options, progress: impl FnMut(Time)) -> Result<Ending> {
     let (scenario, began) = (population.scenario(), Instant::now());
     ensure!(scenario.world.start == Start::Seeded, "a live run cannot found its world; run this scenario with `sim`");
+    ensure!(
+        (options.machine as usize) < options.hosts.len(),
+        "--machine counts from 0, so it must be below the number of --hosts"
+    );
     if options.hosts.len() > 1 {
         machines::check(scenario)?;
     }
@@ -50,9 +54,11 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     judging::seeded(&world).for_each(|seeded| judge.observe(Time(0), seeded));
     let inquiries = inquiries(&world, ask::cells_to_audit(population, &ports.plan), &read_back);
 
+    load::make_headroom();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name("players")
+        .on_thread_start(load::wake_promptly)
         .enable_all()
         .build()?;
     let venue = open_venue(population, ports, &scratch, &runtime, options)?;

@@ -1,6 +1,7 @@
-//! What the kernel says of a process, and of the whole machine.
+//! What the kernel says of a process and of the whole machine, and what the lab asks of its scheduler.
 
 use std::fs;
+use std::num::NonZero;
 use std::path::Path;
 use std::time::Duration;
 
@@ -17,6 +18,35 @@ pub fn cpu_time(pid: u32) -> Option<Duration> {
     let read =
         unsafe { libc::clock_getcpuclockid(pid as i32, &mut clock) == 0 && libc::clock_gettime(clock, &mut time) == 0 };
     read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// The shim sets each peer this far below the lab's threads.
+const HEADROOM: i32 = 10;
+
+/// Raises this thread and those that it starts, if that is allowed, so that peers end up level with other programs.
+/// Without it they only suffer on a machine that is busy with something else.
+pub fn make_headroom() {
+    let _ = rustix::process::nice(-HEADROOM);
+}
+
+/// Asks that this thread run as soon as its sleeps end, even on a busy machine. It needs no privilege, since the
+/// thread gets shorter turns and not a larger share. Kernels before 6.12 heed only the first request.
+pub fn wake_promptly() {
+    const SHORTEST_TURN_NS: u64 = 100_000;
+    let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
+    let turns = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: SHORTEST_TURN_NS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    #[allow(unsafe_code, reason = "the C library has no wrapper for this call")]
+    // SAFETY: the kernel reads one structure, which states its own size.
+    let _ = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const turns, 0) };
 }
 
 /// A process's proportional set size.

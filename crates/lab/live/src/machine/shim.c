@@ -34,8 +34,8 @@
 #define MILLION 1000000LL
 #define SYNC_BUCKETS 96
 #define UNSYNCED_FILES 96
-// Peers yield to the lab's own threads, whose lateness would be an error of measurement.
-#define NICENESS 10
+// Peers yield to the lab's own threads, whose lateness would be an error of measurement. `load.rs` has the same number.
+#define HEADROOM 10
 
 typedef _Atomic int64_t dial;
 
@@ -73,7 +73,7 @@ __attribute__((constructor)) static void begin(void) {
     // However the lab ends, even before this line, no peer outlives it.
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != atoi(lab)) _exit(1);
-    setpriority(PRIO_PROCESS, 0, NICENESS);
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + HEADROOM);
     int fd = open(path, O_RDWR | O_CLOEXEC);
     void *shared = mmap(NULL, sizeof *dials, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
     if (shared == MAP_FAILED) {

@@ -22,7 +22,6 @@ mod tests;
 
 use std::io;
 use std::mem::take;
-use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -39,6 +38,7 @@ use socket::{Inbox, Socket};
 use stage::{Conditions, Cuts, PeerNo, Population};
 
 use crate::Clock;
+use crate::machine::load;
 
 /// A shard sleeps at least this long unless it is behind, so that a busy one works in batches...
 const SHORTEST_SLEEP: Duration = Duration::from_micros(80);
@@ -158,8 +158,7 @@ impl Drop for Network {
 }
 
 fn carry(shard: &Mutex<Shard>, stop: &AtomicBool) {
-    // By default the kernel may end a sleep 50 µs late, to share a wake-up.
-    let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
+    load::wake_promptly();
     let mut inbox = Inbox::new();
     while !stop.load(Ordering::Relaxed) {
         let idle = shard.lock().round(&mut inbox);

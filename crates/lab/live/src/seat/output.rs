@@ -1,4 +1,4 @@
-//! What peers print: notes for the judge, and everything else for whoever wonders afterwards.
+//! What peers print: notes for the judge, and a log for whoever wonders afterwards.
 
 use std::fs::File;
 use std::io::{PipeReader, Write};
@@ -44,9 +44,13 @@ pub fn follow(output: PipeReader, peer: PeerNo, desk: Arc<Desk>, venue: &Arc<Ven
     let venue = venue.clone();
     tokio::spawn(async move {
         while let Ok(Some(line)) = lines.next_segment().await {
-            match serde_json::from_slice::<Note>(&line) {
-                Ok(note) => desk.record(|recorder, now| recorder.note(now, note)),
-                Err(_) => venue.log.write(venue.clock.now(), peer, &String::from_utf8_lossy(&line)),
+            let note = serde_json::from_slice::<Note>(&line).ok();
+            if let Some(note) = note {
+                desk.record(|recorder, now| recorder.note(now, note));
+            }
+            // Copies are too many to read through.
+            if !matches!(note, Some(Note::Copied { .. })) {
+                venue.log.write(venue.clock.now(), peer, &String::from_utf8_lossy(&line));
             }
         }
     });
