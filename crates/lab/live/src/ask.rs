@@ -10,8 +10,9 @@ use judge::Happening;
 use stage::{Population, dice};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use wire::{CellId, Hash, Invite};
+use wire::{CellId, Hash, Invite, Time};
 
+use crate::Clock;
 use crate::net::Plan;
 
 /// The whole audit may take this long: enough to read a large cell from one slow uplink twice over.
@@ -55,7 +56,8 @@ pub struct Inquiry {
 }
 
 /// Audits the cells through the running peers that have these folders.
-pub async fn audit(inquiries: Vec<Inquiry>, folders: Vec<PathBuf>) -> Vec<Happening> {
+/// Each finding has the time at which it was asked for: it need not include what happened later.
+pub async fn audit(inquiries: Vec<Inquiry>, folders: Vec<PathBuf>, clock: Clock) -> Vec<(Time, Happening)> {
     let most_at_once = (folders.len() * AUDITS_A_PEER).max(1);
     let auditors = Arc::new(Auditors { folders, deadline: Instant::now() + AUDIT_TIME });
     let (mut asking, mut found) = (JoinSet::new(), Vec::new());
@@ -63,7 +65,8 @@ pub async fn audit(inquiries: Vec<Inquiry>, folders: Vec<PathBuf>) -> Vec<Happen
         if asking.len() >= most_at_once {
             found.extend(asking.join_next().await.map(|done| done.expect("an audit does not panic")));
         }
-        asking.spawn(auditors.clone().examine(turn, inquiry));
+        let (asked, examined) = (clock.now(), auditors.clone().examine(turn, inquiry));
+        asking.spawn(async move { examined.await.into_iter().map(move |finding| (asked, finding)) });
     }
     found.extend(asking.join_all().await);
     found.into_iter().flatten().collect()

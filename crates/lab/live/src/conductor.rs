@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use judge::{Happening, Judge, Life};
+use judge::{Judge, Life};
 use stage::judging::{self, JudgedGroups};
 use stage::scenario::DiskFate;
 use stage::{Arrival, Conditions, Cuts, Director, Order, PeerNo, dice};
@@ -120,7 +120,7 @@ impl<'a> Conductor<'a> {
         }
         let id = |peer| population.identity(peer).id();
         for happening in judging::happenings(&order, venue.clock.now(), population.scenario(), id) {
-            self.observe(happening);
+            self.judge.observe(venue.clock.now(), happening);
         }
         match order {
             Order::Start { peer, arrival, inviter } => self.start(peer, arrival, inviter)?,
@@ -152,10 +152,6 @@ impl<'a> Conductor<'a> {
             }
         }
         Ok(())
-    }
-
-    pub fn observe(&mut self, happening: Happening) {
-        self.judge.observe(self.venue.clock.now(), happening);
     }
 
     fn at(&self, peer: PeerNo, act: impl FnOnce(&Seat)) {
@@ -198,8 +194,10 @@ impl<'a> Conductor<'a> {
         let population = &self.venue.population;
         let luck = dice::hash(population.scenario().seed, "inviter", &[newcomer.0.into()]);
         let mut seats = self.venue.all_seats();
-        seats.retain(|seat| seat.is_running() && seat.desk.cell().is_some());
-        seats.sort_by_key(|seat| (seat.no != chosen, dice::mix(luck, seat.no.0.into())));
+        seats.retain(|seat| seat.is_running());
+        seats.sort_by_cached_key(|seat| {
+            (seat.desk.cell().is_none(), seat.no != chosen, dice::mix(luck, seat.no.0.into()))
+        });
         let ask = |seat: &Arc<Seat>| self.venue.runtime.block_on(ask::invite(&seat.places.folder));
         seats.iter().take(INVITERS).find_map(ask).unwrap_or_else(|| {
             self.written_invites += 1;

@@ -101,13 +101,13 @@ impl Show<'_, '_> {
 
     fn audit(&mut self, inquiries: Vec<Inquiry>) -> Result<()> {
         let seats = self.venue.all_seats().into_iter().filter(|seat| seat.is_running());
-        let audit =
-            self.venue.runtime.spawn(ask::audit(inquiries, seats.map(|seat| seat.places.folder.clone()).collect()));
+        let folders = seats.map(|seat| seat.places.folder.clone()).collect();
+        let audit = self.venue.runtime.spawn(ask::audit(inquiries, folders, self.venue.clock));
         while !audit.is_finished() {
             self.play_until(self.venue.clock.now() + FEED_EVERY)?;
         }
-        for found in self.venue.runtime.block_on(audit)? {
-            self.conductor.observe(found);
+        for (asked, found) in self.venue.runtime.block_on(audit)? {
+            self.conductor.judge.observe(asked, found);
         }
         self.conductor.feed()
     }

@@ -65,6 +65,7 @@ struct Process {
     /// What was last done to it.
     life: Life,
     uplink_mbit: f64,
+    started: Time,
     /// When its usage was last read, and its processor time then.
     metered: (Time, Duration),
 }
@@ -80,7 +81,7 @@ impl Seat {
             no,
             timekeeper: venue.runtime.spawn(desk.clone().keep_time()).abort_handle(),
             desk,
-            process: Mutex::new(Process { computer, life: Life::Stopped, uplink_mbit, metered }),
+            process: Mutex::new(Process { computer, life: Life::Stopped, uplink_mbit, started: Time(0), metered }),
             shelves: Mutex::new(Some(Shelves::of(&places.folder))),
             places,
         })
@@ -103,7 +104,8 @@ impl Seat {
     /// Begins to watch, and to play at, a process that has just been let go.
     pub fn welcome(&self, venue: &Arc<Venue>, output: PipeReader) -> Result<()> {
         let mut process = self.process.lock();
-        (process.life, process.metered) = (Life::Started, (venue.clock.now(), Duration::ZERO));
+        let now = venue.clock.now();
+        (process.life, process.started, process.metered) = (Life::Started, now, (now, Duration::ZERO));
         venue.network.take_sent(self.no);
         let run = self.desk.process_started();
         self.desk.play(|player, now, _| player.start(now));
@@ -193,7 +195,7 @@ impl Seat {
         let Some(pid) = process.computer.pid().filter(|_| process.life != Life::Stopped) else { return };
         let (sent, cpu) = (venue.network.take_sent(self.no), load::cpu_time(pid));
         process.metered = (now, cpu.unwrap_or(cpu_before));
-        if now - since < least {
+        if now - process.started < least {
             return;
         }
         let usage = Usage {
