@@ -66,7 +66,7 @@ impl Group {
         if self.node.raft.state == StateRole::Leader {
             self.node.ping();
         } else {
-            self.tell(MemberId(self.node.raft.leader_id), Body::Hail);
+            self.tell(MemberId(self.node.raft.leader_id), Body::Hail { committed: self.committed() });
         }
     }
 
@@ -76,7 +76,7 @@ impl Group {
         if self.node.raft.state == StateRole::Leader {
             self.heartbeat(member);
         } else if self.node.raft.leader_id == member.0 {
-            self.tell(member, Body::Hail);
+            self.tell(member, Body::Hail { committed: self.committed() });
         } else if let Phase::Unconfirmed(confirmation) = &mut self.phase {
             confirmation.hurry();
         }
@@ -126,7 +126,7 @@ impl Group {
             adrift.next = now + ASK_AROUND;
             let up = |member: &&Member| member.id != self.me && peers.standing(member.contact.id) != Standing::Down;
             for member in self.roster().members.iter().filter(up).map(|member| member.id).collect::<Vec<_>>() {
-                self.tell(member, Body::Hail);
+                self.tell(member, Body::Hail { committed: self.committed() });
             }
         } else if self.node.raft.raft_log.persisted < self.node.raft.raft_log.last_index() {
             // A sole voter wins at once, and Raft insists that a winner's log is on disk.
@@ -169,10 +169,14 @@ impl Group {
         self.give_way(now);
     }
 
-    pub(crate) fn turns_down_trial(&mut self, candidate: MemberId, peers: &impl Liveness) -> bool {
+    pub(crate) fn turns_down_trial(&mut self, candidate: MemberId, epoch: Epoch, peers: &impl Liveness) -> bool {
         if self.node.raft.state == StateRole::Leader {
             self.heartbeat(candidate);
             return true;
+        }
+        if epoch > self.epoch() {
+            // If that is our coordinator, it no longer is, and it may be unable to win.
+            self.on_disclaimer(candidate, epoch);
         }
         let sitting = self.coordinator().filter(|_| self.node.raft.leader_id != candidate.0);
         let Some(sitting) = sitting.filter(|sitting| peers.standing(sitting.id) == Standing::Up) else { return false };

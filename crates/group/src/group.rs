@@ -43,6 +43,8 @@ pub struct Group {
     pub(crate) held: VecDeque<Held>,
     pub(crate) outputs: Vec<Output>,
     strangers: Vec<(MemberId, Contact)>,
+    /// The first to say that this member has been removed.
+    dismissed_by: Option<MemberId>,
     pub(crate) rng: Rng,
     pub(crate) planted: Planted,
 }
@@ -69,6 +71,7 @@ impl Group {
             held: VecDeque::new(),
             outputs: Vec::new(),
             strangers: Vec::new(),
+            dismissed_by: None,
             rng,
             planted,
         };
@@ -92,27 +95,32 @@ impl Group {
 
     /// Takes a message that the transport has shown to come from `sender`.
     pub fn step(&mut self, now: Time, sender: Contact, message: Message, peers: &impl Liveness) {
-        if message.to != self.me || message.from == self.me || !self.admits(sender, &message) {
+        if message.to != self.me || message.from == self.me || !message.is_sound() || !self.admits(sender, &message) {
             return;
         }
         if !self.reconcile_lives(now, &message) {
             return;
         }
+        if let Body::Hail { committed } | Body::Vouch { committed, .. } = message.body {
+            self.learn_committed(committed);
+        }
         let from = message.from;
         match message.body {
-            Body::Removed if message.roster > self.roster().index => self.outputs.push(Output::Removed),
+            Body::Removed if message.roster > self.roster().index || self.roster().get(self.me).is_none() => {
+                self.on_removed(from)
+            }
             Body::Removed => {}
-            Body::Confirm => self.tell(from, Body::Vouch(self.tip())),
+            Body::Confirm => self.tell(from, Body::Vouch { tip: self.tip(), committed: self.committed() }),
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
-            Body::Vouch(tip) => self.on_vouch(now, &message, tip),
+            Body::Vouch { tip, .. } => self.on_vouch(now, &message, tip),
             Body::Fetched(image) => self.on_fetched(now, from, message.epoch, *image),
-            _ if matches!(self.phase, Phase::Unconfirmed(_)) => {}
-            Body::Hail => self.on_hail(from),
+            _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
+            Body::Hail { .. } => self.on_hail(from),
             Body::NotCoordinating => self.on_disclaimer(from, message.epoch),
             Body::Vacant => self.on_vacant(from),
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
-            Body::Canvass { trial: true, .. } if self.turns_down_trial(from, peers) => {}
+            Body::Canvass { trial: true, .. } if self.turns_down_trial(from, message.epoch, peers) => {}
             _ => self.step_raft(now, message),
         }
     }
@@ -236,6 +244,24 @@ impl Group {
         Tip { epoch: Epoch(log.last_term()), index: Index(log.last_index()) }
     }
 
+    pub(crate) fn committed(&self) -> Tip {
+        let (index, epoch) = self.node.raft.raft_log.commit_info();
+        Tip { epoch: Epoch(epoch), index: Index(index) }
+    }
+
+    /// A roster takes effect once it is known to be committed. Without a coordinator that news must pass from member
+    /// to member, or some would wait for ever for a voter that has been removed.
+    fn learn_committed(&mut self, Tip { epoch, index }: Tip) {
+        let raft = &mut self.node.raft;
+        if raft.state != StateRole::Leader && epoch.0 > 0 && raft.raft_log.maybe_commit(index.0, epoch.0) {
+            // A campaign under the roster before must not go on.
+            self.step_down();
+            if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+                confirmation.hurry();
+            }
+        }
+    }
+
     /// This replica as it stands, with the entries that the next flush will write.
     pub(crate) fn image(&self) -> Image {
         let mut image = self.node.store().image();
@@ -286,6 +312,18 @@ impl Group {
         self.outputs.push(Output::Noted(notable));
     }
 
+    /// The others may need this member until they know that it is gone, and the one who knows may yet come back with an
+    /// old disk. So the replica is given up only on the word of two.
+    pub(crate) fn on_removed(&mut self, teller: MemberId) {
+        let seconded = self.dismissed_by.replace(teller).is_some_and(|first| first != teller);
+        if seconded || self.roster().voters().all(|voter| [self.me, teller].contains(&voter.id)) {
+            self.outputs.push(Output::Removed);
+        } else {
+            // Without a coordinator, it asks around.
+            self.on_disclaimer(teller, self.epoch());
+        }
+    }
+
     /// Turns away impostors and removed members. A member that we have not heard of yet is let in: it knows our
     /// member id, which only the group does.
     fn admits(&mut self, sender: Contact, message: &Message) -> bool {
@@ -295,7 +333,7 @@ impl Group {
         if message.roster <= self.roster().index {
             if matches!(
                 message.body,
-                Body::Canvass { .. } | Body::Hail | Body::Confirm | Body::Heartbeat { .. } | Body::Append { .. }
+                Body::Canvass { .. } | Body::Hail { .. } | Body::Confirm | Body::Heartbeat { .. } | Body::Append { .. }
             ) {
                 self.outbox.push((sender, self.envelope(message.from, self.epoch(), Body::Removed)));
                 self.note(Notable::RemovedMemberReturned);

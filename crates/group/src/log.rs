@@ -10,6 +10,9 @@ use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode};
 
 use crate::{Change, Roster};
 
+/// No message may name an index or an epoch this high, so counting on from one cannot overflow.
+pub(crate) const NUMBER_LIMIT: u64 = u64::MAX / 4;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub epoch: Epoch,
@@ -71,7 +74,7 @@ impl Image {
 
     pub(crate) fn is_sound(&self) -> bool {
         (1..u64::MAX / 2).contains(&self.checkpoint.index.0)
-            && self.checkpoint.epoch.0 > 0
+            && epochs_rise(self.checkpoint.epoch, &self.entries, Epoch(u64::MAX / 2))
             && (self.checkpoint.index..=self.tip().index).contains(&self.committed)
             && self.roster.index <= self.committed
             && self.roster.is_sound()
@@ -81,6 +84,12 @@ impl Image {
     pub fn history(&self) -> impl Iterator<Item = &Entry> {
         self.entries.iter().take((self.committed.0 - self.checkpoint.index.0) as usize)
     }
+}
+
+/// Whether these entries could follow one of epoch `first`, in a log that has seen no epoch after `last`.
+pub(crate) fn epochs_rise(first: Epoch, entries: &[Entry], last: Epoch) -> bool {
+    // Raft takes an entry that it does not have for one of epoch zero.
+    [Epoch(1), first].into_iter().chain(entries.iter().map(|entry| entry.epoch)).chain([last]).is_sorted()
 }
 
 impl Entry {

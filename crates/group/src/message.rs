@@ -4,7 +4,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Index, MemberId};
 
-use crate::log::Tip;
+use crate::log::{NUMBER_LIMIT, Tip, epochs_rise};
 use crate::restart::Lives;
 use crate::{Entry, Image};
 
@@ -56,7 +56,9 @@ pub(crate) enum Body {
     Install(Box<Image>),
 
     /// Do you coordinate? Answered by a heartbeat or by `NotCoordinating`.
-    Hail,
+    Hail {
+        committed: Tip,
+    },
     NotCoordinating,
     /// Your seat is not in the roster that this message names.
     Removed,
@@ -67,7 +69,10 @@ pub(crate) enum Body {
 
     // The restart rule.
     Confirm,
-    Vouch(Tip),
+    Vouch {
+        tip: Tip,
+        committed: Tip,
+    },
     Fetch,
     Fetched(Box<Image>),
 }
@@ -95,7 +100,9 @@ impl Message {
     pub fn bounce(&self, seat: bool) -> Option<Self> {
         let body = match (&self.body, seat) {
             (Body::Append { .. } | Body::Heartbeat { .. }, true) => Body::Unfilled,
-            (Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::Hail, false) => Body::Vacant,
+            (Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::Hail { .. }, false) => {
+                Body::Vacant
+            }
             _ => return None,
         };
         Some(self.answer(body))
@@ -116,14 +123,25 @@ impl Message {
         Self { from: self.to, to: self.from, epoch: self.epoch, roster: self.roster, lives: self.lives.clone(), body }
     }
 
+    /// Whether its numbers are such as a member could send. Raft trusts them, and panics on some that are not.
+    pub(crate) fn is_sound(&self) -> bool {
+        let sound_body = match &self.body {
+            Body::Append { after, entries, .. } => {
+                after.index.0 < NUMBER_LIMIT && epochs_rise(after.epoch, entries, self.epoch)
+            }
+            Body::Install(image) | Body::Fetched(image) => image.is_sound() && image.tip().epoch <= self.epoch,
+            _ => true,
+        };
+        sound_body && (1..NUMBER_LIMIT).contains(&self.epoch.0)
+    }
+
     /// `None` unless it is one of Raft's own.
     pub(crate) fn into_raft(self) -> Option<eraftpb::Message> {
         let mut m = eraftpb::Message { from: self.from.0, to: self.to.0, term: self.epoch.0, ..Default::default() };
         m.msg_type = match self.body {
             Body::Append { after, entries, committed } => {
                 (m.index, m.log_term, m.commit) = (after.index.0, after.epoch.0, committed.0);
-                let first = after.index.0.checked_add(1).filter(|&first| first < u64::MAX / 2)?;
-                m.entries = (first..).zip(&entries).map(|(index, entry)| entry.to_raft(index)).collect();
+                m.entries = (after.index.0 + 1..).zip(&entries).map(|(index, entry)| entry.to_raft(index)).collect();
                 MessageType::MsgAppend
             }
             Body::Appended { index, committed } => {
@@ -155,8 +173,7 @@ impl Message {
             Body::TakeOver => MessageType::MsgTimeoutNow,
             _ => return None,
         };
-        // Raft takes a message without a term for one of its own.
-        (m.term > 0).then_some(m)
+        Some(m)
     }
 }
 

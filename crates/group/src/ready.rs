@@ -166,13 +166,12 @@ impl Group {
         let coordinating = self.node.raft.state == StateRole::Leader;
         match change {
             Change::Admit(..) if coordinating => self.send_image(now, member),
-            Change::Remove(_) if member == self.me => {
-                // A coordinator can inherit its own removal, and Raft would go on leading without a seat.
-                self.step_down();
-                self.outputs.push(Output::Removed);
-            }
+            // A coordinator can inherit its own removal, and Raft would go on leading without a seat. The replica is
+            // kept until others say `Removed`: before that, it may be the only one that knows.
+            Change::Remove(_) if member == self.me => self.step_down(),
             Change::Remove(_) => {
                 self.lives.forget(|id| id == member);
+                self.on_disclaimer(member, self.epoch());
                 if let Some(removed) = before.get(member).filter(|_| coordinating) {
                     // Like all in the outbox this waits for our write, so we never need its vote again.
                     self.outbox.push((removed.contact, self.envelope(member, self.epoch(), Body::Removed)));

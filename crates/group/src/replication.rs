@@ -203,12 +203,7 @@ impl Group {
     pub(crate) fn on_install(&mut self, coordinator: MemberId, epoch: Epoch, image: Image) {
         let tip = image.tip();
         let rival = epoch == self.epoch() && self.node.raft.state == StateRole::Leader;
-        if epoch < self.epoch()
-            || rival
-            || epoch < tip.epoch
-            || !image.is_sound()
-            || image.roster.get(self.me).is_none()
-        {
+        if epoch < self.epoch() || rival || image.roster.get(self.me).is_none() {
             return;
         }
         self.node.raft.become_follower(epoch.0, coordinator.0);

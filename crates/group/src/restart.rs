@@ -15,16 +15,18 @@ use std::time::Duration;
 
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, Index, MemberId, Rng, Time};
+use wire::{Epoch, MemberId, Rng, Time};
 
 use crate::election::Candidacy;
 use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
-use crate::{Group, Image, Liveness, Message, Notable, Output, Payload, Roster, Standing};
+use crate::{Group, Image, Liveness, Message, Notable, Payload, Roster, Standing};
 
 /// Between rounds of asking. A voter that comes back is asked at once.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// A voter that has answered is asked again after this long: the roster may have changed since.
+const ANSWER_LASTS: Duration = Duration::from_secs(8);
 /// How long a better log may take to arrive, chunks and all, before its holder's answer is set aside.
 const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 /// A member that a twin has superseded waits this long before it takes the seat back.
@@ -72,6 +74,7 @@ struct Answer {
     member: MemberId,
     epoch: Epoch,
     tip: Tip,
+    at: Time,
 }
 
 impl Confirmation {
@@ -85,6 +88,8 @@ impl Group {
     pub(crate) fn unconfirm(&mut self, now: Time) {
         self.step_down();
         self.node.raft.leader_id = raft::INVALID_ID;
+        // What Raft has yet to say would go out under the new life.
+        self.node.raft.msgs.clear();
         self.track_role(now);
         self.lives.set(self.me, self.lives.of(self.me).next(&mut self.rng));
         let since = self.adrift_since().unwrap_or(now);
@@ -149,7 +154,10 @@ impl Group {
         unanswered.retain(|voter| {
             voter.id != self.me
                 && peers.standing(voter.contact.id) != Standing::Down
-                && confirmation.answers.iter().all(|answer| answer.member != voter.id)
+                && confirmation
+                    .answers
+                    .iter()
+                    .all(|answer| answer.member != voter.id || now - answer.at >= ANSWER_LASTS)
         });
         for voter in unanswered {
             self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), Body::Confirm)));
@@ -157,25 +165,32 @@ impl Group {
         self.weigh_answers(now);
     }
 
+    /// Every voter that we know of may have left since, so whoever calls with a later roster is asked too.
+    pub(crate) fn ask_caller(&mut self, message: &Message) {
+        if message.roster > self.roster().index {
+            self.tell(message.from, Body::Confirm);
+        }
+    }
+
     pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip) {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.answers.retain(|answer| answer.member != message.from);
         confirmation.answers.truncate(2 * Roster::MAX);
-        confirmation.answers.push(Answer { member: message.from, epoch: message.epoch, tip });
+        confirmation.answers.push(Answer { member: message.from, epoch: message.epoch, tip, at: now });
         self.weigh_answers(now);
     }
 
     pub(crate) fn on_fetched(&mut self, now: Time, holder: MemberId, epoch: Epoch, image: Image) {
         // A deposed coordinator's leavings can end in a later epoch than an entry that was committed after them.
-        let (committed, its_epoch) = self.node.raft.raft_log.commit_info();
-        let better = image.is_sound() && image.tip() > self.tip() && image.has(Index(committed), Epoch(its_epoch));
+        let committed = self.committed();
+        let better = image.tip() > self.tip() && image.has(committed.index, committed.epoch);
         let tip = self.tip();
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;
         if !better {
             confirmation.answers.retain(|answer| answer.member != holder || answer.tip <= tip);
         } else if image.roster.get(self.me).is_none() && image.roster.index > self.node.store().roster.index {
-            self.outputs.push(Output::Removed);
+            self.on_removed(holder);
         } else {
             // The roster may have changed, and with it whom to ask.
             confirmation.hurry();

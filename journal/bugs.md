@@ -1,0 +1,23 @@
+# Bugs
+
+Every bug that was found in the system, in the order of finding.
+
+## In the group
+
+The stories are in `crates/group/tests/stories`. "Reading" means that somebody who had not written the code predicted the
+bug, and then wrote the story that showed it.
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| A member that heard of a twin began a new life, but the acknowledgments that Raft had queued in the same batch went out under that new life. | An entry committed with one seat counted on both sides of a partition: **a saved action lost**. | Reading; `an_original_that_hears_of_its_twin_takes_back_what_it_was_about_to_say`. | Drop Raft's queue when a life ends. |
+| Followers went on following a coordinator that had restarted, if their one hail was lost. If it had also lost an unsynced entry it could not win, and they turned down everybody else. | A cell without a coordinator, though all its members were up. | Reading; `a_coordinator_that_restarts_unnoticed_with_a_shorter_log_is_replaced`. | A trial vote from one's own coordinator is a disclaimer. |
+| An unconfirmed member that held a removal, without knowing it committed, waited for the removed voter's answer. | A cell frozen for good by a goodbye followed by a power cut. | Reading; `a_goodbye_just_before_a_power_cut_strands_nobody`. | Vouches and hails carry the commit index. |
+| An unconfirmed member never asked again those who had answered, so it missed that the voter it waited for had been shed. | A voter that never came back into service. | The random story: with the next bug, 18 of its first 1,500 seeds. | An answer is renewed after 8 s. |
+| A member erased its replica as soon as it applied its own removal, when it might be the only one that knew. | A small group frozen for good, waiting for an erased voter. | The random story. | It waits to be told by others. |
+| An unconfirmed member asked only the voters on its own disk, and ignored a coordinator that it had never heard of. | A very old disk that stayed unconfirmed, or a group that never resumed. | The random story: 66 of 20,000 seeds, with the next two. | It also asks whoever calls with a later roster. |
+| A follower went on following a coordinator that had been removed, if it had first met it as a stranger. | A cell without a coordinator. | The random story, seed 14742. | Applying a removal disclaims the removed member. |
+| A removed member erased its replica on one member's word, and that member came back with an old disk. | An even group frozen for good after a power cut. | The random story, seeds 13522 and 19785. | It takes the word of two. |
+| An epoch of 2⁶⁴ − 1 overflowed at the next campaign, and an append after "epoch 0" matched entries that were not there. | Any former member could make a peer panic. | `a_stranger_who_knows_the_member_ids_causes_no_panic`: 33 of 1,500 rounds. | Messages are checked for sound numbers. |
+
+The random story also once showed two coordinators in one epoch. That was the harness, which let a peer prove a disk that it
+had not yet written to. It shows that the mark must be kept only after the write that records the doubt.
