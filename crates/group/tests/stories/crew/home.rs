@@ -1,0 +1,75 @@
+//! One peer's part in the group: a replica while it runs, and a disk that outlasts it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use driftmoor_group::records::Stored;
+use driftmoor_group::{Group, Liveness, Output, Standing};
+use wire::{Bytes, Contact, MemberId, PeerId, Time};
+
+pub type Disk = BTreeMap<u64, Bytes>;
+
+/// Peers are named by letter, in the stories and in their keys.
+pub fn contact(name: char) -> Contact {
+    Contact { id: PeerId([name.to_ascii_uppercase() as u8; 32]), addr: ([127, 0, 0, 1], name as u16).into() }
+}
+
+pub fn name(peer: PeerId) -> char {
+    peer.0[0].into()
+}
+
+#[derive(Default)]
+pub struct Home {
+    pub running: bool,
+    pub group: Option<Group>,
+    /// Kept for an image to fill.
+    pub seat: Option<MemberId>,
+    pub disk: Disk,
+    /// Whether it has finished a write since its machine booted. Only that proves a disk current.
+    pub marked: bool,
+    /// Writes that are not durable yet: when each will be, its number and its edits.
+    pub writing: VecDeque<(Time, u64, Vec<Output>)>,
+    pub writes: u64,
+    pub peers: Peers,
+}
+
+impl Home {
+    pub fn stored(&self) -> Option<Stored> {
+        let read = || Stored::read(self.disk.iter().map(|(slot, value)| (*slot, value)));
+        (!self.disk.is_empty()).then(|| read().expect("whatever a crash leaves on a disk can be read"))
+    }
+
+    pub fn finish_write(&mut self) {
+        let (_, write, edits) = self.writing.pop_front().expect("a write is under way");
+        self.marked = true;
+        for edit in edits {
+            match edit {
+                Output::Put(slot, value) => _ = self.disk.insert(slot, value),
+                Output::Erase(slots) => self.disk.retain(|slot, _| !slots.contains(slot)),
+                _ => unreachable!("only edits are written"),
+            }
+        }
+        self.group.iter_mut().for_each(|group| group.written(write));
+    }
+
+    pub fn next_wake(&self) -> Time {
+        let write = self.writing.front().map_or(Time::NEVER, |(at, ..)| *at);
+        self.group.as_ref().map_or(Time::NEVER, Group::next_wake).min(write)
+    }
+}
+
+/// Whom one peer takes for down.
+#[derive(Default)]
+pub struct Peers {
+    pub down: Vec<char>,
+}
+
+impl Liveness for Peers {
+    fn standing(&self, peer: PeerId) -> Standing {
+        if self.down.contains(&name(peer)) { Standing::Down } else { Standing::Up }
+    }
+
+    /// The alphabet is the order of succession.
+    fn cost(&self, peer: PeerId) -> u32 {
+        name(peer).into()
+    }
+}

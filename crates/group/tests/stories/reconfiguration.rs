@@ -1,0 +1,185 @@
+//! Changes of roster that are cut short, rolled back, or missed by those whom they concern.
+
+use std::time::Duration;
+
+use driftmoor_group::{Change, Notable, Role};
+use wire::{MemberId, Time};
+
+use crate::crew::{Crew, name, seat};
+
+/// What a keeper would do next to put F in the place of `leaver`, whoever coordinates. False once that is done.
+fn replace(crew: &mut Crew, leaver: char) -> bool {
+    let Some(keeper) = ('A'..='F').find(|it| crew.group_of(*it).is_some_and(|group| group.can_change())) else {
+        return true;
+    };
+    let group = crew.group(keeper);
+    let change = match group.roster().members.iter().find(|member| name(member.contact.id) == 'F').copied() {
+        _ if group.roster().get(seat(leaver)).is_some() => Change::Remove(seat(leaver)),
+        Some(recruit) if group.is_vacant(recruit.id) => Change::Remove(recruit.id),
+        Some(recruit) if recruit.voter => return false,
+        Some(recruit) if group.keeps_up(crew.now, recruit.id) => Change::Promote(recruit.id),
+        None if crew.homes.get(&'F').is_none_or(|home| home.running && home.group.is_none()) => {
+            let seat = MemberId::draw(&mut crew.rng);
+            crew.invite('F', seat)
+        }
+        _ => return true,
+    };
+    crew.with_group(keeper, |group| group.change(change));
+    true
+}
+
+/// Replaces the last of `voters`, once for each message and write that this takes, with a fault just after that one.
+fn interrupt_each_step(voters: &str, fault: impl Fn(&mut Crew)) {
+    let leaver = voters.chars().last().unwrap();
+    let stayers = voters.replace(leaver, "") + "F";
+    for step in 0.. {
+        let mut crew = Crew::of(voters);
+        crew.save(voters, "before");
+        crew.rest();
+        crew.crash(&leaver.to_string());
+        crew.invite('F', seat('F'));
+        if (0..step).any(|_| !(replace(&mut crew, leaver) | crew.step(Time::NEVER))) {
+            return assert!(step > 30, "three changes take more than {step} steps");
+        }
+
+        eprintln!("{voters}, after step {step}");
+        fault(&mut crew);
+        let end = crew.now + Duration::from_secs(60);
+        while replace(&mut crew, leaver) {
+            assert!(crew.step(end) || !replace(&mut crew, leaver) || crew.step(end), "the replacement is stuck");
+        }
+        crew.assert_agreed(&stayers);
+        assert!(stayers.chars().all(|member| crew.voters(member) == stayers));
+    }
+}
+
+fn outage(names: &'static str, start: fn(&mut Crew, &str)) -> impl Fn(&mut Crew) {
+    move |crew| {
+        crew.crash(names);
+        crew.run_for(Duration::from_secs(2));
+        start(crew, names);
+    }
+}
+
+#[test]
+fn a_replacement_outlives_its_coordinator_at_every_step() {
+    for voters in ["ABC", "ABCD", "ABCDE"] {
+        interrupt_each_step(voters, outage("A", Crew::restart));
+    }
+    interrupt_each_step("ABCDE", outage("A", Crew::reboot));
+}
+
+#[test]
+fn a_replacement_outlives_its_recruit_at_every_step() {
+    interrupt_each_step("ABCDE", outage("F", Crew::restart));
+    interrupt_each_step("ABCDE", outage("F", Crew::reboot));
+}
+
+#[test]
+fn a_replacement_outlives_a_power_cut_at_every_step() {
+    interrupt_each_step("ABCDE", outage("ABCDF", Crew::reboot));
+}
+
+#[test]
+fn a_replacement_outlives_a_partition_at_every_step() {
+    for side in ["A", "AF", "AB", "BF"] {
+        interrupt_each_step("ABCDE", |crew| {
+            crew.split(side);
+            crew.run_for(Duration::from_secs(2));
+            crew.heal();
+        });
+    }
+}
+
+#[test]
+fn a_removal_that_only_a_minority_had_is_rolled_back() {
+    let mut crew = Crew::of("ABCDE");
+    crew.hold(|letter| letter.from == 'A' && letter.to != 'B');
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('E')))));
+    crew.run_for(Duration::from_millis(100));
+    crew.split("AB");
+    crew.release();
+    crew.save("CDE", "with E's vote");
+
+    crew.heal();
+    crew.assert_agreed("ABCDE");
+    assert!(crew.has_noted('A', Notable::ChangeRolledBack) && crew.has_noted('B', Notable::ChangeRolledBack));
+    crew.crash("B");
+    crew.restart("B");
+    assert_eq!(crew.voters('B'), "ABCDE");
+}
+
+#[test]
+fn a_removed_member_that_comes_back_is_told_so_and_disturbs_nobody() {
+    for start in [Crew::restart, Crew::reboot] {
+        let mut crew = Crew::of("ABCDE");
+        crew.crash("E");
+        crew.change('A', Change::Remove(seat('E')));
+        crew.rest();
+        start(&mut crew, "E");
+        crew.rest();
+        assert!(crew.group_of('E').is_none() && crew.backup('E').is_empty());
+        assert_eq!((crew.role('A'), crew.elected.len()), (Role::Coordinator, 1));
+    }
+}
+
+#[test]
+fn removed_members_that_come_back_together_cannot_revive_their_old_roster() {
+    let mut crew = Crew::of("ABCDE");
+    for leaver in ['E', 'D', 'C'] {
+        crew.crash(&leaver.to_string());
+        crew.change('A', Change::Remove(seat(leaver)));
+        crew.rest();
+    }
+    crew.save("AB", "without them");
+
+    // They are three of the five that E remembers.
+    crew.split("AB");
+    crew.restart("CDE");
+    crew.run_for(Duration::from_secs(30));
+    assert_eq!(crew.elected.len(), 1);
+    crew.heal();
+    crew.until("all three are gone", |crew| "CDE".chars().all(|it| crew.group_of(it).is_none()));
+}
+
+#[test]
+fn a_member_that_slept_through_changes_follows_a_coordinator_it_never_heard_of() {
+    let mut crew = Crew::of("ABC");
+    crew.crash("C");
+    let admit = crew.invite('D', seat('D'));
+    crew.change('A', admit);
+    crew.change('A', Change::Promote(seat('D')));
+    crew.rest();
+    crew.hand_over('A', 'D');
+    crew.save("D", "news");
+    crew.checkpoint('D', 0);
+
+    crew.restart("C");
+    crew.assert_agreed("ABCD");
+    assert!(crew.has_noted('D', Notable::LaggardSentImage));
+}
+
+#[test]
+fn a_goodbye_just_before_a_power_cut_strands_nobody() {
+    let mut crew = Crew::of("ABC");
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('C')))));
+    crew.until("A has written that C is gone", |crew| {
+        crew.homes[&'A'].stored().is_some_and(|stored| stored.image.roster.members.len() == 2)
+    });
+    assert_eq!(crew.voters('B'), "ABC");
+    crew.crash("ABC");
+    crew.reboot("AB");
+    crew.assert_agreed("AB");
+}
+
+#[test]
+fn a_removed_member_keeps_its_replica_until_another_has_its_removal_on_disk() {
+    let mut crew = Crew::of("AB");
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('B')))));
+    crew.until("A has committed it", |crew| crew.voters('A') == "A");
+    crew.crash("A");
+    crew.run_for(Duration::from_secs(1));
+    crew.restart("A");
+    crew.assert_agreed("A");
+    crew.until("B is gone", |crew| crew.group_of('B').is_none());
+}

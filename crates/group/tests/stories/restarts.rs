@@ -1,0 +1,228 @@
+//! The restart rule: an old disk may cost time, but never makes a second history.
+
+use std::time::Duration;
+
+use driftmoor_group::{Change, Notable, Role};
+
+use crate::crew::{Crew, Disk, seat};
+
+const A_WHILE: Duration = Duration::from_secs(30);
+
+/// `savers` commit while cut off from the rest. Then the last of them moves to the other side, with yesterday's disk.
+fn defect(crew: &mut Crew, savers: &str) -> char {
+    let (stayers, defector) = (&savers[..savers.len() - 1], savers.chars().last().unwrap());
+    let yesterday = crew.backup(defector);
+    crew.split(savers);
+    crew.save(savers, "saved");
+    crew.crash(&defector.to_string());
+    crew.split(stayers);
+    crew.restore(defector, yesterday);
+    defector
+}
+
+fn assert_waits_and_is_refuted(mut crew: Crew, defector: char, all: &str) {
+    let elections = crew.elected.len();
+    crew.run_for(A_WHILE);
+    assert_eq!((crew.role(defector), crew.elected.len()), (Role::Unconfirmed, elections));
+    crew.heal();
+    crew.assert_agreed(all);
+    assert!(crew.has_noted(defector, Notable::OldDiskRefuted));
+}
+
+#[test]
+fn an_old_disk_does_not_make_a_majority_of_those_who_missed_an_entry() {
+    let mut crew = Crew::of("ABCDEFGHI");
+    let defector = defect(&mut crew, "ABCDE");
+    assert_waits_and_is_refuted(crew, defector, "ABCDEFGHI");
+}
+
+#[test]
+fn an_old_disk_does_not_help_a_deposed_coordinator_on_the_small_side() {
+    let mut crew = Crew::of("ABCDEFGHI");
+    let yesterday = crew.backup('I');
+    // A notices nothing, and so goes on coordinating B, C and D.
+    crew.hold(|letter| (letter.from <= 'D') != (letter.to <= 'D'));
+    for name in 'E'..='I' {
+        crew.home(name).peers.down.extend('A'..='D');
+        crew.drive(name);
+    }
+    crew.save("EFGHI", "saved");
+
+    crew.hold(|letter| "ABCDI".contains(letter.from) != "ABCDI".contains(letter.to));
+    crew.restore('I', yesterday);
+    assert!(crew.propose('A', "a second history").is_some());
+    crew.run_for(A_WHILE);
+    assert_eq!(crew.role('I'), Role::Unconfirmed);
+    crew.release();
+    crew.assert_agreed("ABCDEFGHI");
+    assert!(!crew.is_saved("a second history"));
+}
+
+#[test]
+fn in_an_even_roster_half_of_the_voters_are_too_few_to_vouch() {
+    let mut crew = Crew::of("ABCDE");
+    // Only A and B learn that D has been shed, so C, D and E go on to commit under the roster before.
+    crew.hold(|letter| letter.to >= 'D');
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('D')))));
+    crew.until("C has the entry", |crew| crew.group('C').backlog() == 1);
+    crew.hold(|letter| letter.from == 'A' && letter.to >= 'C');
+    crew.until("B knows", |crew| crew.voters('B') == "ABCE");
+    let yesterday = crew.backup('E');
+    crew.split("AB");
+    crew.release();
+    crew.until("C, D and E commit", |crew| crew.history.len() > 2);
+
+    crew.crash("E");
+    crew.split("ABE");
+    crew.restore('E', yesterday);
+    crew.run_for(A_WHILE);
+    assert_eq!(crew.voters('E'), "ABCE");
+    assert_waits_and_is_refuted(crew, 'E', "ABCE");
+}
+
+#[test]
+fn an_acknowledgment_from_a_former_life_does_not_count() {
+    let mut crew = Crew::of("ABCDE");
+    let yesterday = crew.backup('E');
+    crew.hold(|letter| letter.from == 'A' && letter.to != 'E');
+    crew.propose('A', "on two disks");
+    crew.run_for(Duration::from_millis(50));
+
+    // B, C and D know nothing of the entry, and vouch for a disk that lacks it. A hears none of this.
+    crew.hold(|letter| letter.from == 'A' || letter.to == 'A');
+    crew.restore('E', yesterday);
+    crew.until("E is confirmed", |crew| crew.role('E') == Role::Follower);
+    let late = crew.release().into_iter().find(|letter| letter.to == 'B' && letter.is("Append")).unwrap();
+    crew.hold(|letter| !matches!((letter.from, letter.to), ('A', 'B') | ('B', 'A')));
+    crew.deliver(late);
+    crew.run_for(Duration::from_secs(1));
+    assert_eq!(crew.group('B').backlog(), 1);
+    assert!(!crew.is_saved("on two disks"), "A and B are no majority");
+
+    crew.split("AB");
+    crew.release();
+    crew.save("CDE", "in its place");
+    crew.heal();
+    crew.assert_agreed("ABCDE");
+}
+
+#[test]
+fn a_twin_that_is_confirmed_fences_off_the_original() {
+    let mut crew = Crew::of("ABCDE");
+    crew.hold(|letter| "AE".contains(letter.from) != "AE".contains(letter.to));
+    crew.restore('e', crew.backup('E'));
+    crew.until("the twin is confirmed", |crew| crew.role('e') == Role::Follower);
+
+    // Each side now has three processes, and one seat is on both.
+    crew.release();
+    crew.split("ABE");
+    crew.propose('A', "with the original");
+    crew.save("CDe", "with the twin");
+    crew.run_for(A_WHILE);
+    assert!(!crew.is_saved("with the original"));
+    assert_eq!(crew.role('E'), Role::Unconfirmed);
+    crew.crash("e");
+    crew.heal();
+    crew.assert_agreed("ABCDE");
+}
+
+#[test]
+fn an_original_that_hears_of_its_twin_takes_back_what_it_was_about_to_say() {
+    let mut crew = Crew::of("ABCDE");
+    crew.hold(|letter| "AE".contains(letter.from) != "AE".contains(letter.to));
+    crew.restore('e', crew.backup('E'));
+    crew.until("the twin is confirmed", |crew| crew.role('e') == Role::Follower);
+    crew.release();
+
+    crew.hold(|letter| letter.to == 'E' || "ABE".contains(letter.from) != "ABE".contains(letter.to));
+    crew.propose('A', "with the original");
+    let append = crew.held.iter().find(|letter| letter.to == 'E').unwrap().clone();
+    crew.run_for(Duration::from_secs(1));
+    let news = crew.held.iter().rfind(|letter| letter.to == 'E').unwrap().clone();
+    // Both come in one batch, so the entry is acknowledged after the news is known.
+    crew.deliver_quietly(append);
+    crew.deliver(news);
+    crew.run_for(Duration::from_secs(1));
+    assert_eq!(crew.role('E'), Role::Unconfirmed);
+    assert!(!crew.is_saved("with the original"), "C, D and the twin are free to put another in its place");
+}
+
+#[test]
+fn doubt_of_a_disk_outlasts_a_crash() {
+    let mut crew = Crew::of("ABCDE");
+    let defector = defect(&mut crew, "ABC");
+    crew.run_for(Duration::from_secs(1));
+    crew.crash("C");
+    crew.restart("C");
+    assert_waits_and_is_refuted(crew, defector, "ABCDE");
+}
+
+#[test]
+fn an_empty_disk_is_no_voter() {
+    let mut crew = Crew::of("ABCDE");
+    crew.split("ABC");
+    crew.save("ABC", "saved");
+    crew.split("AB");
+    crew.restore('C', Disk::new());
+    crew.run_for(A_WHILE);
+    assert_eq!(crew.elected.len(), 1);
+    crew.heal();
+    crew.assert_agreed("ABDE");
+}
+
+#[test]
+fn a_bare_majority_resumes_at_once_on_proven_disks_and_otherwise_waits_for_one_more() {
+    let mut crew = Crew::of("ABCDE");
+    crew.crash("ABCDE");
+    crew.restart("ABC");
+    crew.assert_agreed("ABC");
+
+    crew.crash("C");
+    crew.reboot("C");
+    crew.run_for(A_WHILE);
+    assert_eq!(crew.role('C'), Role::Unconfirmed);
+    crew.reboot("D");
+    crew.assert_agreed("ABCD");
+}
+
+#[test]
+fn groups_of_every_size_come_back_from_a_power_cut() {
+    for size in 1..=9 {
+        let all = &"ABCDEFGHI"[..size];
+        let mut crew = Crew::of(all);
+        crew.save(all, "saved");
+        crew.crash(all);
+        crew.reboot(all);
+        crew.assert_agreed(all);
+    }
+}
+
+#[test]
+fn a_member_that_waits_for_a_voter_notices_when_that_voter_is_shed() {
+    let mut crew = Crew::of("ABCD");
+    crew.crash("C");
+    crew.hold(|letter| letter.from == 'C' && letter.to == 'D');
+    crew.reboot("C");
+    crew.run_for(Duration::from_secs(1));
+    assert_eq!(crew.role('C'), Role::Unconfirmed);
+    crew.change('A', Change::Remove(seat('D')));
+    crew.assert_agreed("ABC");
+}
+
+#[test]
+fn a_disk_so_old_that_it_knows_no_other_member_is_confirmed_by_their_successors() {
+    let mut crew = Crew::of("ABC");
+    let yesterday = crew.backup('C');
+    for recruit in ['D', 'E'] {
+        let admit = crew.invite(recruit, seat(recruit));
+        crew.change('A', admit);
+        crew.change('A', Change::Promote(seat(recruit)));
+    }
+    crew.rest();
+    crew.hand_over('A', 'D');
+    crew.coordinator_among("D");
+    ['A', 'B'].into_iter().for_each(|leaver| crew.change('D', Change::Remove(seat(leaver))));
+    crew.rest();
+    crew.restore('C', yesterday);
+    crew.assert_agreed("CDE");
+}
