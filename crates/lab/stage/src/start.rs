@@ -25,19 +25,23 @@ impl Page {
     /// Random bytes that no peer can compress or derive.
     pub fn bytes(&self) -> Bytes {
         let mut bytes = vec![0; self.len as usize];
-        self.hasher().finalize_xof().fill(&mut bytes);
+        blake3::Hasher::new().update(&self.stand_in().hash.0).finalize_xof().fill(&mut bytes);
         bytes.into()
     }
 
     /// A name for it that does not take making its bytes.
     pub fn stand_in(&self) -> ChunkRef {
-        ChunkRef { hash: Hash(self.hasher().finalize().into()), len: self.len }
+        let short = dice::hash(self.seed, "page", &[self.cell.0.into(), self.index.into()]);
+        ChunkRef { hash: Self::long_name(short.to_be_bytes()), len: self.len }
     }
 
-    fn hasher(&self) -> blake3::Hasher {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&self.seed.to_le_bytes()).update(&self.cell.0.to_le_bytes()).update(&self.index.to_le_bytes());
-        hasher
+    /// A stand-in's hash repeats eight bytes, so that a simulated disk need keep only those.
+    pub fn short_name(hash: Hash) -> Option<[u8; 8]> {
+        Some(hash.short().to_be_bytes()).filter(|short| Self::long_name(*short) == hash)
+    }
+
+    pub fn long_name(short: [u8; 8]) -> Hash {
+        Hash(std::array::from_fn(|n| short[n % 8]))
     }
 }
 

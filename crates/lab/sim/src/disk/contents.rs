@@ -1,36 +1,38 @@
 //! What is durable on one disk.
 
-use std::collections::BTreeMap;
-
 use peer::{Edit, Key};
+use stage::Page;
 use wire::{Blob, Bytes, ChunkRef, Hash, Map, Set};
 
-/// What a record was before an edit.
+use super::records::Records;
+
+/// What records were before they were edited.
 pub type Undo = Vec<(Key, Option<Bytes>)>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
-    pub records: BTreeMap<Key, Bytes>,
-    /// Every chunk's length. A large world has 60 million of these, and all but a few are stand-ins.
-    lengths: Map<Hash, u32>,
-    real: Map<Hash, Bytes>,
+    pub records: Records,
+    /// The lengths of the starting world's pages, by their short names. A large world has 60 million.
+    stand_ins: Map<[u8; 8], u32>,
+    /// Chunks that were made during the run.
+    others: Map<Hash, Blob>,
     /// Still listed, until they are read.
     damaged: Set<Hash>,
 }
 
 impl Contents {
     pub fn new(records: Vec<(Key, Bytes)>, stand_ins: impl Iterator<Item = ChunkRef>) -> Self {
-        let lengths = stand_ins.map(|chunk| (chunk.hash, chunk.len)).collect();
-        Self { records: records.into_iter().collect(), lengths, ..Self::default() }
+        let mut contents = Self::default();
+        records.into_iter().for_each(|(key, value)| drop(contents.records.put(key, value)));
+        stand_ins.for_each(|chunk| contents.store(chunk, Blob::StandIn(chunk)));
+        contents
     }
 
     pub fn apply(&mut self, edit: Edit, undo: &mut Undo) {
         match edit {
-            Edit::Put(key, value) => undo.push((key, self.records.insert(key, value))),
-            Edit::Erase { slots, .. } if slots.is_empty() => {}
+            Edit::Put(key, value) => undo.push((key, self.records.put(key, value))),
             Edit::Erase { shelf, slots } => {
-                let keys = Key { shelf, slot: slots.start }..Key { shelf, slot: slots.end };
-                undo.extend(self.records.extract_if(keys, |_, _| true).map(|(key, value)| (key, Some(value))));
+                self.records.erase(shelf, slots, |key, value| undo.push((key, Some(value))))
             }
         }
     }
@@ -38,32 +40,33 @@ impl Contents {
     pub fn revert(&mut self, undo: Undo) {
         for (key, value) in undo.into_iter().rev() {
             match value {
-                Some(value) => self.records.insert(key, value),
-                None => self.records.remove(&key),
-            };
+                Some(value) => drop(self.records.put(key, value)),
+                None => self.records.erase(key.shelf, key.slot..key.slot.saturating_add(1), |_, _| {}),
+            }
         }
     }
 
     pub fn shelf(&self, shelf: u32) -> Vec<(Key, Bytes)> {
-        let records = self.records.range(Key { shelf, slot: 0 }..=Key { shelf, slot: u64::MAX });
-        records.map(|(key, value)| (*key, value.clone())).collect()
+        self.records.shelf(shelf)
     }
 
     pub fn chunks(&self) -> Vec<ChunkRef> {
-        self.lengths.iter().map(|(&hash, &len)| ChunkRef { hash, len }).collect()
+        let stand_ins = self.stand_ins.iter().map(|(short, &len)| ChunkRef { hash: Page::long_name(*short), len });
+        stand_ins.chain(self.others.iter().map(|(&hash, blob)| ChunkRef { hash, len: blob.len() as u32 })).collect()
     }
 
     pub fn has_intact(&self, hash: Hash) -> bool {
-        self.lengths.contains_key(&hash) && !self.damaged.contains(&hash)
+        !self.damaged.contains(&hash) && self.get(hash).is_some()
     }
 
     pub fn store(&mut self, chunk: ChunkRef, blob: Blob) {
-        self.erase(chunk.hash);
-        self.lengths.insert(chunk.hash, chunk.len);
+        self.damaged.remove(&chunk.hash);
         if blob.name() != chunk {
             self.damage(chunk.hash);
-        } else if let Blob::Bytes(bytes) = blob {
-            self.real.insert(chunk.hash, bytes);
+        }
+        match Page::short_name(chunk.hash) {
+            Some(short) => _ = self.stand_ins.insert(short, chunk.len),
+            None => _ = self.others.insert(chunk.hash, blob),
         }
     }
 
@@ -72,17 +75,25 @@ impl Contents {
         if self.damaged.contains(&hash) {
             self.erase(hash);
         }
-        let len = *self.lengths.get(&hash)?;
-        Some(self.real.get(&hash).map_or(Blob::StandIn(ChunkRef { hash, len }), |bytes| Blob::Bytes(bytes.clone())))
+        self.get(hash)
     }
 
     pub fn erase(&mut self, hash: Hash) {
-        self.lengths.remove(&hash);
-        self.real.remove(&hash);
         self.damaged.remove(&hash);
+        match Page::short_name(hash) {
+            Some(short) => _ = self.stand_ins.remove(&short),
+            None => _ = self.others.remove(&hash),
+        }
     }
 
     pub fn damage(&mut self, hash: Hash) {
         self.damaged.insert(hash);
+    }
+
+    fn get(&self, hash: Hash) -> Option<Blob> {
+        match Page::short_name(hash) {
+            Some(short) => self.stand_ins.get(&short).map(|&len| Blob::StandIn(ChunkRef { hash, len })),
+            None => self.others.get(&hash).cloned(),
+        }
     }
 }

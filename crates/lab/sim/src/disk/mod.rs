@@ -4,6 +4,7 @@
 //! log's writer comes free share one fsync.
 
 mod contents;
+mod records;
 mod shelves;
 #[cfg(test)]
 mod tests;
@@ -170,14 +171,14 @@ impl Disk {
             rng.choice(&chunks).into_iter().for_each(|chunk| self.contents.damage(chunk.hash));
         }
         match rng.u8(..4) {
-            0 => self.contents.records.clear(),
+            0 => self.contents.records = records::Records::default(),
             1 => self.contents.revert(std::mem::take(&mut self.undo)),
             _ => {}
         }
     }
 
     fn commit(&mut self, batches: usize, tell: Listener) {
-        self.undo.clear();
+        self.undo = Undo::new();
         for edit in self.work.batches.drain(..batches).flat_map(|batch| batch.edits) {
             self.contents.apply(edit, &mut self.undo);
         }

@@ -36,7 +36,7 @@ impl Shelves {
         let mut cells = Vec::new();
         for (key, old) in edits {
             let group = |value: &[u8]| stored::group(*key, value).map(|(_, group)| group.cell);
-            let value = old.as_ref().or_else(|| contents.records.get(key));
+            let value = old.as_ref().or_else(|| contents.records.get(*key));
             cells.extend(value.and_then(|value| group(value)));
             cells.extend(self.unfinished.get(&key.shelf).map(|unfinished| unfinished.cell));
         }
@@ -58,7 +58,7 @@ impl Shelves {
     fn inspect_all(&mut self, now: Time, contents: &Contents, recorder: &mut Recorder) {
         self.unfinished.clear();
         recorder.disk_replaced(now);
-        for (_, group) in contents.records.iter().filter_map(|(key, value)| stored::group(*key, value)) {
+        for (_, group) in contents.records.iter().filter_map(|(key, value)| stored::group(key, &value)) {
             self.inspect(now, group.cell, contents, recorder);
         }
     }
@@ -66,7 +66,7 @@ impl Shelves {
     fn inspect(&mut self, now: Time, cell: CellId, contents: &Contents, recorder: &mut Recorder) {
         let key @ Key { shelf, .. } = stored::group_key(cell);
         self.unfinished.remove(&shelf);
-        let Some((member, group)) = contents.records.get(&key).and_then(|value| stored::group(key, value)) else {
+        let Some((member, group)) = contents.records.get(key).and_then(|value| stored::group(key, value)) else {
             return recorder.replica_gone(now, cell);
         };
         let needed = stored::chunks(&contents.shelf(shelf));

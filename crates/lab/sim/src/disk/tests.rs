@@ -50,7 +50,7 @@ fn a_full_disk_stalls_and_loses_nothing() {
     assert_eq!(bench.disk.next_wake(), Time::NEVER);
     bench.conditions.disk_full = false;
     bench.write(50, 3);
-    assert_eq!((bench.next_written(), bench.disk.contents.records.len()), ((60, 3), 3));
+    assert_eq!((bench.next_written(), bench.disk.contents.records.iter().count()), ((60, 3), 3));
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn each_fate_leaves_its_own_records_and_only_a_kept_disk_keeps_its_mark() {
         bench.next_written();
         (3..=4).for_each(|seq| bench.write(40, seq));
         bench.disk.crash(fate, &mut Rng::with_seed(1), &mut |_, _| {});
-        assert_eq!(bench.disk.contents.records.len(), records);
+        assert_eq!(bench.disk.contents.records.iter().count(), records);
         assert_eq!(bench.disk.mark, (fate == DiskFate::Kept).then_some(Mark([2; 16])));
     }
 }

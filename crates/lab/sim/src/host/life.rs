@@ -28,7 +28,7 @@ impl Host {
             name: population.name(no),
             origin,
             entropy: self.rng.u64(..),
-            records: self.disk.contents.records.iter().map(|(key, value)| (*key, value.clone())).collect(),
+            records: self.disk.contents.records.iter().collect(),
             chunks: self.disk.contents.chunks(),
             mark: self.disk.mark,
             planted,
