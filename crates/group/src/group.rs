@@ -168,7 +168,8 @@ impl Group {
 
     /// Whether a learner's admission is proposed and not yet applied.
     pub fn is_admitting(&self) -> bool {
-        let admits = |entry: &Entry| matches!(entry.payload, Payload::Change(Change::Admit(..)));
+        let admits =
+            |entry: &Entry| matches!(&entry.payload, Payload::Change(change) if matches!(**change, Change::Admit(..)));
         let unwritten = self.node.raft.raft_log.unstable_entries();
         self.node.store().after(self.applied()).any(|(_, entry)| admits(entry))
             || unwritten.iter().any(|entry| admits(&Entry::from_raft(entry)))

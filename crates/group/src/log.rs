@@ -23,7 +23,8 @@ pub struct Entry {
 pub enum Payload {
     /// The owner's. Empty in the entry that opens an epoch.
     Data(Bytes),
-    Change(Change),
+    /// Boxed, since it is rare and would double the size of every entry.
+    Change(Box<Change>),
 }
 
 /// The owner's state after the entry at `index`.

@@ -142,8 +142,8 @@ impl Group {
     fn apply(&mut self, now: Time, index: Index, entry: Entry) {
         debug_assert_eq!(self.node.store().term(index.0), Ok(entry.epoch.0));
         self.node.mut_store().applied = index;
-        if let Payload::Change(change) = entry.payload {
-            self.apply_change(now, index, change);
+        if let Payload::Change(change) = &entry.payload {
+            self.apply_change(now, index, **change);
         }
         self.outputs.push(Output::Committed(index, entry));
     }

@@ -57,10 +57,10 @@ impl Stored {
         for (offset, (slot, value)) in (1..).zip(slots) {
             let index = Index(checkpoint.index.0.checked_add(offset).filter(|&index| index < u64::MAX / 2)?);
             let entry: Entry = decode(value).ok().filter(|_| slot == entry_slot(index))?;
-            if let Payload::Change(change) = entry.payload
+            if let Payload::Change(change) = &entry.payload
                 && (roster.index.next()..=pledges.committed).contains(&index)
             {
-                roster = roster.after(index, change).unwrap_or(roster);
+                roster = roster.after(index, **change).unwrap_or(roster);
             }
             entries.push(entry);
         }

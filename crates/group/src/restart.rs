@@ -240,8 +240,8 @@ impl Group {
         let log = self.node.store();
         let mut rosters = vec![log.roster.clone()];
         for (index, entry) in log.after(log.applied) {
-            if let Payload::Change(change) = entry.payload {
-                rosters.extend(rosters.last().and_then(|roster| roster.after(index, change)));
+            if let Payload::Change(change) = &entry.payload {
+                rosters.extend(rosters.last().and_then(|roster| roster.after(index, **change)));
             }
         }
         rosters
