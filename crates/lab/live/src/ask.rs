@@ -7,7 +7,7 @@ use std::time::Duration;
 use api::{Reply, Request};
 use client::{Address, Connection};
 use judge::Happening;
-use stage::{Population, dice};
+use stage::{StartingCell, StartingWorld, dice};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::{CellId, Hash, Invite, Time};
@@ -36,23 +36,19 @@ pub async fn invite(folder: &Path) -> Option<Invite> {
     }
 }
 
-/// This machine's share of the cells.
-pub fn cells_to_audit(population: &Population, plan: &Plan) -> Vec<CellId> {
-    (plan.machine..population.world().cells).step_by(plan.hosts.len()).map(CellId).collect()
-}
-
-/// Those of them whose contents are read in full.
-pub fn cells_to_read(population: &Population, plan: &Plan) -> Vec<CellId> {
-    let mut cells = cells_to_audit(population, plan);
-    cells.sort_by_key(|cell| dice::hash(population.scenario().seed, "read back", &[cell.0.into()]));
-    cells.truncate(CELLS_READ);
-    cells
-}
-
 /// One cell to audit. If its contents are to be read, these are the chunks that were put there.
 pub struct Inquiry {
     pub cell: CellId,
     pub seeded: Option<Vec<Hash>>,
+}
+
+/// This machine's share of the cells. Those that are read in full come first, since they take longest.
+pub fn inquiries(world: &StartingWorld, seed: u64, plan: &Plan) -> Vec<Inquiry> {
+    let mut cells: Vec<_> = (0..).map(CellId).zip(world.cells()).filter(|(cell, _)| plan.audits(*cell)).collect();
+    cells.sort_by_key(|(cell, _)| dice::hash(seed, "read back", &[cell.0.into()]));
+    let hashes = |start: &StartingCell| start.chunks.iter().map(|(chunk, _)| chunk.hash).collect();
+    let inquiry = |(rank, (cell, start))| Inquiry { cell, seeded: (rank < CELLS_READ).then(|| hashes(start)) };
+    cells.into_iter().enumerate().map(inquiry).collect()
 }
 
 /// Audits the cells through the running peers that have these folders.

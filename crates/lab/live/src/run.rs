@@ -8,16 +8,15 @@ use anyhow::{Context, Result, ensure};
 use judge::{Judge, Life, Machine};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stage::scenario::Start;
-use stage::{Conditions, Population, StartingWorld, judging};
+use stage::{Conditions, Population, judging};
 use tokio::runtime::Runtime;
-use wire::{CellId, Time};
+use wire::Time;
 
-use crate::ask::{self, Inquiry};
 use crate::conductor::Conductor;
 use crate::machine::{Computer, Places, Scratch, load};
 use crate::net::{Network, Plan, Ports};
 use crate::seat::{PeerLog, Seat, Venue, launch};
-use crate::{Clock, Ending, Options, machines, seed, show};
+use crate::{Clock, Ending, Options, ask, machines, seed, show};
 
 /// A process loads the shim before it does anything else, so this is only for a machine on its knees.
 const LOADING_TIME: Duration = Duration::from_secs(60);
@@ -48,11 +47,10 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
         (scenario.peers.online as usize / options.hosts.len()).div_ceil(PEERS_A_THREAD).clamp(1, cores.div_ceil(4));
     let plan = Plan { port: options.port, hosts: options.hosts.clone(), machine: options.machine, shards: threads };
     let ports = Ports::claim(plan)?;
-    let read_back = ask::cells_to_read(population, &ports.plan);
-    let world = seed::plan_world(population, &ports.plan, &scratch.disk, &read_back)?;
+    let world = seed::plan_world(population, &ports.plan, &scratch.disk)?;
     seed::write_world(&world, population, &ports.plan, &scratch)?;
     judging::seeded(&world).for_each(|seeded| judge.observe(Time(0), seeded));
-    let inquiries = inquiries(&world, ask::cells_to_audit(population, &ports.plan), &read_back);
+    let inquiries = ask::inquiries(&world, scenario.seed, &ports.plan);
 
     load::make_headroom();
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -99,12 +97,11 @@ fn open_venue(
         );
         thread::sleep(Duration::from_millis(10));
     }
-    if let Some(start_at) = options.start_at {
-        let early = start_at.duration_since(SystemTime::now());
-        thread::sleep(early.context("this machine was not ready by --start-at; give all of them a later one")?);
-    }
+    let early = options.start_at.map_or(Ok(Duration::ZERO), |start_at| start_at.duration_since(SystemTime::now()));
+    let early = early.context("this machine was not ready by --start-at; give all of them a later one")?;
+    let clock = Clock::starting_at(Instant::now() + early);
+    clock.sleep_until(Time(0));
 
-    let clock = Clock::starting_at(Instant::now());
     let venue = Arc::new(Venue {
         population: population.clone(),
         clock,
@@ -121,13 +118,4 @@ fn open_venue(
     }
     drop(latch);
     Ok(venue)
-}
-
-fn inquiries(world: &StartingWorld, cells: Vec<CellId>, read_back: &[CellId]) -> Vec<Inquiry> {
-    let seeded = |cell: CellId| world.cells()[cell.0 as usize].chunks.iter().map(|(chunk, _)| chunk.hash).collect();
-    // Those that take longest go first.
-    let mut inquiries: Vec<_> = read_back.iter().map(|&cell| Inquiry { cell, seeded: Some(seeded(cell)) }).collect();
-    inquiries
-        .extend(cells.into_iter().filter(|cell| !read_back.contains(cell)).map(|cell| Inquiry { cell, seeded: None }));
-    inquiries
 }

@@ -20,9 +20,9 @@ const DISK_SLACK: f64 = 1.15;
 /// What a peer may use by the `evening` scenario, and what the lab keeps about it.
 const MEMORY_PER_PEER: u64 = 35_000_000;
 
-/// The starting world, if this machine has room for its share of the run. Only the cells that it hosts or will read
-/// back have their pages' true hashes, since it takes making a page to learn that.
-pub fn plan_world(population: &Population, plan: &Plan, under: &Path, read: &[CellId]) -> Result<StartingWorld> {
+/// The starting world, if this machine has room for its share of the run. Only the cells that it hosts or audits
+/// have their pages' true hashes, since it takes making a page to learn that.
+pub fn plan_world(population: &Population, plan: &Plan, under: &Path) -> Result<StartingWorld> {
     let address = |peer| plan.advertised(peer).into();
     let sketch = StartingWorld::new(population, address, |page| page.stand_in());
     let replicas: Vec<u64> = (sketch.cells().iter())
@@ -30,7 +30,7 @@ pub fn plan_world(population: &Population, plan: &Plan, under: &Path, read: &[Ce
         .collect();
     let bytes = sketch.cells().iter().zip(&replicas).map(|(cell, replicas)| cell.bytes() * replicas).sum();
     check_room(population, plan, under, bytes)?;
-    let matters = |cell: CellId| replicas[cell.0 as usize] > 0 || read.contains(&cell);
+    let matters = |cell: CellId| replicas[cell.0 as usize] > 0 || plan.audits(cell);
     let name = |page: Page| if matters(page.cell) { Blob::Bytes(page.bytes()).name() } else { page.stand_in() };
     Ok(StartingWorld::new(population, address, name))
 }

@@ -10,6 +10,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use stage::{Endpoint, PeerNo};
+use wire::CellId;
 
 const PEER_BITS: u32 = 18;
 const PRIVATE: u32 = 127 << 24 | 1 << PEER_BITS;
@@ -41,6 +42,11 @@ impl Plan {
 
     pub fn is_here(&self, peer: PeerNo) -> bool {
         self.machine_of(peer) == self.machine
+    }
+
+    /// Whether the final audit of this cell falls to this machine.
+    pub fn audits(&self, cell: CellId) -> bool {
+        cell.0 % self.machines() == self.machine
     }
 
     pub fn shard(&self, peer: PeerNo) -> usize {
