@@ -15,6 +15,8 @@ use crate::{Address, Error, Sight};
 
 /// A little longer than the peer takes to answer anything.
 const PATIENCE: Duration = Duration::from_secs(13);
+/// The longest that a first action waits to learn which ids are taken. After that the clock alone must do.
+const FIRST_LOOK: Duration = Duration::from_secs(1);
 /// Between retries of an action whose outcome is unknown.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Requests that wait for a connection, and replies that wait for a slow reader of [`Client::news`].
@@ -100,14 +102,16 @@ impl Client {
 
     /// Acts, at most once, and retries for as long as the outcome is unknown and `patience` lasts.
     pub async fn act_within(&self, patience: Duration, action: Action) -> Outcome {
-        let (mut id, mut retry) = (self.next_action(), false);
         let settle = async {
+            // Earlier ids may have come from a clock that was ahead of ours, and an id far below them is never applied.
+            if self.last_action.load(Relaxed) == 0 && self.sight.borrow().scene.is_none() {
+                let _ = timeout(FIRST_LOOK, self.learn_last_action()).await;
+            }
+            let (mut id, mut retry) = (self.next_action(), false);
             loop {
                 match self.ask(Ticket::Action(id), Request::Act { id, action: action.clone(), retry }).await {
                     Ok(Reply::Outcome { outcome: Outcome::Refused { why: Refusal::IdTaken }, .. }) => {
-                        if let Ok(scene) = self.look().await {
-                            self.last_action.fetch_max(scene.last_action.0, Relaxed);
-                        }
+                        self.learn_last_action().await;
                         (id, retry) = (self.next_action(), false);
                     }
                     Ok(Reply::Outcome { outcome, .. }) if outcome != Outcome::Unknown => return outcome,
@@ -119,6 +123,12 @@ impl Client {
             }
         };
         timeout(patience, settle).await.unwrap_or(Outcome::Unknown)
+    }
+
+    async fn learn_last_action(&self) {
+        if let Ok(scene) = self.look().await {
+            self.last_action.fetch_max(scene.last_action.0, Relaxed);
+        }
     }
 
     /// The time in microseconds, so that a player's clients need not agree on numbers, unless that has been passed.

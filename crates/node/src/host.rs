@@ -4,7 +4,7 @@
 
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use wire::{Hash, Identity, Invite, Map, Planted, World};
 
 use crate::event_loop::{self, Clock, EventLoop, Mail};
-use crate::logging::LogFormat;
+use crate::options::Options;
 use crate::sockets::{self, Udp};
 use crate::transport::Transport;
 use crate::{http, random};
@@ -31,47 +31,18 @@ pub enum Start {
     Run,
 }
 
-/// Addresses and the name are remembered, and need be given only to change them.
-#[derive(clap::Args)]
-pub struct Options {
-    /// Where to listen for other peers (UDP). Port 0 picks a free one [default: as last time, or 0.0.0.0:0]
-    #[arg(long, value_name = "ADDR")]
-    listen: Option<SocketAddr>,
-    /// The address that other peers are told, such as a port forwarded by your router [default: the one listened on]
-    #[arg(long, value_name = "ADDR")]
-    advertise: Option<SocketAddr>,
-    /// Where to serve the game and the client API. Loopback only [default: as last time, or 127.0.0.1:0]
-    #[arg(long, value_name = "ADDR", value_parser = loopback)]
-    http: Option<SocketAddr>,
-    /// What others see you as. It is fixed when your avatar is born
-    #[arg(long)]
-    name: Option<String>,
-    /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: /dev/shm]
-    #[arg(long, value_name = "DIR", env = "DRIFTMOOR_MARKS")]
-    marks: Option<PathBuf>,
-    /// The form of the log on standard error
-    #[arg(long, value_name = "FORMAT", default_value = "text")]
-    log_format: LogFormat,
-}
-
-fn loopback(text: &str) -> Result<SocketAddr, String> {
-    let addr: SocketAddr = text.parse().map_err(|_| "an address looks like 127.0.0.1:7471")?;
-    if !addr.ip().is_loopback() {
-        return Err("whoever reaches this address plays as you, so it must be a loopback one, like 127.0.0.1".into());
-    }
-    Ok(addr)
-}
-
 /// Hosts in the foreground, until a signal.
 pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
-    options.log_format.install();
+    let options = options.or(Options::in_folder(dir)?);
+    let log = options.log_format.unwrap_or_default();
+    log.install();
     // A write past `ulimit -f` then fails like one to a full disk, where the signal would end the process.
     let _ignored = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     if matches!(start, Start::Run) && !dir.join(store::PROFILE_FILE).exists() {
         bail!(no_world(dir));
     }
     let folder = Folder::lock(dir)?;
-    let (remembered, identity) = (folder.profile()?, folder.identity()?);
+    let (remembered, identity) = (store::read_profile(dir)?, store::read_identity(dir)?);
     if identity.is_none() && remembered.is_some() {
         bail!("{} has lost its key. Restore it from a backup, or join afresh in another folder", dir.display());
     }
@@ -121,7 +92,7 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     greet(dir, &identity, &profile.world, addr, &address);
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
     tokio::spawn(http::serve(listener, address.token, mail));
-    let event_loop = EventLoop { peer, clock, transport, udp, disk, clients: Map::default(), log: options.log_format };
+    let event_loop = EventLoop { peer, clock, transport, udp, disk, clients: Map::default(), log };
     let ended = tokio::select! { ended = tokio::spawn(event_loop.run(mailbox)) => ended, ended = out_of_time => ended };
     // The disk's threads may still be writing, so the folder stays locked until the process is gone.
     std::mem::forget(folder);
@@ -158,7 +129,7 @@ fn choose_world(dir: &Path, start: Start, remembered: Option<Profile>) -> Result
     Ok((profile, origin))
 }
 
-fn no_world(dir: &Path) -> String {
+pub fn no_world(dir: &Path) -> String {
     format!("{} holds no world. Found one with `driftmoor new`, or join one with `driftmoor join`", dir.display())
 }
 

@@ -14,6 +14,7 @@ mod event_loop;
 mod host;
 mod http;
 mod logging;
+mod options;
 mod sockets;
 pub mod transport;
 

@@ -47,14 +47,6 @@ impl Folder {
         &self.path
     }
 
-    pub fn identity(&self) -> Result<Option<Identity>, Error> {
-        Ok(files::read_triplicate(&self.path.join(KEY_FILE))?.map(Identity::from_secret))
-    }
-
-    pub fn profile(&self) -> Result<Option<Profile>, Error> {
-        files::read_triplicate(&self.path.join(PROFILE_FILE))
-    }
-
     pub fn save_identity(&self, identity: &Identity) -> Result<(), Error> {
         self.save(KEY_FILE, &files::triplicate(&identity.secret()))?;
         // The folder may be new, and a key is only as durable as the folder's own name.
@@ -75,6 +67,16 @@ impl Folder {
     }
 }
 
+/// The key in a folder, whose peer may be running.
+pub fn read_identity(folder: &Path) -> Result<Option<Identity>, Error> {
+    Ok(files::read_triplicate(&folder.join(KEY_FILE))?.map(Identity::from_secret))
+}
+
+/// The profile in a folder, whose peer may be running.
+pub fn read_profile(folder: &Path) -> Result<Option<Profile>, Error> {
+    files::read_triplicate(&folder.join(PROFILE_FILE))
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
@@ -89,7 +91,8 @@ mod tests {
         folder.save_identity(&identity).unwrap();
         assert!(matches!(Folder::lock(dir.path()), Err(Error::InUse(_))));
         drop(folder);
-        assert_eq!(Folder::lock(dir.path()).unwrap().identity().unwrap().unwrap().id(), identity.id());
+        Folder::lock(dir.path()).unwrap();
+        assert_eq!(read_identity(dir.path()).unwrap().unwrap().id(), identity.id());
         assert_eq!(dir.path().join(KEY_FILE).metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
 }

@@ -1,7 +1,9 @@
 //! A folder as a running peer uses it.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::path::Path;
+use std::process::Command;
 use std::sync::mpsc::{Receiver, channel};
 
 use driftmoor_store::{Chunks, Contents, Disk, Folder, Profile, Seed};
@@ -23,7 +25,7 @@ fn seed(dir: &Path, marks: &Path) {
 fn open(dir: &Path, marks: &Path) -> (Disk, Contents, Receiver<Input>) {
     let folder = Folder::lock(dir).unwrap();
     let (sender, done) = channel();
-    let peer = folder.identity().unwrap().unwrap().id();
+    let peer = driftmoor_store::read_identity(dir).unwrap().unwrap().id();
     let (disk, contents) = Disk::open(&folder, peer, Some(marks), move |input| drop(sender.send(input))).unwrap();
     (disk, contents, done)
 }
@@ -80,4 +82,25 @@ fn a_chunk_that_cannot_be_stored_holds_up_only_itself_until_it_can() {
     fs::remove_dir(&obstacle).unwrap();
     assert!(matches!(done.recv(), Ok(Input::ChunkStored(hash)) if hash == Hash::of(&stuck)));
     assert!(matches!(done.recv(), Ok(Input::ChunkRead(_, Some(Blob::Bytes(bytes)))) if bytes == stuck));
+}
+
+#[test]
+fn a_chunk_write_that_stalls_and_then_fails_its_fsync_holds_up_no_batch_and_is_made_again() {
+    let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
+    seed(dir.path(), marks.path());
+    let (disk, _, done) = open(dir.path(), marks.path());
+    let (chunks, bytes) = (Chunks::of(dir.path()), Bytes::from(vec![7; 2 << 20]));
+    let hash = Hash::of(&bytes);
+    // A pipe blocks a write that is bigger than its buffer, and cannot be synced.
+    let draft = chunks.path(hash).with_extension("draft");
+    assert!(Command::new("mkfifo").arg(&draft).status().unwrap().success());
+
+    disk.store_chunk(hash, bytes.clone());
+    let mut pipe = File::open(draft).unwrap();
+    disk.write(vec![Batch { seq: 1, edits: vec![Edit::Put(KEY, "meanwhile".into())], mark: Mark([2; 16]) }]);
+    assert!(matches!(done.recv(), Ok(Input::Written { seq: 1 })));
+
+    assert_eq!(io::copy(&mut pipe, &mut io::sink()).unwrap(), bytes.len() as u64);
+    assert!(matches!(done.recv(), Ok(Input::ChunkStored(_))));
+    assert_eq!(chunks.read(hash).unwrap(), Some(bytes));
 }

@@ -1,6 +1,8 @@
 //! The `driftmoor` command. `new`, `join` and `run` are the peer; the others are clients of a running one.
 
 mod act;
+mod doctor;
+mod key;
 mod look;
 mod status;
 mod text;
@@ -13,7 +15,8 @@ use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 use client::Client;
 
-use crate::host::{Options, Start, host};
+use crate::host::{Start, host};
+use crate::options::Options;
 
 /// Driftmoor: a world of drifting islands, hosted by nobody but its players.
 #[derive(Parser)]
@@ -69,6 +72,11 @@ enum Command {
         #[command(subcommand)]
         verb: act::Verb,
     },
+    /// Say what is wrong with this peer's disk, clock, reachability or uplink, and what to do. Exits 1 on a problem
+    Doctor,
+    /// Take your key, and with it your avatar, to another machine
+    #[command(subcommand)]
+    Key(key::Command),
     /// Print a script that completes these commands in your shell
     Completions { shell: clap_complete::Shell },
 }
@@ -102,6 +110,8 @@ async fn run(Cli { dir, command }: Cli) -> Result<ExitCode> {
             print(&if json { look::json(&scene, player).to_string() } else { look::describe(&scene, player) });
         }
         Command::Act { json, verb } => return Ok(act::act(&dir, verb, json).await),
+        Command::Doctor => return Ok(doctor::doctor(&dir).await),
+        Command::Key(command) => print(&command.run(&dir)?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "driftmoor", &mut script);

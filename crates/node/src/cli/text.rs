@@ -24,6 +24,19 @@ impl Sheet {
     }
 }
 
+/// Rows that fit beside a label on a terminal of eighty columns.
+pub fn wrap(text: &str) -> Vec<String> {
+    const WIDTH: usize = 69;
+    let mut rows = Vec::<String>::new();
+    for word in text.split(' ') {
+        match rows.last_mut().filter(|row| row.len() + word.len() < WIDTH) {
+            Some(row) => row.extend([" ", word]),
+            None => rows.push(word.to_owned()),
+        }
+    }
+    rows
+}
+
 pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
     let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
     if items.is_empty() { "nothing".into() } else { items.join(", ") }
@@ -32,7 +45,8 @@ pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
 pub fn bytes(count: u64) -> String {
     match count {
         ..1_000_000 => format!("{:.1} kB", count as f64 / 1e3),
-        _ => format!("{:.1} MB", count as f64 / 1e6),
+        1_000_000..1_000_000_000 => format!("{:.1} MB", count as f64 / 1e6),
+        _ => format!("{:.1} GB", count as f64 / 1e9),
     }
 }
 

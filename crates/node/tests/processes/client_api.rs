@@ -108,3 +108,17 @@ async fn clients_of_one_player_act_side_by_side_and_a_subscription_agrees_with_a
     let watched = within("the events", world.client(1).until(|scene| scene.version >= look.version)).await;
     assert_eq!((watched.view, watched.satchel), (look.view, look.satchel));
 }
+
+#[tokio::test]
+async fn a_player_whose_clock_was_once_far_ahead_can_still_act() {
+    let world = World::of(1).await;
+    let mut connection = Connection::open(&Address::in_folder(&world.folder(0)).unwrap()).await.unwrap();
+    // In microseconds, the year 2112. More actions than an avatar remembers.
+    for id in (1 << 52..).take(50) {
+        let action = Action::Say { text: "from the future".into() };
+        connection.requests.send(&Request::Act { id: ActionId(id), action, retry: false }).await.unwrap();
+        within("an outcome", connection.replies.recv()).await.unwrap();
+    }
+    let ran = world.cli(0, &["act", "gather"]).await;
+    assert_eq!(ran.code, 0, "{ran:?}");
+}

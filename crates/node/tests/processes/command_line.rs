@@ -1,6 +1,8 @@
 //! What the commands print, how they exit, and how they fail.
 
+use std::fs::{self, Permissions};
 use std::net::{TcpListener, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -11,7 +13,7 @@ use crate::world::{Ran, World, eventually, fresh, within};
 const LOOPBACK: [&str; 2] = ["--listen", "127.0.0.1:0"];
 
 #[track_caller]
-fn assert_fails(ran: Ran, code: i32, saying: &str) {
+pub fn assert_fails(ran: Ran, code: i32, saying: &str) {
     assert!(ran.code == code && ran.err.contains(saying) && ran.out.is_empty(), "{ran:?}");
 }
 
@@ -138,4 +140,42 @@ async fn every_action_can_be_done_from_the_command_line() {
         let arrived = within("the next cell", client.until(|scene| scene.cell == CellId(cell))).await;
         assert_eq!(arrived.satchel.items.len(), 1);
     }
+}
+
+#[tokio::test]
+async fn a_config_file_is_obeyed_unless_a_flag_says_otherwise_and_its_mistakes_are_explained() {
+    let mut world = World::empty();
+    let config = world.folder(0).join("config.toml");
+    fs::create_dir(world.folder(0)).unwrap();
+    for (text, saying) in
+        [("lisen = 1", "expected one of `listen`"), ("http = '0.0.0.0:80'", "loopback"), ("=", "line 1")]
+    {
+        fs::write(&config, text).unwrap();
+        assert_fails(world.cli(0, &["new"]).await, 1, saying);
+    }
+    fs::write(&config, "advertise = '127.0.0.9:9'\nname = 'Overruled'").unwrap();
+    world.add(&["new"]).await;
+    assert_eq!(world.client(0).status().await.unwrap().addr.to_string(), "127.0.0.9:9");
+    assert_eq!(fresh(world.client(0)).await.view.figures().next().unwrap().1.name, "P0");
+}
+
+#[tokio::test]
+async fn the_doctor_passes_a_healthy_peer_and_names_what_is_wrong_with_a_sick_one() {
+    let mut world = World::of(2).await;
+    let finds = async |world: &World, peer, words: &str| {
+        let found = |ran: &Ran| ran.code == 1 && ran.out.replace("\n           ", " ").contains(words);
+        eventually(words, async || Some(world.cli(peer, &["doctor"]).await).filter(found)).await;
+    };
+    world.settled(0).await;
+    eventually("a clean bill", async || (world.cli(1, &["doctor"]).await.code == 0).then_some(())).await;
+    finds(&world, 2, "holds no world").await;
+
+    world.set_disk_full(1, true);
+    finds(&world, 1, "saves nothing").await;
+    world.kill(&[1]).await;
+    finds(&world, 1, "driftmoor run").await;
+    finds(&world, 0, "No other peer answers").await;
+
+    fs::set_permissions(world.folder(1).join(store::KEY_FILE), Permissions::from_mode(0o644)).unwrap();
+    finds(&world, 1, "chmod 600").await;
 }

@@ -30,7 +30,7 @@ pub use read::{News, Tail, read_records};
 use wire::Bytes;
 
 use crate::error::{At, Error};
-use crate::{LOG_FILE, Records, files};
+use crate::{DAMAGED_LOG_FILE, LOG_FILE, Records, files};
 
 /// Zeros are written this far ahead, so that most fsyncs change no metadata and skip the file system's own journal.
 const ROOM_AHEAD: usize = 128 << 10;
@@ -75,7 +75,7 @@ impl Log {
                 Header::Damaged => None,
             };
             if found.is_none() {
-                let aside = path.with_extension("damaged");
+                let aside = folder.join(DAMAGED_LOG_FILE);
                 fs::rename(&path, &aside).at(&path)?;
                 tracing::error!(aside = %aside.display(), "the log is damaged; starting without it, to catch up from others");
             }

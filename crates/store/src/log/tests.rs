@@ -69,17 +69,52 @@ fn a_log_of_another_version_is_refused_and_left_alone() {
     assert_eq!(fs::read(dir.path().join(LOG_FILE)).unwrap(), bytes);
 }
 
-#[test]
-fn a_commit_that_failed_can_be_made_again() {
+/// Commits while `device` stands in for the log's file, which must fail, and then again with the file back.
+fn a_commit_fails_and_is_made_again_on(device: &str) {
     let dir = tempdir().unwrap();
     let (mut log, _) = Log::open(dir.path()).unwrap();
     log.commit(&[put(0, 10)]).unwrap();
-    let read_only = File::open(dir.path().join(LOG_FILE)).unwrap();
-    let writable = std::mem::replace(&mut log.segment.file, read_only);
+    let sound = std::mem::replace(&mut log.segment.file, File::options().write(true).open(device).unwrap());
     assert!(log.commit(&[put(1, 10)]).is_err());
-    log.segment.file = writable;
+    log.segment.file = sound;
     log.commit(&[put(1, 10)]).unwrap();
-    assert_eq!(slots(&Log::open(dir.path()).unwrap().1), [0, 1]);
+    log.commit(&[put(2, 10)]).unwrap();
+    assert_eq!(slots(&Log::open(dir.path()).unwrap().1), [0, 1, 2]);
+}
+
+#[test]
+fn a_commit_to_a_full_disk_fails_and_can_be_made_again() {
+    a_commit_fails_and_is_made_again_on("/dev/full");
+}
+
+/// Like a failing disk's page cache, the null device takes the write, forgets it, and fails the fsync.
+#[test]
+fn a_commit_whose_fsync_failed_is_written_afresh_and_not_merely_synced_again() {
+    a_commit_fails_and_is_made_again_on("/dev/null");
+}
+
+#[test]
+fn a_compaction_that_fails_holds_up_no_commit_and_is_tried_again() {
+    let dir = tempdir().unwrap();
+    let (mut log, _) = Log::open(dir.path()).unwrap();
+    let salt = log.segment.salt;
+    let mut write_twice_the_slack = || {
+        for _ in 0..20 {
+            log.commit(&[put(0, SLACK as usize / 10)]).unwrap();
+            await_compaction(&log);
+        }
+        log.segment.salt
+    };
+    fs::create_dir(draft_path(dir.path())).unwrap();
+    assert_eq!(write_twice_the_slack(), salt);
+    fs::remove_dir(draft_path(dir.path())).unwrap();
+    assert_ne!(write_twice_the_slack(), salt);
+}
+
+fn await_compaction(log: &Log) {
+    while log.compaction.as_ref().is_some_and(|compaction| !compaction.is_finished()) {
+        thread::yield_now();
+    }
 }
 
 #[test]
@@ -91,9 +126,7 @@ fn compaction_shrinks_the_file_and_keeps_what_was_committed_meanwhile() {
     while log.segment.salt == salt {
         log.commit(&[put(0, 100_000), Edit::Put(Key { shelf: 2, slot: count }, Bytes::new())]).unwrap();
         count += 1;
-        while log.compaction.as_ref().is_some_and(|compaction| !compaction.is_finished()) {
-            thread::yield_now();
-        }
+        await_compaction(&log);
     }
     assert!(dir.path().join(LOG_FILE).metadata().unwrap().len() < SLACK / 2);
     assert_eq!(Log::open(dir.path()).unwrap().1.shelf(2).len() as u64, count);

@@ -1,0 +1,216 @@
+//! From measurements to plain words. Whatever is not fine comes with what to do about it.
+
+use std::io;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use api::{Role, Status};
+
+use crate::cli::text::{bytes, list};
+
+/// A peer's share of a world at its busiest, when there are most peers to share it, is about 90 MB.
+const TOO_LITTLE_ROOM: u64 = 100_000_000;
+/// At night it holds several hundred cells of 2 MB.
+const LITTLE_ROOM: u64 = 1_000_000_000;
+/// A sixth of the 300 ms in which an action must be seen.
+const SLOW_SYNC: Duration = Duration::from_millis(50);
+/// Repair after a bad evening takes half of this by itself.
+const SLOW_UPLINK_KBIT: u32 = 1000;
+/// An action takes two round trips to be seen, and should take 300 ms.
+const FAR_MS: u32 = 150;
+/// More than a network file system's clock is commonly out by.
+const SET_BACK: Duration = Duration::from_secs(300);
+
+pub struct Finding {
+    pub subject: &'static str,
+    pub gravity: Gravity,
+    pub words: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gravity {
+    Fine,
+    /// It works, but could work better.
+    Notable,
+    Problem,
+}
+
+use Gravity::{Fine, Notable, Problem};
+
+impl Finding {
+    pub fn problem(subject: &'static str, words: String) -> Self {
+        Self { subject, gravity: Problem, words }
+    }
+
+    fn about(subject: &'static str, (gravity, words): (Gravity, String)) -> Self {
+        Self { subject, gravity, words }
+    }
+}
+
+/// The data folder, and the disk that it is on.
+pub struct Storage {
+    pub free: u64,
+    pub sync: io::Result<Duration>,
+    /// The key's file, if other users may read it.
+    pub exposed_key: Option<PathBuf>,
+    pub damaged_log: Option<PathBuf>,
+}
+
+pub fn disk(storage: &Storage) -> Vec<Finding> {
+    let free = bytes(storage.free);
+    let disk = match &storage.sync {
+        Err(error) => (Problem, format!("Writing fails: {error}. Make room on the disk, or replace it.")),
+        Ok(_) if storage.free < TOO_LITTLE_ROOM => (Problem, format!("Only {free} is free. Make room for a gigabyte.")),
+        Ok(_) if storage.free < LITTLE_ROOM => {
+            (Notable, format!("Only {free} is free, and hosting can take a gigabyte when few are online. Make room."))
+        }
+        Ok(sync) if *sync > SLOW_SYNC => (
+            Notable,
+            format!("A write takes {sync:.0?} to be safe, which delays actions. Move the folder to a faster disk."),
+        ),
+        Ok(sync) => (Fine, format!("{free} free, and a write is safe in {sync:.1?}.")),
+    };
+    let damage = storage.damaged_log.as_ref().map(|log| {
+        let log = log.display();
+        (Notable, format!("It once damaged the log, and other peers made up for that. Check it, and delete {log}."))
+    });
+    let key = storage.exposed_key.as_ref().map(|key| {
+        Finding::problem("Key", format!("Other users of this machine may read it. Run: chmod 600 {}", key.display()))
+    });
+    [disk].into_iter().chain(damage).map(|said| Finding::about("Disk", said)).chain(key).collect()
+}
+
+/// `set_back` is how far the clock is behind the last write to the folder.
+pub fn clock(set_back: Duration) -> Finding {
+    let minutes = set_back.as_secs() / 60;
+    let said = if set_back > SET_BACK {
+        let words = "The world trusts no clock, so nothing is at risk, but turn on automatic time.";
+        (Notable, format!("It has been set back by {minutes} minutes or more. {words}"))
+    } else {
+        (Fine, "It has not been set back.".into())
+    };
+    Finding::about("Clock", said)
+}
+
+/// `others` are where some other peers are. A founder who was not `invited` may rightly be alone.
+pub fn reach(status: &Status, others: &[IpAddr], invited: bool) -> Finding {
+    let Status { addr, contacts, partners, partners_down, .. } = *status;
+    let forward = format!(
+        "Forward UDP port {port} on your router to this machine, and restart with --advertise ROUTER_ADDRESS:{port}.",
+        port = addr.port()
+    );
+    let deserted = if partners == 0 { invited && contacts == 0 } else { partners_down == partners };
+    let said = if deserted {
+        let words = "No other peer answers. Check that you are online and that no firewall stops UDP. If all those \
+                     whom this peer knew have left, run `driftmoor join` again with a new invite.";
+        (Problem, words.into())
+    } else if addr.ip().is_loopback() {
+        (Notable, format!("Only this machine can reach {addr}. To let others in, restart with --listen 0.0.0.0:0."))
+    } else if is_public(addr.ip()) {
+        (Fine, format!("Others are told to call {addr}. This peer knows {contacts} of them."))
+    } else if others.iter().copied().any(is_public) {
+        (Problem, format!("Peers on the internet are told to call {addr}, which is behind your router. {forward}"))
+    } else {
+        (Notable, format!("Only your own network can reach {addr}. Do friends elsewhere want to join? {forward}"))
+    };
+    Finding::about("Reach", said)
+}
+
+fn is_public(ip: IpAddr) -> bool {
+    match ip {
+        IpAddr::V4(ip) => {
+            let behind_a_carriers_router = matches!(ip.octets(), [100, 64..128, ..]);
+            !(ip.is_private() || ip.is_loopback() || ip.is_link_local() || behind_a_carriers_router)
+        }
+        IpAddr::V6(ip) => !(ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local()),
+    }
+}
+
+pub fn uplink(status: &Status) -> Finding {
+    let advice = "Actions will be slow. Pause other uploads, or use a cable in place of Wi-Fi.";
+    let said = match (status.uplink.kbit, status.round_trip_ms) {
+        (Some(kbit), _) if kbit < SLOW_UPLINK_KBIT => (Notable, format!("It carries only {kbit} kbit/s. {advice}")),
+        (_, Some(ms)) if ms > FAR_MS => (Notable, format!("Other peers take {ms} ms to answer. {advice}")),
+        (Some(kbit), Some(ms)) => (Fine, format!("{:.1} Mbit/s, and others answer in {ms} ms.", f64::from(kbit) / 1e3)),
+        _ => (Fine, "Not measured yet: that takes a few seconds in another peer's company.".into()),
+    };
+    Finding::about("Uplink", said)
+}
+
+pub fn hosting(status: &Status) -> Finding {
+    let frozen = status.hosted.iter().filter(|hosted| 2 * hosted.voters_up as usize <= hosted.voters.len());
+    let frozen: Vec<_> = frozen.map(|hosted| hosted.cell).collect();
+    let unconfirmed = status.hosted.iter().filter(|hosted| hosted.role == Role::Unconfirmed).count();
+    let said = if status.disk_stalled {
+        (Problem, "Writes have stopped completing, so this peer saves nothing. Make room, or replace the disk.".into())
+    } else if !frozen.is_empty() {
+        let cells = list(frozen.iter().take(8));
+        let words = "Keep this peer running: they resume when their other hosts return.";
+        (Notable, format!("{} cells cannot reach a majority, among them {cells}. {words}", frozen.len()))
+    } else if unconfirmed > 0 {
+        let words = "That needs no help, only a majority of their other voters.";
+        (Notable, format!("After a reboot or a restored backup, {unconfirmed} cells wait to be confirmed. {words}"))
+    } else {
+        (Fine, format!("{} cells, each with a majority in reach.", status.hosted.len()))
+    };
+    Finding::about("Hosting", said)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn status(addr: &str) -> Status {
+        Status {
+            peer: wire::PeerId([1; 32]),
+            world: wire::Hash([2; 32]),
+            addr: addr.parse().unwrap(),
+            cell: None,
+            contacts: 20,
+            partners: 8,
+            partners_down: 1,
+            round_trip_ms: Some(40),
+            disk_stalled: false,
+            chunk_bytes: 0,
+            uplink: api::Uplink { kbit: Some(10_000), sent: Default::default() },
+            hosted: Vec::new(),
+            copying: Vec::new(),
+            feeding: 0,
+        }
+    }
+
+    #[test]
+    fn an_address_behind_a_router_is_a_problem_only_among_peers_beyond_it() {
+        let among = |own, other: &str| reach(&status(own), &[other.parse().unwrap()], true).gravity;
+        assert_eq!(among("192.168.1.7:7470", "192.168.1.8"), Notable);
+        assert_eq!(among("192.168.1.7:7470", "203.0.113.9"), Problem);
+        assert_eq!(among("100.72.0.1:7470", "203.0.113.9"), Problem);
+        assert_eq!(among("[fd00::1]:7470", "2001:db8::1"), Problem);
+        assert_eq!(among("198.51.100.4:7470", "203.0.113.9"), Fine);
+    }
+
+    #[test]
+    fn being_alone_is_a_problem_for_a_guest_but_not_for_a_founder() {
+        let alone = Status { contacts: 0, partners: 0, partners_down: 0, ..status("198.51.100.4:7470") };
+        assert_eq!([true, false].map(|invited| reach(&alone, &[], invited).gravity), [Problem, Fine]);
+    }
+
+    #[test]
+    fn a_slow_uplink_a_slow_or_full_disk_and_a_clock_set_back_are_each_pointed_out() {
+        let well = status("198.51.100.4:7470");
+        let narrow = Status { uplink: api::Uplink { kbit: Some(400), sent: Default::default() }, ..well.clone() };
+        let far = Status { round_trip_ms: Some(600), ..well.clone() };
+        assert_eq!([well, narrow, far].map(|status| uplink(&status).gravity), [Fine, Notable, Notable]);
+
+        let on = |free, ms| {
+            disk(&Storage { free, sync: Ok(Duration::from_millis(ms)), exposed_key: None, damaged_log: None })[0]
+                .gravity
+        };
+        assert_eq!(
+            [on(1 << 40, 2), on(1 << 40, 200), on(1 << 29, 2), on(1 << 20, 2)],
+            [Fine, Notable, Notable, Problem]
+        );
+        assert_eq!([1, 3600].map(|seconds| clock(Duration::from_secs(seconds)).gravity), [Fine, Notable]);
+    }
+}

@@ -1,0 +1,89 @@
+//! `driftmoor doctor`: this module takes the measurements, and [`diagnosis`] says what they mean.
+
+mod diagnosis;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use api::Status;
+use client::Client;
+use diagnosis::{Finding, Gravity, Storage};
+use wire::Invite;
+
+use super::print;
+use super::text::{Sheet, wrap};
+use crate::options::Options;
+
+/// Enough for a median that one hiccup does not decide.
+const TRIAL_SYNCS: usize = 5;
+
+pub async fn doctor(dir: &Path) -> ExitCode {
+    let findings = examine(dir).await.unwrap_or_else(|error| vec![Finding::problem("Folder", format!("{error:#}."))]);
+    let mut sheet = Sheet::default();
+    for Finding { subject, gravity, words } in &findings {
+        let flag = match gravity {
+            Gravity::Fine => "",
+            Gravity::Notable => "Note: ",
+            Gravity::Problem => "PROBLEM: ",
+        };
+        sheet.section(subject, wrap(&format!("{flag}{words}")));
+    }
+    print(&sheet.0);
+    u8::from(findings.iter().any(|finding| finding.gravity == Gravity::Problem)).into()
+}
+
+async fn examine(dir: &Path) -> Result<Vec<Finding>> {
+    let profile = store::read_profile(dir)?.with_context(|| crate::host::no_world(dir))?;
+    store::read_identity(dir)?
+        .context("the key is gone. Restore it from a backup, or join afresh in another folder")?;
+    Options::in_folder(dir)?;
+    let key = dir.join(store::KEY_FILE);
+    let room = rustix::fs::statvfs(dir)?;
+    let storage = Storage {
+        free: room.f_bavail.saturating_mul(room.f_frsize),
+        sync: time_syncs(dir),
+        exposed_key: (key.metadata()?.permissions().mode() & 0o077 != 0).then_some(key),
+        damaged_log: Some(dir.join(store::DAMAGED_LOG_FILE)).filter(|log| log.exists()),
+    };
+    let written = dir.join(store::LOG_FILE).metadata().and_then(|log| log.modified());
+    let set_back = written.ok().and_then(|written| written.duration_since(SystemTime::now()).ok());
+
+    let mut findings = diagnosis::disk(&storage);
+    findings.push(diagnosis::clock(set_back.unwrap_or_default()));
+    match ask(dir).await {
+        Ok((status, invite)) => {
+            let others: Vec<_> = invite.contacts.iter().skip(1).map(|contact| contact.addr.ip()).collect();
+            findings.push(diagnosis::reach(&status, &others, profile.invite.is_some()));
+            findings.push(diagnosis::uplink(&status));
+            findings.push(diagnosis::hosting(&status));
+        }
+        Err(error) => findings.push(Finding::problem("Peer", format!("{error}."))),
+    }
+    Ok(findings)
+}
+
+/// The invite is wanted for the addresses of some other peers.
+async fn ask(dir: &Path) -> Result<(Status, Invite)> {
+    let client = Client::in_folder(dir).await?;
+    Ok((client.status().await?, client.invite().await?.parse()?))
+}
+
+fn time_syncs(dir: &Path) -> io::Result<Duration> {
+    let path = dir.join(format!("doctor-{}.trial", std::process::id()));
+    let mut file = File::create(&path)?;
+    fs::remove_file(&path)?;
+    let mut times = [Duration::ZERO; TRIAL_SYNCS];
+    for time in &mut times {
+        let start = Instant::now();
+        file.write_all(&[0; 4096])?;
+        file.sync_data()?;
+        *time = start.elapsed();
+    }
+    times.sort();
+    Ok(times[TRIAL_SYNCS / 2])
+}

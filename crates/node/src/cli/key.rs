@@ -1,0 +1,85 @@
+//! `driftmoor key`. The world holds the avatar, so the key is all that has to move.
+
+use std::fs::File;
+use std::io::{Read, stdin};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use data_encoding::BASE32_NOPAD;
+use store::Folder;
+use wire::{Hash, Identity};
+
+/// It shouts, so that nobody takes it for an invite and sends it to a friend.
+const PREFIX: &str = "DRIFTMOOR-SECRET-KEY-";
+/// Any 32 bytes are a key, so without this a slip of the hand would make a new player.
+const CHECKSUM: usize = 3;
+/// Enough for a key and the white space around it.
+const LONGEST: u64 = 1 << 10;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print your secret key. Whoever has it can play as you
+    Export,
+    /// Put an exported key into a new data folder. Then `driftmoor join` its world, with any invite
+    Import {
+        /// The file that holds it [default: standard input]
+        file: Option<PathBuf>,
+    },
+}
+
+impl Command {
+    /// Returns what to print.
+    pub fn run(self, dir: &Path) -> Result<String> {
+        match self {
+            Self::Export => Ok(spell(&store::read_identity(dir)?.with_context(|| crate::host::no_world(dir))?)),
+            Self::Import { file } => {
+                let source: Box<dyn Read> = match file {
+                    Some(file) => {
+                        Box::new(File::open(&file).with_context(|| format!("cannot read {}", file.display()))?)
+                    }
+                    None => Box::new(stdin()),
+                };
+                let mut text = Vec::new();
+                source.take(LONGEST).read_to_end(&mut text).context("cannot read the key")?;
+                import(dir, &parse(&String::from_utf8_lossy(&text))?)
+            }
+        }
+    }
+}
+
+fn import(dir: &Path, identity: &Identity) -> Result<String> {
+    let folder = Folder::lock(dir)?;
+    let used = [store::KEY_FILE, store::PROFILE_FILE, store::LOG_FILE].iter().any(|name| dir.join(name).exists());
+    ensure!(!used, "{} already belongs to a player, whose key would be lost. Choose another --dir", dir.display());
+    folder.save_identity(identity)?;
+    Ok(format!("Player {:.8} is ready. Carry on with: driftmoor join INVITE --dir {}", identity.id(), dir.display()))
+}
+
+fn spell(identity: &Identity) -> String {
+    let secret = identity.secret();
+    format!("{PREFIX}{}", BASE32_NOPAD.encode(&[&secret, &Hash::of(&secret).0[..CHECKSUM]].concat()))
+}
+
+fn parse(text: &str) -> Result<Identity> {
+    let text = text.trim();
+    let digits = text.strip_prefix(PREFIX).context("this is not a key. Get one with `driftmoor key export`")?;
+    let secret = BASE32_NOPAD.decode(digits.as_bytes()).ok().and_then(|bytes| bytes.first_chunk().copied());
+    let identity = secret.map(Identity::from_secret).filter(|identity| spell(identity) == text);
+    identity.context("this key is damaged or cut short. Copy the whole of it again")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_survives_pasting_and_no_slip_makes_another_of_it() {
+        let identity = Identity::from_secret([9; 32]);
+        let text = spell(&identity);
+        assert_eq!(parse(&format!(" {text}\r\n")).unwrap().id(), identity.id());
+        for at in 0..text.len() {
+            assert!(parse(&text[..at]).is_err());
+            assert!(parse(&format!("{}7{}", &text[..at], &text[at + 1..])).is_err() || &text[at..=at] == "7");
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! How a peer is told to host: by a flag, or else by `config.toml` in its folder, or else as it did last time.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use serde::{Deserialize, Deserializer};
+
+use crate::logging::LogFormat;
+
+const CONFIG_FILE: &str = "config.toml";
+
+/// Addresses and the name are remembered, and need be given only to change them.
+#[derive(Default, clap::Args, Deserialize)]
+#[command(after_help = "Any of these can be kept in config.toml in the data folder, as in: listen = \"0.0.0.0:7470\"")]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Options {
+    /// Where to listen for other peers (UDP). Port 0 picks a free one [default: as last time, or 0.0.0.0:0]
+    #[arg(long, value_name = "ADDR")]
+    pub listen: Option<SocketAddr>,
+    /// The address that other peers are told, such as a port forwarded by your router [default: the one listened on]
+    #[arg(long, value_name = "ADDR")]
+    pub advertise: Option<SocketAddr>,
+    /// Where to serve the game and the client API. Loopback only [default: as last time, or 127.0.0.1:0]
+    #[arg(long, value_name = "ADDR", value_parser = loopback)]
+    #[serde(deserialize_with = "configured_loopback")]
+    pub http: Option<SocketAddr>,
+    /// What others see you as. It is fixed when your avatar is born
+    #[arg(long)]
+    pub name: Option<String>,
+    /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: /dev/shm]
+    #[arg(long, value_name = "DIR", env = "DRIFTMOOR_MARKS")]
+    pub marks: Option<PathBuf>,
+    /// The form of the log on standard error [default: text]
+    #[arg(long, value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
+}
+
+impl Options {
+    pub fn in_folder(dir: &Path) -> Result<Self> {
+        let path = dir.join(CONFIG_FILE);
+        let text = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        toml::from_str(&text).map_err(|error| {
+            let line = 1 + text.bytes().take(error.span().map_or(0, |span| span.start)).filter(|b| *b == b'\n').count();
+            anyhow!("correct line {line} of {}: {}", path.display(), error.message())
+        })
+    }
+
+    /// These options, and `others` where these say nothing.
+    pub fn or(self, others: Self) -> Self {
+        Self {
+            listen: self.listen.or(others.listen),
+            advertise: self.advertise.or(others.advertise),
+            http: self.http.or(others.http),
+            name: self.name.or(others.name),
+            marks: self.marks.or(others.marks),
+            log_format: self.log_format.or(others.log_format),
+        }
+    }
+}
+
+fn loopback(text: &str) -> Result<SocketAddr, &'static str> {
+    let addr: SocketAddr = text.parse().map_err(|_| "an address looks like 127.0.0.1:7471")?;
+    if !addr.ip().is_loopback() {
+        return Err("whoever reaches this address plays as you, so it must be a loopback one, like 127.0.0.1");
+    }
+    Ok(addr)
+}
+
+fn configured_loopback<'de, D: Deserializer<'de>>(value: D) -> Result<Option<SocketAddr>, D::Error> {
+    loopback(&String::deserialize(value)?).map(Some).map_err(serde::de::Error::custom)
+}
