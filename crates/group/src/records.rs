@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
 
+use crate::log::NUMBER_LIMIT;
 use crate::restart::Lives;
 use crate::{Checkpoint, Entry, Image, Payload, Roster};
 
@@ -65,7 +66,7 @@ impl Stored {
             entries.push(entry);
         }
         let image = Image { checkpoint, entries, committed: pledges.committed, roster };
-        image.is_sound().then_some(Self { me, image, pledges })
+        (image.is_sound() && pledges.epoch.0 < NUMBER_LIMIT).then_some(Self { me, image, pledges })
     }
 
     /// The slots that [`read`](Self::read) would make this of.

@@ -3,13 +3,12 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
-use std::process::Command;
 use std::sync::mpsc::{Receiver, channel};
 
 use driftmoor_store::{Chunks, Contents, Disk, Folder, Profile, Seed};
 use peer::{Batch, Edit, Input, Key, Mark};
 use tempfile::tempdir;
-use wire::{Blob, Bytes, Hash, Identity, World};
+use wire::{Blob, Bytes, ChunkRef, Hash, Identity, World};
 
 const KEY: Key = Key { shelf: 4, slot: 2 };
 
@@ -89,11 +88,11 @@ fn a_chunk_write_that_stalls_and_then_fails_its_fsync_holds_up_no_batch_and_is_m
     let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
     seed(dir.path(), marks.path());
     let (disk, _, done) = open(dir.path(), marks.path());
-    let (chunks, bytes) = (Chunks::of(dir.path()), Bytes::from(vec![7; 2 << 20]));
+    let (chunks, bytes) = (Chunks::of(dir.path()), Bytes::from(vec![7; ChunkRef::MAX_LEN as usize]));
     let hash = Hash::of(&bytes);
     // A pipe blocks a write that is bigger than its buffer, and cannot be synced.
     let draft = chunks.path(hash).with_extension("draft");
-    assert!(Command::new("mkfifo").arg(&draft).status().unwrap().success());
+    rustix::fs::mkfifoat(rustix::fs::CWD, &draft, rustix::fs::Mode::RWXU).unwrap();
 
     disk.store_chunk(hash, bytes.clone());
     let mut pipe = File::open(draft).unwrap();
@@ -102,5 +101,5 @@ fn a_chunk_write_that_stalls_and_then_fails_its_fsync_holds_up_no_batch_and_is_m
 
     assert_eq!(io::copy(&mut pipe, &mut io::sink()).unwrap(), bytes.len() as u64);
     assert!(matches!(done.recv(), Ok(Input::ChunkStored(_))));
-    assert_eq!(chunks.read(hash).unwrap(), Some(bytes));
+    assert!(chunks.read(hash).unwrap() == Some(bytes));
 }

@@ -1,0 +1,82 @@
+//! The rules of `docs/ARCHITECTURE.md` that the compiler cannot keep.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// In the order in which they may import each other: each only those before it.
+const CORE: &str = "wire rules bot api link overlay group peer";
+const SHELLS: &str = "store client node lab/judge lab/stage lab/sim lab/swarm lab/live lab/cli models";
+/// These know nothing of the game, so of our crates they import only `wire`.
+const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
+
+/// Libraries that have been read for I/O, clocks and randomness, as the core uses them. Read a new one before adding it.
+const PURE_LIBRARIES: &str = "blake3 bytes chacha20poly1305 data-encoding ed25519-dalek fastrand postcard raft \
+    rustc-hash serde slog thiserror toml tracing ts-rs";
+/// The parts of `std` through which a run could differ from the last. `std::{` could hide any of them.
+const IMPURE_PATHS: &str = "std::{ std::env std::fs std::io std::os std::process std::thread";
+const IMPURE_WORDS: &str = "Instant SystemTime UNIX_EPOCH HashMap HashSet RandomState UdpSocket TcpStream \
+    TcpListener ToSocketAddrs thread_local println eprintln dbg";
+const LONGEST_FILE: usize = 700;
+
+fn crates() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("crates")
+}
+
+fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+fn sources_under(dir: &Path) -> impl Iterator<Item = (PathBuf, String)> {
+    let sources = files_under(dir).into_iter().filter(|path| path.extension().is_some_and(|end| end == "rs"));
+    sources.map(|path| (path.clone(), fs::read_to_string(path).unwrap()))
+}
+
+fn imports(folder: &str) -> Vec<String> {
+    let manifest: toml::Table = fs::read_to_string(crates().join(folder).join("Cargo.toml")).unwrap().parse().unwrap();
+    let listed = manifest.get("dependencies").and_then(toml::Value::as_table);
+    listed.into_iter().flat_map(toml::Table::keys).cloned().collect()
+}
+
+#[test]
+fn imports_point_only_up_the_list_of_crates() {
+    let order: Vec<_> = CORE.split(' ').chain(SHELLS.split(' ')).collect();
+    for manifest in files_under(&crates()).iter().filter(|path| path.ends_with("Cargo.toml")) {
+        let folder = manifest.parent().unwrap().strip_prefix(crates()).unwrap().to_str().unwrap();
+        let place = order.iter().position(|listed| *listed == folder);
+        let place = place.unwrap_or_else(|| panic!("give {folder} its place in this test's list"));
+        let forbidden = &order[if PLUMBING.contains(&folder) { 1 } else { place }..];
+        for import in imports(folder) {
+            assert!(!forbidden.iter().any(|other| Path::new(other).ends_with(&import)), "{folder} imports {import}");
+        }
+    }
+}
+
+#[test]
+fn the_core_does_no_io_reads_no_clock_and_draws_no_randomness_of_its_own() {
+    for folder in CORE.split(' ') {
+        for import in imports(folder) {
+            let known = CORE.split(' ').chain(PURE_LIBRARIES.split(' ')).any(|known| known == import);
+            assert!(known, "{folder} imports {import}, which is not known to be pure");
+        }
+        for (path, text) in sources_under(&crates().join(folder).join("src")) {
+            for (number, line) in (1..).zip(text.lines()) {
+                let code = line.split("//").next().unwrap_or_default();
+                let mut words = code.split(|c: char| !c.is_alphanumeric() && c != '_');
+                let word = words.find(|word| IMPURE_WORDS.split(' ').any(|impure| impure == *word));
+                let found = word.or(IMPURE_PATHS.split(' ').find(|impure| code.contains(impure)));
+                assert_eq!(found, None, "at {}:{number}", path.display());
+            }
+        }
+    }
+}
+
+#[test]
+fn no_file_is_overgrown_and_no_work_is_put_off() {
+    for (path, text) in sources_under(&crates()) {
+        assert!(text.lines().count() <= LONGEST_FILE, "split {} by concept", path.display());
+        for excuse in ["todo!(", "unimplemented!(", "#[ignore"] {
+            assert!(!text.contains(excuse), "{} has {excuse}", path.display());
+        }
+    }
+}
