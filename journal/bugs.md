@@ -21,3 +21,12 @@ bug, and then wrote the story that showed it.
 
 The random story also once showed two coordinators in one epoch. That was the harness, which let a peer prove a disk that it
 had not yet written to. It shows that the mark must be kept only after the write that records the doubt.
+
+## In the peer
+
+The stories are in `crates/lab/sim/tests/stories`.
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| What a client said it had seen bound its subscription, but not its looks. | **A client going backward**: after its peer restarted among laggards, a stale look showed version 33 to a client that had seen 36. | Reading; `a_client_that_comes_back_among_laggards_is_not_shown_their_older_state`. | A stale look is held to the same mark. |
+| A client could resume from before its player's journey out of the cell and back. | **A wrong satchel**, without what was gathered or spent elsewhere. | Reading; `a_client_that_was_away_during_a_round_trip_is_given_a_view_and_not_the_events_between`. | Such a client gets a new view. |

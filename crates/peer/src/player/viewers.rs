@@ -8,6 +8,7 @@ use std::time::Duration;
 use api::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
 use wire::{CellId, Epoch, Tick, Time, Version};
 
+use super::visit::departs;
 use crate::env::{Mirror, Net};
 use crate::{ClientId, Effect, Rare};
 
@@ -169,7 +170,9 @@ impl Viewers {
         };
 
         self.looks.retain(|&(client, tag, request)| {
-            let answer = match verdict(request) {
+            let subscriber = self.subscribers.get(&client);
+            let backward = |it: &Showing| subscriber.is_some_and(|subscriber| is_behind(it, &subscriber.seen));
+            let answer = match verdict(request).filter(|(showing, stale)| stale.is_none() || !backward(showing)) {
                 Some((showing, stale)) => Reply::Look { tag, scene: show(net, showing, stale) },
                 None if now >= request.since + LOOK_DEADLINE => {
                     Reply::Error { tag: Some(tag), message: wait.to_string() }
@@ -190,9 +193,7 @@ impl Viewers {
                 continue;
             };
             let request = *request;
-            let behind = |it: &Showing| {
-                subscriber.seen.iter().any(|seen| seen.cell == it.position.cell && seen.version > it.position.version)
-            };
+            let behind = |it: &Showing| is_behind(it, &subscriber.seen);
             match verdict(request)
                 .filter(|(showing, stale)| !behind(showing) && (stale.is_none() || subscriber.showing.is_none()))
             {
@@ -202,7 +203,10 @@ impl Viewers {
                     match resume
                         .zip(showing.mirror)
                         .and_then(|(from, mirror)| Some((from.version, mirror, mirror.since(from.version)?)))
-                    {
+                        // This cell's events do not tell what became of the satchel on a journey.
+                        .filter(|(.., missed)| {
+                            missed.clone().all(|recent| !recent.events.iter().any(|it| departs(it, net.me.id)))
+                        }) {
                         Some((version, mirror, missed)) => {
                             reply(net, client, Reply::Resumed { cell, version });
                             for recent in missed {
@@ -252,6 +256,10 @@ impl Subscriber {
             reply(net, client, Reply::Stale { cell: *cell, why });
         }
     }
+}
+
+fn is_behind(showing: &Showing, seen: &[Position]) -> bool {
+    seen.iter().any(|seen| seen.cell == showing.position.cell && seen.version > showing.position.version)
 }
 
 fn reply(net: &mut Net, client: ClientId, reply: Reply) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use api::{Scene, Staleness};
 use rules::{Event, Satchel, Slot};
-use wire::{ActionId, Blob, CellId, Data, Tick, Time, Version};
+use wire::{ActionId, Blob, CellId, Data, PlayerId, Tick, Time, Version};
 
 use super::actions::Actions;
 use super::viewers::Viewers;
@@ -43,8 +43,7 @@ impl Visit {
         for recent in missed {
             let events = recent.events_after(self.version);
             let me = net.me.id;
-            let leaves = |it: &api::Committed| matches!(it.event, Event::Departed { player, .. } if player == me);
-            let departure = events.iter().position(leaves);
+            let departure = events.iter().position(|it| departs(it, me));
             let events: Arc<[_]> = departure.map_or(events.clone(), |last| events[..=last].into());
             if events.is_empty() {
                 continue;
@@ -103,6 +102,10 @@ impl Visit {
             last_action,
         }
     }
+}
+
+pub(super) fn departs(committed: &api::Committed, who: PlayerId) -> bool {
+    matches!(committed.event, Event::Departed { player, .. } if player == who)
 }
 
 /// Whether all that a newcomer must see has arrived.
