@@ -1,4 +1,10 @@
 //! Short stories of whole worlds, in virtual time. Each ends with the judge's audit of every promise.
 
+mod births;
+mod clients;
+mod connectivity;
+mod disks;
 mod interrupted_crossings;
+mod small_worlds;
 mod telling;
+mod transfers;

@@ -1,16 +1,29 @@
 //! Words that the stories share.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use api::{Audit, Outcome, Reply, Request};
-use driftmoor_sim::Sim;
+use api::{Audit, Outcome, Reply, Request, Scene, Status};
+use driftmoor_sim::{Sim, Verdict};
+use peer::{Note, Rare};
 use rules::{Action, Direction, ItemId, Place, Who};
 use stage::PeerNo;
-use wire::CellId;
+use wire::{CellId, Lane, Packet, Time};
 
 pub fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
+
+/// A world whose players keep acting, each in one cell, so that the judge has something to check.
+pub fn busy_world(keys: &str) -> Sim {
+    let load = "players.actions_per_s = 1\nplayers.mix = { walk = 0.3, gather = 0.3, craft = 0.1, say = 0.3 }";
+    let mut sim = Sim::story(&format!("{load}\nworld.cells_per_peer = 0.5\n{keys}"));
+    sim.run_for(secs(5));
+    sim
+}
+
+/// Packets as they were sent: from whom, and to whom.
+pub type Tape = Vec<(PeerNo, PeerNo, Packet)>;
 
 pub fn is_saved(outcome: Outcome) -> bool {
     matches!(outcome, Outcome::Saved { .. })
@@ -30,6 +43,22 @@ pub trait Telling {
     /// Runs until `done`, which must come within `seconds`.
     fn within(&mut self, seconds: u64, what: &str, done: impl FnMut(&mut Sim) -> bool);
     fn saves(&mut self, player: PeerNo, action: Action);
+    /// The player speaks until it is saved, which must be within `seconds`.
+    fn gets_through(&mut self, seconds: u64, player: PeerNo);
+    /// Crosses or sails, and waits to be shown the other side.
+    fn travel(&mut self, player: PeerNo, to: CellId);
+    /// A player, their cell and its coordinator, who is somebody else.
+    fn guest(&mut self) -> (PeerNo, CellId, PeerNo);
+    fn all_but(&self, spared: &[PeerNo]) -> Vec<PeerNo>;
+    /// Every message that is sent during a scene, and in its aftermath.
+    fn record(&mut self, scene: impl FnOnce(&mut Sim)) -> Tape;
+    fn play_back(&mut self, tape: &Tape);
+    fn elections(&self, cell: CellId, since: Time) -> usize;
+    fn has_taken(&self, path: Rare, since: Time) -> bool;
+    /// Whether the player has been told such a thing since then.
+    fn was_told(&self, player: PeerNo, since: Time, wanted: impl Fn(&Reply) -> bool) -> bool;
+    fn look(&mut self, player: PeerNo) -> Scene;
+    fn status(&mut self, peer: PeerNo) -> Status;
     fn audit_of(&mut self, asker: PeerNo, cell: CellId) -> Audit;
     /// A bare majority of the cell's voters that takes in its coordinator and leaves out `spared`.
     fn majority_of(&mut self, cell: CellId, spared: &[PeerNo]) -> Vec<PeerNo>;
@@ -49,6 +78,87 @@ impl Telling for Sim {
     fn saves(&mut self, player: PeerNo, action: Action) {
         let outcome = self.act(player, action.clone());
         assert!(is_saved(outcome), "{player}'s {action:?} ended as {outcome:?}");
+    }
+
+    #[track_caller]
+    fn gets_through(&mut self, seconds: u64, player: PeerNo) {
+        let mut last = None;
+        self.within(seconds, &format!("{player} has something saved"), |sim| {
+            let outcome = last.map(|id| sim.outcome(player, id));
+            if sim.is_in_play(player) && matches!(outcome, None | Some(Some(Outcome::Refused { .. }))) {
+                last = Some(sim.send(player, Action::Say { text: "can anybody hear me?".into() }));
+            }
+            outcome.flatten().is_some_and(is_saved)
+        });
+    }
+
+    #[track_caller]
+    fn travel(&mut self, player: PeerNo, to: CellId) {
+        self.saves(player, Action::Sail { cell: to });
+        self.within(5, "the other side is in view", |sim| sim.cell_of(player) == Some(to));
+    }
+
+    fn guest(&mut self) -> (PeerNo, CellId, PeerNo) {
+        let as_guest = |player| {
+            let cell = self.cell_of(player)?;
+            Some((player, cell, self.coordinator(cell).filter(|coordinator| *coordinator != player)?))
+        };
+        (0..3).map(PeerNo).find_map(as_guest).expect("not everybody coordinates their own cell")
+    }
+
+    fn all_but(&self, spared: &[PeerNo]) -> Vec<PeerNo> {
+        self.peers().filter(|peer| !spared.contains(peer)).collect()
+    }
+
+    fn record(&mut self, scene: impl FnOnce(&mut Sim)) -> Tape {
+        let tape = Arc::new(Mutex::new(Tape::new()));
+        let recording = tape.clone();
+        self.intercept(move |_, from, to, packet| {
+            recording.lock().unwrap().extend((packet.lane != Lane::Probe).then(|| (from, to, packet.clone())));
+            Verdict::Pass
+        });
+        scene(self);
+        self.run_for(secs(3));
+        self.intercept(|_, _, _, _| Verdict::Pass);
+        std::mem::take(&mut tape.lock().unwrap())
+    }
+
+    fn play_back(&mut self, tape: &Tape) {
+        for (from, to, packet) in tape {
+            self.inject(*from, *to, packet.clone());
+            self.run_for(Duration::from_millis(2));
+        }
+    }
+
+    fn elections(&self, of: CellId, since: Time) -> usize {
+        let counts = |note: &Note| matches!(note, Note::Elected { cell, handover: false, .. } if *cell == of);
+        self.notes().iter().filter(|(at, _, note)| *at >= since && counts(note)).count()
+    }
+
+    fn has_taken(&self, rare: Rare, since: Time) -> bool {
+        self.notes()
+            .iter()
+            .any(|(at, _, note)| *at >= since && matches!(note, Note::Rare { path, .. } if *path == rare))
+    }
+
+    fn was_told(&self, player: PeerNo, since: Time, wanted: impl Fn(&Reply) -> bool) -> bool {
+        self.transcript(player).replies.iter().rev().take_while(|(at, _)| *at >= since).any(|(_, reply)| wanted(reply))
+    }
+
+    #[track_caller]
+    fn look(&mut self, player: PeerNo) -> Scene {
+        match self.ask(player, |tag| Request::Look { tag }) {
+            Reply::Look { scene, .. } => *scene,
+            other => panic!("{player} could not look: {other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn status(&mut self, peer: PeerNo) -> Status {
+        match self.ask(peer, |tag| Request::Status { tag }) {
+            Reply::Status { status, .. } => *status,
+            other => panic!("{peer} has no status: {other:?}"),
+        }
     }
 
     #[track_caller]

@@ -1,0 +1,103 @@
+//! A cell has one beginning, whatever the network and the disks do.
+
+use driftmoor_sim::Sim;
+use peer::stored;
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::{Direction, DiskFate};
+use wire::CellId;
+
+use crate::telling::{Telling, is_saved, secs};
+
+/// A world that has grown from one founder, and one of its cells that nobody has needed yet.
+fn young_world() -> (Sim, CellId) {
+    let mut sim = Sim::story("world.start = 'founded'\npeers.online = 14\nworld.cells_per_peer = 4");
+    sim.run_for(secs(20));
+    let unborn = (0..sim.population().world().cells).map(CellId).rfind(|cell| sim.voters(*cell).is_empty());
+    (sim, unborn.expect("most cells are unborn"))
+}
+
+fn holders(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
+    let holds = |peer: &PeerNo| stored::audit(sim.population().world(), &sim.shelf(*peer, cell)).is_some();
+    sim.peers().filter(holds).collect()
+}
+
+fn assert_meet_in(sim: &mut Sim, cell: CellId, players: [PeerNo; 2]) {
+    for player in players {
+        sim.gets_through(20, player);
+        if sim.cell_of(player) != Some(cell) {
+            sim.travel(player, cell);
+        }
+    }
+    let avatars = sim.audit_of(players[0], cell).ledger.avatars;
+    assert!(players.iter().all(|player| avatars.contains(&sim.id(*player))));
+}
+
+#[test]
+fn a_cell_that_both_sides_of_a_partition_need_is_born_only_where_its_parent_is() {
+    let (mut sim, cell) = young_world();
+    let small_side: Vec<_> =
+        sim.voters(CellId(0))[..2].iter().copied().chain(sim.all_but(&sim.voters(CellId(0)))).collect();
+    let (small_side, big_side) = (&small_side[..4], sim.all_but(&small_side[..4]));
+    let cut = sim.partition(small_side, Direction::Both);
+    sim.run_for(secs(10));
+
+    sim.request(small_side[0], api::Request::Audit { tag: 0, cell });
+    sim.run_for(secs(15));
+    assert_eq!(holders(&sim, cell), [], "not finding a cell is no reason to make it");
+    sim.request(small_side[0], api::Request::Audit { tag: 0, cell });
+    sim.audit_of(big_side[0], cell);
+    assert!(holders(&sim, cell).iter().all(|holder| big_side.contains(holder)));
+
+    sim.mend(cut);
+    assert_meet_in(&mut sim, cell, [small_side[0], big_side[0]]);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_birth_that_a_partition_cuts_short_is_finished_or_begun_again_but_not_both() {
+    // Founders have prepared their seats, or the first of them has woken.
+    let prepared = |sim: &Sim, cell| sim.peers().filter(|peer| !sim.shelf(*peer, cell).is_empty()).count() >= 9;
+    let woken = |sim: &Sim, cell| !holders(sim, cell).is_empty();
+    for moment in [prepared, woken] {
+        let (mut sim, cell) = young_world();
+        let parent = sim.coordinator(CellId(0)).unwrap();
+        let others = sim.all_but(&[parent]);
+        sim.send(others[0], Action::Sail { cell });
+        sim.within(5, "the birth is under way", |sim| moment(sim, cell));
+        let cut = sim.partition(&[parent, others[1], others[2], others[3]], Direction::Both);
+        sim.run_for(secs(12));
+        sim.audit_of(others[4], cell);
+        sim.mend(cut);
+        assert_meet_in(&mut sim, cell, [parent, others[0]]);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_birth_record_makes_nothing_of_a_wiped_or_former_member() {
+    let (mut sim, cell) = young_world();
+    let tape = sim.record(|sim| sim.travel(PeerNo(0), cell));
+    assert!(is_saved(sim.say(PeerNo(0), "first!")));
+
+    // One at a time, a majority of the founders leaves the group: some with their disks, and some by being away.
+    let founders = sim.majority_of(cell, &[PeerNo(0)]);
+    for (turn, founder) in founders.iter().enumerate() {
+        sim.crash(*founder, [DiskFate::Empty, DiskFate::Kept][turn % 2]);
+        sim.within(30, "it is replaced", |sim| sim.voters(cell).len() == 9 && !sim.voters(cell).contains(founder));
+        sim.run_for(secs(8));
+    }
+    founders.iter().for_each(|founder| sim.restart(*founder));
+    sim.within(10, "they know it", |sim| holders(sim, cell).iter().all(|holder| !founders.contains(holder)));
+
+    let cut = sim.partition(&founders, Direction::Both);
+    sim.play_back(&tape);
+    sim.run_for(secs(10));
+    assert!(founders.iter().any(|founder| !sim.shelf(*founder, cell).is_empty()), "the replay had seats prepared");
+    assert!(holders(&sim, cell).iter().all(|holder| !founders.contains(holder)));
+
+    sim.mend(cut);
+    assert_meet_in(&mut sim, cell, [PeerNo(0), founders[0]]);
+    assert!(sim.look(founders[0]).view.chat.iter().any(|line| line.text == "first!"));
+    sim.assert_promises_kept();
+}

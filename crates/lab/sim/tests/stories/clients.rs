@@ -1,0 +1,204 @@
+//! What a client is shown only ever goes forward, and only one login plays an avatar.
+
+use std::sync::{Arc, Mutex};
+
+use api::{Outcome, Position, Refusal, Reply, Request, Staleness, Wait};
+use driftmoor_sim::{Sim, Verdict};
+use peer::{Boot, ClientId, Effect, Input, Origin, Peer};
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::{Direction, DiskFate};
+use wire::{Invite, Map, Planted};
+
+use crate::telling::{Tape, Telling, busy_world, is_saved, secs};
+
+/// Checks the player's whole transcript, beside the judge: no view is older than one before, and events have no gap.
+fn assert_only_forward(sim: &Sim, player: PeerNo) {
+    let mut seen = Map::default();
+    for (at, reply) in &sim.transcript(player).replies {
+        match reply {
+            Reply::View { scene } => {
+                assert!(seen.insert(scene.cell, scene.version) <= Some(scene.version), "at {at:?}")
+            }
+            Reply::Resumed { cell, version } => assert_eq!(seen[cell], *version, "at {at:?}"),
+            Reply::Events { cell, events, .. } => {
+                for event in events.iter() {
+                    assert_eq!(seen.insert(*cell, event.version).map(|it| it.next()), Some(event.version), "at {at:?}");
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn position(sim: &Sim, player: PeerNo) -> Position {
+    sim.sight(player).unwrap().position
+}
+
+#[test]
+fn a_client_goes_forward_through_failovers_crossings_reconnections_and_its_own_peers_restarts() {
+    let mut sim = busy_world("peers.online = 16");
+    let (player, home, _) = sim.guest();
+    let abroad = wire::CellId((home.0 + 1) % sim.population().world().cells);
+    for fate in [DiskFate::Kept, DiskFate::UnsyncedLost, DiskFate::Old, DiskFate::Empty] {
+        let coordinator = sim.coordinator(home).unwrap();
+        sim.crash(coordinator, DiskFate::UnsyncedLost);
+        sim.run_for(secs(1));
+        sim.restart(coordinator);
+        sim.gets_through(8, player);
+
+        sim.travel(player, abroad);
+        sim.request(player, Request::Subscribe { resume: Some(position(&sim, player)), seen: Vec::new() });
+        sim.gets_through(2, player);
+        sim.travel(player, home);
+
+        sim.crash(player, fate);
+        sim.restart(player);
+        sim.gets_through(10, player);
+        assert_eq!(sim.cell_of(player), Some(home));
+        sim.run_for(secs(10));
+    }
+    assert_only_forward(&sim, player);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_client_that_comes_back_among_laggards_is_not_shown_their_older_state() {
+    let mut sim = busy_world("peers.online = 9");
+    let (player, cell, coordinator) = sim.guest();
+    let laggards = sim.all_but(&[player, coordinator])[..3].to_vec();
+    sim.back_up(player);
+    let cut = sim.partition(&laggards, Direction::Both);
+    sim.gets_through(3, player);
+    sim.gets_through(3, player);
+
+    // With its old disk the player's own peer lags too, and remembers nothing of what it has shown.
+    sim.crash(player, DiskFate::Old);
+    let seen = position(&sim, player);
+    sim.mend(cut);
+    let cut = sim.partition(&[laggards, vec![player]].concat(), Direction::Both);
+    let restarted = sim.now();
+    sim.restart(player);
+    sim.run_for(secs(20));
+    assert_eq!(position(&sim, player), seen);
+    assert!(sim.was_told(player, restarted, |reply| matches!(reply, Reply::Stale { why: Some(_), .. })));
+    if let Reply::Look { scene, .. } = sim.ask(player, |tag| Request::Look { tag }) {
+        assert!(
+            scene.stale.is_some() && scene.version >= seen.version,
+            "shown {} after {}",
+            scene.version,
+            seen.version
+        );
+    }
+
+    sim.mend(cut);
+    sim.gets_through(20, player);
+    assert_eq!(sim.cell_of(player), Some(cell));
+    assert_only_forward(&sim, player);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_stale_read_is_marked_and_no_older_than_what_was_seen() {
+    let mut sim = busy_world("");
+    let (player, cell, _) = sim.guest();
+    let Outcome::Saved { version, .. } = sim.say(player, "last words") else { panic!("the cell works") };
+    let hosts = sim.majority_of(cell, &[player]);
+    hosts.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+    assert!(sim.look(player).stale.is_some());
+    sim.run_for(secs(5));
+    let scene = sim.look(player);
+    assert!(scene.stale == Some(Staleness::NoMajority) && scene.version >= version);
+    assert_eq!(sim.say(player, "too late"), Outcome::Refused { why: Refusal::NoMajority });
+
+    hosts.iter().for_each(|host| sim.restart(*host));
+    sim.gets_through(8, player);
+    assert_eq!(sim.look(player).stale, None);
+    assert_only_forward(&sim, player);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_client_that_was_away_during_a_round_trip_is_given_a_view_and_not_the_events_between() {
+    let mut sim = Sim::story("peers.online = 1\nworld.cells_per_peer = 4");
+    let player = PeerNo(0);
+    let away = position(&sim, player);
+    sim.travel(player, wire::CellId((away.cell.0 + 1) % 4));
+    sim.saves(player, Action::Gather { node: None });
+    sim.travel(player, away.cell);
+
+    // This cell's events cannot tell it what it gathered elsewhere.
+    let back = sim.now() + std::time::Duration::from_millis(1);
+    sim.run_to(back);
+    sim.request(player, Request::Subscribe { resume: Some(away), seen: Vec::new() });
+    sim.run_for(secs(1));
+    assert!(sim.was_told(
+        player,
+        back,
+        |reply| matches!(reply, Reply::View { scene } if scene.satchel.items.len() == 1)
+    ));
+    assert!(!sim.was_told(player, back, |reply| matches!(reply, Reply::Resumed { .. })));
+}
+
+/// Runs a second peer under the player's key and address, with an empty disk, until it has shown its client a view.
+fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
+    let (world, friend) = (*sim.population().world(), sim.contact(sim.all_but(&[player])[0]));
+    let boot = Boot {
+        identity: sim.population().identity(player),
+        world,
+        addr: sim.contact(player).addr,
+        name: "twin".into(),
+        origin: Origin::Invited(Invite { world, inviter: friend.id, cell: wire::CellId(0), contacts: vec![friend] }),
+        entropy: 2,
+        records: Vec::new(),
+        chunks: Vec::new(),
+        mark: None,
+        planted: Planted::default(),
+    };
+    let (mut twin, inbox) = (Peer::boot(sim.now(), boot).unwrap(), Arc::new(Mutex::new(Tape::new())));
+    let diverted = inbox.clone();
+    sim.intercept(move |_, from, to, packet| {
+        diverted.lock().unwrap().extend((to == player).then(|| (from, to, packet.clone())));
+        if to == player { Verdict::Drop } else { Verdict::Pass }
+    });
+    twin.handle(sim.now(), Input::Request(ClientId(1), Request::Subscribe { resume: None, seen: Vec::new() }));
+    sim.within(15, "the second login", |sim| {
+        let (now, mut effects, mut shown) = (sim.now(), Vec::new(), false);
+        for (from, _, packet) in std::mem::take(&mut *inbox.lock().unwrap()) {
+            twin.handle(now, Input::Packet { from: sim.contact(from), packet });
+        }
+        twin.flush(now, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Send { to, packet } => sim.inject(player, sim.number(to.id), packet),
+                Effect::Write(batch) => twin.handle(now, Input::Written { seq: batch.seq }),
+                Effect::Reply(_, Reply::View { scene }) => shown = scene.stale.is_none(),
+                _ => {}
+            }
+        }
+        shown
+    });
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+}
+
+#[test]
+fn a_second_login_fences_the_first() {
+    let mut sim = Sim::story("");
+    let (player, cell, _) = sim.guest();
+    sim.pause(player);
+    log_in_elsewhere(&mut sim, player);
+
+    let woke = sim.now();
+    sim.resume(player);
+    assert!(!is_saved(sim.say(player, "still me")));
+    let fenced = Reply::Waiting { why: Wait::PlayingElsewhere };
+    sim.within(5, "it is told why", |sim| sim.was_told(player, woke, |reply| *reply == fenced));
+    assert_eq!(sim.say(player, "still me"), Outcome::Refused { why: Refusal::PlayingElsewhere });
+    let onlooker = sim.all_but(&[player])[0];
+    assert!(sim.audit_of(onlooker, cell).view.chat.iter().all(|line| line.text != "still me"));
+
+    sim.crash(player, DiskFate::Kept);
+    sim.restart(player);
+    sim.gets_through(10, player);
+    sim.assert_promises_kept();
+}

@@ -1,0 +1,113 @@
+//! Disks that stall, fill up, or come back wrong.
+
+use api::Staleness;
+use driftmoor_sim::Sim;
+use peer::{Rare, stored};
+use stage::Conditions;
+use stage::scenario::DiskFate;
+use wire::CellId;
+
+use crate::telling::{Telling, busy_world, is_saved, secs};
+
+const AILMENTS: [fn(&mut Conditions); 2] = [|disk| disk.fsync = secs(20), |disk| disk.disk_full = true];
+
+fn every_cell_has_nine_voters(sim: &Sim) -> bool {
+    (0..sim.population().world().cells).all(|cell| sim.voters(CellId(cell)).len() == 9)
+}
+
+#[test]
+fn a_coordinator_whose_disk_stalls_or_fills_counts_as_dead_and_says_so() {
+    for ailment in AILMENTS {
+        let mut sim = busy_world("");
+        let (player, cell, patient) = sim.guest();
+        sim.condition(patient, ailment);
+        sim.gets_through(8, player);
+        sim.within(15, "it is replaced", |sim| !sim.voters(cell).contains(&patient) && every_cell_has_nine_voters(sim));
+        assert!(sim.status(patient).disk_stalled);
+        sim.gets_through(2, patient);
+
+        sim.condition(patient, |_| ());
+        sim.run_for(secs(25));
+        assert!(!sim.status(patient).disk_stalled);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_cell_with_most_of_its_disks_stalled_or_full_saves_nothing_until_they_recover() {
+    for ailment in AILMENTS {
+        let mut sim = busy_world("");
+        let (player, cell, _) = sim.guest();
+        let patients = sim.majority_of(cell, &[player]);
+        patients.iter().for_each(|patient| sim.condition(*patient, ailment));
+        assert!(!is_saved(sim.say(player, "on four disks at most")));
+        assert_eq!(sim.look(player).stale, Some(Staleness::NoMajority));
+
+        patients.iter().for_each(|patient| sim.condition(*patient, |_| ()));
+        sim.gets_through(20, player);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_lone_peer_with_a_full_disk_acknowledges_nothing_that_a_crash_would_lose() {
+    let mut sim = busy_world("peers.online = 1");
+    let peer = stage::PeerNo(0);
+    sim.condition(peer, |disk| disk.disk_full = true);
+    assert!(!is_saved(sim.say(peer, "nowhere to put this")));
+    sim.condition(peer, |_| ());
+    sim.gets_through(5, peer);
+
+    sim.condition(peer, |disk| disk.disk_full = true);
+    sim.run_for(secs(2));
+    sim.crash(peer, DiskFate::UnsyncedLost);
+    sim.condition(peer, |_| ());
+    sim.restart(peer);
+    sim.gets_through(5, peer);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_coordinator_that_comes_straight_back_with_a_wrong_disk_is_put_right() {
+    for fate in [DiskFate::Old, DiskFate::Empty, DiskFate::Corrupt] {
+        let mut sim = busy_world("peers.online = 9");
+        let (player, cell, victim) = sim.guest();
+        let crashed = sim.now();
+        sim.crash(victim, fate);
+        sim.restart(victim);
+        sim.gets_through(6, player);
+        sim.gets_through(10, victim);
+
+        let world = *sim.population().world();
+        let before = sim.look(player).version;
+        sim.within(30, "it holds the cell again", |sim| {
+            let current = stored::audit(&world, &sim.shelf(victim, cell)).is_some_and(|(_, it)| it.version >= before);
+            current && every_cell_has_nine_voters(sim)
+        });
+        assert!(fate != DiskFate::Old || sim.has_taken(Rare::OldDiskRefuted, crashed));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn an_old_disk_does_not_give_the_small_side_of_a_partition_a_second_history() {
+    let mut sim = busy_world("peers.online = 9");
+    let (exile, cell, coordinator) = sim.guest();
+    let mut big_side = sim.all_but(&[exile, coordinator])[..5].to_vec();
+    let cut = sim.partition(&big_side, stage::scenario::Direction::Both);
+
+    let (saver, defector) = (big_side[0], big_side.pop().unwrap());
+    sim.within(10, "a new coordinator", |sim| sim.coordinator(cell).is_some_and(|it| it != coordinator));
+    sim.run_for(std::time::Duration::from_millis(200));
+    sim.crash(defector, DiskFate::Old);
+    sim.mend(cut);
+    let cut = sim.partition(&big_side, stage::scenario::Direction::Both);
+    sim.restart(defector);
+
+    sim.run_for(secs(10));
+    assert!(!is_saved(sim.say(exile, "a second history")));
+    assert!(sim.status(defector).hosted.iter().all(|hosted| hosted.role == api::Role::Unconfirmed));
+    sim.mend(cut);
+    [exile, saver, defector].into_iter().for_each(|player| sim.gets_through(20, player));
+    sim.assert_promises_kept();
+}

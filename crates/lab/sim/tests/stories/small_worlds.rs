@@ -1,0 +1,132 @@
+//! Worlds with fewer peers than a group has seats, and their growing up.
+
+use driftmoor_sim::Sim;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::CellId;
+
+use crate::telling::{Telling, is_saved, secs};
+
+const FOUNDER: PeerNo = PeerNo(0);
+
+fn founded(cells: u32) -> Sim {
+    let mut sim = Sim::story(&format!("world.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = {cells}"));
+    assert!(is_saved(sim.say(FOUNDER, "in the beginning")));
+    sim
+}
+
+fn born(sim: &Sim) -> Vec<CellId> {
+    (0..sim.population().world().cells).map(CellId).filter(|cell| !sim.voters(*cell).is_empty()).collect()
+}
+
+#[track_caller]
+fn until_every_group_has(sim: &mut Sim, voters: usize) {
+    sim.run_for(secs(1));
+    let whole = |sim: &mut Sim| born(sim).iter().all(|cell| sim.voters(*cell).len() == voters);
+    sim.within(20, &format!("every group has {voters} voters"), whole);
+}
+
+fn world_of(peers: usize) -> Sim {
+    let mut sim = founded(9);
+    for _ in 1..peers {
+        let newcomer = sim.join(FOUNDER);
+        sim.gets_through(5, newcomer);
+    }
+    until_every_group_has(&mut sim, peers);
+    sim
+}
+
+fn assert_remembers_the_beginning(mut sim: Sim, player: PeerNo) {
+    sim.gets_through(10, player);
+    assert_eq!(sim.look(player).view.chat[0].text, "in the beginning");
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_world_of_one_outlives_a_goodbye_a_crash_and_a_power_cut() {
+    let mut sim = world_of(1);
+    sim.leave(FOUNDER);
+    sim.restart(FOUNDER);
+    for fate in [DiskFate::Kept, DiskFate::UnsyncedLost] {
+        sim.gets_through(2, FOUNDER);
+        sim.crash(FOUNDER, fate);
+        sim.restart(FOUNDER);
+    }
+    assert_remembers_the_beginning(sim, FOUNDER);
+}
+
+#[test]
+fn in_a_world_of_two_either_can_say_goodbye_and_come_back() {
+    let mut sim = world_of(2);
+    for (leaver, stayer) in [(FOUNDER, PeerNo(1)), (PeerNo(1), FOUNDER)] {
+        sim.leave(leaver);
+        sim.gets_through(2, stayer);
+        sim.restart(leaver);
+        sim.gets_through(10, leaver);
+        until_every_group_has(&mut sim, 2);
+    }
+    assert_remembers_the_beginning(sim, FOUNDER);
+}
+
+#[test]
+fn in_a_world_of_two_one_that_dies_is_waited_for() {
+    let mut sim = world_of(2);
+    sim.crash(FOUNDER, DiskFate::UnsyncedLost);
+    assert!(!is_saved(sim.say(PeerNo(1), "alone")));
+    sim.run_for(secs(60));
+    sim.restart(FOUNDER);
+    assert_remembers_the_beginning(sim, PeerNo(1));
+}
+
+#[test]
+fn a_world_of_three_dwindles_to_its_last_peer_and_grows_back() {
+    let mut sim = world_of(3);
+    for leaver in [FOUNDER, PeerNo(1)] {
+        sim.leave(leaver);
+        sim.gets_through(2, PeerNo(2));
+    }
+    [FOUNDER, PeerNo(1)].into_iter().for_each(|peer| sim.restart(peer));
+    until_every_group_has(&mut sim, 3);
+    assert_remembers_the_beginning(sim, FOUNDER);
+}
+
+#[test]
+fn a_small_world_whose_peers_say_goodbye_at_nearly_the_same_time_is_there_when_they_all_return() {
+    for (peers, apart_ms) in [2, 3].into_iter().flat_map(|peers| [0, 30, 100, 300, 1000].map(|ms| (peers, ms))) {
+        let mut sim = world_of(peers);
+        for peer in sim.peers() {
+            sim.obey(stage::Order::Terminate(peer));
+            sim.run_for(std::time::Duration::from_millis(apart_ms));
+        }
+        sim.run_for(stage::GRACE);
+        sim.peers().for_each(|peer| sim.crash(peer, DiskFate::UnsyncedLost));
+        sim.peers().for_each(|peer| sim.restart(peer));
+        eprintln!("{peers} peers, {apart_ms} ms apart");
+        sim.peers().for_each(|peer| sim.gets_through(10, peer));
+        until_every_group_has(&mut sim, peers);
+        assert_remembers_the_beginning(sim, FOUNDER);
+    }
+}
+
+#[test]
+fn groups_grow_from_one_founder_to_nine_and_stay_findable_as_the_world_outgrows_them() {
+    let mut sim = founded(16);
+    for joined in 1..120 {
+        sim.join(PeerNo(joined / 2));
+        sim.run_for(std::time::Duration::from_millis(if joined < 12 { 2000 } else { 300 }));
+    }
+    sim.within(10, "everybody is in play", |sim| sim.peers().all(|peer| sim.is_in_play(peer)));
+    until_every_group_has(&mut sim, 9);
+
+    sim.leave(FOUNDER);
+    sim.run_for(secs(20));
+    let newcomer = sim.join(PeerNo(119));
+    sim.gets_through(5, newcomer);
+    for cell in born(&sim) {
+        let asked = sim.now();
+        sim.audit_of(newcomer, cell);
+        assert!(sim.now() - asked < secs(2), "cell {cell} was hard to find");
+    }
+    until_every_group_has(&mut sim, 9);
+    sim.assert_promises_kept();
+}

@@ -1,0 +1,132 @@
+//! Crossings into cells that cannot answer, and the echoes of crossings that are over.
+
+use api::{Outcome, Refusal, Reply, Request, Wait};
+use driftmoor_sim::Sim;
+use peer::Rare;
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+
+use crate::telling::{Journey, Telling, is_saved, secs};
+
+/// A journey, and the peers without which its destination has no majority though its source has.
+fn towards_trouble() -> (Sim, Journey, Vec<PeerNo>) {
+    let mut sim = Sim::story("peers.online = 20\nworld.cells_per_peer = 1");
+    let journey = sim.journey();
+    let (source, mut hosts) = (sim.voters(journey.from), sim.voters(journey.to));
+    let spared = [journey.traveller, sim.coordinator(journey.from).unwrap()];
+    hosts.retain(|host| !spared.contains(host));
+    hosts.sort_by_key(|host| source.contains(host));
+    hosts.truncate(5);
+    assert!(hosts.iter().filter(|host| source.contains(host)).count() < 5, "the two groups are the same");
+    (sim, journey, hosts)
+}
+
+fn departure(sim: &mut Sim, journey: &Journey) {
+    let crossing = sim.send(journey.traveller, journey.crossing.clone());
+    sim.within(2, "the departure", |sim| sim.outcome(journey.traveller, crossing).is_some_and(is_saved));
+}
+
+#[test]
+fn a_player_whose_destination_cannot_answer_is_back_in_play_within_five_seconds_and_told_why() {
+    let (mut sim, journey, hosts) = towards_trouble();
+    hosts.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+    sim.gets_through(6, journey.traveller);
+
+    let set_out = sim.now();
+    let refused = Outcome::Refused { why: Refusal::DestinationUnavailable };
+    assert_eq!(sim.act(journey.traveller, journey.crossing.clone()), refused);
+    sim.gets_through(1, journey.traveller);
+    assert!(sim.now() - set_out < secs(5));
+
+    hosts.iter().for_each(|host| sim.restart(*host));
+    sim.run_for(secs(5));
+    assert_eq!(sim.whereabouts(&journey), journey.from);
+    sim.travel(journey.traveller, journey.to);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_player_whose_destination_fails_after_the_departure_is_told_why_and_lands_when_it_resumes() {
+    let (mut sim, journey, hosts) = towards_trouble();
+    let (traveller, set_out) = (journey.traveller, sim.now());
+    departure(&mut sim, &journey);
+    hosts.iter().for_each(|host| sim.crash(*host, DiskFate::UnsyncedLost));
+
+    let explanation = Reply::Waiting { why: Wait::InTransit { to: journey.to } };
+    sim.within(3, "an explanation", |sim| sim.was_told(traveller, set_out, |reply| *reply == explanation));
+    assert_eq!(sim.say(traveller, "am I there yet?"), Outcome::Refused { why: Refusal::NotInPlay });
+    sim.run_for(secs(60));
+    assert_eq!(sim.audit_of(traveller, journey.from).outbound.len(), 1);
+
+    hosts.iter().for_each(|host| sim.restart(*host));
+    sim.within(10, "the landing", |sim| sim.cell_of(traveller) == Some(journey.to));
+    assert_eq!(sim.whereabouts(&journey), journey.to);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_transfer_is_finished_by_later_coordinators_with_no_player_present() {
+    let (mut sim, journey, mut dead) = towards_trouble();
+    let source = sim.coordinator(journey.from).unwrap();
+    departure(&mut sim, &journey);
+    dead.extend([journey.traveller, source]);
+    dead.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+    sim.run_for(secs(30));
+
+    dead[..5].iter().for_each(|host| sim.restart(*host));
+    sim.run_for(secs(15));
+    let player = sim.id(journey.traveller);
+    assert!(sim.audit_of(dead[0], journey.to).ledger.avatars.contains(&player));
+    assert_eq!(sim.audit_of(dead[0], journey.from).outbound, []);
+
+    sim.restart(journey.traveller);
+    sim.gets_through(10, journey.traveller);
+    assert_eq!(sim.whereabouts(&journey), journey.to);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn the_messages_of_a_finished_transfer_change_nothing_when_they_come_again() {
+    let mut sim = Sim::story("");
+    // By then each cell has the coordinator that it will keep, to whom the tape is addressed.
+    sim.run_for(secs(40));
+    let journey = sim.journey();
+    let traveller = journey.traveller;
+    let tape = sim.record(|sim| sim.travel(traveller, journey.to));
+
+    // Back where it started, the avatar is just what an old offer and an old delivery are about.
+    for round_trips in [0, 3] {
+        sim.travel(traveller, journey.from);
+        for _ in 0..round_trips {
+            sim.travel(traveller, journey.to);
+            sim.travel(traveller, journey.from);
+        }
+        sim.run_for(secs(20));
+        let replayed = sim.now();
+        sim.play_back(&tape);
+        sim.run_for(secs(5));
+        assert!(sim.has_taken(Rare::DeliveryRepeated, replayed), "the replay reached the destination");
+        assert_eq!(sim.whereabouts(&journey), journey.from);
+        sim.travel(traveller, journey.to);
+    }
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_crossing_that_is_retried_after_the_return_is_answered_and_not_made_again() {
+    let mut sim = Sim::story("");
+    let journey = sim.journey();
+    let (traveller, action) = (journey.traveller, Action::Sail { cell: journey.to });
+    let id = sim.send(traveller, action.clone());
+    sim.within(3, "the landing", |sim| sim.cell_of(traveller) == Some(journey.to));
+    let outcome = sim.outcome(traveller, id).unwrap();
+    sim.travel(traveller, journey.from);
+
+    let retried = sim.now();
+    sim.request(traveller, Request::Act { id, action, retry: true });
+    sim.run_for(secs(3));
+    assert!(sim.was_told(traveller, retried, |reply| *reply == Reply::Outcome { id, outcome }));
+    assert_eq!(sim.whereabouts(&journey), journey.from);
+    sim.assert_promises_kept();
+}
