@@ -20,8 +20,12 @@ use crate::{Clock, Ending, Options, ask, machines, seed, show};
 
 /// A process loads the shim before it does anything else, so this is only for a machine on its knees.
 const LOADING_TIME: Duration = Duration::from_secs(60);
-/// One thread carries the packets of this many peers, and another plays for them, with most of a core to spare.
-const PEERS_A_THREAD: usize = 100;
+/// Waking a peer makes a datagram cost about 20 µs in a virtual machine, and peers that repair cells send in bursts.
+const PEERS_A_SHARD: usize = 30;
+/// One thread plays for this many, with most of a core to spare.
+const PLAYERS_A_THREAD: usize = 100;
+/// Neither kind of thread gets more than one core in this many.
+const CORES_A_THREAD: usize = 3;
 
 /// Runs this machine's share of the scenario, and tells `progress` how far it is about once a second.
 ///
@@ -43,9 +47,10 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
 
     let scratch = Scratch::new(&options.data_dir)?;
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let threads =
-        (scenario.peers.online as usize / options.hosts.len()).div_ceil(PEERS_A_THREAD).clamp(1, cores.div_ceil(4));
-    let plan = Plan { port: options.port, hosts: options.hosts.clone(), machine: options.machine, shards: threads };
+    let peers_here = scenario.peers.online as usize / options.hosts.len();
+    let threads = |peers_each| peers_here.div_ceil(peers_each).clamp(1, cores.div_ceil(CORES_A_THREAD));
+    let shards = threads(PEERS_A_SHARD);
+    let plan = Plan { port: options.port, hosts: options.hosts.clone(), machine: options.machine, shards };
     let ports = Ports::claim(plan)?;
     let world = seed::plan_world(population, &ports.plan, &scratch.disk)?;
     seed::write_world(&world, population, &ports.plan, &scratch)?;
@@ -54,7 +59,7 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
 
     load::make_headroom();
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(threads)
+        .worker_threads(threads(PLAYERS_A_THREAD))
         .thread_name("players")
         .on_thread_start(load::wake_promptly)
         .enable_all()
