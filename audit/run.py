@@ -1,0 +1,176 @@
+#!/usr/bin/env python3
+"""Drives real Driftmoor peers through faults under load, and checks what their clients got against the promises.
+
+Exits with 0 if every promise held, 1 if one did not, and 2 if the audit could not be done. See audit/PROMISES.md.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+
+import argparse
+import asyncio
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import urllib.request
+from pathlib import Path
+
+import check
+import proxy
+import ws
+from faults import FAULTS
+from record import Recorder
+from world import Stuck, World, within
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+CALM_S = 10
+
+
+async def knock(world):
+    """The door to the API opens as the protocol says, and only so."""
+    peer = world.peers[0]
+    url, base = peer.url(), f"http://{peer.host}:{proxy.HTTP}"
+
+    async def status(url, **headers):
+        try:
+            (await ws.connect(url, headers)).close()
+            return 101
+        except ws.Rejected as error:
+            return error.status
+
+    def get(path):
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(base + path, timeout=10) as reply:
+            return reply.status
+
+    for what, want, got in (
+        ("a wrong token", 401, await status(url[:-4] + "zzzz")),
+        ("a foreign Host", 403, await status(url, Host="example.com")),
+        ("a foreign Origin", 403, await status(url, Origin="http://example.com")),
+        ("its own Origin", 101, await status(url, Origin=base)),
+        ("/healthz", 200, get("/healthz")),
+        ("/metrics", 200, get("/metrics")),
+        ("others' rights to api.url", 0, (peer.folder / "api.url").stat().st_mode & 0o77),
+    ):
+        world.recorder.note("knock", what=what, want=want, got=got)
+    if peer.player.socket:
+        peer.player.send({"type": "nonsense"})
+
+
+async def take_stock(world, cells):
+    """Play stops. Everybody retries and looks once more; then every cell is audited and its logbook read."""
+    players = [peer.player for peer in world.peers]
+    for player in players:
+        player.playing = False
+
+    async def quiet():
+        while any(player.under_way for player in players):
+            await asyncio.sleep(0.1)
+
+    async def insist(kind, **fields):
+        for player in random.Random(str(fields)).sample(players, 3):
+            reply = await within(15, player.ask(kind, **fields))
+            if reply and reply["type"] == kind:
+                return reply
+
+    await within(20, quiet())
+    world.recorder.note("last_retries")
+    for player in players:
+        for action_id in sorted(player.in_doubt | set(player.decided[-45:]) | set(player.decided[:3])):
+            player.retry(action_id)
+            if len(player.under_way) >= 8:
+                await within(20, quiet())
+    await within(20, quiet())
+    await asyncio.sleep(3)
+    world.recorder.note("final", cells=cells)
+    await within(15, asyncio.gather(*(player.ask("look") for player in players)))
+
+    async def audit(cell):
+        if reply := await insist("audit", cell=cell):
+            view = reply["audit"]["view"]
+            for chunk in filter(None, reply["audit"]["ledger"]["pages"] + [view["mural"]]):
+                await insist("read", cell=cell, hash=chunk["hash"])
+
+    await asyncio.gather(*map(audit, range(cells)))
+
+
+async def play(world, options):
+    schedule = options.faults or random.Random(options.seed).sample(list(FAULTS), len(FAULTS))
+    world.recorder.note("run", seed=options.seed, peers=options.peers, schedule=schedule)
+    try:
+        await world.add("new", f"--cells={options.cells}")
+        while len(world.peers) < options.peers:
+            await world.add()
+        await world.settle()
+        await knock(world)
+        world.recorder.note("calm")
+        await asyncio.sleep(CALM_S)
+        world.recorder.note("calm_over")
+        await world.settle()
+        for number, name in enumerate(schedule):
+            print(f"{world.recorder.now():7.1f} s  {name}", flush=True)
+            world.recorder.note("fault", name=name)
+            await FAULTS[name](world, random.Random(f"{options.seed} {number}"))
+            await world.settle()
+    except Stuck as why:
+        world.recorder.note("stuck", why=str(why))
+    await take_stock(world, options.cells)
+
+
+async def drive(options, root):
+    recorder = Recorder(root / "record.jsonl.gz")
+    world = World(options.binary, root, recorder, options.seed, options.rate)
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        asyncio.get_running_loop().add_signal_handler(number, asyncio.current_task().cancel)
+    tasks = [asyncio.create_task(job) for job in (play(world, options), world.watch_processes(), world.watch_machine())]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        done.pop().result()
+    finally:
+        tasks += [task for peer in world.everybody for task in peer.player.tasks]
+        for task in tasks:
+            task.cancel()
+        world.close()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        recorder.close()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--peers", type=int, default=16, choices=range(14, 41), metavar="14..40")
+    parser.add_argument("--cells", type=int, default=36)
+    parser.add_argument("--rate", type=float, default=5, help="what each player does in a second (default 5)")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, metavar="F", help=f"default: all of {', '.join(FAULTS)}")
+    parser.add_argument("--binary", help="default: build target/release/driftmoor")
+    parser.add_argument("--out", type=Path, help="keep the record and logs here (default: out/audit-SEED, on a violation)")
+    options = parser.parse_args()
+    if not options.binary:
+        if subprocess.run(["cargo", "build", "--release", "-p", "driftmoor"], cwd=REPOSITORY).returncode:
+            return 2
+        options.binary = REPOSITORY / "target/release/driftmoor"
+    with tempfile.TemporaryDirectory(prefix="driftmoor-audit-") as root:
+        root = Path(root)
+        asyncio.run(drive(options, root))
+        code = 2
+        try:
+            code = check.report(root / "record.jsonl.gz")
+        finally:
+            if code or options.out:
+                out = options.out or REPOSITORY / "out" / f"audit-{options.seed}"
+                shutil.copytree(root / "logs", out, dirs_exist_ok=True)
+                shutil.copy(root / "record.jsonl.gz", out)
+                print(f"The record and the peers' logs are in {out}")
+        return code
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except (KeyboardInterrupt, asyncio.CancelledError):
+        sys.exit(130)
+    except Exception:
+        sys.excepthook(*sys.exc_info())
+        sys.exit(2)
