@@ -206,6 +206,22 @@ async def old_backup(world, rng):
 
 
 @fault
+async def restart_marooned(world, rng):
+    """Peers restart behind a partition, knowing less than their clients, who retry what was already saved."""
+    side = rng.sample(world.peers, MINORITY)
+    await kill(side)
+    await sleep(rng.uniform(0, 2))
+    world.network(apart(side, others(world, side)))
+    start(side)
+    await sleep(1)
+    for peer in side:
+        for action_id in peer.player.decided[-2:]:
+            peer.player.retry(action_id)
+    await sleep(OUTAGE_S)
+    world.network()
+
+
+@fault
 async def twin(world, rng):
     """A copy of a coordinator's folder runs elsewhere, and plays, while the first goes on."""
     first, second = busy_group(world, rng)[0], world.new_peer()

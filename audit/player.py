@@ -117,8 +117,9 @@ class Player:
 
     def _outcome(self, action_id, outcome):
         self.under_way.discard(action_id)
-        if outcome in ("saved", "against_rules"):
+        if outcome != "unknown":
             self.in_doubt.discard(action_id)
+        if outcome in ("saved", "against_rules"):
             if action_id not in self.decided:
                 self.decided.append(action_id)
             if outcome == "saved":

@@ -79,7 +79,7 @@ def chunks_are_what_was_stored(h):
         h.examined["chunks_are_what_was_stored"] += 1
         first, source = known.setdefault(name, (data, entry))
         if data != first:
-            yield f"chunk {name} has two contents", source, entry
+            yield f"chunk {name} is shown {'with other bytes' if data else 'empty'}", source, entry
 
 
 def one_history(h):
@@ -218,9 +218,18 @@ def outcomes_are_true(h):
             yield f"action {action.id} applied at each of {sorted(places)}", *evidence
         if len({str(r.outcome) for r in action.answered("against_rules")}) > 1:
             yield f"action {action.id} was judged twice", *evidence
-        for denial in ("against_rules", "refused"):
-            if places and action.answered(denial):
-                yield f"action {action.id} was {denial}, yet is saved at {sorted(places)}", *evidence
+        if places and (action.answered("against_rules") or action.requests[0].outcome[0] == "refused"):
+            yield f"action {action.id} was denied, yet is saved at {sorted(places)}", *evidence
+
+
+def refused_retries_stay_refused(h):
+    """`refused` is as final for a retry as for a first try: the protocol tells the client to act again under a new id."""
+    for action in h.actions.values():
+        if any(request.outcome[0] == "refused" for request in action.requests[1:]):
+            h.examined["refused_retries_stay_refused"] += 1
+            if action.happened:
+                evidence = [e for r in action.requests for e in (r.sent, r.reply) if e]
+                yield f"a retry of action {action.id} was refused, yet it is saved", *evidence, *(h.events[p][0] for p in action.events)
 
 
 def items_are_conserved(h):
@@ -345,6 +354,6 @@ def a_login_fences_the_old(h):
 
 CHECKS = [
     saved_means_saved, logbooks_hold_what_was_written, chunks_are_what_was_stored, one_history, views_are_sums_of_events,
-    no_gaps, never_backward, unmarked_views_are_fresh, outcomes_are_true, items_are_conserved, avatars_are_in_one_place,
-    no_majority_no_writes, a_login_fences_the_old,
+    no_gaps, never_backward, unmarked_views_are_fresh, outcomes_are_true, refused_retries_stay_refused, items_are_conserved,
+    avatars_are_in_one_place, no_majority_no_writes, a_login_fences_the_old,
 ]  # fmt: skip
