@@ -106,10 +106,12 @@ impl Group {
         }
         let from = message.from;
         match message.body {
-            Body::Removed if message.roster > self.roster().index || self.roster().get(self.me).is_none() => {
-                self.on_removed(from)
+            Body::Removed { seconded }
+                if message.roster > self.roster().index || self.roster().get(self.me).is_none() =>
+            {
+                self.on_removed(from, seconded)
             }
-            Body::Removed => {}
+            Body::Removed { .. } => {}
             Body::Confirm => self.tell(from, Body::Vouch { tip: self.tip(), committed: self.committed() }),
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
             Body::Vouch { tip, .. } => self.on_vouch(now, &message, tip),
@@ -315,14 +317,23 @@ impl Group {
 
     /// The others may need this member until they know that it is gone, and the one who knows may yet come back with an
     /// old disk. So the replica is given up only on the word of two.
-    pub(crate) fn on_removed(&mut self, teller: MemberId) {
-        let seconded = self.dismissed_by.replace(teller).is_some_and(|first| first != teller);
-        if seconded || self.roster().voters().all(|voter| [self.me, teller].contains(&voter.id)) {
+    pub(crate) fn on_removed(&mut self, teller: MemberId, seconded: bool) {
+        if seconded || self.dismissed_by.replace(teller).is_some_and(|first| first != teller) {
             self.outputs.push(Output::Removed);
         } else {
             // Without a coordinator, it asks around.
             self.on_disclaimer(teller, self.epoch());
         }
+    }
+
+    /// A coordinator speaks for two once another voter has the roster, or if there is no other.
+    pub(crate) fn dismissal(&self) -> Body {
+        let has_roster = |id: MemberId| {
+            self.node.raft.prs().get(id.0).is_some_and(|progress| progress.committed_index >= self.roster().index.0)
+        };
+        let mut others = self.roster().voters().filter(|voter| voter.id != self.me).peekable();
+        let coordinating = self.node.raft.state == StateRole::Leader;
+        Body::Removed { seconded: coordinating && (others.peek().is_none() || others.any(|it| has_roster(it.id))) }
     }
 
     /// Turns away impostors and removed members. A member that we have not heard of yet is let in: it knows our
@@ -336,7 +347,7 @@ impl Group {
                 message.body,
                 Body::Canvass { .. } | Body::Hail { .. } | Body::Confirm | Body::Heartbeat { .. } | Body::Append { .. }
             ) {
-                self.outbox.push((sender, self.envelope(message.from, self.epoch(), Body::Removed)));
+                self.outbox.push((sender, self.envelope(message.from, self.epoch(), self.dismissal())));
                 self.note(Notable::RemovedMemberReturned);
             }
             return false;

@@ -60,8 +60,10 @@ pub(crate) enum Body {
         committed: Tip,
     },
     NotCoordinating,
-    /// Your seat is not in the roster that this message names.
-    Removed,
+    /// Your seat is not in the roster that this message names. It is `seconded` if one teller's word will do.
+    Removed {
+        seconded: bool,
+    },
     /// This peer has no such seat, and never will again.
     Vacant,
     /// This peer keeps the seat, and waits for an image.
@@ -92,7 +94,7 @@ impl Message {
 
     /// Whether it belongs to an election, and so should never wait behind entries.
     pub fn is_urgent(&self) -> bool {
-        !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::TakeOver | Body::Removed)
+        !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::TakeOver | Body::Removed { .. })
             && self.image().is_none()
     }
 

@@ -174,7 +174,7 @@ impl Group {
                 self.on_disclaimer(member, self.epoch());
                 if let Some(removed) = before.get(member).filter(|_| coordinating) {
                     // Like all in the outbox this waits for our write, so we never need its vote again.
-                    self.outbox.push((removed.contact, self.envelope(member, self.epoch(), Body::Removed)));
+                    self.outbox.push((removed.contact, self.envelope(member, self.epoch(), self.dismissal())));
                 }
             }
             _ => {}

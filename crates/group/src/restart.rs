@@ -108,7 +108,7 @@ impl Group {
             }
         }
         let current = |member| message.lives.of(member) == self.lives.of(member);
-        if current(message.from) && (current(self.me) || matches!(message.body, Body::Confirm | Body::Removed)) {
+        if current(message.from) && (current(self.me) || matches!(message.body, Body::Confirm | Body::Removed { .. })) {
             return true;
         }
         // Any answer brings the sender's lives up to date.
@@ -190,7 +190,7 @@ impl Group {
         if !better {
             confirmation.answers.retain(|answer| answer.member != holder || answer.tip <= tip);
         } else if image.roster.get(self.me).is_none() && image.roster.index > self.node.store().roster.index {
-            self.on_removed(holder);
+            self.on_removed(holder, false);
         } else {
             // The roster may have changed, and with it whom to ask.
             confirmation.hurry();

@@ -124,6 +124,16 @@ fn a_removed_member_that_comes_back_is_told_so_and_disturbs_nobody() {
 }
 
 #[test]
+fn a_removed_member_that_remembers_only_one_who_is_left_takes_its_word() {
+    let mut crew = Crew::of("ABC");
+    crew.crash("C");
+    ['C', 'B'].into_iter().for_each(|leaver| crew.change('A', Change::Remove(seat(leaver))));
+    crew.rest();
+    crew.restart("C");
+    crew.until("C is gone", |crew| crew.group_of('C').is_none());
+}
+
+#[test]
 fn removed_members_that_come_back_together_cannot_revive_their_old_roster() {
     let mut crew = Crew::of("ABCDE");
     for leaver in ['E', 'D', 'C'] {
