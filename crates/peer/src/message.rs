@@ -52,6 +52,8 @@ pub(crate) enum Petition {
         id: ActionId,
         action: Action,
         signature: Option<Signature>,
+        /// Since the client asked, perhaps through earlier coordinators.
+        waited_ms: u16,
     },
     /// Still watching.
     Stay,

@@ -127,7 +127,13 @@ impl Coordinator {
     pub fn on_petition(&mut self, desk: &mut Desk, from: Contact, petition: Petition) {
         let now = desk.env.net.now;
         match petition {
-            Petition::Act { login, id, action, signature } => self.on_act(desk, from, login, id, action, signature),
+            Petition::Act { login, id, action, signature, waited_ms } => {
+                let fresh = !self.crossings.contains_key(&from.id);
+                self.on_act(desk, from, login, id, action, signature);
+                if let Some(crossing) = self.crossings.get_mut(&from.id).filter(|_| fresh) {
+                    crossing.count_in(now, Duration::from_millis(waited_ms.into()));
+                }
+            }
             Petition::Goodbye => {
                 self.audience.on_goodbye(&mut desk.env.net, from.id);
                 self.log_out(desk, from.id);

@@ -14,6 +14,7 @@ use crate::message::Word;
 
 /// The source gives up after this long, so the player is back in play within five seconds.
 const GIVE_UP: Duration = Duration::from_secs(4);
+const BACK_IN_PLAY: Duration = Duration::from_secs(5);
 /// An offer is repeated, and its route doubted, after longer than a handshake and a commit take.
 const OFFER_AGAIN: Duration = Duration::from_millis(500);
 
@@ -26,6 +27,16 @@ pub(super) struct Crossing {
     to: CellId,
     offer_at: Time,
     deadline: Time,
+}
+
+impl Crossing {
+    /// The time that the player `waited` for an earlier coordinator counts too. If it is too late anyway, the fault was
+    /// the source's, and the destination gets its whole chance.
+    pub fn count_in(&mut self, now: Time, waited: Duration) {
+        if waited < BACK_IN_PLAY {
+            self.deadline = now + GIVE_UP.saturating_sub(waited).max(OFFER_AGAIN);
+        }
+    }
 }
 
 impl Coordinator {

@@ -115,7 +115,9 @@ impl Actions {
         for (&id, open) in &mut self.open {
             let crossing = open.action.is_crossing();
             if open.sent.is_none_or(|sent| now >= sent + SEND_AGAIN) {
-                let act = Petition::Act { login, id, action: open.action.clone(), signature: open.signature };
+                let waited_ms = (DEADLINE - (open.deadline - now)).as_millis() as u16;
+                let act =
+                    Petition::Act { login, id, action: open.action.clone(), signature: open.signature, waited_ms };
                 let left = env.petition(cell, act);
                 (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));
                 spoke |= left;

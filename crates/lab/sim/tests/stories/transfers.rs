@@ -1,5 +1,7 @@
 //! Crossings into cells that cannot answer, and the echoes of crossings that are over.
 
+use std::time::Duration;
+
 use api::{Outcome, Refusal, Reply, Request, Wait};
 use driftmoor_sim::Sim;
 use peer::Rare;
@@ -22,9 +24,12 @@ fn towards_trouble() -> (Sim, Journey, Vec<PeerNo>) {
     (sim, journey, hosts)
 }
 
-fn departure(sim: &mut Sim, journey: &Journey) {
+/// The hosts' disks are slow enough for the player to hear of the departure before the arrival is on them.
+fn departure(sim: &mut Sim, journey: &Journey, hosts: &[PeerNo]) {
+    hosts.iter().for_each(|host| sim.condition(*host, |disk| disk.fsync = Duration::from_millis(300)));
     let crossing = sim.send(journey.traveller, journey.crossing.clone());
     sim.within(2, "the departure", |sim| sim.outcome(journey.traveller, crossing).is_some_and(is_saved));
+    hosts.iter().for_each(|host| sim.condition(*host, |_| ()));
 }
 
 #[test]
@@ -47,10 +52,32 @@ fn a_player_whose_destination_cannot_answer_is_back_in_play_within_five_seconds_
 }
 
 #[test]
+fn the_five_seconds_do_not_begin_again_with_a_new_coordinator_at_the_source() {
+    let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 1");
+    let journey = sim.journey();
+    let hosts = sim.voters(journey.to);
+    let source = sim.voters(journey.from);
+    let mut dead: Vec<_> = hosts.into_iter().filter(|host| *host != journey.traveller).collect();
+    dead.sort_by_key(|host| source.contains(host));
+    dead[..5].iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+    sim.gets_through(6, journey.traveller);
+
+    let crossing = sim.send(journey.traveller, journey.crossing.clone());
+    sim.run_for(secs(2));
+    let leaver = sim.coordinator(journey.from).filter(|it| *it != journey.traveller).unwrap();
+    sim.leave(leaver);
+    sim.run_for(secs(1));
+    let refused = Outcome::Refused { why: Refusal::DestinationUnavailable };
+    assert_eq!(sim.outcome(journey.traveller, crossing), Some(refused));
+    dead[..5].iter().for_each(|host| sim.restart(*host));
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn a_player_whose_destination_fails_after_the_departure_is_told_why_and_lands_when_it_resumes() {
     let (mut sim, journey, hosts) = towards_trouble();
     let (traveller, set_out) = (journey.traveller, sim.now());
-    departure(&mut sim, &journey);
+    departure(&mut sim, &journey, &hosts);
     hosts.iter().for_each(|host| sim.crash(*host, DiskFate::UnsyncedLost));
 
     let explanation = Reply::Waiting { why: Wait::InTransit { to: journey.to } };
@@ -69,9 +96,9 @@ fn a_player_whose_destination_fails_after_the_departure_is_told_why_and_lands_wh
 fn a_transfer_is_finished_by_later_coordinators_with_no_player_present() {
     let (mut sim, journey, mut dead) = towards_trouble();
     let source = sim.coordinator(journey.from).unwrap();
-    departure(&mut sim, &journey);
+    departure(&mut sim, &journey, &dead);
     dead.extend([journey.traveller, source]);
-    dead.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+    dead.iter().for_each(|peer| sim.crash(*peer, DiskFate::UnsyncedLost));
     sim.run_for(secs(30));
 
     dead[..5].iter().for_each(|host| sim.restart(*host));
