@@ -30,3 +30,6 @@ The stories are in `crates/lab/sim/tests/stories`.
 | --- | --- | --- | --- |
 | What a client said it had seen bound its subscription, but not its looks. | **A client going backward**: after its peer restarted among laggards, a stale look showed version 33 to a client that had seen 36. | Reading; `a_client_that_comes_back_among_laggards_is_not_shown_their_older_state`. | A stale look is held to the same mark. |
 | A client could resume from before its player's journey out of the cell and back. | **A wrong satchel**, without what was gathered or spent elsewhere. | Reading; `a_client_that_was_away_during_a_round_trip_is_given_a_view_and_not_the_events_between`. | Such a client gets a new view. |
+| Each new coordinator of a crossing's source began the four seconds again. | A player kept out of play for 8 s, not 5, by an ordinary handover. | `a_player_whose_destination_cannot_answer_…`, on 19 of 40 other seeds. | An action says how long it has waited. |
+| A coordinator far from its cell's key could not see from its routing table that the world had outgrown the group, and looked only every five minutes. | **A cell that nobody could find** in a fast-growing world, and newcomers whose home it was left waiting. | `groups_grow_from_one_founder_…`, on 16 of 40 other seeds. | Guess the density at the key from one's own neighbours. |
+| The first fix that took "the word of two" stranded a removed member that knew only one who was left. | A peer of a tiny world kept out of its groups until an orphan's lookup freed it. | The small worlds' stories, on 3 of 40 other seeds. | A coordinator speaks for two once another voter has the roster. |

@@ -47,6 +47,8 @@ pub(super) struct Keeper {
     recruits: Vec<Recruit>,
     /// Whether to take a recruit beyond a whole group, because too few members are near the key.
     drifted: bool,
+    /// How far a lookup reached, by our own neighbourhood, when we last suspected that the world had outgrown the group.
+    reach_checked: u64,
     rounds: u32,
     /// It is time to see whether somebody else should coordinate.
     compare: bool,
@@ -78,6 +80,7 @@ impl Keeper {
             fruitless: 0,
             recruits,
             drifted: false,
+            reach_checked: u64::MAX,
             rounds: 0,
             compare: false,
             handover_at: now + SETTLE_IN,
@@ -113,7 +116,8 @@ impl Keeper {
             return;
         }
         let closest = net.overlay.closest(net.key(self.cell), overlay::CLOSEST);
-        if self.rounds.is_multiple_of(ROUNDS_BETWEEN_LOOKUPS) || self.has_drifted(net, group, &closest) {
+        let due = self.rounds.is_multiple_of(ROUNDS_BETWEEN_LOOKUPS) || self.may_be_outgrown(net, group);
+        if due || self.has_drifted(net, group, &closest) {
             self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
         }
 
@@ -127,6 +131,21 @@ impl Keeper {
         if let Some((_, contact)) = best.filter(|(cost, _)| cost + WORTH_A_SEAT < best_member) {
             self.recruit(net, contact);
         }
+    }
+
+    /// Peers lie about as densely round the cell's key as round our own, which we know well. It is only a guess, so it
+    /// is true again only when the world has grown further.
+    fn may_be_outgrown(&mut self, net: &Net, group: &Group) -> bool {
+        let own = Key::of_peer(net.me.id);
+        let neighbours = net.overlay.closest(own, overlay::CLOSEST);
+        let Some(edge) = neighbours.get(overlay::CLOSEST - 1) else { return false };
+        let reach = own.distance(Key::of_peer(edge.id)).0;
+        let near = group.roster().members.iter().filter(|member| self.distance(net, member.contact.id).0 <= reach);
+        let suspect = near.count() < MEMBERS_NEAR_KEY && reach < self.reach_checked - self.reach_checked / 8;
+        if suspect {
+            self.reach_checked = reach;
+        }
+        suspect
     }
 
     /// Whether too many of `closest`, which are in order and do not include us, are nearer than our members.

@@ -9,8 +9,9 @@ use crate::telling::{Telling, is_saved, secs};
 
 const FOUNDER: PeerNo = PeerNo(0);
 
-fn founded(cells: u32) -> Sim {
-    let mut sim = Sim::story(&format!("world.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = {cells}"));
+fn founded(seed: u64, cells: u32) -> Sim {
+    let keys = format!("seed = {seed}\nworld.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = {cells}");
+    let mut sim = Sim::story(&keys);
     assert!(is_saved(sim.say(FOUNDER, "in the beginning")));
     sim
 }
@@ -27,7 +28,7 @@ fn until_every_group_has(sim: &mut Sim, voters: usize) {
 }
 
 fn world_of(peers: usize) -> Sim {
-    let mut sim = founded(9);
+    let mut sim = founded(1, 9);
     for _ in 1..peers {
         let newcomer = sim.join(FOUNDER);
         sim.gets_through(5, newcomer);
@@ -110,7 +111,8 @@ fn a_small_world_whose_peers_say_goodbye_at_nearly_the_same_time_is_there_when_t
 
 #[test]
 fn groups_grow_from_one_founder_to_nine_and_stay_findable_as_the_world_outgrows_them() {
-    let mut sim = founded(16);
+    // With this seed, one cell's first nine members all end up far from its key.
+    let mut sim = founded(10, 16);
     for joined in 1..120 {
         sim.join(PeerNo(joined / 2));
         sim.run_for(std::time::Duration::from_millis(if joined < 12 { 2000 } else { 300 }));
