@@ -1,0 +1,76 @@
+//! `driftmoor-lab live`, from end to end. It needs the `driftmoor` binary, which `cargo test --workspace` builds.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+/// One peer suffers at a time, and nothing is expected of the figures, so a slow machine cannot fail this.
+const FAULTS: &str = r#"
+warmup = "3s"
+duration = "12s"
+settle = "25s"
+world = { cells_per_peer = 1, cell_kb = 100 }
+peers.online = 14
+churn.median_session = "never"
+event = [
+  { at = "0s", kind = "clock", who = { share = 0.5 }, for = "8s", offset = "-10m", rate = 1.1 },
+  { at = "1s", kind = "crash", who = { count = 1 }, for = "1s", disk = "unsynced_lost" },
+  { at = "3s", kind = "login", share = 0.1, over = "1s" },
+  { at = "4s", kind = "pause", who = { of = "coordinators", count = 1 }, for = "2s" },
+  { at = "7s", kind = "crash", who = { count = 1 }, for = "1s", disk = "old" },
+  { at = "9s", kind = "logoff", who = { count = 1 }, over = "1s", silent = 0.0 },
+]
+"#;
+
+fn live(dir: &Path) -> Command {
+    fs::write(dir.join("faults.toml"), FAULTS).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_driftmoor-lab"));
+    command.current_dir(dir).args(["live", "faults.toml", "--out", "out", "--data-dir", "data"]);
+    command
+}
+
+fn files_left(dir: &Path) -> usize {
+    fs::read_dir(dir.join("data")).unwrap().count()
+}
+
+/// The processes whose command lines name this folder.
+fn peers_running(dir: &Path) -> usize {
+    let dir = dir.canonicalize().unwrap();
+    let lines =
+        fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| fs::read(entry.path().join("cmdline")).ok());
+    let lines = lines.map(|line| String::from_utf8_lossy(&line).into_owned());
+    lines.filter(|line| line.contains("--marks") && line.contains(dir.to_str().unwrap())).count()
+}
+
+#[test]
+fn real_peers_play_through_faults_and_every_cell_is_read_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = live(dir.path()).output().unwrap();
+    assert!(run.status.success(), "{}{}", String::from_utf8_lossy(&run.stdout), String::from_utf8_lossy(&run.stderr));
+    let report = judge::check(&dir.path().join("out")).unwrap();
+    let figure = |name| report.figure(name).unwrap();
+    assert_eq!(figure("audit.cells"), 14.0);
+    assert!(figure("audit.pages_read") >= 28.0);
+    for name in ["actions.saved", "join_ms.count", "packets_per_s.max", "cpu_percent.max", "lab.fsyncs"] {
+        assert!(figure(name) > 0.0, "{name}");
+    }
+    assert_eq!((files_left(dir.path()), peers_running(dir.path())), (0, 0));
+}
+
+#[test]
+fn a_lab_that_is_killed_leaves_no_peer_and_no_folder_behind() {
+    let dir = tempfile::tempdir().unwrap();
+    let eventually = |holds: &dyn Fn() -> bool| {
+        (0..1200).any(|_| {
+            std::thread::sleep(Duration::from_millis(50));
+            holds()
+        })
+    };
+    let mut lab = live(dir.path()).stdout(Stdio::null()).spawn().unwrap();
+    let started = eventually(&|| peers_running(dir.path()) >= 10);
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    assert!(started, "the peers never started");
+    assert!(eventually(&|| (files_left(dir.path()), peers_running(dir.path())) == (0, 0)));
+}
