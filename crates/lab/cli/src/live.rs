@@ -71,6 +71,9 @@ impl Live {
         let progress = Progress::new(&scenario);
         let ending = live::run(&Population::new(&scenario), judge, &options, |now| progress.reach(now))?;
         drop(progress);
+        if let Some(doubt) = ending.doubt() {
+            println!("WARNING: {doubt}.");
+        }
         for death in &ending.deaths {
             println!("FAILED: {death}; see {}", options.peer_log().display());
         }

@@ -39,6 +39,11 @@ use wire::Time;
 /// Well below the ports that the kernel hands out by itself.
 pub const DEFAULT_PORT: u16 = 9400;
 
+/// An action takes four hops or more, so beyond this the emulator adds a tenth to the slow ones.
+const TOLERABLE_LATE_MS: f64 = 5.0;
+/// The slowest disk of the default population.
+const TOLERABLE_FSYNC_MS: f64 = 25.0;
+
 pub struct Options {
     /// The `driftmoor` program.
     pub binary: PathBuf,
@@ -70,6 +75,21 @@ pub struct Ending {
     pub machine: Machine,
     /// One line for each peer that ended when nobody had asked it to.
     pub deaths: Vec<String>,
+}
+
+impl Ending {
+    /// Says so if the machine was so far behind that the figures are more its own than the peers'.
+    pub fn doubt(&self) -> Option<String> {
+        let measure =
+            |wanted| self.machine.lab.iter().find(|(name, _)| name == wanted).map_or(0.0, |(_, value)| *value);
+        let (late_ms, fsync_ms) = (measure("link_late_ms_p99"), measure("real_fsync_ms_p99"));
+        (late_ms > TOLERABLE_LATE_MS || fsync_ms > TOLERABLE_FSYNC_MS).then(|| {
+            format!(
+                "this machine did not keep up: at p99 its links ran {late_ms} ms late and a real fsync took {fsync_ms} \
+                 ms. Do not trust the timings. Use fewer peers, a quieter machine or a faster --data-dir"
+            )
+        })
+    }
 }
 
 /// For microseconds, up to an hour, to within a percent.
