@@ -1,18 +1,22 @@
 //! A scenario for each seed.
 //!
-//! The faults stay within what is promised in one respect: at most one disk in a run goes back in time, be it from an
-//! old backup or by a torn log. All else is allowed, even what freezes a cell for good, which must still break no
-//! promise. Changing a draw here changes what every seed means, so the failures that the tests keep are scenarios.
+//! The faults stay within what is promised. At most one disk in a run goes back in time, be it from an old backup or by
+//! a torn log, and events take no more than a minority of a whole group away for good. Churn may take more, and a
+//! group may have shed some already, so now and then a cell still freezes for ever. That must break no promise either.
+//!
+//! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use peer::genesis::GROUP_SIZE;
 use stage::scenario::{
     Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Mix, Offset, Pool, Session, Span, Start, Who,
 };
 use stage::{Scenario, dice};
 use wire::Rng;
 
+const MAX_LOST: u32 = GROUP_SIZE as u32 / 2;
 const FAULTS: RangeInclusive<usize> = 3..=7;
 
 #[derive(Clone, Copy)]
@@ -56,10 +60,21 @@ pub fn draw(seed: u64) -> Scenario {
         };
         let at_ms = if dice.0.bool() { climax_ms + dice.0.u64(..4_000) } else { dice.0.u64(..50_000) };
         let event = dice.event(sort, at_ms, scenario.cells());
-        scenario.events.push(event);
+        let too_many = scenario.events.iter().chain([&event]).map(lost_for_good).sum::<u32>() > MAX_LOST;
+        scenario.events.push(if too_many { dice.event(Sort::Reboot, at_ms, scenario.cells()) } else { event });
     }
     scenario.events.sort_by_key(|event| event.at);
     scenario
+}
+
+/// How many peers' replicas an event may destroy.
+fn lost_for_good(event: &Event) -> u32 {
+    match &event.kind {
+        Kind::Crash { disk: DiskFate::Kept | DiskFate::UnsyncedLost, .. } => 0,
+        Kind::Crash { who: Who { amount: Amount::Count(count), .. }, .. }
+        | Kind::Logoff { who: Who { amount: Amount::Count(count), .. }, .. } => *count,
+        _ => 0,
+    }
 }
 
 struct Dice(Rng);
@@ -159,7 +174,9 @@ impl Dice {
         let lasts = self.span(100..=30_000);
         let once = matches!(sort, Sort::Wipe | Sort::Rollback | Sort::Logoff | Sort::Login | Sort::Crowd);
         let every = (!once && self.0.u8(..3) == 0).then(|| Span(lasts.0 + self.span(1_000..=15_000).0));
-        Event { at: Span(Duration::from_millis(at_ms)), lasts: Some(lasts), every, until: None, kind }
+        // Undoing a login would take as many peers away for good.
+        let lasts = (!matches!(sort, Sort::Login)).then_some(lasts);
+        Event { at: Span(Duration::from_millis(at_ms)), lasts, every, until: None, kind }
     }
 
     fn degradation(&mut self) -> Degradation {
@@ -186,6 +203,7 @@ mod tests {
             assert_eq!(Scenario::parse(&scenario.to_toml(), Overrides::default()).as_ref(), Ok(&scenario));
             let count = |test: fn(&Kind) -> bool| scenario.events.iter().filter(|event| test(&event.kind)).count();
             assert!(scenario.peers.online >= 12 && scenario.duration >= Span::secs(60));
+            assert!(scenario.events.iter().map(lost_for_good).sum::<u32>() <= 4);
             assert!(count(|kind| kind.who().is_some()) >= 3 && scenario.cells() >= 2);
             assert!(count(|kind| matches!(kind, Kind::Crash { disk: DiskFate::Old | DiskFate::Corrupt, .. })) <= 1);
         }
