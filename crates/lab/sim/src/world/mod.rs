@@ -21,6 +21,8 @@ use crate::{address, trace};
 const FEED_EVERY: Duration = Duration::from_secs(1);
 /// The span of one reading of each uplink, as the report defines it.
 const METER_EVERY: Duration = Duration::from_secs(10);
+/// An invite names others too, in case its maker has left.
+const SPARE_CONTACTS: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -175,11 +177,13 @@ impl Sim {
 
     /// The inviter's own invite, or if it cannot give one just now, what it would have given earlier.
     fn invite_from(&mut self, inviter: PeerNo) -> Invite {
-        self.engine.with(inviter, |host, context| host.make_invite(context)).unwrap_or_else(|| Invite {
+        let made = self.engine.with(inviter, |host, context| host.make_invite(context));
+        let others = self.peers().filter(|peer| *peer != inviter && self.engine.host(*peer).has_process());
+        made.unwrap_or_else(|| Invite {
             world: *self.population.world(),
             inviter: self.id(inviter),
             cell: self.cell_of(inviter).unwrap_or(CellId(0)),
-            contacts: vec![self.contact(inviter)],
+            contacts: [inviter].into_iter().chain(others.take(SPARE_CONTACTS)).map(|peer| self.contact(peer)).collect(),
         })
     }
 }
