@@ -38,7 +38,10 @@ impl Peer {
 
     pub fn invite(&self) -> Invite {
         let net = &self.env.net;
-        let others = net.overlay.closest(Key::of_peer(net.me.id), INVITE_CONTACTS);
+        let near = net.overlay.closest(Key::of_peer(net.me.id), INVITE_CONTACTS);
+        // A peer that is cut off believes nobody alive, but those it remembers may well be.
+        let remembered = net.overlay.contacts().into_iter().filter(|contact| !near.contains(contact));
+        let others = near.iter().copied().chain(remembered).take(INVITE_CONTACTS);
         let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
         Invite { world: net.world, inviter: net.me.id, cell, contacts: [net.me].into_iter().chain(others).collect() }
     }
