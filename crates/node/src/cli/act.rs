@@ -24,9 +24,11 @@ pub const EXIT_CODES: &str = "A THING is a kind, like `plank`, or an item's id f
 /// The promised fifteen seconds, less some for starting and stopping on a busy machine.
 const ANSWER_WITHIN: Duration = Duration::from_secs(13);
 
+// Verbs that take free text have no `-h`, or `say -hello` would print help and exit as if it had been saved.
 #[derive(clap::Subcommand)]
 pub enum Verb {
     /// Say something to everybody on the island
+    #[command(disable_help_flag = true)]
     Say {
         #[arg(required = true)]
         text: Vec<String>,
@@ -38,6 +40,7 @@ pub enum Verb {
     /// Craft an item from what you carry
     Craft { kind: Kind },
     /// Build something where you stand
+    #[command(disable_help_flag = true)]
     Build {
         design: Design,
         /// Words for the island's logbook
@@ -68,6 +71,7 @@ pub enum Verb {
     /// Withdraw your offer
     Cancel,
     /// Write in the island's logbook
+    #[command(disable_help_flag = true)]
     Write {
         #[arg(required = true)]
         text: Vec<String>,
