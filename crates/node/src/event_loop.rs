@@ -17,6 +17,7 @@ use wire::{Blob, Map, Time};
 use crate::http::Outbox;
 use crate::logging::LogFormat;
 use crate::sockets::Udp;
+use crate::throttle::Throttle;
 use crate::transport::{Counters, MTU, Transport};
 
 /// Inputs of each kind in one turn, so that a flood of one starves neither the other nor the timers.
@@ -55,6 +56,7 @@ pub struct EventLoop {
     pub peer: Peer,
     pub clock: Clock,
     pub transport: Transport,
+    pub throttle: Throttle,
     pub udp: Udp,
     pub disk: Disk,
     pub clients: Map<ClientId, Outbox>,
@@ -75,13 +77,16 @@ impl EventLoop {
             let exit = effects.iter().any(|effect| matches!(effect, Effect::Exit));
             let now = Instant::now();
             self.carry_out(now, &mut effects);
-            self.transport.flush(now, |to, datagram| self.udp.send(to, datagram));
+            let send = |to, datagram: &[u8]| self.udp.send(to, datagram);
+            self.throttle.release(now, send);
+            self.transport.flush(now, |to, datagram| self.throttle.offer(now, to, datagram, send));
             if exit {
                 return;
             }
 
             let peer_wake = now + NAP.min(self.peer.next_wake() - self.clock.at(now));
-            let wake = self.transport.next_wake().map_or(peer_wake, |wake| wake.min(peer_wake));
+            let wake =
+                self.transport.next_wake().into_iter().chain(self.throttle.next_wake()).fold(peer_wake, Instant::min);
             if flooded || wake <= now {
                 // There is more to do at once, but the clients' tasks must have their turn too.
                 tokio::task::yield_now().await;

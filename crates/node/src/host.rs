@@ -16,8 +16,9 @@ use tokio::sync::{mpsc, oneshot};
 use wire::{Hash, Identity, Invite, Map, Planted, World};
 
 use crate::event_loop::{self, Clock, EventLoop, Mail};
-use crate::options::Options;
+use crate::options::{Options, Upload};
 use crate::sockets::{self, Udp};
+use crate::throttle::Throttle;
 use crate::transport::Transport;
 use crate::{http, random};
 
@@ -92,7 +93,8 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     greet(dir, &identity, &profile.world, addr, &address);
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
     tokio::spawn(http::serve(listener, address.token, mail));
-    let event_loop = EventLoop { peer, clock, transport, udp, disk, clients: Map::default(), log };
+    let throttle = Throttle::new(Instant::now(), options.max_upload.map(Upload::kbit));
+    let event_loop = EventLoop { peer, clock, transport, throttle, udp, disk, clients: Map::default(), log };
     let ended = tokio::select! { ended = tokio::spawn(event_loop.run(mailbox)) => ended, ended = out_of_time => ended };
     // The disk's threads may still be writing, so the folder stays locked until the process is gone.
     std::mem::forget(folder);

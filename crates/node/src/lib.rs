@@ -16,6 +16,7 @@ mod http;
 mod logging;
 mod options;
 mod sockets;
+mod throttle;
 pub mod transport;
 
 /// Bytes from the operating system's generator.

@@ -2,7 +2,9 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Deserializer};
@@ -10,6 +12,8 @@ use serde::{Deserialize, Deserializer};
 use crate::logging::LogFormat;
 
 const CONFIG_FILE: &str = "config.toml";
+/// Repair alone takes about 200 kbit/s on an ordinary evening, and a peer gives it only half of its uplink.
+const LEAST_UPLOAD_KBIT: f64 = 400.0;
 
 /// Addresses and the name are remembered, and need be given only to change them.
 #[derive(Default, clap::Args, Deserialize)]
@@ -29,6 +33,9 @@ pub struct Options {
     /// What others see you as. It is fixed when your avatar is born
     #[arg(long)]
     pub name: Option<String>,
+    /// The most to send, headers included, such as 2mbit or 800kbit (a second) [default: what the line allows]
+    #[arg(long, value_name = "RATE")]
+    pub max_upload: Option<Upload>,
     /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: /dev/shm]
     #[arg(long, value_name = "DIR", env = "DRIFTMOOR_MARKS")]
     pub marks: Option<PathBuf>,
@@ -57,9 +64,41 @@ impl Options {
             advertise: self.advertise.or(others.advertise),
             http: self.http.or(others.http),
             name: self.name.or(others.name),
+            max_upload: self.max_upload.or(others.max_upload),
             marks: self.marks.or(others.marks),
             log_format: self.log_format.or(others.log_format),
         }
+    }
+}
+
+/// A rate, spelled as `tc` spells it.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Upload(NonZeroU32);
+
+impl Upload {
+    pub fn kbit(self) -> NonZeroU32 {
+        self.0
+    }
+}
+
+impl FromStr for Upload {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let in_unit = |(unit, kbit)| Some(text.to_lowercase().strip_suffix(unit)?.trim().parse::<f64>().ok()? * kbit);
+        let kbit =
+            [("kbit", 1.0), ("mbit", 1e3)].into_iter().find_map(in_unit).ok_or("a rate looks like 2mbit or 800kbit")?;
+        let enough = NonZeroU32::new(kbit as u32).filter(|_| kbit >= LEAST_UPLOAD_KBIT);
+        enough.map(Self).ok_or(format!("a peer needs at least {LEAST_UPLOAD_KBIT}kbit to do its share"))
+    }
+}
+
+impl TryFrom<String> for Upload {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
     }
 }
 

@@ -11,7 +11,7 @@ use wire::ActionId;
 
 use crate::world::{World, fresh, within};
 
-async fn get(address: &Address, path: &str, headers: &str) -> BufReader<TcpStream> {
+pub async fn get(address: &Address, path: &str, headers: &str) -> BufReader<TcpStream> {
     let mut stream = TcpStream::connect(address.http).await.unwrap();
     stream.write_all(format!("GET {path} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
     BufReader::new(stream)

@@ -114,6 +114,7 @@ async fn every_action_can_be_done_from_the_command_line() {
     act(0, "craft plank", 1).await;
     act(0, "craft unobtainium", 2).await;
     act(0, "dance", 2).await;
+    act(0, "say -hello", 2).await;
     act(0, "say \x1b[2J", 1).await;
     for _ in 0..4 {
         act(0, &format!("gather {driftwood}"), 0).await;
@@ -147,9 +148,12 @@ async fn a_config_file_is_obeyed_unless_a_flag_says_otherwise_and_its_mistakes_a
     let mut world = World::empty();
     let config = world.folder(0).join("config.toml");
     fs::create_dir(world.folder(0)).unwrap();
-    for (text, saying) in
-        [("lisen = 1", "expected one of `listen`"), ("http = '0.0.0.0:80'", "loopback"), ("=", "line 1")]
-    {
+    for (text, saying) in [
+        ("lisen = 1", "expected one of `listen`"),
+        ("http = '0.0.0.0:80'", "loopback"),
+        ("=", "line 1"),
+        ("\nmax-upload = '9'", "looks like 2mbit"),
+    ] {
         fs::write(&config, text).unwrap();
         assert_fails(world.cli(0, &["new"]).await, 1, saying);
     }

@@ -26,7 +26,7 @@ async fn small_world(size: usize) -> (World, Belongings, CellId) {
 }
 
 /// Writes this many of the longest writings, each different, and returns them.
-async fn fill_logbook(client: &Client, writings: u64) -> Vec<Data> {
+pub async fn fill_logbook(client: &Client, writings: u64) -> Vec<Data> {
     let noise = |seed| std::iter::repeat_n((), MAX_DATA).scan(Rng::with_seed(seed), |rng, ()| Some(rng.u8(..)));
     let written: Vec<_> = (0..writings).map(|seed| Data(noise(seed).collect())).collect();
     for data in &written {
@@ -35,7 +35,7 @@ async fn fill_logbook(client: &Client, writings: u64) -> Vec<Data> {
     written
 }
 
-async fn pages(client: &Client, cell: CellId) -> Vec<ChunkRef> {
+pub async fn pages(client: &Client, cell: CellId) -> Vec<ChunkRef> {
     eventually("an audit", async || client.audit(cell).await.ok()).await.ledger.pages
 }
 
@@ -44,7 +44,7 @@ async fn read_logbook(client: &Client, cell: CellId) -> Vec<Data> {
     entries.into_iter().map(|entry| entry.data).collect()
 }
 
-async fn until_it_holds(world: &World, peer: usize, pages: &[ChunkRef]) {
+pub async fn until_it_holds(world: &World, peer: usize, pages: &[ChunkRef]) {
     let chunks = Chunks::of(&world.folder(peer));
     let whole = |page: &ChunkRef| chunks.read(page.hash).unwrap().is_some();
     eventually("every page to be whole on a disk", async || pages.iter().all(whole).then_some(())).await;
