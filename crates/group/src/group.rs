@@ -20,6 +20,8 @@ use crate::{Change, Checkpoint, Entry, Image, Liveness, Message, Notable, Output
 const MAX_IN_FLIGHT: usize = 32;
 /// An append for a member that is catching up stays within a short burst on a slow uplink.
 const MAX_APPEND_BYTES: u64 = 8 << 10;
+/// Entries kept for a member that is catching up, lest it need image after image: a minute of a crowd's.
+const MAX_KEPT: u64 = 2400;
 /// Members outside our roster whose addresses we keep in order to answer them.
 const MAX_STRANGERS: usize = 4;
 
@@ -190,6 +192,8 @@ impl Group {
     pub fn save_checkpoint(&mut self, state: Bytes, chunks: Arc<[ChunkRef]>, keep: u64) {
         let index = self.applied();
         let epoch = Epoch(self.node.raft.raft_log.term(index.0).expect("the applied entry is in the log"));
+        let behind = self.needed_after().map_or(0, |needed| index.0.saturating_sub(needed.0));
+        let keep = if behind <= MAX_KEPT { keep.max(behind) } else { keep };
         let log = self.node.mut_store();
         log.checkpoint = Checkpoint { index, epoch, state, chunks };
         log.forget_through(Index(index.0.saturating_sub(keep)));

@@ -18,6 +18,7 @@ const CHASE: Duration = Duration::from_millis(1000);
 const TELL_COMMITTED: Duration = Duration::from_millis(1500);
 /// An image is paced, and its receiver may have chunks to fetch before it answers.
 const IMAGE_PATIENCE: Duration = Duration::from_secs(8);
+const SLOWEST_IMAGE_BYTES_A_SECOND: usize = 50_000;
 /// A member that answers probes but makes no progress for this long is as good as gone.
 const STUCK: Duration = Duration::from_secs(30);
 /// A coordinator that commits nothing for this long resigns, whoever seems alive.
@@ -93,6 +94,12 @@ impl Group {
             reign.handover_ends = now + HANDOVER;
             self.node.transfer_leader(voter.0);
         }
+    }
+
+    /// The last entry that no member who is catching up still needs.
+    pub(crate) fn needed_after(&self) -> Option<Index> {
+        let progress = |debt: &Debt| self.node.raft.prs().get(debt.member.0);
+        self.reign()?.debts.iter().filter_map(progress).map(|it| Index(it.matched.max(it.pending_snapshot))).min()
     }
 
     fn reign(&self) -> Option<&Reign> {
@@ -180,10 +187,13 @@ impl Group {
     }
 
     pub(crate) fn image_for(&mut self, now: Time, member: MemberId) -> Body {
+        let image = self.image();
         if let Phase::Coordinating(reign) = &mut self.phase {
-            reign.debt(now, member).image_due = now + IMAGE_PATIENCE;
+            let debt = reign.debt(now, member);
+            let sending = Duration::from_secs((wire::encoded_len(&image) / SLOWEST_IMAGE_BYTES_A_SECOND) as u64);
+            (debt.image_due, debt.since) = (now + IMAGE_PATIENCE + sending, debt.since + sending);
         }
-        Body::Install(Box::new(self.image()))
+        Body::Install(Box::new(image))
     }
 
     pub(crate) fn on_unfilled(&mut self, now: Time, member: MemberId) {

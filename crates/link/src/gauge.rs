@@ -5,7 +5,8 @@
 //!
 //! **Delay.** A round trip above its floor has met a queue, but perhaps the other peer's. Only if two different peers
 //! are both late is it ours. Then the share of the capacity that bulk may fill is halved, and it creeps back while
-//! there is no queue. `journal/pacing.md` has the measurements.
+//! there is no queue. If the queue is long while we send a lot, the estimate itself is wrong, and no train would get
+//! through to say so. It is then cut to less than we are sending, until trains can measure again. `journal/pacing.md` has the measurements.
 
 use std::time::Duration;
 
@@ -40,6 +41,13 @@ const MIN_SHARE: u32 = 50;
 const SHARE_REGAINED_A_SECOND: u32 = 120;
 /// Jitter alone seldom adds this much to two round trips in a row.
 const QUEUED: Duration = Duration::from_millis(15);
+/// A queue that our own pacing never causes while the estimate is right.
+const OVERRUN: Duration = Duration::from_millis(70);
+/// Somebody who sends less than this is not the cause of a queue, and gains nothing by holding the game back.
+const HEAVY_KBIT: u32 = 700;
+/// Only a train can show an uplink to be slower than this.
+const LEAST_CUT_KBIT: u32 = 1200;
+const SENDING_SPAN: Duration = Duration::from_millis(400);
 const OPINION_LASTS: Duration = Duration::from_secs(1);
 const SECOND_OPINIONS: Duration = Duration::from_millis(150);
 
@@ -88,6 +96,10 @@ pub struct Gauge {
     pongs: [Option<Opinion>; 2],
     asked_at: Time,
     queue_delay: Duration,
+    /// The bytes sent since a recent time, and the rate before that.
+    sending: (Time, usize, u32),
+    /// When the estimate was last cut, or a queue last explained.
+    cut_at: Time,
 }
 
 impl Gauge {
@@ -106,6 +118,8 @@ impl Gauge {
             pongs: [None; 2],
             asked_at: now,
             queue_delay: Duration::ZERO,
+            sending: (now, 0, 0),
+            cut_at: now,
         }
     }
 
@@ -131,6 +145,34 @@ impl Gauge {
     /// What bulk may send in `span`.
     pub fn share_bytes(&self, span: Duration) -> usize {
         (u64::from(self.kbit) * u64::from(self.share) * span.as_millis() as u64 / 8000) as usize
+    }
+
+    /// `expected_queue` is what the estimate says that the router now holds.
+    pub fn count_sent(&mut self, now: Time, bytes: usize, expected_queue: Duration) {
+        // The queue behind one long packet is no news.
+        if expected_queue >= OVERRUN {
+            self.cut_at = now + expected_queue;
+        }
+        let (since, sent, _) = self.sending;
+        if now - since >= SENDING_SPAN {
+            self.sending = (now, 0, (sent as u128 * 8 / (now - since).as_millis()) as u32);
+        }
+        self.sending.1 += bytes;
+    }
+
+    /// Returns whether the estimate was cut. The queue was met by a packet that left at `sent`.
+    fn mind_overrun(&mut self, now: Time, sent: Time) -> bool {
+        let (since, _, kbit) = self.sending;
+        let late = |pong: &Option<Opinion>| pong.is_some_and(|it| it.excess >= OVERRUN && now - it.at < OPINION_LASTS);
+        let overrun = self.pongs.iter().all(late) && now - since < 2 * SENDING_SPAN && kbit >= HEAVY_KBIT;
+        // A full router takes a while to drain.
+        if !overrun || sent < self.cut_at + SENDING_SPAN {
+            return false;
+        }
+        self.kbit = (self.kbit.min(kbit) / 4 * 3).max(self.kbit.min(LEAST_CUT_KBIT));
+        self.readings = vec![self.kbit; TRUSTED_READINGS];
+        (self.cut_at, self.share, self.train_len, self.train_gap) = (now, MAX_SHARE / 2, TRAIN_LENS.0, EAGER_TRAINS);
+        true
     }
 
     /// Takes word that `packets` of a train followed its first within `spread`.
@@ -201,6 +243,12 @@ impl Gauge {
 }
 
 impl Links {
+    /// Measures the uplink at the next chance, because much is about to depend on it.
+    pub fn gauge_soon(&mut self) {
+        let gauge = &mut self.uplink.gauge;
+        gauge.train_gap = gauge.train_gap.min(EAGER_TRAINS);
+    }
+
     /// Learns from a direct round trip, which also shows that this peer could time a train.
     pub(crate) fn gauge_with(&mut self, now: Time, slot: Slot, sent: Time, lane: Lane, round_trip: Duration) {
         let link = &self.table[slot];
@@ -208,8 +256,12 @@ impl Links {
         if let Some(floor) = link.rtt.floor().filter(|_| link.rtt.is_settled()) {
             let excess = round_trip.saturating_sub(floor);
             self.uplink.gauge.weigh(sent, Opinion { peer: link.id(), at: now, lane, excess }, is_alone);
-            if excess >= QUEUED && !is_alone && !self.bulk.is_idle() {
+            if excess >= QUEUED && !is_alone && (!self.bulk.is_idle() || self.uplink.gauge.sending.2 >= HEAVY_KBIT) {
                 self.ask_second_opinion(now, slot);
+            }
+            let before = self.uplink.gauge.kbit;
+            if self.uplink.gauge.mind_overrun(now, sent) && self.uplink.gauge.kbit < before / 2 {
+                self.tell_partners(now);
             }
         }
         if self.uplink.gauge.wants_train(now) {
@@ -265,12 +317,17 @@ impl Links {
         }
     }
 
-    pub(crate) fn take_spread(&mut self, slot: Slot, stamp: Stamp, packets: u8, micros: u32) {
+    pub(crate) fn take_spread(&mut self, now: Time, slot: Slot, stamp: Stamp, packets: u8, micros: u32) {
         let gauge = &mut self.uplink.gauge;
         if gauge.awaited != Some((self.table[slot].id(), stamp)) || packets < TRAIN_LENS.0 / 2 {
             return;
         }
         gauge.awaited = None;
+        let before = gauge.known_kbit();
         gauge.read(packets, Duration::from_micros(micros.into()));
+        // Partners must not hand us a crowd on the strength of an uplink that we no longer have.
+        if gauge.known_kbit() < before / 3 * 2 {
+            self.tell_partners(now);
+        }
     }
 }

@@ -150,6 +150,10 @@ impl Links {
         if std::mem::replace(&mut self.liveness.condition, condition) == condition {
             return;
         }
+        self.tell_partners(now);
+    }
+
+    pub(crate) fn tell_partners(&mut self, now: Time) {
         self.liveness.edition += 1;
         let notice = Frame::Notice(self.card(now)).alone(Lane::Prompt);
         for slot in self.table.select(|link| !link.is_lost() && (link.is_partner() || link.card.is_some())) {

@@ -59,7 +59,7 @@ impl Links {
             Frame::Forward { to, errand } => self.forward(now, slot, to, errand, packet),
             Frame::Forwarded { from: sender } => _ = self.unseal(now, from, sender, packet),
             Frame::Train { stamp, left } => self.time_train(now, slot, stamp, left),
-            Frame::Spread { stamp, packets, micros } => self.take_spread(slot, stamp, packets, micros),
+            Frame::Spread { stamp, packets, micros } => self.take_spread(now, slot, stamp, packets, micros),
             frame => self.dispatch(now, slot, Route::Direct, frame, packet),
         }
     }

@@ -36,7 +36,7 @@ const MAX_PIECE_DATAGRAMS: usize = 4;
 /// What somebody is waiting for may borrow this much of the budget, and so leave at the link's full speed.
 const URGENT_CREDIT: Duration = Duration::from_millis(250);
 /// However busy the game is, bulk gets one part in this many. Otherwise nobody could join a crowd.
-const TRICKLE_PARTS: u32 = 20;
+const TRICKLE_PARTS: u32 = 10;
 const METER_SPAN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,6 +150,7 @@ impl Uplink {
         // Prompt packets may fill the link for long, and then an estimate that is 1% high would fill the router too.
         let margin = if packet.lane == Lane::Prompt { cost / PROMPT_MARGIN_PARTS } else { Duration::ZERO };
         self.router.pour(now, cost + margin, ROUTER_BRIM);
+        self.gauge.count_sent(now, on_the_wire(size), self.router.level(now));
         self.budget.pour(now, self.gauge.at_share(cost), BUDGET_BRIM);
         match packet.lane {
             Lane::Bulk => self.trickle_at = now + cost * TRICKLE_PARTS,

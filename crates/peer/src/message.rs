@@ -129,9 +129,11 @@ pub(crate) struct Welcome {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RouteTalk {
-    /// Who coordinates? With `doubt`, the one that the asker knew does not answer.
+    /// Who coordinates? With `doubt`, the one that the asker knew does not answer. The voters of `roster` need not be
+    /// repeated.
     Where {
         doubt: bool,
+        roster: Index,
     },
     Here(Hint),
     NotHere,

@@ -369,7 +369,7 @@ impl Peer {
                 self.player.on_answer(env, from, cell, answer)
             }
             Message::Answer(..) => {}
-            Message::Route(cell, RouteTalk::Where { doubt }) => host.on_where(env, from, cell, doubt),
+            Message::Route(cell, RouteTalk::Where { doubt, roster }) => host.on_where(env, from, cell, doubt, roster),
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell),
             Message::Route(cell, RouteTalk::Here(hint)) => env.routes.learn(&mut env.net, cell, from.id, hint),
             Message::Route(cell, RouteTalk::NotHere) => env.routes.on_not_here(&mut env.net, cell, from.id),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use link::Vitals;
 use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 
+use super::budget::PACKET_OVERHEAD;
 use super::tree::Tree;
 use crate::env::Net;
 use crate::message::{FeedTalk, Message};
@@ -16,10 +17,15 @@ const REVIEW: Duration = Duration::from_secs(1);
 const REMIND_RELAYS: u32 = 4;
 /// From here on batches are signed, so that there are signed ones to hand when the first relay is needed.
 const SIGN_FROM: usize = 32;
-/// IP, UDP and QUIC headers, and the framing of a batch.
-const PACKET_OVERHEAD: usize = 75;
+/// The least that is reckoned with: bits a second for each watcher's events, and for each of its first forty batches.
+const LEAST_STREAM: (usize, usize) = (180, 1000);
 /// A complaint says something of a relay only if there was something to relay.
 const FLOWING: Duration = Duration::from_millis(300);
+/// A coordinator is chosen for the crowd that there will be after this many reviews, since a handover costs more the
+/// later it comes.
+const FORESIGHT: usize = 60;
+/// No newcomer is let in while every parent has this much of views still to send.
+const SWAMPED_BACKLOG: Duration = Duration::from_millis(600);
 /// Complaints within one review that end a relay's duty.
 const STRIKES: usize = 3;
 
@@ -37,6 +43,8 @@ pub(super) struct Audience {
     /// Since the last review, and as a smoothed rate.
     streamed: usize,
     stream_kbit: u32,
+    /// The number of watchers at the last review, and sixteen times its smoothed growth a review.
+    growth: (usize, isize),
 }
 
 struct Watcher {
@@ -47,13 +55,17 @@ struct Watcher {
 }
 
 impl Audience {
-    pub fn new(now: Time, cell: CellId, epoch: Epoch) -> Self {
+    /// `expected` players are present, and about to knock.
+    pub fn new(net: &Net, cell: CellId, epoch: Epoch, expected: usize) -> Self {
+        let (now, mut tree) = (net.now, Tree::new());
+        tree.rebalance(now, net.links.own_vitals().uplink_kbit, least_stream_kbit(expected));
         Self {
             cell,
             epoch,
             watchers: Map::default(),
             relays: Map::default(),
-            tree: Tree::new(),
+            tree,
+            growth: (0, 0),
             complaints: Vec::new(),
             reviewed: now,
             reviews: 0,
@@ -65,6 +77,20 @@ impl Audience {
 
     pub fn len(&self) -> usize {
         self.watchers.len()
+    }
+
+    /// How many watchers to prepare for. A few who happen to come together are no crowd yet.
+    pub fn forecast(&self) -> usize {
+        let newcomers = self.growth.1.max(0) as usize * FORESIGHT / 16;
+        self.len() + newcomers.min(self.len() * self.len() / 2)
+    }
+
+    pub fn is_swamped(&self, net: &Net) -> bool {
+        self.tree.least_backlog(net.now) > SWAMPED_BACKLOG
+    }
+
+    pub fn is_enrolled(&self, peer: PeerId) -> bool {
+        self.watchers.get(&peer).is_some_and(|watcher| watcher.vitals.is_some())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -94,11 +120,11 @@ impl Audience {
         watcher.vitals.is_some()
     }
 
-    pub fn enrol(&mut self, net: &mut Net, contact: Contact, vitals: Vitals) {
+    pub fn enrol(&mut self, net: &mut Net, contact: Contact, vitals: Vitals, welcome_bytes: usize) {
         self.watchers.insert(contact.id, Watcher { contact, until: net.now + WATCH_LEASE, vitals: Some(vitals) });
         // Our own player reads the root's mirror.
         if contact.id != net.me.id {
-            self.tree.join(contact.id, vitals);
+            self.tree.join(net.now, contact.id, vitals, welcome_bytes);
             self.tree.changed.push(contact.id);
             self.announce(net);
         }
@@ -131,8 +157,10 @@ impl Audience {
         self.announce(net);
     }
 
-    pub fn count_published(&mut self, now: Time, bytes: usize) {
+    /// Returns what the batch costs on the wire.
+    pub fn count_published(&mut self, now: Time, bytes: usize) -> usize {
         (self.published, self.streamed) = (now, self.streamed + bytes + PACKET_OVERHEAD);
+        bytes + PACKET_OVERHEAD
     }
 
     pub fn wake(&self) -> Time {
@@ -152,8 +180,18 @@ impl Audience {
         let kbit = (self.streamed * 8 / span.as_millis() as usize) as u32;
         self.stream_kbit = (self.stream_kbit * 3 + kbit).div_ceil(4);
         (self.reviewed, self.reviews, self.streamed) = (net.now, self.reviews + 1, 0);
+        let (relays, complaints) = (self.tree.relays().len(), self.complaints.len());
+        tracing::debug!(cell = self.cell.0, watchers = self.len(), direct = self.direct(), relays, complaints, kbit, usage = ?net.links.usage());
         self.complaints.clear();
-        self.tree.rebalance(net.links.own_vitals().uplink_kbit, self.stream_kbit);
+        // Those whom a new coordinator inherits are no growth.
+        let grown = if self.reviews > 1 { self.len() as isize - self.growth.0 as isize } else { 0 };
+        self.growth = (self.len(), self.growth.1 + 2 * grown - self.growth.1 / 8);
+        // A cell that has been slowed down looks cheap.
+        self.tree.rebalance(
+            net.now,
+            net.links.own_vitals().uplink_kbit,
+            self.stream_kbit.max(least_stream_kbit(self.len())),
+        );
         if self.reviews.is_multiple_of(REMIND_RELAYS) {
             self.tree.changed.extend(self.tree.relays().to_vec());
         }
@@ -179,4 +217,8 @@ impl Audience {
             net.send(contact, Message::Feed(self.cell, FeedTalk::Assign { epoch: self.epoch, parent, relay }));
         }
     }
+}
+
+fn least_stream_kbit(watchers: usize) -> u32 {
+    ((watchers * LEAST_STREAM.0 + watchers.min(40) * LEAST_STREAM.1) / 1000) as u32
 }

@@ -7,6 +7,7 @@
 
 mod audience;
 mod births;
+mod budget;
 mod errands;
 mod transfers;
 mod tree;
@@ -19,15 +20,17 @@ pub(crate) use audience::WATCH_LEASE;
 use group::Group;
 use link::Vitals;
 use rules::Action;
-use wire::{ActionId, Bug, CellId, Contact, Epoch, Index, Map, PlayerId, Signature, Tick, Time, Version, encode};
+use wire::{ActionId, Bug, CellId, Contact, Epoch, Index, Map, PlayerId, Set, Signature, Tick, Time, Version, encode};
 
 use self::audience::Audience;
 use self::births::Birth;
+use self::budget::{ARRIVAL_BYTES, Budget};
 use self::errands::{Errand, Errands};
 use self::transfers::Crossing;
 use crate::Rare;
 use crate::cell::{
-    Applied, Badge, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, Start, State, tree as family,
+    Applied, Badge, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, Start, State, TransferNumber,
+    tree as family,
 };
 use crate::env::{Batch, Env};
 use crate::host::{Clock, hint_of};
@@ -35,17 +38,14 @@ use crate::message::{Answer, Hint, Message, Petition, Welcome, Word};
 
 /// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
 const QUIET: Duration = Duration::from_secs(1);
-/// An action is proposed as it arrives. Only where many watch does it wait, this long for each of them, for company.
-const SPACING_EACH: Duration = Duration::from_micros(200);
-const MAX_SPACING: Duration = Duration::from_millis(25);
-/// The share of the uplink, in percent, that one cell's entries and events may take before the cell slows down.
-const UPLINK_SHARE: u64 = 80;
 const MAX_ENTRY_BYTES: usize = 8 << 10;
 /// Proposed and not yet committed.
 const MAX_BACKLOG: u64 = 24;
 /// Commands waiting to be proposed. Past the first figure a player may have two actions in, and past the second none.
 const CROWDED_QUEUE: usize = 512;
 const FULL_QUEUE: usize = 4096;
+/// About how big a view is: in itself, and for each avatar in it.
+const VIEW_BYTES: (usize, usize) = (4_000, 75);
 const MAX_AUDITS: usize = 16;
 /// Routes to the neighbours are checked this often, which is also often enough to keep their connections open.
 const WARM_NEIGHBOURS: Duration = Duration::from_secs(12);
@@ -58,6 +58,13 @@ pub(crate) struct Desk<'a> {
     pub clock: &'a Clock,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Repeatable {
+    Knock(PlayerId, u32),
+    Reservation(PlayerId),
+    Arrival(CellId, TransferNumber),
+}
+
 pub(crate) struct Coordinator {
     cell: CellId,
     epoch: Epoch,
@@ -65,8 +72,11 @@ pub(crate) struct Coordinator {
     queue: VecDeque<Command>,
     /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
     propose_by: Time,
-    not_before: Time,
-    last_proposed: (Time, Tick),
+    budget: Budget,
+    /// The tick of the last proposal.
+    stamped: Tick,
+    /// Other commands that are queued or proposed, so that their repeats are not.
+    under_way: Set<Repeatable>,
     /// Actions that are queued or proposed.
     undecided: Map<Badge, Vec<ActionId>>,
     crossings: Map<PlayerId, Crossing>,
@@ -83,11 +93,12 @@ impl Coordinator {
         let mut coordinator = Self {
             cell,
             epoch,
-            audience: Audience::new(now, cell, epoch),
+            audience: Audience::new(&desk.env.net, cell, epoch, desk.state.game.present_count()),
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
-            not_before: now,
-            last_proposed: (now, desk.state.game.tick()),
+            budget: Budget::new(now),
+            stamped: desk.state.game.tick(),
+            under_way: Set::default(),
             undecided: Map::default(),
             crossings: Map::default(),
             errands: Errands::left_in(now, desk.state),
@@ -109,6 +120,10 @@ impl Coordinator {
 
     pub fn crowd(&self) -> usize {
         self.audience.len()
+    }
+
+    pub fn forecast(&self) -> usize {
+        self.audience.forecast()
     }
 
     /// The watchers, any of whom might make a better coordinator.
@@ -180,7 +195,7 @@ impl Coordinator {
             if desk.env.planted.has(Bug::ServeLaggingView) && passport.login == login {
                 return self.welcome(desk, player, login, asked);
             }
-            return self.submit(now, Command::Login { player, login, asked });
+            return self.submit_once(now, Repeatable::Knock(player.id, asked), Command::Login { player, login, asked });
         }
         let unborn =
             family::home_of(&desk.env.net.world, player.id) == self.cell && desk.state.lead_to(player.id).is_none();
@@ -238,7 +253,14 @@ impl Coordinator {
 
     fn enrol(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals) {
         self.root_feed(desk);
-        self.audience.enrol(&mut desk.env.net, player, vitals);
+        let view = desk.state.game.as_view();
+        let welcome_bytes =
+            VIEW_BYTES.0 + VIEW_BYTES.1 * view.present as usize + view.mural.map_or(0, |mural| mural.len as usize);
+        let newcomer = !desk.state.game.is_present(player.id);
+        self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { welcome_bytes } else { 0 });
+        if newcomer && self.audience.len() > 1 {
+            self.budget.charge(&desk.env.net, ARRIVAL_BYTES);
+        }
     }
 
     fn root_feed(&self, desk: &mut Desk) {
@@ -289,6 +311,12 @@ impl Coordinator {
         self.propose_by = now;
     }
 
+    fn submit_once(&mut self, now: Time, token: Repeatable, command: Command) {
+        if self.under_way.insert(token) {
+            self.submit(now, command);
+        }
+    }
+
     /// For a command that nobody waits for. It rides on the next entry.
     fn submit_casually(&mut self, now: Time, command: Command) {
         self.queue.push_back(command);
@@ -307,7 +335,8 @@ impl Coordinator {
             let view = Some(desk.state.game.as_view()).filter(|_| self.audience.needs_signatures());
             // If the root's mirror is not at `before`, it starts afresh from the state after the batch.
             let bytes = feeds.publish(net, chunks, self.cell, batch, view);
-            self.audience.count_published(net.now, bytes);
+            let bytes = self.audience.count_published(net.now, bytes);
+            self.budget.charge(net, bytes * self.audience.direct());
             self.root_feed(desk);
         }
         for fact in facts {
@@ -345,13 +374,17 @@ impl Coordinator {
                     desk.env.net.answer(&player, self.cell, Answer::Outcome(id, outcome));
                 }
             }
-            Fact::Knocked { player, login, asked } => self.welcome(desk, player, login, asked),
+            Fact::Knocked { player, login, asked } => {
+                self.under_way.remove(&Repeatable::Knock(player.id, asked));
+                self.welcome(desk, player, login, asked);
+            }
             Fact::Arrived(player) => {
                 if let Some((contact, (_, passport))) = desk.state.contact(player).zip(desk.state.passport(player)) {
                     self.welcome(desk, contact, passport.login, 0);
                 }
             }
             Fact::Reserved { player, from, id, room } => {
+                self.under_way.remove(&Repeatable::Reservation(player));
                 self.send_word(desk, from, Word::Reserved { player, id, room });
             }
             Fact::Aborted => desk.env.net.rare(self.cell, Rare::TransferAborted),
@@ -359,7 +392,10 @@ impl Coordinator {
                 self.audience.release(player);
                 self.errands.add(now, Errand::Deliver(number));
             }
-            Fact::Delivered { from, number, repeated } => self.confirm_delivery(desk, from, number, repeated),
+            Fact::Delivered { from, number, repeated } => {
+                self.under_way.remove(&Repeatable::Arrival(from, number));
+                self.confirm_delivery(desk, from, number, repeated);
+            }
             Fact::Noted { player, crossings, teller } => {
                 self.send_word(desk, teller, Word::Noted(player, crossings));
             }
@@ -388,11 +424,11 @@ impl Coordinator {
     }
 
     fn next_proposal(&self, desk: &Desk) -> Time {
-        let (last, stamped) = self.last_proposed;
+        let (last, stamped) = (self.budget.last_proposal(), self.stamped);
         let due =
             desk.state.game.next_due().filter(|&due| due > stamped).map_or(Time::NEVER, |due| desk.clock.time_of(due));
         let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + QUIET) };
-        self.propose_by.min(ticking).max(self.not_before)
+        self.propose_by.min(ticking).max(self.budget.opens_at(&desk.env.net))
     }
 
     fn propose(&mut self, desk: &mut Desk) -> Time {
@@ -415,13 +451,9 @@ impl Coordinator {
         let proposal = Proposal { tick: desk.clock.tick_at(now), commands: self.queue.drain(..count).collect() };
         let data = encode(&proposal);
 
-        // Events are a little smaller than their commands, which leaves room for their headers.
-        let copies = desk.group.roster().members.len() - 1 + self.audience.direct();
-        let uplink_kbit = u64::from(desk.env.net.links.own_vitals().uplink_kbit) * UPLINK_SHARE / 100;
-        let sending =
-            Duration::from_micros(((data.len() * copies) as u64 * 8_000).checked_div(uplink_kbit).unwrap_or(0));
-        self.not_before = now + (SPACING_EACH * self.audience.len() as u32).min(MAX_SPACING).max(sending);
-        self.last_proposed = (now, proposal.tick);
+        let members = desk.group.roster().members.len() - 1;
+        self.budget.charge_entry(&desk.env.net, data.len(), members, self.audience.direct(), self.audience.len());
+        self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
         let index = desk.group.propose(data);

@@ -7,7 +7,7 @@ use rules::Action;
 use wire::{ActionId, CellId, Contact, PlayerId, Time};
 
 use super::errands::Errand;
-use super::{Coordinator, Desk};
+use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
 use crate::cell::{Badge, Command, TransferNumber};
 use crate::message::Word;
@@ -17,6 +17,9 @@ const GIVE_UP: Duration = Duration::from_secs(4);
 const BACK_IN_PLAY: Duration = Duration::from_secs(5);
 /// An offer is repeated, and its route doubted, after longer than a handshake and a commit take.
 const OFFER_AGAIN: Duration = Duration::from_millis(500);
+
+/// A cell with fewer watchers than this is not what keeps its coordinator busy.
+const ALWAYS_ROOM: usize = 4;
 
 /// A crossing that has been offered. Nothing of it is in the log yet.
 pub(super) struct Crossing {
@@ -105,10 +108,18 @@ impl Coordinator {
     pub(super) fn on_word(&mut self, desk: &mut Desk, from: CellId, word: Word) {
         let now = desk.env.net.now;
         match word {
+            // Newcomers are let in no faster than they can be shown the cell. The source repeats its offer.
+            Word::Offer { player, .. } if !self.audience.is_enrolled(player.id) && self.is_swamped(desk) => {}
             Word::Offer { player, id, vitals } => {
                 // The view, the mural and both handshakes then overlap the commits that follow.
-                self.enrol(desk, player, vitals);
-                self.submit(now, Command::Reserve { player: player.id, from, id });
+                if !self.audience.is_enrolled(player.id) {
+                    self.enrol(desk, player, vitals);
+                }
+                self.submit_once(
+                    now,
+                    Repeatable::Reservation(player.id),
+                    Command::Reserve { player: player.id, from, id },
+                );
             }
             Word::Reserved { player, id, room } => {
                 if self.crossings.get(&player).is_some_and(|crossing| crossing.id == id && crossing.to == from) {
@@ -118,7 +129,9 @@ impl Coordinator {
             Word::Deliver(delivery) if desk.state.border.has_taken(from, delivery.number) => {
                 self.confirm_delivery(desk, from, delivery.number, true);
             }
-            Word::Deliver(delivery) => self.submit(now, Command::Arrive(from, delivery)),
+            Word::Deliver(delivery) => {
+                self.submit_once(now, Repeatable::Arrival(from, delivery.number), Command::Arrive(from, delivery))
+            }
             Word::Delivered(number) => {
                 if let Some((_, traveller)) = desk.state.border.outbound.get(&number).filter(|(to, _)| *to == from)
                     && self.errands.finish(Errand::Deliver(number))
@@ -145,6 +158,11 @@ impl Coordinator {
                 }
             }
         }
+    }
+
+    fn is_swamped(&self, desk: &Desk) -> bool {
+        let net = &desk.env.net;
+        self.audience.len() >= ALWAYS_ROOM && (self.audience.is_swamped(net) || self.budget.is_swamped(net))
     }
 
     pub(super) fn confirm_delivery(&mut self, desk: &mut Desk, source: CellId, number: TransferNumber, repeated: bool) {

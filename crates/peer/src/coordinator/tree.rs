@@ -4,16 +4,25 @@
 //! relays. A relay stays one after its player has moved on: in a crowd somebody leaves every few milliseconds, and the
 //! tree would never rest.
 
+use std::time::Duration;
+
 use link::Vitals;
-use wire::{Map, PeerId};
+use wire::{Map, PeerId, Time};
 
 /// The share of an uplink that one cell's events may take, in percent. The rest is for bursts and for other cells.
-const UPLINK_SHARE: u32 = 55;
-/// What the log costs a coordinator, counted in children.
-const MEMBERS_AS_CHILDREN: u32 = 11;
+const RELAY_SHARE: u32 = 55;
+const ROOT_SHARE: u32 = 70;
+/// And the share that newcomers' views and murals may take.
+const WELCOME_SHARE: u64 = 25;
+/// A parent with this much of those still to send is passed over.
+const BUSY: Duration = Duration::from_millis(200);
+/// A watcher may relay once it has had this long to get a view of its own.
+const SETTLED: Duration = Duration::from_millis(600);
+/// What the log, the players' acknowledgments and the transfers cost a coordinator, counted in children.
+const MEMBERS_AS_CHILDREN: u32 = 19;
 /// However cheap the events, each child costs a packet a batch and delays the next child.
 const MAX_ROOT_CHILDREN: u32 = 48;
-const MAX_RELAY_CHILDREN: u32 = 32;
+const MAX_RELAY_CHILDREN: u32 = 36;
 /// Taken for an uplink that has not been measured.
 const UNKNOWN_KBIT: u32 = 2_000;
 /// Leaves that one rebalancing brings back to the root, so that a thinning crowd unfolds gently.
@@ -27,6 +36,8 @@ pub(super) struct Tree {
     relays: Vec<PeerId>,
     root_children: u32,
     root_kbit: u32,
+    root_busy_until: Time,
+    now: Time,
     /// What one child costs its parent.
     stream_kbit: u32,
     /// Nodes whose parent or duty has changed since this was last emptied.
@@ -39,6 +50,11 @@ struct Node {
     children: u32,
     duty: Duty,
     watching: bool,
+    joined: Time,
+    /// When it will have a view to pass on.
+    settled: Time,
+    /// When it will have sent its newest children their views.
+    busy_until: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +72,8 @@ impl Tree {
             relays: Vec::new(),
             root_children: 0,
             root_kbit: 0,
+            root_busy_until: Time(0),
+            now: Time(0),
             stream_kbit: 1,
             changed: Vec::new(),
         }
@@ -69,21 +87,47 @@ impl Tree {
         self.root_children
     }
 
+    /// How soon a newcomer could be sent its view.
+    pub fn least_backlog(&self, now: Time) -> Duration {
+        self.parents().map(|parent| self.busy_until(parent) - now).min().unwrap_or_default()
+    }
+
     /// A node's parent, and whether it relays.
     pub fn place_of(&self, peer: PeerId) -> Option<(Parent, bool)> {
         self.nodes.get(&peer).map(|node| (node.parent, node.duty == Duty::Relay))
     }
 
-    pub fn join(&mut self, peer: PeerId, vitals: Vitals) {
+    /// Its parent will have to send it `welcome_bytes` of view and mural.
+    pub fn join(&mut self, now: Time, peer: PeerId, vitals: Vitals, welcome_bytes: usize) {
+        self.now = now;
         if let Some(node) = self.nodes.get_mut(&peer) {
             node.watching = true;
             // A relay's spare uplink no longer counts what it gives to us.
             node.vitals = if node.duty == Duty::Relay || vitals.uplink_kbit == 0 { node.vitals } else { vitals };
             return;
         }
-        self.nodes.insert(peer, Node { vitals, parent: None, children: 0, duty: Duty::Leaf, watching: true });
+        self.nodes.insert(
+            peer,
+            Node {
+                vitals,
+                parent: None,
+                children: 0,
+                duty: Duty::Leaf,
+                watching: true,
+                joined: now,
+                settled: if welcome_bytes == 0 { now } else { now + SETTLED },
+                busy_until: now,
+            },
+        );
         self.root_children += 1;
         self.place(peer, None);
+
+        let (kbit, busy_until) = match self.nodes[&peer].parent.and_then(|relay| self.nodes.get_mut(&relay)) {
+            Some(relay) => (relay.vitals.uplink_kbit, &mut relay.busy_until),
+            None => (self.root_kbit, &mut self.root_busy_until),
+        };
+        let micros = welcome_bytes as u64 * 8_000 * 100 / WELCOME_SHARE / u64::from(or_unknown(kbit));
+        *busy_until = now.max(*busy_until) + Duration::from_micros(micros);
     }
 
     /// Its player has gone. A relay carries on.
@@ -121,8 +165,8 @@ impl Tree {
     }
 
     /// Adapts to a new rate of events.
-    pub fn rebalance(&mut self, root_kbit: u32, stream_kbit: u32) {
-        (self.root_kbit, self.stream_kbit) = (root_kbit, stream_kbit.max(1));
+    pub fn rebalance(&mut self, now: Time, root_kbit: u32, stream_kbit: u32) {
+        (self.now, self.root_kbit, self.stream_kbit) = (now, root_kbit, stream_kbit.max(1));
         for parent in self.parents().collect::<Vec<_>>() {
             // A little over is borne, so that a wavering rate moves nobody.
             if self.load(parent) > self.slots(parent) + self.slots(parent) / 8 {
@@ -132,7 +176,9 @@ impl Tree {
                 children.into_iter().for_each(|child| self.place(child, Some(parent)));
             }
         }
-        for _ in 0..LIFTS {
+        // While newcomers keep it busy, the tree is not too big.
+        let calm = self.parents().all(|parent| self.busy_until(parent) <= now);
+        for _ in 0..if calm { LIFTS } else { 0 } {
             let Some(&relay) = self.relays.iter().min_by_key(|relay| self.nodes[relay].children) else { return };
             let roomy = self.root_children + self.root_children / 4 < self.slots(None);
             let spare: u32 = self.parents().map(|parent| self.slots(parent).saturating_sub(self.load(parent))).sum();
@@ -166,24 +212,24 @@ impl Tree {
             Some(*parent) != avoid
                 && self.load(*parent) < self.slots(*parent) + u32::from(self.nodes[&peer].parent == *parent)
         };
+        let newcomer = self.nodes[&peer].joined == self.now;
+        let backlog = |parent| if newcomer { self.busy_until(parent) - self.now } else { Duration::ZERO };
         let fullness = |parent: Parent| self.load(parent) * 100 / self.slots(parent).max(1);
-        let best = self.parents().filter(free).min_by_key(|&parent| (self.depth(parent), fullness(parent)));
-        let parent = best.or_else(|| self.promote(peer).map(Some)).or_else(|| {
-            self.parents()
-                .filter(|&parent| Some(parent) != avoid)
-                .min_by_key(|&parent| self.load(parent) * 100 / self.slots(parent).max(1))
-        });
+        let ready = self.parents().filter(free).filter(|&parent| backlog(parent) < BUSY);
+        let best = ready.min_by_key(|&parent| (self.depth(parent), backlog(parent), fullness(parent)));
+        let others = self.parents().filter(|&parent| Some(parent) != avoid);
+        let least_bad = others.min_by_key(|parent| (fullness(*parent).max(99), backlog(*parent)));
+        let parent = best.or_else(|| self.promote(peer).map(Some)).or(least_bad);
         self.hang(peer, parent.flatten());
     }
 
     /// Makes a relay of the best leaf but `except`.
     fn promote(&mut self, except: PeerId) -> Option<PeerId> {
-        // A millisecond of distance counts as much as half a child.
-        let merit = |node: &Node| {
-            2 * u32::from(node.vitals.remoteness_ms) + 4 * MAX_RELAY_CHILDREN - 4 * self.relay_slots(node)
-        };
+        // A relay is chosen for good, so for the strength that a bigger crowd would need: a megabit is worth 2 ms.
+        let merit =
+            |node: &Node| i64::from(node.vitals.remoteness_ms) - i64::from(node.vitals.spare_kbit.min(20_000)) / 500;
         let fit = |&(&peer, node): &(&PeerId, &Node)| {
-            peer != except && node.duty == Duty::Leaf && self.relay_slots(node) >= 3
+            peer != except && node.duty == Duty::Leaf && self.now >= node.settled && self.relay_slots(node) >= 3
         };
         let (&relay, _) = self.nodes.iter().filter(fit).min_by_key(|&(peer, node)| (merit(node), *peer))?;
         self.nodes.entry(relay).and_modify(|node| node.duty = Duty::Relay);
@@ -250,17 +296,28 @@ impl Tree {
     fn slots(&self, parent: Parent) -> u32 {
         match parent {
             Some(relay) => self.nodes.get(&relay).map_or(0, |node| self.relay_slots(node).max(2)),
-            None => self.streams_in(self.root_kbit).saturating_sub(MEMBERS_AS_CHILDREN).clamp(4, MAX_ROOT_CHILDREN),
+            None => {
+                let streams = self.streams_in(self.root_kbit, ROOT_SHARE);
+                streams.saturating_sub(MEMBERS_AS_CHILDREN).clamp(4, MAX_ROOT_CHILDREN)
+            }
         }
     }
 
     fn relay_slots(&self, node: &Node) -> u32 {
-        self.streams_in(node.vitals.spare_kbit.min(node.vitals.uplink_kbit)).min(MAX_RELAY_CHILDREN)
+        self.streams_in(node.vitals.spare_kbit.min(node.vitals.uplink_kbit), RELAY_SHARE).min(MAX_RELAY_CHILDREN)
     }
 
-    fn streams_in(&self, kbit: u32) -> u32 {
-        (if kbit == 0 { UNKNOWN_KBIT } else { kbit }) / 100 * UPLINK_SHARE / self.stream_kbit
+    fn streams_in(&self, kbit: u32, percent: u32) -> u32 {
+        or_unknown(kbit) / 100 * percent / self.stream_kbit
     }
+
+    fn busy_until(&self, parent: Parent) -> Time {
+        parent.map_or(self.root_busy_until, |relay| self.nodes[&relay].busy_until)
+    }
+}
+
+fn or_unknown(kbit: u32) -> u32 {
+    if kbit == 0 { UNKNOWN_KBIT } else { kbit }
 }
 
 #[cfg(test)]
@@ -276,11 +333,14 @@ mod tests {
     fn crowd(size: u32) -> Tree {
         let (mut tree, mut rng) = (Tree::new(), Rng::with_seed(1));
         for n in 0..size {
-            tree.rebalance(17_000, 20 + n / 5);
+            let now = Time(u64::from(n) * 130_000);
+            tree.rebalance(now, 17_000, 20 + n / 5);
             let uplink_kbit = [3_000, 10_000, 10_000, 17_000][rng.usize(..4)];
             tree.join(
+                now,
                 peer(n),
                 Vitals { remoteness_ms: rng.u16(45..100), uplink_kbit, spare_kbit: uplink_kbit, ..Vitals::default() },
+                20_000,
             );
         }
         tree
@@ -320,7 +380,7 @@ mod tests {
         assert_eq!(tree.relays, relays);
 
         (10..900).for_each(|n| tree.leave(peer(n)));
-        (0..20).for_each(|_| tree.rebalance(17_000, 20));
+        (0..20).for_each(|_| tree.rebalance(Time(u64::MAX / 2), 17_000, 20));
         assert!(tree.relays.is_empty());
         assert_eq!(deepest_within_budget(&tree), 1);
     }

@@ -25,6 +25,8 @@ const TAP_AGAIN: Duration = Duration::from_millis(700);
 /// sooner than its children do on it.
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(300), Duration::from_millis(1200));
 const LEAF_PATIENCE: Duration = Duration::from_millis(200);
+/// A snapshot or a mural is not sent to one child again within this long. If it is slow, another would be slower.
+const SERVE_AGAIN: Duration = Duration::from_secs(3);
 const MAX_CHILDREN: usize = 128;
 /// Batches that may overtake a paced snapshot.
 const MAX_EARLY: usize = 256;
@@ -71,6 +73,8 @@ struct Child {
     mural: Option<Hash>,
     /// It waits for a snapshot that we cannot give yet.
     waiting: bool,
+    /// Until when a snapshot or a mural may still be on its way to it.
+    served_until: Time,
 }
 
 impl Feeds {
@@ -345,14 +349,23 @@ impl Feed {
     }
 
     fn on_tap(&mut self, net: &mut Net, from: Contact, have: Option<Version>, mural: Option<Hash>, relay: bool) {
-        self.children.retain(|child| child.contact.id != from.id);
+        if self
+            .children
+            .iter()
+            .any(|child| child.contact.id == from.id && net.now < child.served_until && have.is_none())
+        {
+            return;
+        }
+        let earlier = self.children.extract_if(.., |child| child.contact.id == from.id).next();
         if self.children.len() >= MAX_CHILDREN {
             return;
         }
+        let served_until = earlier.as_ref().map_or(net.now, |earlier| earlier.served_until);
+        let mural = earlier.filter(|_| net.now < served_until).map_or(mural, |earlier| earlier.mural);
         let root = self.parent.is_none();
         let missed = self.mirror.as_ref().zip(have).and_then(|(mirror, have)| mirror.since(have));
         let missed = missed.filter(|missed| root || missed.clone().all(|recent| recent.sealed.signature.is_some()));
-        let child = Child { contact: from, until: net.now + LEASE, mural, waiting: missed.is_none() };
+        let child = Child { contact: from, until: net.now + LEASE, mural, waiting: missed.is_none(), served_until };
         for recent in missed.into_iter().flatten() {
             net.send(&from, Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone())));
         }
@@ -366,7 +379,7 @@ impl Feed {
             return;
         };
         for child in self.children.iter_mut().filter(|child| child.waiting) {
-            child.waiting = false;
+            (child.waiting, child.served_until) = (false, net.now + SERVE_AGAIN);
             net.send(&child.contact, Message::Feed(self.cell, mirror.snapshot()));
         }
     }

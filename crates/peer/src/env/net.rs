@@ -12,6 +12,9 @@ use crate::{Effect, Note, Rare};
 
 /// A message longer than this would hold up others on a slow uplink, so it is paced.
 const LONGEST_PROMPT: usize = 6 << 10;
+/// Any entry fits in this, and so does the image of a cell whose crowd is only forming. That image must not wait behind
+/// the crowd's views, for it is on its way to a better coordinator.
+const LONGEST_FOR_GROUP: usize = 48 << 10;
 
 /// News from one part of the peer for the others.
 #[derive(Debug)]
@@ -67,8 +70,8 @@ impl Net {
             return self.signals.push_back(Signal::Own(Box::new(message), body));
         }
         let head = encode(&message);
-        let entries = matches!(&message, Message::Group(_, message) if message.image().is_none());
-        let class = if head.len() + body.len() > LONGEST_PROMPT && !entries { class.max(Class::View) } else { class };
+        let longest = if matches!(message, Message::Group(..)) { LONGEST_FOR_GROUP } else { LONGEST_PROMPT };
+        let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
         self.links.send(self.now, to, class, head, body);
     }
 
@@ -168,7 +171,9 @@ fn class_of(message: &Message) -> Class {
         Message::Feed(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) => Class::Repair,
         Message::Overlay(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
-        Message::Seat(..) | Message::Offer(..) | Message::Chunk(..) => Class::Event,
+        // Recruiting is how a coordinator that is overloaded gets relief.
+        Message::Seat(..) | Message::Offer(..) => Class::Commit,
+        Message::Chunk(..) => Class::Event,
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use group::Standing;
 use overlay::LookupId;
-use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
+use wire::{CellId, Contact, Epoch, Index, Map, PeerId, Time};
 
 use super::{Net, Quest, Signal};
 use crate::cell::tree;
@@ -24,6 +24,8 @@ const INTEREST: Duration = Duration::from_secs(5);
 const LOOK_AGAIN: Duration = Duration::from_secs(3);
 /// A neighbour that could not be found is probably unborn. Idle curiosity waits this long to look again.
 const UNBORN: Duration = Duration::from_secs(120);
+/// A coordinator that has answered a doubt is not doubted again for this long.
+const TRUST: Duration = Duration::from_millis(1500);
 const MAX_ROUTES: usize = 256;
 
 #[derive(Default)]
@@ -37,6 +39,7 @@ pub(crate) struct Routes {
 struct Route {
     hint: Hint,
     used: Time,
+    trusted_until: Time,
     /// When a lookup last ended without a trace of the cell.
     missed: Option<Time>,
     search: Option<Search>,
@@ -80,8 +83,15 @@ impl Routes {
     }
 
     pub fn doubt(&mut self, net: &mut Net, cell: CellId) {
-        self.coordinator(cell).inspect(|&coordinator| net.check(coordinator));
-        self.search(net, cell, true);
+        // A coordinator that is only slow must not be made slower by everybody's asking after it.
+        let trusted = self.routes.get(&cell).is_some_and(|route| net.now < route.trusted_until);
+        match self.coordinator(cell) {
+            Some(coordinator) if trusted && net.standing(coordinator.id) == Standing::Up => {}
+            coordinator => {
+                coordinator.inspect(|&coordinator| net.check(coordinator));
+                self.search(net, cell, true);
+            }
+        }
     }
 
     /// Makes sure of the route to a cell that may be needed soon, which also keeps a connection to it open.
@@ -99,9 +109,12 @@ impl Routes {
         let before = (known.epoch, known.coordinator.map(|coordinator| coordinator.id));
         let firsthand = hint.coordinator.is_some_and(|coordinator| coordinator.id == teller);
 
-        if hint.roster >= known.roster && !hint.voters.is_empty() {
-            (known.roster, known.voters, known.stranded) = (hint.roster, hint.voters, hint.stranded);
-            known.voters.truncate(group::Roster::MAX);
+        if hint.roster >= known.roster && (hint.roster > Index(0) || !hint.voters.is_empty()) {
+            if !hint.voters.is_empty() {
+                (known.roster, known.voters) = (hint.roster, hint.voters);
+                known.voters.truncate(group::Roster::MAX);
+            }
+            known.stranded = hint.stranded;
             route.missed = None;
             route.search.iter_mut().for_each(|search| search.answered = search.round + 1);
         }
@@ -116,11 +129,17 @@ impl Routes {
         }
 
         let confirmed = firsthand && known.epoch == hint.epoch;
+        if confirmed && route.search.as_ref().is_some_and(|search| search.needed) {
+            route.trusted_until = net.now + TRUST;
+        }
         match known.coordinator {
             Some(coordinator) if before != (known.epoch, Some(coordinator.id)) => {
                 net.signals.push_back(Signal::Routed(cell));
                 if !confirmed && route.search.is_some() {
-                    net.send(&coordinator, Message::Route(cell, RouteTalk::Where { doubt: false }));
+                    net.send(
+                        &coordinator,
+                        Message::Route(cell, RouteTalk::Where { doubt: false, roster: known.roster }),
+                    );
                 }
             }
             None if before.1.is_some() => self.search(net, cell, false),
@@ -220,11 +239,16 @@ impl Routes {
             let doubt = search.needed || search.round > 0;
             let members = if doubt || hint.coordinator.is_none() { ASKED_A_ROUND.min(hint.voters.len()) } else { 0 };
             let others = hint.voters.iter().cycle().skip(search.round as usize * members).take(members);
+            let roster = if hint.voters.len() < ASKED_A_ROUND || doubt && search.round % 4 == 3 {
+                Index(0)
+            } else {
+                hint.roster
+            };
             let own = (search.round == 0).then_some(net.me);
             for asked in
                 hint.coordinator.iter().chain(others.filter(|&&voter| Some(voter) != hint.coordinator)).chain(&own)
             {
-                net.send(asked, Message::Route(cell, RouteTalk::Where { doubt }));
+                net.send(asked, Message::Route(cell, RouteTalk::Where { doubt, roster }));
             }
 
             let lost = hint.voters.is_empty() && (hint.coordinator.is_none() || search.round > 0);

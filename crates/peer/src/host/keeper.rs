@@ -31,13 +31,18 @@ const RECRUIT_PATIENCE: Duration = Duration::from_secs(180);
 const MEMBERS_NEAR_KEY: usize = 4;
 /// The routing table shows drift only to a coordinator near the key, so a lookup checks every so many rounds too.
 const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
-/// A better placed voter takes over if it would save this many milliseconds. More than its figures waver by.
-const WORTH_A_HANDOVER: u32 = 6;
-/// A crowd this big gets a coordinator from its own ranks, if that would save this many milliseconds.
-const CROWD: usize = 48;
-const WORTH_A_SEAT: u32 = 14;
+/// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
+/// and one more for every so many players who would have to find it.
+const WORTH_A_HANDOVER: (u32, u32) = (6, 50);
+/// A crowd this big gets a coordinator from its own ranks, if that would save this much more than a handover must.
+const CROWD: usize = 24;
+const WORTH_A_SEAT: u32 = 4;
+/// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
+const REGAUGING: Duration = Duration::from_secs(4);
+/// How often a crowd's coordinator looks for a better one.
+const CROWD_ROUND: Duration = Duration::from_secs(1);
 /// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
-const SETTLE_IN: Duration = Duration::from_secs(5);
+const SETTLE_IN: Duration = Duration::from_secs(3);
 
 pub(super) struct Keeper {
     cell: CellId,
@@ -53,6 +58,7 @@ pub(super) struct Keeper {
     /// It is time to see whether somebody else should coordinate.
     compare: bool,
     handover_at: Time,
+    crowd_round: Time,
 }
 
 enum Search {
@@ -84,6 +90,7 @@ impl Keeper {
             rounds: 0,
             compare: false,
             handover_at: now + SETTLE_IN,
+            crowd_round: Time(0),
         }
     }
 
@@ -106,7 +113,7 @@ impl Keeper {
     }
 
     /// The slow round: is the group still near its key, and its coordinator the best there is?
-    pub fn look_in(&mut self, env: &mut Env, group: &Group, coordinator: Option<&Coordinator>) {
+    pub fn look_in(&mut self, env: &mut Env, group: &Group) {
         let net = &mut env.net;
         (self.compare, self.rounds) = (true, self.rounds + 1);
         if !self.recruits.is_empty()
@@ -120,15 +127,29 @@ impl Keeper {
         if due || self.has_drifted(net, group, &closest) {
             self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
         }
+    }
 
-        let Some(coordinator) = coordinator.filter(|coordinator| coordinator.crowd() >= CROWD) else { return };
-        let peers = Peers { net, crowd: coordinator.crowd() };
-        let best_member = group.roster().voters().map(|voter| peers.cost(voter.contact.id)).min().unwrap_or(0);
+    /// Recruits the best of a crowd, if it would make a better coordinator than any voter.
+    fn mind_crowd(&mut self, env: &mut Env, group: &Group, coordinator: &Coordinator) {
+        let net = &mut env.net;
+        if coordinator.forecast() < CROWD || net.now < self.crowd_round {
+            return;
+        }
+        if net.now - self.crowd_round > REGAUGING {
+            self.handover_at = net.now + REGAUGING;
+        }
+        (self.compare, self.crowd_round) = (true, net.now + CROWD_ROUND);
+        if !self.recruits.is_empty() || group.roster().members.len() > GROUP_SIZE || !group.can_change() {
+            return;
+        }
+        let peers = Peers { net, crowd: coordinator.forecast() };
+        let rivals = group.roster().voters().filter(|voter| voter.id == group.me() || net.now >= self.handover_at);
+        let to_beat = rivals.map(|voter| peers.cost(voter.contact.id)).min().unwrap_or(0);
         let outsiders = coordinator.candidates().filter(|(contact, _)| group.roster().on_peer(contact.id).is_none());
-        let best = outsiders
-            .map(|(contact, vitals)| (peers.cost_of(vitals), contact))
-            .min_by_key(|(cost, contact)| (*cost, contact.id));
-        if let Some((_, contact)) = best.filter(|(cost, _)| cost + WORTH_A_SEAT < best_member) {
+        let costed = outsiders.map(|(contact, vitals)| (peers.cost_of(vitals), contact));
+        let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
+        if let Some((_, contact)) = best.filter(|(cost, _)| cost + margin(coordinator.crowd()) + WORTH_A_SEAT < to_beat)
+        {
             self.recruit(net, contact);
         }
     }
@@ -204,7 +225,9 @@ impl Keeper {
     }
 
     /// Takes the next step, and returns when there may be another without anything else happening.
-    pub fn tend(&mut self, env: &mut Env, group: &mut Group, tick: Tick, crowd: usize) -> Time {
+    pub fn tend(&mut self, env: &mut Env, group: &mut Group, tick: Tick, coordinator: Option<&Coordinator>) -> Time {
+        coordinator.inspect(|coordinator| self.mind_crowd(env, group, coordinator));
+        let (watchers, crowd) = coordinator.map_or((0, 0), |it| (it.crowd(), it.forecast()));
         let net = &mut env.net;
         if net.condition() != Condition::Well {
             self.hand_over(net, group, crowd, |_| true);
@@ -214,16 +237,24 @@ impl Keeper {
             match self.next_change(net, group, crowd) {
                 Some(Change::Remove(member)) if member == group.me() => self.hand_over(net, group, crowd, |_| true),
                 Some(change) => _ = group.change(change),
-                None if self.compare && net.now >= self.handover_at => {
+                None if self.compare && net.now >= self.handover_at && self.is_at_rest(group) => {
                     let own = Peers { net, crowd }.cost(net.me.id);
-                    (self.compare, self.handover_at) = (false, net.now + SETTLE_IN);
-                    self.hand_over(net, group, crowd, |cost| cost + WORTH_A_HANDOVER < own);
+                    self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < own);
+                    self.compare = false;
+                    if !group.is_open() {
+                        self.handover_at = net.now + SETTLE_IN;
+                    }
                 }
                 None => {}
             }
         }
         let search = self.search(net, group);
         search.min(self.tend_recruits(net, group, tick))
+    }
+
+    /// A successor would have to begin any recruiting afresh.
+    fn is_at_rest(&self, group: &Group) -> bool {
+        self.recruits.is_empty() && group.roster().members.iter().all(|member| member.voter)
     }
 
     fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
@@ -254,7 +285,9 @@ impl Keeper {
         }
         if let Some(learner) = roster.members.iter().find(|member| !member.voter && group.keeps_up(net.now, member.id))
         {
-            self.compare = crowd >= CROWD;
+            if crowd >= CROWD {
+                (self.compare, self.handover_at) = (true, net.now);
+            }
             return Some(Change::Promote(learner.id));
         }
         if let Some(at) = self.recruits.iter().position(|recruit| recruit.seat.is_some()) {
@@ -368,4 +401,9 @@ fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     }
     let down = net.standing(peer) == Standing::Down && (net.now - net.booted >= STARTING_UP || net.links.heard(peer));
     (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
+}
+
+/// What a handover must save, with so many players watching.
+fn margin(watchers: usize) -> u32 {
+    WORTH_A_HANDOVER.0 + watchers as u32 / WORTH_A_HANDOVER.1
 }

@@ -14,7 +14,7 @@ use group::records::Stored;
 use group::{Group, Image, Roster};
 use link::Condition;
 use overlay::LookupId;
-use wire::{Bug, Bytes, CellId, Contact, Hash, MemberId, PeerId, Time, decode, encode};
+use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode, encode};
 
 use self::replica::{Fate, Replica};
 use self::seats::{Seat, Seats, prepared_key};
@@ -192,13 +192,16 @@ impl Host {
             })
             .is_none()
         {
-            self.on_where(env, from, cell, false);
+            self.on_where(env, from, cell, false, Index(0));
         }
     }
 
-    pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool) {
+    pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
         let mut hint = self.hint(&env.net, cell);
         if let Some(hint) = &mut hint {
+            if hint.roster == known {
+                hint.voters.clear();
+            }
             hint.coordinator
                 .take_if(|coordinator| coordinator.id == env.net.me.id && env.net.condition() == Condition::Sick);
             hint.coordinator.filter(|_| doubt).inspect(|&coordinator| env.net.check(coordinator));

@@ -26,6 +26,8 @@ const ENTRY_OVERHEAD: usize = 64;
 const ENTRIES_KEPT: u64 = 128;
 /// Changes of roster pile up in a sleeping cell's log. So many wake it for a checkpoint.
 const MAX_ASLEEP_ENTRIES: u64 = 32;
+/// A member measures its uplink again when the crowd reaches this, and each time that it has grown fourfold.
+const FIRST_GAUGE: usize = 6;
 /// How often an idle member checks that its group still has it.
 const HAIL_EVERY: Duration = Duration::from_secs(180);
 /// How long an image waits for its chunks. Its sender will send another.
@@ -55,6 +57,8 @@ struct Awake {
     index: Index,
     active: Time,
     log_bytes: usize,
+    /// The crowd at which to measure our uplink again, since a coordinator may be about to be chosen by it.
+    gauge_at: usize,
     /// Pinned, and not in the checkpoint yet.
     sealed: Vec<ChunkRef>,
     coordinator: Option<Coordinator>,
@@ -210,8 +214,7 @@ impl Replica {
             self.rouse(env, self.group.applied());
         }
         if let Some(keeper) = &mut self.keeper {
-            let coordinator = self.awake.as_ref().and_then(|awake| awake.coordinator.as_ref());
-            keeper.look_in(env, &self.group, coordinator);
+            keeper.look_in(env, &self.group);
         }
     }
 
@@ -270,8 +273,15 @@ impl Replica {
             let state = State::replay(&env.net.world, env.planted, checkpoint, entries, &mut applied)?;
             self.clock.observe(state.game.tick(), self.loaded);
             let log_bytes = self.group.history().map(log_bytes).sum();
-            let mut awake =
-                Awake { state, index, active: env.net.now, log_bytes, sealed: Vec::new(), coordinator: None };
+            let mut awake = Awake {
+                state,
+                index,
+                active: env.net.now,
+                log_bytes,
+                gauge_at: FIRST_GAUGE,
+                sealed: Vec::new(),
+                coordinator: None,
+            };
             awake.store_sealed(env, &mut applied);
             self.awake = Some(Box::new(awake));
         }
@@ -315,9 +325,9 @@ impl Replica {
         if self.is_coordinating_awake() && env.net.condition() != Condition::Sick {
             wake = self.coordinate(env, |coordinator, desk| coordinator.tend(desk)).unwrap_or(wake);
         }
-        let crowd = self.crowd();
         if let Some(keeper) = &mut self.keeper {
-            wake = wake.min(keeper.tend(env, &mut self.group, self.clock.tick_at(env.net.now), crowd));
+            let coordinator = self.awake.as_ref().and_then(|awake| awake.coordinator.as_ref());
+            wake = wake.min(keeper.tend(env, &mut self.group, self.clock.tick_at(env.net.now), coordinator));
         }
         wake.min(self.rest(env))
     }
@@ -403,6 +413,10 @@ impl Replica {
             (awake.index, awake.log_bytes) = (*index, awake.log_bytes + log_bytes(entry));
         }
         awake.store_sealed(env, &mut applied);
+        if awake.state.game.present_count() >= awake.gauge_at {
+            awake.gauge_at = 4 * awake.state.game.present_count();
+            env.net.links.gauge_soon();
+        }
         if stirring {
             awake.active = env.net.now;
             self.clock.observe(awake.state.game.tick(), env.net.now);

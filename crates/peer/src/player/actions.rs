@@ -112,8 +112,14 @@ impl Actions {
 
         let (mut wake, mut spoke) = (self.open.values().map(|open| open.deadline).min().unwrap_or(Time::NEVER), false);
         let Ok((cell, login)) = way else { return (wake, spoke) };
+        let mut crossings = 0;
         for (&id, open) in &mut self.open {
+            // The avatar is in play until it departs, but a second crossing starts from where the first ends.
             let crossing = open.action.is_crossing();
+            crossings += usize::from(crossing);
+            if crossing && crossings > 1 {
+                continue;
+            }
             if open.sent.is_none_or(|sent| now >= sent + SEND_AGAIN) {
                 let waited_ms = (DEADLINE - (open.deadline - now)).as_millis() as u16;
                 let act =
@@ -128,10 +134,6 @@ impl Actions {
                 env.routes.coordinator(cell).inspect(|&coordinator| env.net.check(coordinator));
             }
             wake = wake.min(sent + if open.doubted { SEND_AGAIN } else { OVERDUE });
-            // What follows a crossing is meant for the other side.
-            if crossing {
-                break;
-            }
         }
         (wake, spoke)
     }

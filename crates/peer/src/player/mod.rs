@@ -63,7 +63,8 @@ enum Place {
         glimpse: Option<Box<Scene>>,
     },
     In(Visit),
-    Fenced,
+    /// For good: another login has taken over, or the peer is leaving.
+    Out(Refusal),
 }
 
 struct Knock {
@@ -199,7 +200,7 @@ impl Player {
                 }
             }
             Answer::Fenced(login) if login.fences(self.login) && self.logged_in => {
-                (self.place, self.knock) = (Place::Fenced, None);
+                (self.place, self.knock) = (Place::Out(Refusal::PlayingElsewhere), None);
                 self.viewers.interrupt(now, true);
             }
             Answer::Fenced(login) if login.fences(self.login) => {
@@ -218,7 +219,7 @@ impl Player {
     }
 
     fn follow_lead(&mut self, env: &mut Env, lead: Whereabouts, knock_at: Time) {
-        if matches!(self.place, Place::Fenced) {
+        if matches!(self.place, Place::Out(_)) {
             return;
         }
         self.viewers.interrupt(env.net.now, self.lead.is_some_and(|known| known.cell != lead.cell));
@@ -232,7 +233,7 @@ impl Player {
         for cell in env.feeds.cells() {
             env.petition(cell, Petition::Goodbye);
         }
-        (self.place, self.knock) = (Place::Fenced, None);
+        (self.place, self.knock) = (Place::Out(Refusal::NotInPlay), None);
     }
 
     pub fn tend(&mut self, env: &mut Env) {
@@ -265,7 +266,7 @@ impl Player {
         wake = wake.min(self.tend_knock(env));
 
         let way = match (&self.place, self.cell()) {
-            (Place::Fenced, _) => Err(Refusal::PlayingElsewhere),
+            (Place::Out(why), _) => Err(*why),
             (Place::In(Visit { stale: Some(_), .. }), _) | (Place::Seeking { glimpse: Some(_), .. }, _) => {
                 Err(Refusal::NoMajority)
             }
@@ -345,7 +346,7 @@ impl Player {
                     self.follow_events(env);
                 }
             }
-            Place::Fenced => {}
+            Place::Out(_) => {}
         }
         self.welcome = None;
         Time::NEVER
@@ -400,7 +401,7 @@ impl Player {
     fn show(&mut self, env: &mut Env, lapse: Staleness) -> Time {
         let Env { net, feeds, routes, .. } = env;
         let wait = match (&self.place, self.lead) {
-            (Place::Fenced, _) => Wait::PlayingElsewhere,
+            (Place::Out(Refusal::PlayingElsewhere), _) => Wait::PlayingElsewhere,
             (Place::Seeking { landed: false, .. }, Some(lead)) if self.logged_in => Wait::InTransit { to: lead.cell },
             _ => Wait::Joining,
         };
