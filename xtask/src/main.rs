@@ -1,8 +1,9 @@
 //! The two commands that do all set-up on a fresh machine.
 
-mod bots;
-mod local_world;
+mod launcher;
 mod play;
+mod typescript;
+mod web;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -17,12 +18,21 @@ enum Task {
     Play(play::Options),
     /// Check formatting, run clippy, and run every test
     Test,
+    /// Only check and test web/, in Node and in a browser
+    TestWeb,
+    /// Build target/release/driftmoor, with the game's page in it
+    Build,
+    /// Generate the TypeScript types, catalog and limits from the Rust ones
+    Types,
 }
 
 fn main() -> ExitCode {
     let done = match Task::parse() {
         Task::Play(options) => play::play(options),
         Task::Test => test(),
+        Task::TestWeb => web::test(),
+        Task::Build => web::build().and_then(|()| build_peer()).map(|program| println!("{}", program.display())),
+        Task::Types => typescript::write(),
     };
     done.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
@@ -35,7 +45,13 @@ fn test() -> Result<()> {
     }
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets --locked -- -D warnings"))?;
-    run(&mut cargo("test --workspace --locked --no-fail-fast"))
+    run(&mut cargo("test --workspace --locked --no-fail-fast"))?;
+    web::test()
+}
+
+fn build_peer() -> Result<PathBuf> {
+    run(&mut cargo("build --release --package driftmoor"))?;
+    Ok(target_dir().join("release/driftmoor"))
 }
 
 fn root() -> &'static Path {
@@ -49,6 +65,10 @@ fn target_dir() -> PathBuf {
 fn cargo(arguments: &str) -> Command {
     let mut command = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
     command.args(arguments.split(' ')).current_dir(root());
+    without_package_variables(command)
+}
+
+fn without_package_variables(mut command: Command) -> Command {
     // `cargo run` describes this package in variables that some build scripts watch, which would rebuild them.
     for (name, _) in std::env::vars_os() {
         if name.to_str().is_some_and(|name| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_")) {

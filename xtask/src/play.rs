@@ -1,23 +1,19 @@
 //! `cargo xtask play`: peer 0 is the visitor's, and a bot plays at each of the others.
 
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result};
-use client::Address;
+use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::timeout;
 
-use crate::local_world::LocalWorld;
-use crate::{bots, cargo, root, run, target_dir};
-
-/// It takes a second or two, so after this something is wrong.
-const IN_PLAY_WITHIN: Duration = Duration::from_secs(60);
+use crate::launcher::{Company, Launcher, MAX_PEERS};
+use crate::{build_peer, root, web};
 
 #[derive(clap::Args)]
 pub struct Options {
     /// Peer processes, yours included. A world keeps the peers that it has had, since they hold its cells
-    #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=MAX_PEERS as i64))]
     peers: u16,
     /// Where the world is kept. Remove it to begin again [default: out/play]
     #[arg(long, value_name = "D")]
@@ -25,50 +21,43 @@ pub struct Options {
     /// Your name, in a new world
     #[arg(long, default_value = "Wanderer")]
     name: String,
+    /// Who plays at the other peers
+    #[arg(long, value_name = "WHO", default_value = "bots")]
+    company: Company,
+    /// Run this `driftmoor` binary, and build nothing
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
 }
 
 pub fn play(options: Options) -> Result<()> {
-    run(&mut cargo("build --release --package driftmoor"))?;
-    let program = target_dir().join("release/driftmoor");
+    let program = options.program.clone().map_or_else(build, Ok)?;
     let dir = options.dir.clone().unwrap_or_else(|| root().join("out/play"));
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let mut world = LocalWorld::new(program.clone(), dir.clone());
+        let mut launcher = Launcher::new(program.clone(), &dir, options.company)?;
         let ended = tokio::select! {
-            failed = host(&mut world, &options, &program) => failed,
+            failed = host(&mut launcher, &options, &program) => failed,
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
         };
-        world.stop().await;
+        launcher.stop().await;
         println!("\nAll peers have stopped. The world is kept in {}.", shown(&dir));
         ended
     })
 }
 
-/// Ends only if something fails.
-async fn host(world: &mut LocalWorld, options: &Options, program: &Path) -> Result<()> {
-    let old = world.size();
-    let peers = old.max(options.peers.into());
-    if old == 0 {
-        println!("Founding a world of {peers} peers...");
-        world.start(0, &["new", "--name", &options.name])?;
-    } else {
-        println!("Waking the world, with {peers} peers...");
-        (0..old).try_for_each(|peer| world.start(peer, &["run"]))?;
+/// Without the page there is still a world to play in a terminal.
+fn build() -> Result<PathBuf> {
+    if let Err(error) = web::build() {
+        eprintln!("warning: the game's page was not built: {error:#}");
     }
-    let visitor = world.client(0).await?;
-    let in_play = timeout(IN_PLAY_WITHIN, visitor.scene()).await;
-    in_play.context("the world did not come up. The peers' logs are beside their folders")?;
-    let invite = visitor.invite().await?;
-    for peer in 1..peers {
-        if peer >= old {
-            world.start(peer, &["join", &invite, "--name", &bots::name(peer)])?;
-        }
-        tokio::spawn(bots::play(world.client(peer).await?, visitor.clone()));
-    }
+    build_peer()
+}
 
-    let page = Address::in_folder(&world.folder(0))?.page();
-    let (program, folder) = (shown(program), shown(&world.folder(0)));
+/// Ends only if something fails.
+async fn host(launcher: &mut Launcher, options: &Options, program: &Path) -> Result<()> {
+    let page = launcher.start(options.peers.into(), &options.name).await?;
+    let (program, folder) = (shown(program), shown(&launcher.visitors_folder()));
     println!(
         "
 The world is up. Play in a browser:
@@ -85,7 +74,16 @@ or in another terminal:
 
 Ctrl-C stops all peers. The world will be here next time."
     );
-    std::future::pending().await
+    if std::io::stdout().is_terminal() {
+        open_in_browser(&page);
+    }
+    launcher.run().await
+}
+
+/// If this fails, the address has been printed.
+fn open_in_browser(page: &str) {
+    let opener = if cfg!(target_os = "macos") { "open" } else { "xdg-open" };
+    let _ = Command::new(opener).arg(page).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
 }
 
 /// A path as it would be typed in the current directory.

@@ -3,6 +3,7 @@
 mod clients;
 mod guard;
 mod health;
+mod page;
 mod socket;
 
 use std::sync::Arc;
@@ -22,16 +23,11 @@ pub async fn serve(listener: TcpListener, token: String, mail: mpsc::Sender<Mail
         .route("/api", get(socket::upgrade).layer(middleware::from_fn_with_state(token.into(), guard::token)))
         .route("/healthz", get(health::healthz))
         .route("/metrics", get(health::metrics))
-        .fallback(page)
+        .fallback(page::file)
         .layer(middleware::from_fn(guard::same_origin))
         .with_state(Arc::new(Clients::new(mail)));
     let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
     if let Err(error) = axum::serve(listener, router).await {
         tracing::error!(%error, "the client API has stopped; restart this peer to play again");
     }
-}
-
-/// Every other path. It needs no token, because it is the same for everybody.
-async fn page() -> &'static str {
-    "This is a Driftmoor peer. Play with `driftmoor look` and `driftmoor act`.\n"
 }

@@ -7,7 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use wire::{CellId, PeerId, Rng, World, decode, encode};
 
-use crate::histories::{careless, play};
+use crate::careless::{careless, play};
 use crate::island::*;
 
 fn survives<T: Serialize + DeserializeOwned + PartialEq + Debug>(value: &T) {

@@ -1,5 +1,6 @@
 //! The game, through its public face.
 
+mod careless;
 mod formats;
 mod histories;
 mod island;

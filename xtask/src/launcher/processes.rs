@@ -12,19 +12,22 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::Switchboard;
+
 /// A peer takes two seconds at most to leave.
 const STOP_WITHIN: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(20);
 
-pub struct LocalWorld {
+pub struct Processes {
     program: PathBuf,
     dir: PathBuf,
+    switchboard: Switchboard,
     running: BTreeMap<usize, Child>,
 }
 
-impl LocalWorld {
-    pub fn new(program: PathBuf, dir: PathBuf) -> Self {
-        Self { program, dir, running: BTreeMap::new() }
+impl Processes {
+    pub fn new(program: PathBuf, dir: PathBuf, switchboard: Switchboard) -> Self {
+        Self { program, dir, switchboard, running: BTreeMap::new() }
     }
 
     pub fn folder(&self, peer: usize) -> PathBuf {
@@ -36,14 +39,12 @@ impl LocalWorld {
         (0..).take_while(|peer| Address::in_folder(&self.folder(*peer)).is_ok()).count()
     }
 
-    /// Starts `driftmoor COMMAND` for a peer, on free loopback ports.
-    pub fn start(&mut self, peer: usize, command: &[&str]) -> Result<()> {
-        fs::create_dir_all(&self.dir)?;
+    /// Starts `driftmoor COMMAND` for a peer, behind the switchboard.
+    pub async fn start(&mut self, peer: usize, command: &[&str]) -> Result<()> {
+        let (public, private) = (self.switchboard.connect(peer).await?, self.switchboard.private(peer));
         let mut process = Command::new(&self.program);
         process.args(command).arg("--dir").arg(self.folder(peer));
-        if command != ["run"] {
-            process.args(["--listen", "127.0.0.1:0"]);
-        }
+        process.args(["--listen", &private.to_string(), "--advertise", &public.to_string()]);
         let log = File::options().create(true).append(true).open(self.log(peer))?;
         let child = process.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).kill_on_drop(true).spawn()?;
         self.running.insert(peer, child);
@@ -54,13 +55,24 @@ impl LocalWorld {
     pub async fn client(&mut self, peer: usize) -> Result<Client> {
         loop {
             sleep(POLL).await;
-            if self.running.get_mut(&peer).is_none_or(|child| !matches!(child.try_wait(), Ok(None))) {
+            if !self.is_running(peer) {
                 let log = fs::read_to_string(self.log(peer)).unwrap_or_default();
                 bail!("peer {peer} has stopped. Its log ends with: {}", log.lines().last().unwrap_or_default());
             }
             if let Ok(client) = Client::in_folder(self.folder(peer)).await {
                 return Ok(client);
             }
+        }
+    }
+
+    pub fn is_running(&mut self, peer: usize) -> bool {
+        self.running.get_mut(&peer).is_some_and(|child| matches!(child.try_wait(), Ok(None)))
+    }
+
+    /// Without warning, as in a crash.
+    pub async fn kill(&mut self, peer: usize) {
+        if let Some(mut child) = self.running.remove(&peer) {
+            let _ = child.kill().await;
         }
     }
 

@@ -1,0 +1,30 @@
+//! A bot that gathers a floatstone, waits for somebody to ask for one, and trades.
+//!
+//!     cargo run --package driftmoor-client --example mason -- out/play/peer-00
+
+use driftmoor_client::{Action, Client, Outcome, Scene};
+use rules::{Kind, NodeId};
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let client = Client::in_folder(std::env::args().nth(1).ok_or("name a peer's data folder")?).await?;
+    let act = async |action: Action| match client.act(action.clone()).await {
+        Outcome::Saved { .. } => Ok(println!("{action:?} saved")),
+        outcome => Err(format!("{action:?} ended as {outcome:?}")),
+    };
+
+    let stone: Kind = "floatstone".parse()?;
+    let scene = client.until(|scene| scene.stale.is_none()).await;
+    let quarry = scene.view.nodes.iter().position(|node| node.kind == stone).ok_or("no floatstone here")?;
+    act(Action::Gather { node: Some(NodeId(quarry as u8)) }).await?;
+
+    let bargain = |Scene { view, tick, .. }: &Scene| {
+        let mut offers = view.figures().filter_map(|(slot, _)| Some((slot, view.offer(slot, *tick)?)));
+        let (from, offer) = offers.find(|(_, offer)| offer.to.is_none() && offer.want == [stone])?;
+        Some(Action::Accept { from, offer: offer.id })
+    };
+    let scene = client.until(|scene| bargain(scene).is_some()).await;
+    act(bargain(&scene).ok_or("the offer is gone")?).await?;
+    act(Action::Say { text: "A pleasure doing business.".into() }).await?;
+    Ok(())
+}

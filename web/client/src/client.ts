@@ -1,0 +1,217 @@
+import { API_VERSION, breaches, refusals } from "./generated/rules";
+import type * as Api from "./generated/types";
+import type { Action, ActionId, CellId, Committed, Outcome, Reply, Request, Scene } from "./generated/types";
+import { Sight } from "./sight";
+
+/** A little longer than the peer takes to answer anything. */
+const PATIENCE_MS = 13_000;
+/** Between attempts to connect, and between retries of an action whose outcome is unknown. */
+const RETRY_MS = 250;
+
+export type Socket = Pick<WebSocket, "send" | "close" | "onmessage" | "onclose" | "onerror">;
+
+export interface Options {
+  /** Opens a WebSocket to the peer. It is called again whenever the last one has ended. */
+  open: () => Socket;
+  sight?: Sight;
+}
+
+interface News {
+  /** Anything may have changed: the scene, `waiting` or `connected`. */
+  change: () => void;
+  /** An event has just been applied to the scene. */
+  event: (event: Committed, scene: Scene) => void;
+  /** The scene was replaced. */
+  view: (scene: Scene) => void;
+}
+
+type Answer<Type> = Extract<Reply, { type: Type }>;
+type Question = Extract<Request, { tag: number }>;
+
+/** A player's hands and eyes: one subscription, on a connection that is made again whenever it ends. */
+export class Client {
+  readonly sight: Sight;
+  /** Who and where we are, once the peer has said. */
+  hello: Answer<"hello"> | null = null;
+  connected = false;
+  /** Why this client has stopped for good, if the peer is not one that it can talk to. */
+  trouble: string | null = null;
+
+  private socket: Socket | null = null;
+  private closed = false;
+  private lastAction = 0;
+  private lastTag = 0;
+  /** Each is sent again on a new connection, oldest first, until it is answered or its asker gives up. */
+  private readonly unanswered = new Map<string, { request: Request; answer: (reply: Reply) => void }>();
+  private readonly listeners: { [Name in keyof News]: Set<News[Name]> } = {
+    change: new Set(),
+    event: new Set(),
+    view: new Set(),
+  };
+
+  constructor(private readonly options: Options) {
+    this.sight = options.sight ?? new Sight();
+    this.connect();
+  }
+
+  /** The player's scene, unless the player is between cells. */
+  get scene(): Scene | null {
+    return this.sight.waiting ? null : this.sight.scene;
+  }
+
+  /** Gives the function that stops listening. */
+  on<Name extends keyof News>(name: Name, listener: News[Name]): () => void {
+    this.listeners[name].add(listener);
+    return () => void this.listeners[name].delete(listener);
+  }
+
+  /** Waits, without a limit, for the player's scene to be as `wanted`. */
+  until(wanted: (scene: Scene) => unknown = () => true): Promise<Scene> {
+    return new Promise((resolve) => {
+      const check = () => {
+        if (!this.scene || !wanted(this.scene)) return;
+        stop();
+        resolve(this.scene);
+      };
+      const stop = this.on("change", check);
+      check();
+    });
+  }
+
+  /** Acts, at most once, and retries for as long as the outcome is unknown and `patienceMs` lasts. */
+  async act(action: Action, { patienceMs = PATIENCE_MS, onId = (_: ActionId) => {} } = {}): Promise<Outcome> {
+    const deadline = performance.now() + patienceMs;
+    let request = { type: "act" as const, id: this.nextAction(), action, retry: false };
+    while (!this.closed && performance.now() < deadline) {
+      onId(request.id);
+      const reply = await this.ask(`action ${request.id}`, request, deadline - performance.now());
+      const outcome = reply?.type === "outcome" ? reply.outcome : "unknown";
+      if (outcome === "unknown") {
+        request = { ...request, retry: true };
+        await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      } else if ("refused" in outcome && outcome.refused.why === "id_taken") {
+        const scene = await this.look().catch(() => null);
+        request = { ...request, id: this.nextAction(scene), retry: false };
+      } else {
+        return outcome;
+      }
+    }
+    return "unknown";
+  }
+
+  /** The player's cell as it is now. Unless it is marked stale, it shows every action saved so far. */
+  async look(): Promise<Scene> {
+    return (await this.question({ type: "look", tag: ++this.lastTag })).scene;
+  }
+
+  /** Everything that a cell holds. */
+  async audit(cell: CellId): Promise<Api.Audit> {
+    return (await this.question({ type: "audit", tag: ++this.lastTag, cell })).audit;
+  }
+
+  /** A page of a cell's logbook, or its mural. */
+  async read(cell: CellId, hash: Api.Hash): Promise<Api.Data> {
+    return (await this.question({ type: "read", tag: ++this.lastTag, cell, hash })).data;
+  }
+
+  async status(): Promise<Api.Status> {
+    return (await this.question({ type: "status", tag: ++this.lastTag })).status;
+  }
+
+  async invite(): Promise<string> {
+    return (await this.question({ type: "invite", tag: ++this.lastTag })).invite;
+  }
+
+  /** Actions still under way end as unknown. */
+  close(): void {
+    this.closed = true;
+    this.socket?.close();
+    this.unanswered.forEach(({ answer }) => answer({ type: "error", tag: null, message: "the client was closed" }));
+  }
+
+  /** The time in microseconds, so that a player's clients need not agree on numbers, unless that has been passed. */
+  private nextAction(scene = this.sight.scene): ActionId {
+    const now = Math.floor((Date.now() + Math.random()) * 1000);
+    return (this.lastAction = Math.max(this.lastAction, scene?.last_action ?? 0, now) + 1);
+  }
+
+  private async question<Q extends Question>(request: Q): Promise<Answer<Q["type"]>> {
+    const reply = await this.ask(`question ${request.tag}`, request, PATIENCE_MS);
+    if (reply?.type === request.type) return reply as Answer<Q["type"]>;
+    throw new Error(reply?.type === "error" ? reply.message : "the peer did not answer in time. Is it running?");
+  }
+
+  private ask(ticket: string, request: Request, patienceMs: number): Promise<Reply | null> {
+    return new Promise((resolve) => {
+      const answer = (reply: Reply | null) => {
+        clearTimeout(timer);
+        this.unanswered.delete(ticket);
+        resolve(reply);
+      };
+      const timer = setTimeout(answer, patienceMs, null);
+      this.unanswered.set(ticket, { request, answer });
+      if (this.connected) this.send(request);
+    });
+  }
+
+  private send(request: Request): void {
+    this.socket?.send(JSON.stringify(request));
+  }
+
+  private connect(): void {
+    if (this.closed) return;
+    try {
+      this.socket = this.options.open();
+    } catch {
+      return this.hangUp();
+    }
+    this.socket.onmessage = ({ data }) => this.hear(JSON.parse(data));
+    this.socket.onclose = () => this.hangUp();
+    // A close always follows.
+    this.socket.onerror = () => {};
+  }
+
+  private hangUp(): void {
+    if (this.socket) {
+      this.socket.onmessage = this.socket.onclose = null;
+      this.socket.close();
+    }
+    [this.socket, this.connected] = [null, false];
+    this.sight.loseTouch();
+    this.listeners.change.forEach((listener) => listener());
+    if (!this.closed) setTimeout(() => this.connect(), RETRY_MS);
+  }
+
+  private hear(reply: Reply): void {
+    if (reply.type === "outcome") return this.unanswered.get(`action ${reply.id}`)?.answer(reply);
+    if ("tag" in reply) return this.unanswered.get(`question ${reply.tag}`)?.answer(reply);
+    if (reply.type === "hello") this.greet(reply);
+    const tell: News["event"] = (event, scene) => this.listeners.event.forEach((listener) => listener(event, scene));
+    if (!this.hello || !this.sight.follow(this.hello.player, reply, tell)) return this.hangUp();
+    if (reply.type === "view") this.listeners.view.forEach((listener) => listener(reply.scene));
+    this.listeners.change.forEach((listener) => listener());
+  }
+
+  private greet(hello: Answer<"hello">): void {
+    if (hello.api !== API_VERSION) {
+      this.trouble = `the peer speaks version ${hello.api} of the client API, and this client ${API_VERSION}`;
+    } else if (this.hello && (this.hello.player !== hello.player || this.hello.world.id !== hello.world.id)) {
+      this.trouble = "another player's peer now has this address";
+    }
+    if (this.trouble) return this.close();
+    [this.hello, this.connected] = [hello, true];
+    this.send(this.sight.subscription());
+    this.unanswered.forEach(({ request }) => this.send(request.type === "act" ? { ...request, retry: true } : request));
+  }
+}
+
+export function isSaved(outcome: Outcome): outcome is Extract<Outcome, { saved: unknown }> {
+  return outcome !== "unknown" && "saved" in outcome;
+}
+
+/** An outcome in the words that the rules have for it. */
+export function explain(outcome: Outcome): string {
+  if (outcome === "unknown") return "no answer came, so it may or may not have been saved";
+  if ("saved" in outcome) return "saved";
+  return "refused" in outcome ? refusals[outcome.refused.why] : breaches[outcome.against_rules.why];
+}

@@ -1,0 +1,396 @@
+// Generated from the Rust sources by `cargo xtask types`. Do not edit.
+
+/**
+ * Nothing is ever too far away: an action takes effect at once, and the avatar walks over by itself.
+ */
+export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | null, } } | { "craft": { kind: Kind, } } | { "build": { design: Design, at: Spot | null, inscription: Data, } } | { "drop": { item: ItemId, } } | { "pick_up": { item: ItemId, } } | { "put": { chest: BuildingId, item: ItemId, } } | { "take": { chest: BuildingId, item: ItemId, } } | { "offer": { to: PeerId | null, give: Array<ItemId>, want: Array<Kind>, } } | { "accept": { from: Slot, offer: OfferId, } } | { "cancel": { offer: OfferId, } } | { "say": { text: string, } } | { "write": { data: Data, } } | { "paint": { data: Data, } } | { "cross": { direction: Direction, } } | { "sail": { cell: CellId, } };
+
+/**
+ * Names one action of one player for ever, so that a retry can be told from a new action.
+ */
+export type ActionId = number;
+
+/**
+ * A cell's whole committed contents.
+ */
+export type Audit = { cell: CellId, version: Version, view: View, ledger: Ledger,
+/**
+ * Avatars that have departed, until their destination is known to have them.
+ */
+outbound: Array<Outbound>, };
+
+/**
+ * What an island is like, such as `"meadow"`.
+ */
+export type Biome = string;
+
+export type BiomeInfo = { id: string, name: string, resources: Array<Kind>, };
+
+/**
+ * Why an action is against the rules, in words for the player.
+ */
+export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer";
+
+export type Building = { id: BuildingId, design: Design, at: Spot,
+/**
+ * Empty unless it is a chest.
+ */
+items: Array<Item>, };
+
+/**
+ * Names a building within its cell, for ever.
+ */
+export type BuildingId = number;
+
+export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, };
+
+/**
+ * A cell's place in the world's grid, counted row by row.
+ */
+export type CellId = number;
+
+/**
+ * Names an immutable run of bytes that is stored and copied as one file.
+ */
+export type ChunkRef = { hash: Hash, len: number, };
+
+/**
+ * One event, at its place in a cell's history.
+ */
+export type Committed = { version: Version, tick: Tick,
+/**
+ * The action that this is the event of. Its player is the event's actor.
+ */
+action: ActionId | null, event: Event, };
+
+/**
+ * What a craft or a building uses up.
+ */
+export type Cost = {
+/**
+ * One item of each, so a kind appears as often as it is needed.
+ */
+kinds: Array<Kind>,
+/**
+ * And this many more, of whatever the player has most.
+ */
+any: number, };
+
+/**
+ * An item that is made and owned, but cannot be used before `ready`.
+ */
+export type Craft = { item: Item, ready: Tick, };
+
+/**
+ * Bytes that a client sends or reads: base64 in JSON.
+ */
+export type Data = string;
+
+/**
+ * What a building is, such as `"cairn"`.
+ */
+export type Design = string;
+
+export type DesignInfo = { id: string, name: string, about: string, cost: Cost,
+/**
+ * Items that fit inside. Only a chest has any.
+ */
+holds: number,
+/**
+ * On a full island, the building of least rank crumbles first.
+ */
+rank: number, };
+
+/**
+ * North is towards row 0, and west towards column 0.
+ */
+export type Direction = "north" | "east" | "south" | "west";
+
+/**
+ * A coordinator's reign over one cell: the Raft term.
+ */
+export type Epoch = number;
+
+/**
+ * One step of a cell's history. With its tick, it is all that a watcher needs to keep a view or a satchel current.
+ */
+export type Event = { "walked": { who: Slot, to: Spot, } } | { "gathered": { who: Slot, node: NodeId, item: Item, } } | { "craft_begun": { who: Slot, item: Item, used: Array<Item>, } } | { "crafted": { who: Slot, item: Item, } } | { "built": { who: Slot, building: BuildingId, design: Design, at: Spot, used: Array<Item>, inscription: Data,
+/**
+ * The building that made room for this one.
+ */
+crumbled: BuildingId | null,
+/**
+ * The page of the logbook that the inscription filled.
+ */
+sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } };
+
+/**
+ * A present avatar, as others see it.
+ */
+export type Figure = { player: PeerId, name: string, walk: Walk,
+/**
+ * It may have lapsed: see [`Offer::stands`].
+ */
+offer: Offer | null, };
+
+/**
+ * A BLAKE3 hash.
+ */
+export type Hash = string;
+
+/**
+ * One cell of which this peer holds a replica.
+ */
+export type Hosted = { cell: CellId, role: Role, epoch: Epoch, coordinator: PeerId | null, voters: Array<PeerId>, learners: Array<PeerId>,
+/**
+ * Voters that this peer can reach, itself included.
+ */
+voters_up: number, awake: boolean, };
+
+export type Item = { id: ItemId, kind: Kind, };
+
+/**
+ * Unique in the world: the cell that made the item, and a number that the cell gives out once. `"12.345"` in JSON.
+ */
+export type ItemId = string;
+
+/**
+ * What an item is, such as `"driftwood"`.
+ */
+export type Kind = string;
+
+export type KindInfo = { id: string, name: string, about: string, };
+
+/**
+ * All that a cell holds.
+ */
+export type Ledger = {
+/**
+ * Every avatar, present or not.
+ */
+avatars: Array<PeerId>,
+/**
+ * Avatars are named by player here, never by slot.
+ */
+items: Array<[Item, Place]>, pages: Array<ChunkRef>, open_page: Data, mural: ChunkRef | null, };
+
+/**
+ * A line of chat.
+ */
+export type Line = { name: string, text: string, };
+
+/**
+ * An item on the ground.
+ */
+export type Litter = { item: Item, at: Spot, };
+
+/**
+ * Somewhere that one kind of resource grows.
+ */
+export type Node = { kind: Kind, at: Spot,
+/**
+ * When it will be full again, in thousandths of a tick. Each gathering puts that off.
+ */
+full_at: number, };
+
+/**
+ * A node's position in [`View::nodes`](crate::View::nodes).
+ */
+export type NodeId = number;
+
+/**
+ * The items stay with the offerer until the swap. Parting with one of them withdraws the offer.
+ */
+export type Offer = { id: OfferId,
+/**
+ * Who may accept it, if not anybody. It is withdrawn when that avatar gives up its slot.
+ */
+to: Slot | null, give: Array<Item>, want: Array<Kind>,
+/**
+ * The first tick at which it no longer stands.
+ */
+lapses: Tick, };
+
+/**
+ * Names an offer within its cell, for ever.
+ */
+export type OfferId = number;
+
+export type Outbound = { player: PeerId, to: CellId, items: Array<Item>, };
+
+/**
+ * How an action ended.
+ */
+export type Outcome = { "saved": { cell: CellId, version: Version, } } | { "against_rules": { why: Breach, } } | { "refused": { why: Refusal, } } | "unknown";
+
+/**
+ * A peer's public key.
+ */
+export type PeerId = string;
+
+/**
+ * Where an item is, as one cell sees it.
+ */
+export type Place = { "avatar": Who } | "ground" | { "chest": BuildingId } | { "abroad": CellId };
+
+/**
+ * A place in one cell's history.
+ */
+export type Position = { cell: CellId, version: Version, };
+
+export type Recipe = { makes: Kind, cost: Cost, ticks: number, };
+
+export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken";
+
+export type Reply = { "type": "hello", api: number, player: PeerId, world: WorldInfo, } | { "type": "view", scene: Scene, } | { "type": "resumed", cell: CellId, version: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick, events: Array<Committed>, } | { "type": "stale", cell: CellId, why: Staleness | null, } | { "type": "waiting", why: Wait, } | { "type": "outcome", id: ActionId, outcome: Outcome, } | { "type": "look", tag: number, scene: Scene, } | { "type": "audit", tag: number, audit: Audit, } | { "type": "read", tag: number, data: Data, } | { "type": "status", tag: number, status: Status, } | { "type": "invite", tag: number, invite: string, } | { "type": "error", tag: number | null, message: string, };
+
+export type Request = { "type": "subscribe",
+/**
+ * Where this client had got to. If the peer still has what came next, it sends that instead of a view.
+ */
+resume: Position | null,
+/**
+ * How far this client has seen other cells. It is never shown anything older than these, or than `resume`.
+ */
+seen: Array<Position>, } | { "type": "act",
+/**
+ * Greater than any that this player has used, unless this is a retry. See [`Scene::last_action`].
+ */
+id: ActionId, action: Action,
+/**
+ * Whether this id was sent before, perhaps to an earlier run of the peer.
+ */
+retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, };
+
+export type Role = "coordinator" | "follower" | "learner" | "unconfirmed";
+
+/**
+ * What one player carries. Only that player is shown it.
+ */
+export type Satchel = {
+/**
+ * In the order in which they came.
+ */
+items: Array<Item>, crafts: Array<Craft>, };
+
+/**
+ * All that a player needs in order to act in a cell.
+ */
+export type Scene = { cell: CellId, epoch: Epoch, version: Version, tick: Tick,
+/**
+ * Null means that this includes every action saved before it was asked for.
+ */
+stale: Staleness | null, coordinator: PeerId | null, voters: Array<PeerId>, view: View, satchel: Satchel,
+/**
+ * The contents of the view's mural. Empty if there is none, or if it could not be had.
+ */
+mural: Data,
+/**
+ * The highest id that this player is known to have used.
+ */
+last_action: ActionId, };
+
+/**
+ * Names a present avatar within one cell in a byte or two, where its key would take 32. It is given to another
+ * once the avatar has left or departed.
+ */
+export type Slot = number;
+
+/**
+ * A place in a cell, in steps east and south. The land is a disc of radius 100 around (128, 128).
+ */
+export type Spot = { x: number, y: number, };
+
+/**
+ * Why a view may lack saved actions. What it does show was committed.
+ */
+export type Staleness = "no_majority" | "out_of_touch";
+
+export type Status = { peer: PeerId, world: Hash, addr: string,
+/**
+ * Where the player is, once known.
+ */
+cell: CellId | null,
+/**
+ * Peers in the routing table.
+ */
+contacts: number,
+/**
+ * Peers that share a group with this one, and how many of them are down.
+ */
+partners: number, partners_down: number,
+/**
+ * The mean round trip to them.
+ */
+round_trip_ms: number | null,
+/**
+ * Writes have stopped completing, so this peer counts as down.
+ */
+disk_stalled: boolean, chunk_bytes: number, uplink: Uplink, hosted: Array<Hosted>,
+/**
+ * Cells that this peer is copying in order to host them.
+ */
+copying: Array<CellId>,
+/**
+ * Watchers that this peer passes events on to.
+ */
+feeding: number, };
+
+/**
+ * A cell's own time, in tenths of a second.
+ */
+export type Tick = number;
+
+export type Uplink = {
+/**
+ * The capacity, as measured so far.
+ */
+kbit: number | null,
+/**
+ * Bytes sent since the start, by kind.
+ */
+sent: Record<string, number>, };
+
+/**
+ * How many events a cell has committed. The first event has version 1.
+ */
+export type Version = number;
+
+export type View = { cell: CellId, biome: Biome, nodes: Array<Node>,
+/**
+ * Indexed by slot. It never ends in a vacancy.
+ */
+avatars: Array<Figure | null>,
+/**
+ * How many of `avatars` are filled.
+ */
+present: number,
+/**
+ * Oldest first, as are `buildings`, `chat` and `pages`.
+ */
+ground: Array<Litter>, buildings: Array<Building>, chat: Array<Line>,
+/**
+ * The logbook's sealed pages, which are read on demand.
+ */
+pages: Array<ChunkRef>, mural: ChunkRef | null,
+/**
+ * The number that the next item, building or offer made here will have.
+ */
+serial: number, };
+
+export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere";
+
+/**
+ * A straight walk at a steady pace. An avatar that stands still has finished one.
+ */
+export type Walk = { from: Spot, to: Spot, since: Tick, };
+
+/**
+ * An avatar, named as its event names it.
+ */
+export type Who = { "slot": Slot } | { "player": PeerId };
+
+/**
+ * The public part of a [`wire::World`].
+ */
+export type WorldInfo = { id: Hash, seed: number, width: number, cells: number, };

@@ -1,0 +1,16 @@
+/**
+ * Play Driftmoor from TypeScript, through your own peer.
+ *
+ * A {@link Client} keeps a scene current, numbers actions, and rides out restarts of the peer. This entry point is for
+ * browsers. In Node, `@driftmoor/client/node` has all of it too, and finds a peer from its data folder.
+ */
+
+export { Client, explain, isSaved, type Options, type Socket } from "./client";
+export * from "./generated/rules";
+export type * from "./generated/types";
+export * from "./grid";
+export * from "./island";
+export * from "./logbook";
+export * from "./satchel";
+export { Sight } from "./sight";
+export * from "./view";

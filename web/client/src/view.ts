@@ -1,0 +1,146 @@
+/** How an event changes the public picture of a cell. Mirrors `crates/rules/src/view.rs`. */
+
+import { limits } from "./generated/rules";
+import type { Event, Figure, Item, Offer, PeerId, Slot, Spot, Tick, View } from "./generated/types";
+import { deplete, walkerAt } from "./island";
+
+/** `{ said: { text } }` as `{ type: "said", text }`, which a `switch` can tell apart. */
+export type Flat<T> = T extends unknown ? { [K in keyof T]: { type: K } & T[K] }[keyof T] : never;
+
+/** Flattens an event or an action. */
+export function flat<T extends object>(variant: T): Flat<T> {
+  const [type, fields] = Object.entries(variant)[0]!;
+  return { type, ...fields };
+}
+
+/** The present avatar that an event is about, whether or not it acted. */
+export function subject(event: Flat<Event>): Slot | null {
+  return "who" in event ? event.who : event.slot;
+}
+
+/** The items that leave the actor's satchel. */
+export function partedWith(event: Flat<Event>): Item[] {
+  if ("used" in event) return event.used;
+  if (event.type === "dropped" || event.type === "put") return [event.item];
+  return event.type === "traded" ? event.gave : [];
+}
+
+export function slotOf(view: View, player: PeerId): Slot | null {
+  const slot = view.avatars.findIndex((figure) => figure?.player === player);
+  return slot < 0 ? null : slot;
+}
+
+/** The offer of the avatar in `slot`, if it stands at `tick`. */
+export function offerOf(view: View, slot: Slot, tick: Tick): Offer | null {
+  const offer = view.avatars[slot]?.offer;
+  return offer && tick < offer.lapses ? offer : null;
+}
+
+/** Brings a view up to date with the cell's next event. What makes no sense in this view is passed over. */
+export function applyToView(view: View, tick: Tick, event: Flat<Event>): void {
+  const slot = subject(event);
+  if (slot === null) return;
+  const goal = change(view, slot, tick, event);
+  const figure = view.avatars[slot];
+  if (!figure) return;
+  if (goal) figure.walk = { from: walkerAt(figure.walk, tick), to: goal, since: tick };
+  const { offer } = figure;
+  const spent = (item: Item) => partedWith(event).some(({ id }) => id === item.id);
+  if (offer && (tick >= offer.lapses || offer.give.some(spent))) figure.offer = null;
+}
+
+/** Makes the change that is particular to `event`, and says where it sends the avatar in `slot`, if anywhere. */
+function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | undefined {
+  const figure = view.avatars[slot];
+  const after = (item: Item) => Number(item.id.split(".")[1]) + 1;
+  switch (event.type) {
+    case "walked":
+      return event.to;
+    case "gathered": {
+      view.serial = after(event.item);
+      const node = view.nodes[event.node];
+      if (node) deplete(node, tick, view.present);
+      return node?.at;
+    }
+    case "craft_begun":
+      view.serial = after(event.item);
+      return;
+    case "crafted":
+      return;
+    case "built":
+      view.serial = event.building + 1;
+      view.buildings = view.buildings.filter(({ id }) => id !== event.crumbled);
+      view.buildings.push({ id: event.building, design: event.design, at: event.at, items: [] });
+      if (event.sealed) view.pages.push(event.sealed);
+      return event.at;
+    case "dropped":
+      if (!figure) return;
+      view.ground = view.ground.filter(({ item }) => item.id !== event.blown_away);
+      view.ground.push({ item: event.item, at: walkerAt(figure.walk, tick) });
+      return;
+    case "picked_up": {
+      const index = view.ground.findIndex(({ item }) => item.id === event.item.id);
+      return index < 0 ? undefined : view.ground.splice(index, 1)[0]?.at;
+    }
+    case "put":
+    case "took": {
+      const chest = view.buildings.find(({ id }) => id === event.chest);
+      if (!chest) return;
+      if (event.type === "put") chest.items.push(event.item);
+      else chest.items = chest.items.filter(({ id }) => id !== event.item.id);
+      return chest.at;
+    }
+    case "offered": {
+      const { offer: id, to, give, want } = event;
+      view.serial = id + 1;
+      if (figure) figure.offer = { id, to, give, want, lapses: tick + limits.OFFER_TICKS };
+      return;
+    }
+    case "traded": {
+      const partner = view.avatars[event.with];
+      if (!partner) return;
+      partner.offer = null;
+      return walkerAt(partner.walk, tick);
+    }
+    case "cancelled":
+      if (figure) figure.offer = null;
+      return;
+    case "said":
+      if (figure) view.chat = [...view.chat, { name: figure.name, text: event.text }].slice(-limits.MAX_CHAT);
+      return;
+    case "wrote":
+      if (event.sealed) view.pages.push(event.sealed);
+      return;
+    case "painted":
+      view.mural = event.mural;
+      return;
+    case "arrived":
+    case "returned": {
+      const { player, name, at } = event;
+      seat(view, slot, { player, name, walk: { from: at, to: at, since: tick }, offer: null });
+      return;
+    }
+    case "departed":
+    case "left":
+      vacate(view, slot);
+      return;
+    default:
+      // A new event does not compile until it is mirrored here.
+      event satisfies never;
+  }
+}
+
+function seat(view: View, slot: Slot, figure: Figure): void {
+  while (view.avatars.length <= slot) view.avatars.push(null);
+  if (!view.avatars[slot]) view.present++;
+  view.avatars[slot] = figure;
+}
+
+function vacate(view: View, slot: Slot): void {
+  if (view.avatars[slot]) {
+    view.avatars[slot] = null;
+    view.present--;
+  }
+  for (const figure of view.avatars) if (figure?.offer?.to === slot) figure.offer = null;
+  while (view.avatars.at(-1) === null) view.avatars.pop();
+}

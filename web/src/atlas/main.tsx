@@ -1,0 +1,40 @@
+/** The atlas: the machinery under the game, live. */
+
+import { render } from "preact";
+import { connect, launcher, token } from "../connect";
+import "../style/atlas.css";
+import { Splash } from "../ui/notices";
+import { Orders, WholeWorld } from "./local";
+import { Group, Hosting, Latency, Repairs, Uplink } from "./peer";
+import { Watch } from "./watch";
+
+const RENDER_EVERY_MS = 250;
+
+function Atlas({ watch }: { watch: Watch }) {
+  const { status, survey, client } = watch;
+  if (!status) return <Splash client={client} />;
+  return (
+    <main class="atlas">
+      <header>
+        <h1>Atlas</h1>
+        <p>
+          World {status.world.slice(0, 8)}, as peer {status.peer.slice(0, 8)} at {status.addr} sees it
+        </p>
+        {!client.connected && <b class="pill bad">Your peer is not answering. These are its last figures</b>}
+        {status.disk_stalled && <b class="pill bad">The disk is full or stalled</b>}
+        <a href="/">Play</a>
+      </header>
+      {survey && <Orders watch={watch} survey={survey} />}
+      <Group watch={watch} status={status} />
+      <Repairs watch={watch} status={status} />
+      <Latency watch={watch} status={status} />
+      <Hosting status={status} wide={!survey} />
+      {survey && <WholeWorld survey={survey} />}
+      <Uplink watch={watch} status={status} />
+    </main>
+  );
+}
+
+const watch = token ? new Watch(connect(), launcher) : null;
+const show = () => render(watch ? <Atlas watch={watch} /> : <Splash client={null} />, document.getElementById("page")!);
+setInterval(show, RENDER_EVERY_MS);

@@ -1,0 +1,102 @@
+/** What the atlas knows. It asks the peer as any client may, and listens to the launcher if there is one. */
+
+import type { Client, Scene, Status } from "@driftmoor/client";
+import type { Order, Survey } from "./generated/launcher";
+
+const ASK_EVERY_MS = 500;
+/** A minute of them. */
+export const SAMPLES = 120;
+/** The uplink's rates are means over this many statuses. */
+const RATE_OVER = 10;
+const MAX_CHANGES = 40;
+
+export class Watch {
+  status: Status | null = null;
+  /** The player's cell, as the last look found it. Events do not tell of changes to a group. */
+  scene: Scene | null = null;
+  survey: Survey | null = null;
+  /** How long each look took in milliseconds, or null if it gave nothing current. */
+  readonly reads: (number | null)[] = [];
+  /** What has happened to this cell's group since the page was opened, the latest first. */
+  readonly changes: { at: Date; tone: string; words: string }[] = [];
+
+  private readonly sent: { at: number; bytes: Record<string, number> }[] = [];
+  private desk: WebSocket | null = null;
+
+  constructor(
+    readonly client: Client,
+    private readonly launcher: string | null,
+  ) {
+    this.keepAsking(() => this.askStatus());
+    this.keepAsking(() => this.look());
+    this.listen();
+  }
+
+  order(order: Order): void {
+    this.desk?.send(JSON.stringify(order));
+  }
+
+  /** Kilobits a second, by kind. */
+  rates(): [string, number][] {
+    const [first, last] = [this.sent[0], this.sent.at(-1)];
+    if (!first || !last) return [];
+    const rate = (kind: string, bytes: number) =>
+      (Math.max(0, bytes - (first.bytes[kind] ?? 0)) * 8) / (last.at - first.at || 1);
+    return Object.entries(last.bytes).map(([kind, bytes]) => [kind, rate(kind, bytes)]);
+  }
+
+  nameOf(peer: string): string {
+    if (peer === this.client.hello?.player) return "You";
+    const known =
+      this.survey?.peers.find(({ id }) => id === peer) ?? this.scene?.view.avatars.find((it) => it?.player === peer);
+    return known?.name ?? peer.slice(0, 6);
+  }
+
+  private async keepAsking(ask: () => Promise<void>): Promise<void> {
+    for (;;) {
+      // A question that fails leaves the last answer, and the page says that the peer is not answering.
+      if (this.client.connected) await ask().catch(() => {});
+      await new Promise((resolve) => setTimeout(resolve, ASK_EVERY_MS));
+    }
+  }
+
+  private async askStatus(): Promise<void> {
+    this.status = await this.client.status();
+    if (this.sent.push({ at: performance.now(), bytes: this.status.uplink.sent }) > RATE_OVER) this.sent.shift();
+  }
+
+  private async look(): Promise<void> {
+    const began = performance.now();
+    const scene = await this.client.look().catch(() => null);
+    if (this.reads.push(scene && !scene.stale ? performance.now() - began : null) > SAMPLES) this.reads.shift();
+    if (scene) this.compare(this.scene, scene);
+    this.scene = scene ?? this.scene;
+  }
+
+  private compare(was: Scene | null, now: Scene): void {
+    const note = (tone: string, words: string) => this.changes.unshift({ at: new Date(), tone, words });
+    if (was?.cell !== now.cell) {
+      note("calm", `Watching cell ${now.cell}, in epoch ${now.epoch}`);
+    } else {
+      if (now.stale && !was.stale) note("bad", "The cell went stale");
+      if (now.epoch > was.epoch && now.coordinator)
+        note("warn", `Epoch ${now.epoch}, coordinated by ${this.nameOf(now.coordinator)}`);
+      if (was.stale && !now.stale) note("good", "The cell is current again");
+      for (const peer of was.voters)
+        if (!now.voters.includes(peer)) note("warn", `${this.nameOf(peer)} left the group`);
+      for (const peer of now.voters)
+        if (!was.voters.includes(peer)) note("good", `${this.nameOf(peer)} became a voter`);
+    }
+    this.changes.splice(MAX_CHANGES);
+  }
+
+  private listen(): void {
+    if (!this.launcher) return;
+    const desk = new WebSocket(this.launcher);
+    desk.onmessage = ({ data }) => ([this.desk, this.survey] = [desk, JSON.parse(data)]);
+    desk.onclose = () => {
+      [this.desk, this.survey] = [null, null];
+      setTimeout(() => this.listen(), 4 * ASK_EVERY_MS);
+    };
+  }
+}

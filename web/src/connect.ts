@@ -1,0 +1,22 @@
+/** Both pages find their peer at their own origin, and their secrets in the address that the peer printed. */
+
+import { Client, Sight } from "@driftmoor/client";
+
+// Taken out of the address bar, where a screenshot would show them, and kept for reloads and for the other page.
+const given = new URLSearchParams(location.hash.slice(1));
+if (given.has("token")) {
+  for (const name of ["token", "launcher"]) localStorage.setItem(name, given.get(name) ?? "");
+  history.replaceState(null, "", location.pathname);
+}
+addEventListener("hashchange", () => location.reload());
+
+export const token = localStorage.getItem("token");
+/** The address of a local world's launcher. A peer that is run by hand has none. */
+export const launcher = localStorage.getItem("launcher") || null;
+
+export function connect(): Client {
+  // So that not even a reload shows an island as older than it has been seen.
+  const sight = new Sight(JSON.parse(sessionStorage.getItem(`seen ${token}`) ?? "[]"));
+  addEventListener("pagehide", () => sessionStorage.setItem(`seen ${token}`, JSON.stringify(sight.positions())));
+  return new Client({ sight, open: () => new WebSocket(`ws://${location.host}/api?token=${token}`) });
+}

@@ -1,0 +1,121 @@
+/**
+ * The player's own actions, from the click to the outcome.
+ *
+ * The scene holds only what is committed. What the player has merely asked for is kept here, and drawn over the scene
+ * as pending. So an action that is undone needs no undoing: it just stops being drawn.
+ */
+
+import {
+  type Action,
+  type ActionId,
+  type Client,
+  explain,
+  type Flat,
+  flat,
+  isSaved,
+  type ItemId,
+  pick,
+  recipeFor,
+} from "@driftmoor/client";
+import { describe, designInfo, sentence } from "./names";
+
+/** Through an outage an action is retried for this long, and only then is it given up as unknown. */
+const PATIENCE_MS = 120_000;
+/** More than this are pending only if nothing is being answered, and then more would not help. */
+const MAX_PENDING = 24;
+const MAX_KEPT = MAX_PENDING + 8;
+const SHOWN_MS = { saved: 3000, undone: 8000, unknown: 20_000 };
+
+export interface Attempt {
+  key: number;
+  id: ActionId | null;
+  action: Flat<Action>;
+  words: string;
+  state: "pending" | "saved" | "undone" | "unknown";
+  /** How long it took, or why it was undone. */
+  note: string;
+  /** Whether it is still to be drawn over the scene. Its event may come before or after its outcome. */
+  awaited: boolean;
+  /** The items that it would part with. */
+  spends: ItemId[];
+}
+
+export class Attempts {
+  all: Attempt[] = [];
+  private count = 0;
+
+  constructor(
+    private readonly client: Client,
+    private readonly changed: () => void,
+  ) {
+    client.on("event", ({ action }) => this.stopAwaiting((attempt) => action !== null && attempt.id === action));
+    client.on("view", () => this.stopAwaiting((attempt) => attempt.state === "saved"));
+  }
+
+  awaited<Type extends Flat<Action>["type"]>(type: Type): Extract<Flat<Action>, { type: Type }>[] {
+    const actions = this.all.filter((attempt) => attempt.awaited && attempt.action.type === type);
+    return actions.map(({ action }) => action as Extract<Flat<Action>, { type: Type }>);
+  }
+
+  /** What is carried, and that no pending action has a claim on. */
+  freeItems() {
+    const spent = this.all.flatMap((attempt) => (attempt.awaited ? attempt.spends : []));
+    return (this.client.sight.scene?.satchel.items ?? []).filter(({ id }) => !spent.includes(id));
+  }
+
+  /** Says whether it was saved. */
+  async act(action: Action): Promise<boolean> {
+    const { hello, sight } = this.client;
+    if (!hello || !sight.scene) return false;
+    const words = describe(action, sight.scene, hello.world);
+    const attempt: Attempt = {
+      key: this.count++,
+      id: null,
+      action: flat(action),
+      words,
+      state: "pending",
+      note: "",
+      awaited: true,
+      spends: this.cost(flat(action)),
+    };
+    const crowded = this.all.filter(({ state }) => state === "pending").length >= MAX_PENDING;
+    // Walks are many and each replaces the last, so only the latest is worth a line.
+    const replaced = (old: Attempt) => old.action.type === "walk" && "walk" in action && old.state !== "pending";
+    this.all = [...this.all.filter((old) => !replaced(old)), attempt];
+    if (this.all.length > MAX_KEPT)
+      this.all.splice(
+        this.all.findIndex(({ state }) => state !== "pending"),
+        1,
+      );
+    this.changed();
+
+    const began = performance.now();
+    const options = { patienceMs: PATIENCE_MS, onId: (id: ActionId) => void (attempt.id = id) };
+    const outcome = crowded ? { refused: { why: "overloaded" as const } } : await this.client.act(action, options);
+    const state = isSaved(outcome) ? "saved" : outcome === "unknown" ? "unknown" : "undone";
+    attempt.state = state;
+    attempt.note = isSaved(outcome) ? `${Math.round(performance.now() - began)} ms` : sentence(explain(outcome));
+    attempt.awaited &&=
+      isSaved(outcome) && outcome.saved.cell === sight.scene.cell && outcome.saved.version > sight.scene.version;
+    this.changed();
+    setTimeout(() => {
+      this.all = this.all.filter((kept) => kept !== attempt);
+      this.changed();
+    }, SHOWN_MS[state]);
+    return isSaved(outcome);
+  }
+
+  private cost(action: Flat<Action>): ItemId[] {
+    if (action.type === "drop" || action.type === "put") return [action.item];
+    const offer = action.type === "accept" && this.client.sight.scene?.view.avatars[action.from]?.offer;
+    const cost =
+      (action.type === "craft" && recipeFor(action.kind)?.cost) ||
+      (action.type === "build" && designInfo(action.design).cost) ||
+      (offer && { kinds: offer.want, any: 0 });
+    return ((cost && pick(this.freeItems(), cost)) || []).map(({ id }) => id);
+  }
+
+  private stopAwaiting(shown: (attempt: Attempt) => boolean): void {
+    for (const attempt of this.all) attempt.awaited &&= !shown(attempt);
+  }
+}

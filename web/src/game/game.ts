@@ -1,0 +1,151 @@
+/** All that the page knows: the client's scene, the player's pending actions, and what is open on the screen. */
+
+import {
+  type Action,
+  ashore,
+  type BuildingId,
+  type CellId,
+  CENTRE,
+  type Client,
+  type Design,
+  distance,
+  flat,
+  type PeerId,
+  type Scene,
+  type Slot,
+  slotOf,
+  type Spot,
+  stock,
+  TICKS_PER_SECOND,
+  toData,
+  type WorldInfo,
+} from "@driftmoor/client";
+import { clamp } from "../art/pen";
+import { Attempts } from "./attempts";
+import { Progress } from "./goals";
+
+/** A cell tells its time at least once a second. Beyond this it has fallen silent, and its clock is not run on. */
+const MAX_GUESSED_TICKS = 20;
+
+export type Panel =
+  | { name: "craft" | "build" | "map" | "logbook" | "mural" | "help" }
+  | { name: "trade"; partner?: PeerId }
+  | { name: "chest"; id: BuildingId };
+
+/** Exists once the first scene has come. From then on there is always one to show, though it may be stale. */
+export class Game {
+  readonly attempts: Attempts;
+  readonly progress: Progress;
+  readonly player: PeerId;
+  readonly world: WorldInfo;
+  panel: Panel | null = null;
+  /** A building whose site is being chosen. */
+  siting: { design: Design; inscription: string } | null = null;
+  /** Where the player's avatar is drawn, which is ahead of the scene while a walk is pending. */
+  here: Spot = CENTRE;
+  me: Slot | null = null;
+
+  private cell: CellId;
+  private readingMural = false;
+  private clock = { tick: -1, heard: 0 };
+  private readonly watchers = new Set<() => void>();
+
+  constructor(readonly client: Client) {
+    ({ player: this.player, world: this.world } = client.hello!);
+    this.cell = this.scene.cell;
+    this.attempts = new Attempts(client, () => this.changed());
+    this.progress = new Progress(`goals ${this.player}`);
+    client.on("event", ({ event }) => this.me !== null && this.progress.note(flat(event), this.me));
+    client.on("change", () => this.follow());
+    this.follow();
+  }
+
+  get scene(): Scene {
+    return this.client.sight.scene!;
+  }
+
+  /** The cell's time, run on from the last that it told. */
+  get tick(): number {
+    const since = ((performance.now() - this.clock.heard) / 1000) * TICKS_PER_SECOND;
+    return this.scene.tick + Math.floor(Math.min(since, MAX_GUESSED_TICKS));
+  }
+
+  watch(watcher: () => void): void {
+    this.watchers.add(watcher);
+  }
+
+  changed(): void {
+    this.watchers.forEach((watcher) => watcher());
+  }
+
+  act(action: Action): Promise<boolean> {
+    return this.attempts.act(action);
+  }
+
+  open(panel: Panel | null): void {
+    [this.panel, this.siting] = [panel, null];
+    this.changed();
+  }
+
+  walk(to: Spot): void {
+    this.act({ walk: { to: whole(to) } });
+  }
+
+  /** From the nearest node that has something, or picks up what lies nearer. */
+  gatherNearest(): void {
+    const { nodes, ground, present } = this.scene.view;
+    const choices: [Spot, Action][] = [
+      ...nodes.flatMap((it, node): [Spot, Action][] =>
+        stock(it, this.tick, present) ? [[it.at, { gather: { node } }]] : [],
+      ),
+      ...ground.map(({ at, item }): [Spot, Action] => [at, { pick_up: { item: item.id } }]),
+    ];
+    choices.sort(([a], [b]) => distance(a, this.here) - distance(b, this.here));
+    this.act(choices[0]?.[1] ?? { gather: { node: null } });
+  }
+
+  buildAt(at: Spot): void {
+    if (!this.siting) return;
+    const { design, inscription } = this.siting;
+    this.siting = null;
+    this.act({ build: { design, at: whole(at), inscription: toData(inscription) } });
+  }
+
+  /** Where the latest pending action sends the avatar, if any does. */
+  pendingGoal(): Spot | undefined {
+    const goals = this.attempts.all.map(({ awaited, action }) => {
+      if (!awaited) return;
+      if (action.type === "gather") return this.scene.view.nodes[action.node ?? -1]?.at;
+      return action.type === "walk" ? action.to : action.type === "build" ? action.at : undefined;
+    });
+    return goals.findLast(Boolean) ?? undefined;
+  }
+
+  private follow(): void {
+    const { cell, tick, view } = this.scene;
+    if (tick !== this.clock.tick) this.clock = { tick, heard: performance.now() };
+    if (cell !== this.cell) {
+      [this.cell, this.panel, this.siting] = [cell, null, null];
+      this.progress.advance("cross");
+    }
+    if (view.avatars[this.me ?? -1]?.player !== this.player) this.me = slotOf(view, this.player);
+    this.fetchMural();
+    this.changed();
+  }
+
+  /** An event only names a new mural. One read is under way at most, and the next change asks again if it failed. */
+  private async fetchMural(): Promise<void> {
+    const { cell, mural, view } = this.scene;
+    const hash = view.mural?.hash;
+    if (mural || !hash || this.readingMural) return;
+    this.readingMural = true;
+    const data = await this.client.read(cell, hash).catch(() => "");
+    this.readingMural = false;
+    if (this.scene.view.mural?.hash === hash) this.scene.mural = data;
+  }
+}
+
+/** The nearest spot that the rules have. */
+export function whole({ x, y }: Spot): Spot {
+  return ashore({ x: clamp(Math.round(x), 0, 255), y: clamp(Math.round(y), 0, 255) });
+}

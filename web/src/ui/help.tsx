@@ -1,0 +1,66 @@
+import { useEffect, useState } from "preact/hooks";
+import { launcher } from "../connect";
+import { type Props, Window } from "./parts";
+
+const CONTROLS = [
+  ["Click, W A S D", "Walk"],
+  ["Click, E", "Gather, or pick up"],
+  ["Click, Shift+arrow", "Cross to a neighbour"],
+  ["C, B, T", "Craft, build, trade"],
+  ["M, L, P", "Map, logbook, paint"],
+  ["I, Tab", "Satchel, any button"],
+  ["Enter, Esc", "Chat, close"],
+  ["Wheel", "Zoom"],
+] as const;
+
+export function Help({ game }: Props) {
+  const [invite, setInvite] = useState("");
+  useEffect(() => void game.client.invite().then(setInvite, () => {}), []);
+  const command = invite && `driftmoor join ${invite}`;
+  return (
+    <Window game={game} title="Driftmoor" about="A world with no server. Its players host it, and you are one.">
+      <dl>
+        {CONTROLS.map(([keys, does]) => (
+          <>
+            <dt>
+              {keys.split(", ").map((key) => (
+                <kbd>{key}</kbd>
+              ))}
+            </dt>
+            <dd>{does}</dd>
+          </>
+        ))}
+      </dl>
+      <section>
+        <h3>What you see is honest</h3>
+        <p>
+          What you do shows at once as <b>pending</b>. It is <b>saved</b> when most of the peers that host this island
+          have it on disk, or else <b>undone</b>, with the reason. An island that may be behind turns grey and is marked{" "}
+          <b>stale</b>. The{" "}
+          <a href="/atlas" target="atlas">
+            atlas
+          </a>{" "}
+          shows the machinery.
+        </p>
+        <h3>Bring a friend</h3>
+        <p>
+          {launcher
+            ? "This world is local, so it can be joined only from this machine."
+            : "Whoever runs this starts beside you."}
+        </p>
+        <footer>
+          <input
+            readOnly
+            aria-label="Invite"
+            value={command}
+            placeholder="Asking your peer…"
+            onFocus={({ currentTarget }) => currentTarget.select()}
+          />
+          <button class="primary" disabled={!invite} onClick={() => navigator.clipboard.writeText(command)}>
+            Copy
+          </button>
+        </footer>
+      </section>
+    </Window>
+  );
+}

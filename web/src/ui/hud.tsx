@@ -1,0 +1,116 @@
+/** All that lies over the world. */
+
+import { offerOf } from "@driftmoor/client";
+import { GOALS } from "../game/goals";
+import { TOOLS } from "../game/keys";
+import { biomeInfo, islandName } from "../game/names";
+import { Chat } from "./chat";
+import { Help } from "./help";
+import { Build, Chest, Craft } from "./making";
+import { WorldMap } from "./map";
+import { Banner, Outcomes } from "./notices";
+import type { Props } from "./parts";
+import { designPicture, itemPicture } from "./pictures";
+import { Satchel } from "./satchel";
+import { Trade } from "./trade";
+import { Logbook, Mural } from "./writing";
+
+const WINDOWS = {
+  craft: Craft,
+  build: Build,
+  trade: Trade,
+  chest: Chest,
+  map: WorldMap,
+  logbook: Logbook,
+  mural: Mural,
+  help: Help,
+};
+const TOOL_ICONS = { craft: "gear", trade: "amber", map: "compass", logbook: "reed", mural: "kite" };
+
+export function Hud({ game }: Props) {
+  const Open = game.panel && WINDOWS[game.panel.name];
+  return (
+    <>
+      <div class="top-left">
+        <Place game={game} />
+        <Goals game={game} />
+      </div>
+      <Banner game={game} />
+      <nav class="top-right">
+        <a class="glass" href="/atlas" target="atlas">
+          Atlas
+        </a>
+        <button class="glass" onClick={() => game.open({ name: "help" })}>
+          Help &amp; invite
+        </button>
+      </nav>
+      <Chat game={game} />
+      <Satchel game={game} />
+      <Tools game={game} />
+      {Open && <Open game={game} />}
+      <Outcomes game={game} />
+    </>
+  );
+}
+
+function Place({ game }: Props) {
+  const { cell, view, voters } = game.scene;
+  return (
+    <header class="place" data-cell={cell}>
+      <h1>{islandName(game.world, cell)}</h1>
+      <p>
+        {biomeInfo(view.biome).name} · cell {cell} · {view.present} here · {voters.length}{" "}
+        {voters.length === 1 ? "host" : "hosts"}
+      </p>
+    </header>
+  );
+}
+
+function Goals({ game }: Props) {
+  const { next } = game.progress;
+  if (!next) {
+    return (
+      <section class="goals glass" aria-label="Goals">
+        <h2>The Great Beacon</h2>
+        <p>It takes something from every biome. Sail, trade, and be the one who lights it.</p>
+      </section>
+    );
+  }
+  return (
+    <section class="goals glass" aria-label="Goals">
+      <h2>First steps</h2>
+      <ol>
+        {GOALS.map((goal) => (
+          <li class={game.progress.of(goal) === goal.needs ? "met" : goal === next ? "next" : ""}>
+            {goal.title} {goal === next && goal.needs > 1 && `(${game.progress.of(goal)}/${goal.needs})`}
+            {goal === next && <p>{goal.hint}</p>}
+          </li>
+        ))}
+      </ol>
+    </section>
+  );
+}
+
+function Tools({ game }: Props) {
+  const { view } = game.scene;
+  const offers = view.avatars.filter(
+    (_, slot) => game.me !== null && offerOf(view, slot, game.tick)?.to === game.me,
+  ).length;
+  return (
+    <nav class="tools glass">
+      {TOOLS.map(({ key, name, label }) => (
+        <button
+          class={game.progress.next?.id === name && !game.panel ? "wanted" : ""}
+          aria-label={label}
+          aria-pressed={game.panel?.name === name}
+          onClick={() => game.open(game.panel?.name === name ? null : { name })}
+        >
+          <img src={name === "build" ? designPicture("cottage") : itemPicture(TOOL_ICONS[name])} alt="" />
+          {label}
+          <kbd>{key}</kbd>
+          {name === "trade" && offers > 0 && <b title="Offers made to you">{offers}</b>}
+        </button>
+      ))}
+    </nav>
+  );
+}

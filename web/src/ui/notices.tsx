@@ -1,0 +1,86 @@
+/** Where the page says how things really stand: with the peer, with the cell, and with the player's own actions. */
+
+import { type Client, refusals, stalenesses, type Wait } from "@driftmoor/client";
+import type { Game } from "../game/game";
+import { designInfo, islandName, sentence } from "../game/names";
+import type { Props } from "./parts";
+
+const NO_PEER = "Your own peer is not answering. This page carries on by itself once the peer is running again.";
+
+function waitingFor(why: Wait): string {
+  if (why === "joining") return "Looking for your avatar among the islands…";
+  if (why === "playing_elsewhere") return sentence(refusals.playing_elsewhere);
+  return "Your avatar is on its way, and lands as soon as that island answers.";
+}
+
+/** Until there is a first scene. */
+export function Splash({ client }: { client: Client | null }) {
+  const words = !client
+    ? "Open the address that your peer printed when it started. It ends in #token=…"
+    : client.trouble
+      ? sentence(client.trouble)
+      : client.connected
+        ? waitingFor(client.sight.waiting ?? "joining")
+        : "Calling your peer… If this lasts, start it, and open the address that it prints.";
+  return (
+    <main class="splash">
+      <h1>Driftmoor</h1>
+      <p>{words}</p>
+    </main>
+  );
+}
+
+function notice({ client, scene, siting, world }: Game): { tone: string; title: string; words: string } | undefined {
+  const { waiting } = client.sight;
+  if (client.trouble)
+    return { tone: "warning", title: "Stopped", words: `${sentence(client.trouble)} Reload the page.` };
+  if (!client.connected) return { tone: "warning", title: "Stale", words: NO_PEER };
+  if (typeof waiting === "string") return { tone: "warning", title: "Not in play", words: waitingFor(waiting) };
+  if (waiting)
+    return { tone: "", title: `Bound for ${islandName(world, waiting.in_transit.to)}`, words: waitingFor(waiting) };
+  if (scene.stale) {
+    return {
+      tone: "warning",
+      title: "Stale",
+      words: `${sentence(stalenesses[scene.stale])} All that you see did happen, but more may have.`,
+    };
+  }
+  if (siting) {
+    return {
+      tone: "",
+      title: designInfo(siting.design).name,
+      words: "Click where it should stand, or press Enter to build it here. Esc cancels.",
+    };
+  }
+}
+
+export function Banner({ game }: Props) {
+  const shown = notice(game);
+  return (
+    <div class="banner" role="status">
+      {shown && (
+        <p class={`glass ${shown.tone}`}>
+          <strong>{shown.title}</strong> {shown.words}
+        </p>
+      )}
+    </div>
+  );
+}
+
+/** All that is not simply saved is listed, and the last few that are. */
+export function Outcomes({ game }: Props) {
+  const { all } = game.attempts;
+  const shown = all.filter((attempt, index) => attempt.state !== "saved" || index >= all.length - 3).slice(-6);
+  return (
+    <ol class="outcomes" aria-label="Your actions" aria-live="polite">
+      {shown.map(({ key, state, words, note }) => (
+        <li key={key} class={`glass ${state}`}>
+          <i />
+          <span>{words}</span>
+          <b>{state}</b>
+          <small>{note}</small>
+        </li>
+      ))}
+    </ol>
+  );
+}

@@ -1,0 +1,151 @@
+/** A trade is an offer that somebody accepts. Both sides change hands in one event, or neither does. */
+
+import {
+  catalog,
+  type Figure,
+  type Kind,
+  limits,
+  type Offer,
+  offerOf,
+  pick,
+  type Slot,
+  TICKS_PER_SECOND,
+} from "@driftmoor/client";
+import { useState } from "preact/hooks";
+import { biomeInfo } from "../game/names";
+import { kindsOf, type Props, Stacks, Window } from "./parts";
+import { portrait } from "./pictures";
+
+/** In a crowd, this many offers and partners are listed. Anybody else can be clicked on the island. */
+const LISTED = 30;
+
+export function Trade({ game }: Props) {
+  const { view } = game.scene;
+  const standing = view.avatars.flatMap((figure, slot) => {
+    const offer = offerOf(view, slot, game.tick);
+    return figure && offer && (slot === game.me || offer.to === null || offer.to === game.me)
+      ? [{ slot, figure, offer }]
+      : [];
+  });
+  // Oldest first, so that a new offer does not take the place of the one under the pointer.
+  standing.sort(
+    (a, b) =>
+      Number(a.offer.to === null && a.slot !== game.me) - Number(b.offer.to === null && b.slot !== game.me) ||
+      a.offer.id - b.offer.id,
+  );
+  return (
+    <Window game={game} title="Trade" about="Both sides change hands at once, or neither does.">
+      <Proposal game={game} />
+      <section class="offers">
+        <h3>Offers</h3>
+        {standing.length === 0 && <em>Nobody has an offer for you just now. Make one!</em>}
+        {standing.slice(0, LISTED).map((it) => (
+          <Standing key={it.offer.id} game={game} {...it} />
+        ))}
+      </section>
+    </Window>
+  );
+}
+
+function Proposal({ game }: Props) {
+  const [[give, setGive], [want, setWant]] = [useState<Kind[]>([]), useState<Kind[]>([])];
+  const { view } = game.scene;
+  const free = game.attempts.freeItems();
+  const given = pick(free, { kinds: give, any: 0 });
+  const partner = game.panel?.name === "trade" ? game.panel.partner : undefined;
+  const others = view.avatars.filter(
+    (it, slot) => it && slot !== game.me && (slot < LISTED || it.player === partner),
+  ) as Figure[];
+  const to = others.find(({ player }) => player === partner)?.player ?? null;
+
+  const more = (kinds: Kind[], kind: Kind) => [...kinds, kind].slice(0, limits.MAX_TRADED);
+  const less = (kinds: Kind[], kind: Kind) => kinds.toSpliced(kinds.lastIndexOf(kind), 1);
+  const wishes = [...new Set([...biomeInfo(view.biome).resources, ...catalog.kinds.map(({ id }) => id)])];
+  const offer = () => {
+    game.act({ offer: { to, give: given!.map(({ id }) => id), want } });
+    setGive([]);
+    setWant([]);
+  };
+  return (
+    <div class="proposal">
+      <div class="sides">
+        <section>
+          <h3>You give</h3>
+          <Stacks
+            kinds={give}
+            verb="Keep"
+            empty="Choose from your satchel"
+            onPick={(kind) => setGive(less(give, kind))}
+          />
+          <Stacks
+            kinds={kindsOf(free.filter((item) => !given?.includes(item)))}
+            verb="Give"
+            empty="Nothing more to give."
+            onPick={(kind) => setGive(more(give, kind))}
+          />
+        </section>
+        <i>⇄</i>
+        <section>
+          <h3>You get</h3>
+          <Stacks
+            kinds={want}
+            verb="Do without"
+            empty="The first four grow here"
+            onPick={(kind) => setWant(less(want, kind))}
+          />
+          <Stacks kinds={wishes} verb="Ask for" onPick={(kind) => setWant(more(want, kind))} />
+        </section>
+      </div>
+      <footer>
+        <label>
+          With{" "}
+          <select
+            value={to ?? ""}
+            onChange={({ currentTarget }) => game.open({ name: "trade", partner: currentTarget.value })}
+          >
+            <option value="">anybody here</option>
+            {others.map(({ player, name }) => (
+              <option key={player} value={player}>
+                {name}
+              </option>
+            ))}
+          </select>
+        </label>
+        <button class="primary" disabled={!given || give.length + want.length === 0} onClick={offer}>
+          Make the offer
+        </button>
+      </footer>
+    </div>
+  );
+}
+
+function Standing({ game, slot, figure, offer }: Props & { slot: Slot; figure: Figure; offer: Offer }) {
+  const mine = slot === game.me;
+  const pending = [...game.attempts.awaited("accept"), ...game.attempts.awaited("cancel")].some(
+    (it) => it.offer === offer.id,
+  );
+  const able = mine || pick(game.attempts.freeItems(), { kinds: offer.want, any: 0 });
+  const [give, get] = mine ? [kindsOf(offer.give), offer.want] : [offer.want, kindsOf(offer.give)];
+  const to = offer.to === null ? "anybody" : offer.to === game.me ? "you" : game.scene.view.avatars[offer.to]?.name;
+  return (
+    <article>
+      <img src={portrait(figure.player)} alt="" />
+      <p>
+        <bdi>{mine ? "You" : figure.name}</bdi>
+        <small>
+          to <bdi>{to}</bdi> · {Math.ceil((offer.lapses - game.tick) / TICKS_PER_SECOND)} s
+        </small>
+      </p>
+      <button
+        class={mine ? "plain" : "primary"}
+        disabled={pending || !able}
+        onClick={() => game.act(mine ? { cancel: { offer: offer.id } } : { accept: { from: slot, offer: offer.id } })}
+      >
+        {pending ? "Pending…" : mine ? "Withdraw" : "Accept"}
+      </button>
+      <div class="terms">
+        give <Stacks kinds={give} empty="nothing" /> get <Stacks kinds={get} empty="nothing" />
+      </div>
+    </article>
+  );
+}

@@ -1,0 +1,154 @@
+/** What players leave on an island for those who come later: its logbook and its mural. */
+
+import { type Data, fromData, type Inscription, readPage, toData } from "@driftmoor/client";
+import { useEffect, useState } from "preact/hooks";
+import { MURAL_HEIGHT, MURAL_WIDTH, paintMural, PALETTE } from "../art/mural";
+import { clamp } from "../art/pen";
+import { HEADINGS } from "../game/keys";
+import { designInfo, sentence } from "../game/names";
+import { type Props, Window } from "./parts";
+
+/** The rules take any bytes, and some players are programs. */
+function legible(data: Data): string | null {
+  try {
+    return new TextDecoder("utf-8", { fatal: true }).decode(fromData(data));
+  } catch {
+    return null;
+  }
+}
+
+export function Logbook({ game }: Props) {
+  const { cell, view } = game.scene;
+  const [[back, turn], [written, setWritten], [draft, setDraft]] = [useState(0), useState(0), useState("")];
+  const [page, setPage] = useState<Inscription[] | string>("Turning the pages…");
+  useEffect(() => {
+    let wanted = true;
+    const sealed = back > 0 && view.pages.at(-back);
+    const data = sealed
+      ? game.client.read(cell, sealed.hash)
+      : game.client.audit(cell).then(({ ledger }) => ledger.open_page);
+    data.then(readPage, (error: Error) => sentence(error.message)).then((page) => wanted && setPage(page));
+    return () => void (wanted = false);
+  }, [back, written]);
+
+  const write = async (event: SubmitEvent) => {
+    event.preventDefault();
+    setDraft("");
+    // Words that were not saved go back to the writer.
+    if (await game.act({ write: { data: toData(draft.trim()) } })) setWritten((count) => count + 1);
+    else setDraft((since) => since || draft);
+  };
+  const entry = ({ by, on, data }: Inscription) => {
+    const design = view.buildings.find(({ id }) => id === on)?.design;
+    return (
+      <li>
+        <p>{legible(data) ?? <em>In a script that you cannot read.</em>}</p>
+        <small>
+          <bdi>{by}</bdi>
+          {on !== null && `, carved on ${design ? `the ${designInfo(design).name}` : "something that has crumbled"}`}
+        </small>
+      </li>
+    );
+  };
+  return (
+    <Window game={game} title="Logbook" about="What is written here stays with the island.">
+      <ol>
+        {typeof page === "string" ? (
+          <em>{page}</em>
+        ) : page.length ? (
+          page.map(entry).reverse()
+        ) : (
+          <em>This page is blank. Be the first.</em>
+        )}
+      </ol>
+      <form onSubmit={write}>
+        <input
+          aria-label="Your entry"
+          placeholder="Write something for those who come later"
+          maxLength={2000}
+          value={draft}
+          onInput={({ currentTarget }) => setDraft(currentTarget.value)}
+        />
+        <button class="primary" disabled={!draft.trim()}>
+          Write
+        </button>
+        <button type="button" class="plain" disabled={back >= view.pages.length} onClick={() => turn(back + 1)}>
+          Older
+        </button>
+        <button type="button" class="plain" disabled={back === 0} onClick={() => turn(back - 1)}>
+          Newer
+        </button>
+      </form>
+    </Window>
+  );
+}
+
+export function Mural({ game }: Props) {
+  const [[strokes, setStrokes], [colour, dip], [brush, setBrush]] = [
+    useState<Uint8Array | null>(null),
+    useState(4),
+    useState({ x: 0, y: 0 }),
+  ];
+  const blank = () => new Uint8Array(MURAL_WIDTH * MURAL_HEIGHT);
+  const current = () => {
+    const pixels = blank();
+    pixels.set(fromData(game.scene.mural).subarray(0, pixels.length));
+    return pixels;
+  };
+  const pixels = strokes ?? current();
+  const moveTo = (x: number, y: number, dab: boolean) => {
+    const to = { x: clamp(Math.floor(x), 0, MURAL_WIDTH - 1), y: clamp(Math.floor(y), 0, MURAL_HEIGHT - 1) };
+    setBrush(to);
+    if (dab) setStrokes((strokes) => (strokes ?? pixels).with(to.y * MURAL_WIDTH + to.x, colour));
+  };
+  const point = ({ currentTarget, offsetX, offsetY, buttons }: PointerEvent) => {
+    const { clientWidth, clientHeight } = currentTarget as HTMLElement;
+    moveTo((offsetX / clientWidth) * MURAL_WIDTH, (offsetY / clientHeight) * MURAL_HEIGHT, buttons === 1);
+  };
+  const steer = (event: KeyboardEvent) => {
+    const heading = HEADINGS[event.code];
+    if (!heading && event.key !== " ") return;
+    const along = (more: string, less: string) => Number(heading === more) - Number(heading === less);
+    moveTo(brush.x + along("east", "west"), brush.y + along("south", "north"), !heading || event.shiftKey);
+    event.preventDefault();
+  };
+  const hang = async () => (await game.act({ paint: { data: toData(pixels) } })) && game.open(null);
+  const style = {
+    backgroundImage: `url(${paintMural(pixels, 1).toDataURL()})`,
+    "--x": brush.x,
+    "--y": brush.y,
+    "--across": MURAL_WIDTH,
+  };
+  return (
+    <Window game={game} title="The island's mural" about="Anybody may paint over it.">
+      <div
+        class="easel"
+        role="img"
+        aria-label="Mural: arrow keys move, Space paints"
+        tabIndex={0}
+        style={style}
+        onPointerDown={point}
+        onPointerMove={point}
+        onKeyDown={steer}
+      />
+      <aside>
+        <div class="palette">
+          {PALETTE.map((background, index) => (
+            <button
+              style={{ background }}
+              aria-label={`Colour ${index + 1}`}
+              aria-pressed={index === colour}
+              onClick={() => dip(index)}
+            />
+          ))}
+        </div>
+        <button class="plain" onClick={() => setStrokes(blank().fill(colour))}>
+          Fill
+        </button>
+        <button class="primary" disabled={!strokes} onClick={hang}>
+          Hang it up
+        </button>
+      </aside>
+    </Window>
+  );
+}

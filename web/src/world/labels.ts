@@ -1,0 +1,93 @@
+/** Names, speech and the things that float up from an avatar. They are elements, and only ever given plain text. */
+
+import { type Event, type Flat, offerOf, subject } from "@driftmoor/client";
+import type { Game } from "../game/game";
+import { itemPicture } from "../ui/pictures";
+import type { Crowd, Walker } from "./crowd";
+
+/** In a crowd only the nearest are named, and whoever speaks or is pointed at. More could not be read. */
+const [NEAREST, MAX_SPEAKING, MAX_FLOATING] = [20, 8, 12];
+const CHOOSE_EVERY_MS = 300;
+const SPEECH_MS = 6000;
+
+export class Labels {
+  pointedAt: Walker | undefined;
+  private readonly tags = new Map<Walker, HTMLElement>();
+  private readonly speech = new Map<Walker, { text: string; until: number }>();
+  private chosenAt = 0;
+  private floating = 0;
+
+  constructor(
+    private readonly layer: HTMLElement,
+    private readonly crowd: Crowd,
+  ) {}
+
+  note(event: Flat<Event>, game: Game): void {
+    const walker = this.crowd.walkers[subject(event) ?? -1];
+    if (!walker) return;
+    const mine = walker.player === game.player;
+    if (event.type === "said" && (mine || this.speech.size < MAX_SPEAKING)) {
+      this.speech.set(walker, { text: event.text, until: performance.now() + SPEECH_MS });
+    }
+    if (!mine && (!this.tags.has(walker) || this.floating >= MAX_FLOATING)) return;
+    const gained =
+      event.type === "gathered" || event.type === "crafted" ? event.item : event.type === "traded" && event.got[0];
+    if (!gained) return;
+    const image = Object.assign(new Image(), { className: "floating", src: itemPicture(gained.kind), alt: "" });
+    Object.assign(image.style, { left: `${walker.sprite.x}px`, top: `${walker.sprite.y}px` });
+    this.layer.append(image);
+    this.floating++;
+    setTimeout(() => {
+      image.remove();
+      this.floating--;
+    }, 1200);
+  }
+
+  show(game: Game): void {
+    if (performance.now() - this.chosenAt > CHOOSE_EVERY_MS) this.choose(game);
+    for (const [{ sprite }, tag] of this.tags) {
+      tag.style.transform = sprite.destroyed
+        ? "scale(0)"
+        : `translate(${sprite.x}px, ${sprite.zIndex - 54 * sprite.scale.y}px)`;
+    }
+  }
+
+  private choose(game: Game): void {
+    this.chosenAt = performance.now();
+    for (const [walker, { until }] of this.speech) if (until < this.chosenAt) this.speech.delete(walker);
+    const { walkers } = this.crowd;
+    const present = walkers.filter((walker) => walker !== undefined);
+    const far = ({ at }: Walker) => (at.x - game.here.x) ** 2 + (at.y - game.here.y) ** 2;
+    const nearest = legible(present.sort((a, b) => far(a) - far(b)));
+    const named = new Set([...nearest, ...this.speech.keys(), this.pointedAt, walkers[game.me ?? -1]]);
+    for (const [walker, tag] of this.tags) if (!named.has(walker) && this.tags.delete(walker)) tag.remove();
+    for (const walker of named) {
+      if (!walker) continue;
+      const tag = this.tags.get(walker) ?? this.tag(walker);
+      const offer = offerOf(game.scene.view, walkers.indexOf(walker), game.tick);
+      tag.classList.toggle("mine", walker.player === game.player);
+      tag.classList.toggle("offering", !!offer && (offer.to === null || offer.to === game.me));
+      const [bubble, text] = [tag.querySelector("q")!, this.speech.get(walker)?.text ?? ""];
+      if (bubble.textContent !== text) bubble.textContent = text;
+    }
+  }
+
+  private tag(walker: Walker): HTMLElement {
+    const make = (name: string, properties = {}) => Object.assign(document.createElement(name), properties);
+    const tag = this.layer.appendChild(make("div", { className: "tag" }));
+    tag.appendChild(make("div")).append(make("q"), make("bdi", { textContent: walker.name }));
+    this.tags.set(walker, tag);
+    return tag;
+  }
+}
+
+/** The first of `walkers` whose names would not cover each other, once there are too many to name them all. */
+function legible(walkers: Walker[]): Walker[] {
+  if (walkers.length <= NEAREST) return walkers;
+  const chosen: Walker[] = [];
+  for (const walker of walkers) {
+    const covers = ({ at }: Walker) => Math.abs(at.x - walker.at.x) < 24 && Math.abs(at.y - walker.at.y) < 14;
+    if (!chosen.some(covers) && chosen.push(walker) === NEAREST) break;
+  }
+  return chosen;
+}

@@ -1,0 +1,113 @@
+/** Draws the world, once a frame, and turns clicks on it into actions. */
+
+// Despite its name, this is what lets Pixi do without `eval`, which the page's policy forbids.
+import "pixi.js/unsafe-eval";
+import { type CellId, CENTRE, DIRECTIONS, flat, limits, neighbour, type Spot } from "@driftmoor/client";
+import { Application, Container } from "pixi.js";
+import { lookOf } from "../art/biomes";
+import { project, unproject } from "../art/island";
+import { clamp } from "../art/pen";
+import { type Game, whole } from "../game/game";
+import { Archipelago, BERTHS } from "./archipelago";
+import { Camera } from "./camera";
+import { Crowd } from "./crowd";
+import { Labels } from "./labels";
+import { Sky } from "./sky";
+import { Things } from "./things";
+
+/** A click this many steps beyond the shore still means the shore. */
+const VERGE = 20;
+/** For those who have asked for less motion: nothing drifts, and the picture changes only this often. */
+const CALM_FPS = 5;
+const calm = matchMedia("(prefers-reduced-motion: reduce)").matches;
+
+export async function raiseStage(game: Game, host: HTMLElement, overlay: HTMLElement): Promise<void> {
+  const app = new Application();
+  const resolution = Math.min(2, devicePixelRatio);
+  await app.init({ resizeTo: window, backgroundAlpha: 0, autoDensity: true, resolution, preference: "webgl" });
+  host.prepend(app.canvas);
+  const stage = new Stage(game, app.stage, overlay);
+  stage.listen(app.canvas);
+  app.ticker.maxFPS = calm ? CALM_FPS : 0;
+  app.ticker.add(({ elapsedMS }) => stage.frame(elapsedMS / 1000));
+}
+
+class Stage {
+  private readonly camera = new Camera();
+  private readonly sky = new Sky();
+  private readonly islands = new Archipelago();
+  private readonly land = new Container();
+  private readonly standing = new Container({ sortableChildren: true });
+  private readonly things = new Things(this.standing);
+  private readonly crowd = new Crowd(this.standing);
+  private readonly labels: Labels;
+  private cell: CellId | null = null;
+  private pointer: Spot = CENTRE;
+  private transform = "";
+
+  constructor(
+    private readonly game: Game,
+    root: Container,
+    private readonly overlay: HTMLElement,
+  ) {
+    this.labels = new Labels(overlay.querySelector("#labels")!, this.crowd);
+    this.land.addChild(this.islands.far, this.islands.near, this.standing);
+    root.addChild(this.sky.behind, this.land, this.sky.inFront);
+    game.client.on("event", ({ event }) => this.labels.note(flat(event), game));
+  }
+
+  listen(canvas: HTMLCanvasElement): void {
+    const { game, camera, crowd } = this;
+    const other = (event: MouseEvent) => [crowd.pick(camera.pointAt(event))].find((it) => it?.player !== game.player);
+    canvas.addEventListener("pointermove", (event) => {
+      this.pointer = whole(unproject(camera.pointAt(event)));
+      this.labels.pointedAt = other(event);
+      canvas.classList.toggle("pointing", !!this.labels.pointedAt);
+    });
+    canvas.addEventListener("click", (event) => {
+      const [spot, partner] = [unproject(camera.pointAt(event)), other(event)?.player];
+      if (game.siting) game.buildAt(spot);
+      else if (partner) game.open({ name: "trade", partner });
+      else if (Math.hypot(spot.x - CENTRE.x, spot.y - CENTRE.y) < limits.ISLAND_RADIUS + VERGE) game.walk(spot);
+    });
+    canvas.parentElement!.addEventListener("wheel", ({ deltaY }) => camera.zoomBy(Math.exp(-deltaY / 600)), {
+      passive: true,
+    });
+  }
+
+  frame(seconds: number): void {
+    const { game, camera, sky } = this;
+    const now = calm ? 0 : performance.now() / 1000;
+    if (game.scene.cell !== this.cell) this.arrive(game.scene.cell);
+    // After a long time in a hidden tab, the clouds carry on from where they were.
+    sky.drift(calm ? 0 : Math.min(seconds, 0.2), now);
+    this.islands.bob(now);
+    this.things.show(game, this.pointer);
+    this.crowd.show(game, seconds, now);
+    this.labels.show(game);
+
+    camera.follow(project(game.here), calm ? Infinity : Math.min(seconds, 0.2));
+    const { origin, scale, scaleAtRest } = camera;
+    for (const layer of [sky.behind, sky.inFront]) {
+      layer.position.set(innerWidth / 2, innerHeight / 2 - 55 * scaleAtRest);
+      layer.scale.set(Math.max(scaleAtRest, innerHeight / 1000));
+    }
+    const transform = `translate(${origin[0]}px, ${origin[1]}px) scale(${scale})`;
+    if (transform === this.transform) return;
+    this.land.position.set(...origin);
+    this.land.scale.set(scale);
+    this.overlay.style.transform = this.transform = transform;
+    this.overlay.style.setProperty("--unscale", `${1 / scale}`);
+  }
+
+  private arrive(cell: CellId): void {
+    const { game, camera, cell: from } = this;
+    const heading = DIRECTIONS.find((direction) => from !== null && neighbour(game.world, from, direction) === cell);
+    const { x, y } = heading ? BERTHS[heading] : { x: 0, y: -120 };
+    camera.approachFrom(x, y);
+    this.cell = cell;
+    this.crowd.clear();
+    this.sky.wear(lookOf(game.scene.view.biome));
+    this.islands.show(game.world, cell, clamp(camera.scaleAtRest * devicePixelRatio * 2, 1, 3));
+  }
+}

@@ -1,0 +1,50 @@
+/** The client's mirror of the rules, against histories that the rules themselves have just played. */
+
+import { execFileSync } from "node:child_process";
+import { deepStrictEqual } from "node:assert";
+import * as mirror from "@driftmoor/client";
+import { expect, test } from "vitest";
+import { built } from "./repo";
+
+const output = execFileSync(built("examples/histories"), { encoding: "utf8", maxBuffer: 1 << 28 });
+const lines = output
+  .trim()
+  .split("\n")
+  .map((line) => JSON.parse(line));
+
+test("views and satchels follow every sort of event exactly as the rules' do", () => {
+  let view!: mirror.View;
+  let satchels: mirror.Satchel[] = [];
+  const sorts = new Set<string>();
+  for (const { start, step } of lines) {
+    if (start) [view, satchels] = [start, Array.from({ length: 5 }, () => ({ items: [], crafts: [] }))];
+    if (!step) continue;
+    const { tick, event } = step as { tick: number; event: mirror.Event };
+    sorts.add(mirror.flat(event).type);
+    mirror.applyToView(view, tick, mirror.flat(event));
+    satchels.forEach((satchel, slot) => mirror.applyToSatchel(satchel, slot, tick, mirror.flat(event)));
+    const stocks = view.nodes.map((node) => mirror.stock(node, tick + 3, view.present));
+    const picks = mirror.catalog.designs.map(({ cost }) => mirror.pick(satchels[0]!.items, cost));
+    deepStrictEqual({ tick, event, view, satchels, stocks, picks }, step);
+  }
+  expect(sorts.size).toBeGreaterThanOrEqual(19);
+});
+
+test("the map has the rules' biomes, borders and shores", () => {
+  const { world, cells, shores } = lines.at(-1).map;
+  const describe = (_: unknown, cell: number) => ({
+    biome: mirror.biomeOf(world, cell),
+    neighbours: mirror.DIRECTIONS.map((direction) => mirror.neighbour(world, cell, direction)),
+  });
+  expect(Array.from({ length: world.cells }, describe)).toEqual(cells);
+  expect(shores.map(([spot]: mirror.Spot[]) => [spot, mirror.ashore(spot!)])).toEqual(shores);
+});
+
+test("a logbook's page reads as it was written, and a torn one as far as it goes", () => {
+  const pages = lines.flatMap(({ page }) => (page?.entries.length ? [page] : []));
+  expect(pages).not.toHaveLength(0);
+  for (const { data, entries } of pages) {
+    expect(mirror.readPage(data)).toEqual(entries);
+    expect(mirror.readPage(mirror.toData(mirror.fromData(data).slice(0, -1)))).toEqual(entries.slice(0, -1));
+  }
+});

@@ -1,0 +1,97 @@
+//! Company for the visitor: bots that potter about, stray to other islands, and drift back.
+
+use std::time::Duration;
+
+use bot::Deed;
+use client::{Action, Client, Scene};
+use rules::limits::MAX_TRADED;
+use rules::{Design, Direction, Kind, NodeId, Spot};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use wire::{CellId, Data, PlayerId, Rng};
+
+const NAMES: [&str; 15] = [
+    "Alder", "Briar", "Cirrus", "Dunlin", "Ember", "Fennel", "Gale", "Heron", "Isla", "Juniper", "Kestrel", "Linnet",
+    "Moss", "Nimbus", "Oriel",
+];
+const SAYINGS: [&str; 10] = [
+    "Fair winds!",
+    "Two driftwood make a plank. That is how it starts.",
+    "Has anybody seen the frost islands?",
+    "I will trade almost anything for amber.",
+    "Mind the edge.",
+    "The next island over grows quite different things.",
+    "What is in a chest is anybody's.",
+    "One day I will build the Great Beacon.",
+    "Give a bare node a minute, and it grows back.",
+    "Lovely clouds today.",
+];
+/// Between a bot's actions: slow enough for a person to follow.
+const PAUSE_MS: std::ops::Range<u64> = 1000..4000;
+/// Steps that a bot leaves between what it builds and anything else.
+const ELBOW_ROOM: i32 = 22;
+
+pub fn name(peer: usize) -> String {
+    let (round, name) = ((peer - 1) / NAMES.len(), NAMES[(peer - 1) % NAMES.len()]);
+    if round == 0 { name.to_owned() } else { format!("{name} {}", round + 1) }
+}
+
+pub async fn play(client: Client, visitor: Client, summoned: watch::Receiver<bool>) {
+    let mut rng = Rng::with_seed(wire::Hash(client.player().0).short() ^ u64::from(std::process::id()));
+    let sight = visitor.watch().await;
+    loop {
+        sleep(Duration::from_millis(rng.u64(PAUSE_MS))).await;
+        let scene = client.until(|scene| scene.stale.is_none()).await;
+        let home = sight.borrow().scene.as_ref().map_or(scene.cell, |scene| scene.cell);
+        let action = match oblige(&scene, client.player(), visitor.player()) {
+            Some(action) => action,
+            None if *summoned.borrow() && scene.cell != home => Action::Sail { cell: home },
+            None => choose(&client, &scene, home, &mut rng),
+        };
+        client.act(action).await;
+    }
+}
+
+/// A newcomer's first offer should find a taker, so a bot accepts the visitor's, or gathers what that takes.
+fn oblige(scene: &Scene, me: PlayerId, visitor: PlayerId) -> Option<Action> {
+    let Scene { view, satchel, tick, .. } = scene;
+    let (me, from) = (view.slot_of(me)?, view.slot_of(visitor)?);
+    let offer = view.offer(from, *tick).filter(|offer| offer.is_for(me) && offer.give.len() < satchel.room())?;
+    let wanted = |kind: Kind| offer.want.iter().filter(|wanted| **wanted == kind).count();
+    let Some(lacking) = offer.want.iter().find(|kind| satchel.count(**kind) < wanted(**kind)) else {
+        return Some(Action::Accept { from, offer: offer.id });
+    };
+    let node = view.nodes.iter().position(|node| node.kind == *lacking && node.stock(*tick, view.present) > 0)?;
+    Some(Action::Gather { node: Some(NodeId(node as u8)) })
+}
+
+/// About two bots in three are at `home` at any time.
+fn choose(client: &Client, scene: &Scene, home: CellId, rng: &mut Rng) -> Action {
+    let deed = match rng.u8(..100) {
+        0..3 => return Action::Cross { direction: Direction::ALL[rng.usize(..Direction::ALL.len())] },
+        3..5 => return Action::Say { text: SAYINGS[rng.usize(..SAYINGS.len())].into() },
+        5..11 if scene.cell != home => return Action::Sail { cell: home },
+        5..50 => Deed::Walk,
+        50..75 => Deed::Gather,
+        75..87 => Deed::Craft,
+        87..92 => Deed::Build,
+        _ => Deed::Trade,
+    };
+    match bot::choose(deed, client.player(), &scene.view, &scene.satchel, scene.tick, &[], rng) {
+        Action::Build { design, at, .. } => build(scene, design, at),
+        action => action,
+    }
+}
+
+/// The lab's bots build anything anywhere, and inscribe it with noise. These leave an island fit to look at.
+fn build(scene: &Scene, design: Design, at: Option<Spot>) -> Action {
+    let Scene { view, satchel, .. } = scene;
+    let mut taken = view.nodes.iter().map(|node| node.at).chain(view.buildings.iter().map(|building| building.at));
+    let clear = at.is_some_and(|at| taken.all(|other| other.distance(at) >= ELBOW_ROOM));
+    let novel = view.buildings.iter().all(|building| building.design != design);
+    match satchel.items.first() {
+        _ if clear && novel => Action::Build { design, at, inscription: Data::default() },
+        Some(oldest) if satchel.room() < MAX_TRADED => Action::Drop { item: oldest.id },
+        _ => Action::Walk { to: at.unwrap_or(Spot::CENTRE) },
+    }
+}
