@@ -111,7 +111,7 @@ export const reeds: Drawing = (p) => {
     [0, -42],
     [10, -34],
   ] as const) {
-    p.line("#4f8a4a", 2, `M${x / 3} 0Q${x / 2} -16 ${x} ${y - 5}`).line(
+    p.line("#5fa055", 2, `M${x / 3} 0Q${x / 2} -16 ${x} ${y - 5}`).line(
       "#8a5632",
       5,
       `M${x * 0.85} ${y + 8}L${x} ${y}`,

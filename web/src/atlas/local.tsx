@@ -22,7 +22,7 @@ export function Orders({ watch, survey }: { watch: Watch; survey: Survey }) {
     split: survey.peers.some(({ state }) => state === "cut_off"),
   };
   return (
-    <section class="orders full">
+    <section class="orders">
       <h2>Break it</h2>
       {Object.entries(HARMS).map(([order, label]) => (
         <button class="plain" aria-pressed={lasting[order]} onClick={() => watch.order(order as Order)}>
@@ -48,7 +48,7 @@ export function WholeWorld({ survey: { peers, cells } }: { survey: Survey }) {
   };
   const many = (wanted: Tone) => cells.filter((cell) => tone(cell) === wanted).length;
   return (
-    <section aria-label="The whole world">
+    <section class="wide" aria-label="The whole world">
       <h2>
         The whole world <small>every peer, and every cell in use</small>
       </h2>

@@ -25,12 +25,16 @@ function Atlas({ watch }: { watch: Watch }) {
         <a href="/">Play</a>
       </header>
       {survey && <Orders watch={watch} survey={survey} />}
-      <Group watch={watch} status={status} />
-      <Repairs watch={watch} status={status} />
-      <Latency watch={watch} status={status} />
-      <Hosting status={status} wide={!survey} />
-      {survey && <WholeWorld survey={survey} />}
-      <Uplink watch={watch} status={status} />
+      <div class="row upper">
+        <Group watch={watch} status={status} />
+        {survey ? <WholeWorld survey={survey} /> : <Hosting status={status} />}
+        <Repairs watch={watch} status={status} />
+      </div>
+      <div class="row">
+        <Latency watch={watch} status={status} />
+        {survey && <Hosting status={status} />}
+        <Uplink watch={watch} status={status} />
+      </div>
     </main>
   );
 }

@@ -91,7 +91,7 @@ export function Repairs({ watch, status }: Props) {
         {repairs.length === 0 && <li class="good">Every voter of every group here answers</li>}
       </ul>
       <h3>This cell's story</h3>
-      <ol class="list story">
+      <ol class="list">
         {watch.changes.map(({ at, tone, words }) => (
           <li class={tone}>
             <small>{at.toLocaleTimeString("en-GB")}</small> {words}
@@ -104,7 +104,7 @@ export function Repairs({ watch, status }: Props) {
 
 export function Latency({ watch: { reads }, status }: Props) {
   const sorted = reads.filter((read) => read !== null).sort((a, b) => a - b);
-  const ms = (value?: number | null) => (value == null ? "–" : `${Math.round(value)} ms`);
+  const ms = (value?: number | null) => (value == null ? "–" : value < 1 ? "<1 ms" : `${Math.round(value)} ms`);
   const [median, worst] = [sorted[sorted.length >> 1], sorted.at(-1)];
   return (
     <section>
@@ -137,7 +137,7 @@ export function Latency({ watch: { reads }, status }: Props) {
   );
 }
 
-export function Hosting({ status, wide }: { status: Status; wide: boolean }) {
+export function Hosting({ status }: { status: Status }) {
   const { hosted } = status;
   const tile = ({ cell, role, epoch, voters, voters_up, learners, awake }: Hosted) => (
     <Tile
@@ -154,7 +154,7 @@ export function Hosting({ status, wide }: { status: Status; wide: boolean }) {
     />
   );
   return (
-    <section class={wide ? "wide" : ""}>
+    <section class="wide">
       <h2>
         This peer hosts <small>a bar is a voter; ★ it coordinates</small>
       </h2>
@@ -162,7 +162,7 @@ export function Hosting({ status, wide }: { status: Status; wide: boolean }) {
         of={{
           cells: hosted.length,
           awake: hosted.filter(({ awake }) => awake).length,
-          "of chunks": `${(status.chunk_bytes / 1e6).toFixed(1)} MB`,
+          "of chunks": `${Math.ceil(status.chunk_bytes / 1000).toLocaleString("en")} kB`,
           "watchers fed": status.feeding,
         }}
       />

@@ -25,7 +25,7 @@ const WINDOWS = {
   mural: Mural,
   help: Help,
 };
-const TOOL_ICONS = { craft: "gear", trade: "amber", map: "compass", logbook: "reed", mural: "kite" };
+const TOOL_ICONS = { craft: "gear", trade: "amber", map: "compass", logbook: "lantern", mural: "kite" };
 
 export function Hud({ game }: Props) {
   const Open = game.panel && WINDOWS[game.panel.name];

@@ -99,7 +99,14 @@ export function Mural({ game }: Props) {
   const moveTo = (x: number, y: number, dab: boolean) => {
     const to = { x: clamp(Math.floor(x), 0, MURAL_WIDTH - 1), y: clamp(Math.floor(y), 0, MURAL_HEIGHT - 1) };
     setBrush(to);
-    if (dab) setStrokes((strokes) => (strokes ?? pixels).with(to.y * MURAL_WIDTH + to.x, colour));
+    if (!dab) return;
+    // A quick hand skips pixels between one event and the next.
+    const [painted, steps] = [pixels.slice(), Math.max(1, Math.abs(to.x - brush.x), Math.abs(to.y - brush.y))];
+    for (let step = 1; step <= steps; step++) {
+      const along = (axis: "x" | "y") => Math.round(brush[axis] + ((to[axis] - brush[axis]) * step) / steps);
+      painted[along("y") * MURAL_WIDTH + along("x")] = colour;
+    }
+    setStrokes(painted);
   };
   const point = ({ currentTarget, offsetX, offsetY, buttons }: PointerEvent) => {
     const { clientWidth, clientHeight } = currentTarget as HTMLElement;
@@ -112,7 +119,10 @@ export function Mural({ game }: Props) {
     moveTo(brush.x + along("east", "west"), brush.y + along("south", "north"), !heading || event.shiftKey);
     event.preventDefault();
   };
-  const hang = async () => (await game.act({ paint: { data: toData(pixels) } })) && game.open(null);
+  const hang = async () => {
+    const saved = await game.act({ paint: { data: toData(pixels) } });
+    if (saved && game.panel?.name === "mural") game.open(null);
+  };
   const style = {
     backgroundImage: `url(${paintMural(pixels, 1).toDataURL()})`,
     "--x": brush.x,

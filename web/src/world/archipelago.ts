@@ -15,15 +15,15 @@ export interface Berth {
 
 /** North and south lie a little aside, or the island's own trees and roots would hide them. */
 export const BERTHS: Record<Direction, Berth> = {
-  north: { x: 345, y: -345, scale: 0.17 },
-  east: { x: 675, y: -10, scale: 0.26 },
-  south: { x: 490, y: 305, scale: 0.24 },
-  west: { x: -675, y: 20, scale: 0.26 },
+  north: { x: 385, y: -325, scale: 0.17 },
+  east: { x: 675, y: 10, scale: 0.26 },
+  south: { x: 500, y: 285, scale: 0.24 },
+  west: { x: -675, y: 70, scale: 0.26 },
 };
 const CORNERS: [Direction, Direction, Berth][] = [
   ["north", "west", { x: -420, y: -330, scale: 0.085 }],
-  ["north", "east", { x: 590, y: -235, scale: 0.07 }],
-  ["south", "west", { x: -470, y: 300, scale: 0.1 }],
+  ["north", "east", { x: 610, y: -200, scale: 0.07 }],
+  ["south", "west", { x: -500, y: 250, scale: 0.1 }],
   ["south", "east", { x: 760, y: 250, scale: 0.09 }],
 ];
 

@@ -1,6 +1,6 @@
 /** Names, speech and the things that float up from an avatar. They are elements, and only ever given plain text. */
 
-import { type Event, type Flat, offerOf, subject } from "@driftmoor/client";
+import { type Event, type Flat, offerOf, type PeerId, subject } from "@driftmoor/client";
 import type { Game } from "../game/game";
 import { itemPicture } from "../ui/pictures";
 import type { Crowd, Walker } from "./crowd";
@@ -13,7 +13,7 @@ const SPEECH_MS = 6000;
 export class Labels {
   pointedAt: Walker | undefined;
   private readonly tags = new Map<Walker, HTMLElement>();
-  private readonly speech = new Map<Walker, { text: string; until: number }>();
+  private readonly speech = new Map<PeerId, { text: string; until: number }>();
   private chosenAt = 0;
   private floating = 0;
 
@@ -23,13 +23,13 @@ export class Labels {
   ) {}
 
   note(event: Flat<Event>, game: Game): void {
-    const walker = this.crowd.walkers[subject(event) ?? -1];
-    if (!walker) return;
-    const mine = walker.player === game.player;
-    if (event.type === "said" && (mine || this.speech.size < MAX_SPEAKING)) {
-      this.speech.set(walker, { text: event.text, until: performance.now() + SPEECH_MS });
+    const slot = subject(event) ?? -1;
+    const [player, walker] = [game.scene.view.avatars[slot]?.player, this.crowd.walkers[slot]];
+    const mine = player === game.player;
+    if (event.type === "said" && player && (mine || this.speech.size < MAX_SPEAKING)) {
+      this.speech.set(player, { text: event.text, until: performance.now() + SPEECH_MS });
     }
-    if (!mine && (!this.tags.has(walker) || this.floating >= MAX_FLOATING)) return;
+    if (!walker || (!mine && (!this.tags.has(walker) || this.floating >= MAX_FLOATING))) return;
     const gained =
       event.type === "gathered" || event.type === "crafted" ? event.item : event.type === "traded" && event.got[0];
     if (!gained) return;
@@ -54,12 +54,13 @@ export class Labels {
 
   private choose(game: Game): void {
     this.chosenAt = performance.now();
-    for (const [walker, { until }] of this.speech) if (until < this.chosenAt) this.speech.delete(walker);
+    for (const [player, { until }] of this.speech) if (until < this.chosenAt) this.speech.delete(player);
     const { walkers } = this.crowd;
     const present = walkers.filter((walker) => walker !== undefined);
     const far = ({ at }: Walker) => (at.x - game.here.x) ** 2 + (at.y - game.here.y) ** 2;
     const nearest = legible(present.sort((a, b) => far(a) - far(b)));
-    const named = new Set([...nearest, ...this.speech.keys(), this.pointedAt, walkers[game.me ?? -1]]);
+    const speaking = present.filter(({ player }) => this.speech.has(player));
+    const named = new Set([...nearest, ...speaking, this.pointedAt, walkers[game.me ?? -1]]);
     for (const [walker, tag] of this.tags) if (!named.has(walker) && this.tags.delete(walker)) tag.remove();
     for (const walker of named) {
       if (!walker) continue;
@@ -67,7 +68,7 @@ export class Labels {
       const offer = offerOf(game.scene.view, walkers.indexOf(walker), game.tick);
       tag.classList.toggle("mine", walker.player === game.player);
       tag.classList.toggle("offering", !!offer && (offer.to === null || offer.to === game.me));
-      const [bubble, text] = [tag.querySelector("q")!, this.speech.get(walker)?.text ?? ""];
+      const [bubble, text] = [tag.querySelector("q")!, this.speech.get(walker.player)?.text ?? ""];
       if (bubble.textContent !== text) bubble.textContent = text;
     }
   }

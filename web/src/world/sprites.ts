@@ -1,6 +1,6 @@
 /** From drawings to textures. */
 
-import { CanvasSource, Rectangle, Sprite, Texture } from "pixi.js";
+import { ImageSource, Rectangle, Sprite, Texture } from "pixi.js";
 import { drifter, DRIFTER_FRAME, DRIFTERS } from "../art/drifters";
 import { type Drawing, type Frame, paint, times } from "../art/pen";
 
@@ -8,7 +8,7 @@ import { type Drawing, type Frame, paint, times } from "../art/pen";
 const SHARP = 3;
 
 export function textureOf(frame: Frame, draw: Drawing, resolution = SHARP): Texture {
-  const source = new CanvasSource({ resource: paint(frame, resolution, draw), resolution, autoGenerateMipmaps: true });
+  const source = new ImageSource({ resource: paint(frame, resolution, draw), resolution, autoGenerateMipmaps: true });
   return new Texture({ source, defaultAnchor: anchorOf(frame) });
 }
 

@@ -26,7 +26,10 @@ export class Things {
     const place = (key: string, texture: Texture, at: Spot, alpha = 1, scale = 1) => {
       const [sprite, [x, y]] = [old.get(key) ?? this.layer.addChild(new Sprite()), project(at)];
       old.delete(key);
-      this.sprites.set(key, Object.assign(sprite, { texture, x, y, zIndex: y, alpha, scale }));
+      this.sprites.set(
+        key,
+        Object.assign(sprite, { texture, anchor: texture.defaultAnchor, x, y, zIndex: y, alpha, scale }),
+      );
     };
     const design = (id: Design) => keptTexture(`design ${id}`, BUILDING_FRAME, building(id));
 

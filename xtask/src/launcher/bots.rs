@@ -17,7 +17,7 @@ const NAMES: [&str; 15] = [
 const SAYINGS: [&str; 10] = [
     "Fair winds!",
     "Two driftwood make a plank. That is how it starts.",
-    "Has anybody seen the frost islands?",
+    "They say that nobody runs this place. We all do.",
     "I will trade almost anything for amber.",
     "Mind the edge.",
     "The next island over grows quite different things.",
@@ -67,9 +67,11 @@ fn oblige(scene: &Scene, me: PlayerId, visitor: PlayerId) -> Option<Action> {
 
 /// About two bots in three are at `home` at any time.
 fn choose(client: &Client, scene: &Scene, home: CellId, rng: &mut Rng) -> Action {
+    let (saying, mut recent) =
+        (SAYINGS[rng.usize(..SAYINGS.len())], scene.view.chat.iter().rev().take(SAYINGS.len() - 2));
     let deed = match rng.u8(..100) {
         0..3 => return Action::Cross { direction: Direction::ALL[rng.usize(..Direction::ALL.len())] },
-        3..5 => return Action::Say { text: SAYINGS[rng.usize(..SAYINGS.len())].into() },
+        3..5 if !recent.any(|line| line.text == saying) => return Action::Say { text: saying.into() },
         5..11 if scene.cell != home => return Action::Sail { cell: home },
         5..50 => Deed::Walk,
         50..75 => Deed::Gather,

@@ -1,0 +1,47 @@
+/** Headless Chromium, and a page in it that fails its test if it throws, breaks its policy or calls out. */
+
+import { type Browser, chromium, type Page } from "playwright-core";
+
+/** Like the others in these tests, a limit on hanging and not on speed. */
+const PATIENCE_MS = 90_000;
+
+export function launch(): Promise<Browser> {
+  const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
+  return chromium.launch({ executablePath, args: ["--disable-quic", "--enable-unsafe-swiftshader"] });
+}
+
+/** Adds all that goes wrong in the page to `faults`. With no GPU every frame is dear, so by default it is calm. */
+export async function newPage(
+  browser: Browser,
+  faults: string[],
+  { width = 1024, height = 576, calm = true } = {},
+): Promise<Page> {
+  const context = await browser.newContext({
+    viewport: { width, height },
+    reducedMotion: calm ? "reduce" : "no-preference",
+  });
+  context.setDefaultTimeout(PATIENCE_MS);
+  context.on("weberror", (error) => faults.push(error.error().stack ?? error.error().message));
+  context.on("console", (message) => /Content Security Policy/.test(message.text()) && faults.push(message.text()));
+  context.on(
+    "request",
+    (request) => /^(data:|http:\/\/127\.0\.0\.1:)/.test(request.url()) || faults.push(request.url()),
+  );
+  return context.newPage();
+}
+
+export function button(page: Page, name: string) {
+  return page.getByRole("button", { name, exact: true }).first();
+}
+
+/** The saved contents of the satchel, as the page shows them. */
+export async function satchel(page: Page): Promise<Record<string, number>> {
+  const stacks = page.locator(".satchel button[data-kind]:not(.pending)");
+  const read = (slots: HTMLElement[]) =>
+    slots.map((slot) => [slot.dataset.kind, Number(slot.querySelector("b")!.textContent)]);
+  return Object.fromEntries(await stacks.evaluateAll(read));
+}
+
+export function staleMark(page: Page) {
+  return page.locator("body.stale .banner", { hasText: "Stale" });
+}

@@ -1,0 +1,105 @@
+/** What the page shows at each moment of an action's life, and of a hostile player's words. */
+
+import { toData } from "@driftmoor/client";
+import type { Browser, Page } from "playwright-core";
+import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
+import { button, launch, newPage, satchel, staleMark } from "./browser";
+import { ME, Puppet } from "./puppet";
+
+let browser: Browser, page: Page, peer: Puppet;
+const faults: string[] = [];
+
+beforeAll(async () => void (browser = await launch()));
+afterAll(() => browser.close());
+beforeEach(async () => {
+  [peer, page] = [await Puppet.start(), await newPage(browser, faults)];
+  await page.goto(peer.page);
+  await page.locator(".tag").waitFor({ state: "attached" });
+});
+afterEach(async () => {
+  await page.context().close();
+  await peer.stop();
+  expect(faults.splice(0)).toEqual([]);
+});
+
+const outcome = (state: string, hasText = "") => page.locator(`.outcomes .${state}`, { hasText });
+
+async function gather() {
+  await button(page, "Gather Driftwood").click();
+  await outcome("pending", "Gather Driftwood").waitFor();
+  await expect.poll(() => peer.actions).toHaveLength(1);
+  return peer.actions[0]!;
+}
+
+test("an action is pending until its outcome, even if its event has come, and then is saved", async () => {
+  const { id } = await gather();
+  await page.locator(".satchel .pending").waitFor();
+  expect(await satchel(page)).toEqual({});
+  peer.commit([{ gathered: { who: 0, node: 0, item: { id: "6.0", kind: "driftwood" } } }], { action: id });
+  await expect.poll(() => satchel(page)).toEqual({ driftwood: 1 });
+  expect([await page.locator(".satchel .slot i").count(), await outcome("saved").count()]).toEqual([0, 0]);
+  peer.say({ type: "outcome", id, outcome: { saved: { cell: 6, version: peer.scene.version } } });
+  await outcome("saved").waitFor();
+});
+
+test("a refused action is undone, with the reason", async () => {
+  peer.say({ type: "outcome", id: (await gather()).id, outcome: { refused: { why: "no_majority" } } });
+  await outcome("undone", "cannot reach a majority").waitFor();
+  expect(await page.locator(".satchel button").count()).toBe(0);
+});
+
+test("an action of unknown fate stays pending, and is retried under its own id across a lost connection", async () => {
+  const first = await gather();
+  peer.say({ type: "outcome", id: first.id, outcome: "unknown" });
+  await expect.poll(() => peer.actions).toHaveLength(2);
+  peer.hangUp();
+  const retry = { ...first, retry: true };
+  await expect.poll(() => peer.actions).toEqual([first, retry, retry]);
+  expect(peer.requests.at(-2)).toEqual({ type: "subscribe", resume: { cell: 6, version: 1 }, seen: [] });
+  await staleMark(page).waitFor({ state: "detached" });
+  expect(await outcome("pending").count()).toBe(1);
+});
+
+test("a stale cell says why", async () => {
+  peer.say({ type: "stale", cell: 6, why: "no_majority" });
+  await staleMark(page).getByText("Most of the peers that host this cell are away").waitFor();
+});
+
+test("an older view is never shown, not even after a reload", async () => {
+  peer.commit([{ said: { who: 0, text: "the latest" } }]);
+  await page.locator(".chat").getByText("the latest").waitFor();
+  Object.assign(peer.scene, { version: 1 }).view.chat = [];
+  await page.reload();
+  await expect.poll(() => peer.requests.length).toBeGreaterThan(3);
+  expect(peer.requests.at(-1)).toEqual({ type: "subscribe", resume: null, seen: [{ cell: 6, version: 2 }] });
+  expect(await page.locator(".place").count()).toBe(0);
+});
+
+test("keys walk, and with Shift they cross", async () => {
+  await page.keyboard.down("d");
+  await expect.poll(() => peer.actions[0]?.action).toEqual({ walk: { to: { x: 156, y: 128 } } });
+  await page.keyboard.up("d");
+  await page.keyboard.press("Shift+ArrowUp");
+  await expect.poll(() => peer.actions.at(-1)?.action).toEqual({ cross: { direction: "north" } });
+});
+
+test("names, chat and writing are shown as text, never as markup", async () => {
+  const [name, text] = ["<img class=evil>", '<img class=evil src=x onerror="throw 1"><u class=evil>hi</u>'];
+  peer.arrive(ME.replaceAll("1", "2"), name);
+  peer.commit([{ said: { who: 1, text } }, { offered: { who: 1, offer: 0, to: 0, give: [], want: ["amber"] } }]);
+  const shown = async (where: string, words: string) => {
+    await page.locator(where).getByText(words, { exact: true }).waitFor();
+    expect(await page.locator(".evil").count()).toBe(0);
+  };
+  for (const words of [name, text]) for (const where of [".tag", ".chat"]) await shown(where, words);
+  await page.keyboard.press("t");
+  await shown(".offers", name);
+
+  await page.keyboard.press("l");
+  await expect.poll(() => peer.requests.at(-1)?.type).toBe("audit");
+  const entry = toData(`\0${String.fromCharCode(name.length)}${name}\0${String.fromCharCode(text.length)}${text}`);
+  const ledger = { avatars: [], items: [], pages: [], open_page: entry, mural: null };
+  const { tag } = peer.requests.at(-1) as { tag: number };
+  peer.say({ type: "audit", tag, audit: { ...peer.scene, ledger, outbound: [] } });
+  for (const words of [name, text]) await shown(".logbook", words);
+});

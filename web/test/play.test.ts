@@ -1,0 +1,152 @@
+/** Two people play through two real peers of a world of twelve, which is harmed under them. Each test leads on. */
+
+import { type Client, inFolder } from "@driftmoor/client/node";
+import type { Browser, Page } from "playwright-core";
+import { afterAll, afterEach, beforeAll, beforeEach, describe, expect, test } from "vitest";
+import { button, launch, newPage, satchel, staleMark } from "./browser";
+import { World } from "./world";
+
+let world: World, browser: Browser, ada: Page, bob: Page, auditor: Client;
+const faults: string[] = [];
+
+beforeAll(async () => {
+  [world, browser] = [await World.start(12), await launch()];
+  auditor = inFolder(world.folder(0));
+  [ada, bob] = [await newPage(browser, faults), await newPage(browser, faults)];
+  await Promise.all([ada.goto(world.visit), bob.goto(world.page(1))]);
+});
+beforeEach(() => world.mend());
+afterEach(() => expect(faults.splice(0)).toEqual([]));
+afterAll(async () => {
+  auditor?.close();
+  await browser?.close();
+  await world?.stop();
+});
+
+const cellOf = async (page: Page) => Number(await page.locator(".place").getAttribute("data-cell"));
+
+/** Both pages come to show this, and the cell's own ledger agrees with them. */
+async function expectSatchels(...wanted: Record<string, number>[]): Promise<void> {
+  await expect.poll(() => Promise.all([satchel(ada), satchel(bob)])).toEqual(wanted);
+  const cell = await cellOf(ada);
+  const audited = async () => {
+    const { items } = (await auditor.audit(cell)).ledger;
+    return world.survey!.peers.slice(0, 2).map(({ id }) => {
+      const kinds = items.filter(([, place]) => JSON.stringify(place).includes(id)).map(([{ kind }]) => kind);
+      return Object.fromEntries(kinds.map((kind) => [kind, kinds.filter((other) => other === kind).length]));
+    });
+  };
+  await expect.poll(audited).toEqual(wanted);
+}
+
+async function gather(page: Page, name: string, times: number): Promise<void> {
+  for (let done = 0; done < times; done++) await button(page, `Gather ${name}`).click();
+}
+
+/** Leaves `taker` with the offer before them. */
+async function offer(maker: Page, give: string, want: string, taker: Page): Promise<void> {
+  await maker.keyboard.press("t");
+  for (const step of [`Give ${give}`, `Ask for ${want}`, "Make the offer", "Close"]) await button(maker, step).click();
+  if (!(await taker.getByRole("dialog").isVisible())) await button(taker, "Trade").click();
+  await button(taker, "Accept").waitFor();
+}
+
+describe("two players", () => {
+  test("gather, craft and trade", async () => {
+    await gather(ada, "Driftwood", 2);
+    await gather(bob, "Floatstone", 3);
+    await expectSatchels({ driftwood: 2 }, { floatstone: 3 });
+    await ada.keyboard.press("c");
+    await button(ada, "Craft Plank").click();
+    await expectSatchels({ plank: 1 }, { floatstone: 3 });
+    await offer(ada, "Plank", "Floatstone", bob);
+    await button(bob, "Accept").click();
+    await expectSatchels({ floatstone: 1 }, { floatstone: 2, plank: 1 });
+    expect(await ada.locator(".goals .met").count()).toBe(3);
+  });
+
+  test("lose and gain nothing when the coordinator is killed just as one accepts", async () => {
+    const { epoch } = world.here!;
+    await offer(bob, "Plank", "Floatstone", ada);
+    await button(ada, "Accept").focus();
+    await ada.keyboard.press("Enter");
+    world.order("kill_coordinator");
+    await expect.poll(() => world.here?.epoch).toBeGreaterThan(epoch);
+    await expectSatchels({ plank: 1 }, { floatstone: 3 });
+  });
+
+  test("finish a trade that is accepted while the coordinator lies dead", async () => {
+    const { epoch } = world.here!;
+    await ada.keyboard.press("Escape");
+    await offer(ada, "Plank", "Floatstone", bob);
+    await button(bob, "Accept").focus();
+    world.order("kill_coordinator");
+    await expect.poll(() => world.survey?.news, { interval: 1 }).toMatch(/^Killed the coordinator/);
+    await bob.keyboard.press("Enter");
+    await expect.poll(() => world.here?.epoch).toBeGreaterThan(epoch);
+    await expectSatchels({ floatstone: 1 }, { floatstone: 2, plank: 1 });
+  });
+
+  test.for(["Kill the majority", "Split the network"])("see the stale mark come and go: %s", async (harm) => {
+    const atlas = await ada.context().newPage();
+    await atlas.goto(new URL("/atlas", ada.url()).href);
+    await atlas.getByRole("region", { name: "This cell" }).getByText("current").waitFor();
+    expect(await staleMark(ada).count()).toBe(0);
+    await button(atlas, harm).click();
+    await staleMark(ada).waitFor();
+    await atlas.getByText(/^stale: /).waitFor();
+    await button(atlas, "Heal").click();
+    await staleMark(ada).waitFor({ state: "detached" });
+    await atlas.close();
+    await expectSatchels({ floatstone: 1 }, { floatstone: 2, plank: 1 });
+  });
+
+  test("build a chest, pass things through it and over the ground, write and paint", async () => {
+    await bob.keyboard.press("Escape");
+    await gather(bob, "Driftwood", 1);
+    await expectSatchels({ floatstone: 1 }, { floatstone: 2, plank: 1, driftwood: 1 });
+    await bob.keyboard.press("b");
+    await bob.getByLabel("Inscription").fill("Help yourself");
+    await button(bob, "Build Chest").click();
+    await bob.getByText("Click where it should stand").waitFor();
+    await bob.mouse.click(512, 250);
+    for (const step of ["Open chest", "Put Floatstone", "Close"]) await button(bob, step).click();
+    for (const step of ["Open chest", "Take Floatstone", "Close"]) await button(ada, step).click();
+    await expectSatchels({ floatstone: 2 }, { floatstone: 1 });
+
+    await bob.keyboard.press("i");
+    await bob.keyboard.press("Enter");
+    await button(bob, "Drop one").click();
+    await button(ada, "Pick up Floatstone").press("Enter");
+    await expectSatchels({ floatstone: 3 }, {});
+
+    await ada.keyboard.press("l");
+    await ada.getByLabel("Your entry").fill("Thank you");
+    await button(ada, "Write").click();
+    await expect.poll(() => ada.locator(".logbook li p").allTextContents()).toEqual(["Thank you", "Help yourself"]);
+    for (const step of ["Paint", "Fill", "Hang it up"]) await button(ada, step).click();
+    await expect.poll(async () => (await auditor.look()).view.mural?.len).toBe(640);
+  });
+
+  test("cross a border, sail after each other, and find it all as it was after a reload", async () => {
+    const home = await cellOf(ada);
+    await ada
+      .getByRole("button", { name: /^Cross / })
+      .first()
+      .click();
+    await expect.poll(() => cellOf(ada)).not.toBe(home);
+    await bob.keyboard.press("m");
+    await bob.getByRole("spinbutton").fill(`${await cellOf(ada)}`);
+    await button(bob, "Set sail").click();
+    await ada.locator(".place", { hasText: " 2 here" }).waitFor();
+    await ada.reload();
+    await ada.locator(".tag", { hasText: "Alder" }).waitFor({ state: "attached" });
+    await expectSatchels({ floatstone: 3 }, {});
+  });
+});
+
+test("a player's own peer offers no way to harm the world", async () => {
+  await bob.goto(new URL("/atlas", bob.url()).href);
+  await bob.getByRole("region", { name: "This cell" }).waitFor();
+  expect(await bob.getByRole("button").count()).toBe(0);
+});

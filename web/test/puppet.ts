@@ -1,0 +1,106 @@
+/** A peer that says only what a test tells it to, for what real ones will not do on cue. It serves the built page. */
+
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import type { Server } from "node:http";
+import type { AddressInfo } from "node:net";
+import {
+  API_VERSION,
+  type Event,
+  type Reply,
+  type Request,
+  type Scene,
+  Sight,
+  type WorldInfo,
+} from "@driftmoor/client";
+import { preview } from "vite";
+import { WebSocketServer } from "ws";
+import { built, ROOT } from "./repo";
+
+export const ME = "1".repeat(64);
+const WORLD: WorldInfo = { id: "0".repeat(64), seed: 7, width: 5, cells: 23 };
+
+export class Puppet {
+  readonly requests: Request[] = [];
+  private readonly sight = new Sight();
+  private readonly sockets: WebSocketServer;
+
+  private constructor(private readonly server: Server) {
+    // The rules' own first line is an untouched island of this world.
+    const first = execFileSync(built("examples/histories"), { encoding: "utf8", maxBuffer: 1 << 28 }).split(
+      "\n",
+      1,
+    )[0]!;
+    const { start: view } = JSON.parse(first);
+    const [group, satchel] = [
+      { epoch: 1, coordinator: ME, voters: [ME] },
+      { items: [], crafts: [] },
+    ];
+    this.sight.scene = {
+      ...group,
+      cell: view.cell,
+      version: 0,
+      tick: 0,
+      stale: null,
+      view,
+      satchel,
+      mural: "",
+      last_action: 0,
+    };
+    this.sockets = new WebSocketServer({ server }).on("connection", (socket) => {
+      socket.send(JSON.stringify({ type: "hello", api: API_VERSION, player: ME, world: WORLD } satisfies Reply));
+      socket.on("message", (json) => {
+        this.requests.push(JSON.parse(String(json)));
+        if (this.requests.at(-1)!.type === "subscribe") this.say({ type: "view", scene: this.scene });
+      });
+    });
+    this.arrive(ME, "Ada");
+  }
+
+  static async start(): Promise<Puppet> {
+    const { httpServer } = await preview({
+      root: `${ROOT}/web`,
+      preview: { host: "127.0.0.1", port: 0 },
+      logLevel: "silent",
+    });
+    return new Puppet(httpServer as Server);
+  }
+
+  get page(): string {
+    return `http://127.0.0.1:${(this.server.address() as AddressInfo).port}/#token=any`;
+  }
+
+  get scene(): Scene {
+    return this.sight.scene!;
+  }
+
+  get actions() {
+    return this.requests.filter((request) => request.type === "act");
+  }
+
+  say(reply: Reply): void {
+    this.sockets.clients.forEach((socket) => socket.send(JSON.stringify(reply)));
+  }
+
+  commit(events: Event[], { tick = this.scene.tick, action = null as number | null } = {}): void {
+    const { cell, epoch, version } = this.scene;
+    const committed = events.map((event, index) => ({ version: version + 1 + index, tick, action, event }));
+    const reply: Reply = { type: "events", cell, epoch, tick, events: committed };
+    this.say(reply);
+    this.sight.follow(ME, reply);
+  }
+
+  arrive(player: string, name: string, at = { x: 128, y: 128 }): void {
+    this.commit([{ returned: { slot: this.scene.view.avatars.length, player, name, at } }]);
+  }
+
+  hangUp(): void {
+    this.sockets.clients.forEach((socket) => socket.terminate());
+  }
+
+  async stop(): Promise<void> {
+    this.hangUp();
+    this.server.close().closeAllConnections();
+    await once(this.server, "close");
+  }
+}
