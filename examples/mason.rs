@@ -9,7 +9,7 @@ use rules::{Kind, NodeId};
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let client = Client::in_folder(std::env::args().nth(1).ok_or("name a peer's data folder")?).await?;
     let act = async |action: Action| match client.act(action.clone()).await {
-        Outcome::Saved { .. } => Ok(println!("{action:?} saved")),
+        Outcome::Saved { .. } => Ok(()),
         outcome => Err(format!("{action:?} ended as {outcome:?}")),
     };
 
@@ -25,6 +25,6 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let scene = client.until(|scene| bargain(scene).is_some()).await;
     act(bargain(&scene).ok_or("the offer is gone")?).await?;
-    act(Action::Say { text: "A pleasure doing business.".into() }).await?;
-    Ok(())
+    println!("Traded a floatstone.");
+    Ok(act(Action::Say { text: "A pleasure doing business.".into() }).await?)
 }

@@ -45,9 +45,9 @@ async function gather(page: Page, name: string, times: number): Promise<void> {
 
 /** Leaves `taker` with the offer before them. */
 async function offer(maker: Page, give: string, want: string, taker: Page): Promise<void> {
-  await maker.keyboard.press("t");
+  for (const page of [maker, taker]) for (const key of ["Escape", "t"]) await page.keyboard.press(key);
   for (const step of [`Give ${give}`, `Ask for ${want}`, "Make the offer", "Close"]) await button(maker, step).click();
-  if (!(await taker.getByRole("dialog").isVisible())) await button(taker, "Trade").click();
+
   await button(taker, "Accept").waitFor();
 }
 
@@ -77,7 +77,6 @@ describe("two players", () => {
 
   test("finish a trade that is accepted while the coordinator lies dead", async () => {
     const { epoch } = world.here!;
-    await ada.keyboard.press("Escape");
     await offer(ada, "Plank", "Floatstone", bob);
     await button(bob, "Accept").focus();
     world.order("kill_coordinator");

@@ -81,9 +81,9 @@ export function Repairs({ watch, status }: Props) {
   return (
     <section>
       <h2>
-        Repairs{" "}
-        <small>{repairs.length ? `${repairs.length} under way at this peer` : "none under way at this peer"}</small>
+        Repairs <small>of the groups that this peer is in</small>
       </h2>
+      <Figures of={{ "under way": repairs.length, "voters recruited while you watched": watch.recruited }} />
       <ul class="list">
         {repairs.map(([tone, words]) => (
           <li class={tone}>{words}</li>

@@ -20,6 +20,9 @@ export class Watch {
   /** What has happened to this cell's group since the page was opened, the latest first. */
   readonly changes: { at: Date; tone: string; words: string }[] = [];
 
+  /** Voters that have joined this peer's groups since then. On one machine most repairs are over between two looks. */
+  recruited = 0;
+
   private readonly sent: { at: number; bytes: Record<string, number> }[] = [];
   private desk: WebSocket | null = null;
 
@@ -61,7 +64,13 @@ export class Watch {
   }
 
   private async askStatus(): Promise<void> {
-    this.status = await this.client.status();
+    const [before, now] = [
+      new Map(this.status?.hosted.map(({ cell, voters }) => [cell, voters])),
+      await this.client.status(),
+    ];
+    for (const { cell, voters } of now.hosted)
+      this.recruited += voters.filter((peer) => before.get(cell)?.includes(peer) === false).length;
+    this.status = now;
     if (this.sent.push({ at: performance.now(), bytes: this.status.uplink.sent }) > RATE_OVER) this.sent.shift();
   }
 

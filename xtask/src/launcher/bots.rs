@@ -29,7 +29,7 @@ const SAYINGS: [&str; 10] = [
 /// Between a bot's actions: slow enough for a person to follow.
 const PAUSE_MS: std::ops::Range<u64> = 1000..4000;
 /// Steps that a bot leaves between what it builds and anything else.
-const ELBOW_ROOM: i32 = 22;
+const ELBOW_ROOM: i32 = 28;
 
 pub fn name(peer: usize) -> String {
     let (round, name) = ((peer - 1) / NAMES.len(), NAMES[(peer - 1) % NAMES.len()]);
