@@ -77,9 +77,10 @@ def chunks_are_what_was_stored(h):
     shown += [(s["view"]["mural"]["hash"], s["mural"], e) for e in h.scenes if (s := e["m"]["scene"])["view"]["mural"]]
     for name, data, entry in shown:
         h.examined["chunks_are_what_was_stored"] += 1
-        first, source = known.setdefault(name, (data, entry))
-        if data != first:
-            yield f"chunk {name} is shown {'with other bytes' if data else 'empty'}", source, entry
+        if not data:  # No player stores an empty one.
+            yield f"chunk {name} is shown empty", entry
+        elif data != known.setdefault(name, (data, entry))[0]:
+            yield f"chunk {name} is shown with other bytes", known[name][1], entry
 
 
 def one_history(h):
