@@ -120,10 +120,7 @@ fn by_the_source_losing_its_majority() {
 
 #[test]
 fn by_the_destination_losing_its_majority() {
-    let endings = interrupt_each_step(secs(6), |sim, journey| {
-        let source = sim.coordinator(journey.from).unwrap();
-        sim.majority_of(journey.to, &[journey.traveller, source])
-    });
+    let endings = interrupt_each_step(secs(6), Sim::destinations_majority);
     assert_ne!(endings.first(), endings.last(), "an early loss aborts the crossing, and a late one cannot");
 }
 

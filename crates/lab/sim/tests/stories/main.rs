@@ -5,6 +5,7 @@ mod clients;
 mod connectivity;
 mod disks;
 mod interrupted_crossings;
+mod outages;
 mod small_worlds;
 mod telling;
 mod transfers;

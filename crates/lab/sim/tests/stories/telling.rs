@@ -62,6 +62,8 @@ pub trait Telling {
     fn audit_of(&mut self, asker: PeerNo, cell: CellId) -> Audit;
     /// A bare majority of the cell's voters that takes in its coordinator and leaves out `spared`.
     fn majority_of(&mut self, cell: CellId, spared: &[PeerNo]) -> Vec<PeerNo>;
+    /// A bare majority of the destination's voters, with as few of the source's as may be, and none of its parties.
+    fn destinations_majority(&mut self, journey: &Journey) -> Vec<PeerNo>;
     /// A journey in which the traveller and the two coordinators are three different peers.
     fn journey(&mut self) -> Journey;
     /// Asserts that exactly one of the two cells has the avatar, with all its items, and says which.
@@ -176,6 +178,16 @@ impl Telling for Sim {
         voters.retain(|voter| !spared.contains(voter));
         voters.sort_by_key(|voter| Some(*voter) != coordinator);
         voters[..majority].to_vec()
+    }
+
+    fn destinations_majority(&mut self, journey: &Journey) -> Vec<PeerNo> {
+        let spared = [Some(journey.traveller), self.coordinator(journey.from)];
+        let (source, mut hosts) = (self.voters(journey.from), self.voters(journey.to));
+        let majority = hosts.len() / 2 + 1;
+        hosts.retain(|host| !spared.contains(&Some(*host)));
+        hosts.sort_by_key(|host| source.contains(host));
+        assert!(!source.contains(&hosts[0]), "the source would lose its majority too");
+        hosts[..majority].to_vec()
     }
 
     fn journey(&mut self) -> Journey {

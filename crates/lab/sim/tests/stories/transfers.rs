@@ -15,12 +15,7 @@ use crate::telling::{Journey, Telling, is_saved, secs};
 fn towards_trouble() -> (Sim, Journey, Vec<PeerNo>) {
     let mut sim = Sim::story("peers.online = 20\nworld.cells_per_peer = 1");
     let journey = sim.journey();
-    let (source, mut hosts) = (sim.voters(journey.from), sim.voters(journey.to));
-    let spared = [journey.traveller, sim.coordinator(journey.from).unwrap()];
-    hosts.retain(|host| !spared.contains(host));
-    hosts.sort_by_key(|host| source.contains(host));
-    hosts.truncate(5);
-    assert!(hosts.iter().filter(|host| source.contains(host)).count() < 5, "the two groups are the same");
+    let hosts = sim.destinations_majority(&journey);
     (sim, journey, hosts)
 }
 
@@ -55,11 +50,8 @@ fn a_player_whose_destination_cannot_answer_is_back_in_play_within_five_seconds_
 fn the_five_seconds_do_not_begin_again_with_a_new_coordinator_at_the_source() {
     let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 1");
     let journey = sim.journey();
-    let hosts = sim.voters(journey.to);
-    let source = sim.voters(journey.from);
-    let mut dead: Vec<_> = hosts.into_iter().filter(|host| *host != journey.traveller).collect();
-    dead.sort_by_key(|host| source.contains(host));
-    dead[..5].iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+    let dead = sim.destinations_majority(&journey);
+    dead.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
     sim.gets_through(6, journey.traveller);
 
     let crossing = sim.send(journey.traveller, journey.crossing.clone());
@@ -69,7 +61,7 @@ fn the_five_seconds_do_not_begin_again_with_a_new_coordinator_at_the_source() {
     sim.run_for(secs(1));
     let refused = Outcome::Refused { why: Refusal::DestinationUnavailable };
     assert_eq!(sim.outcome(journey.traveller, crossing), Some(refused));
-    dead[..5].iter().for_each(|host| sim.restart(*host));
+    dead.iter().for_each(|host| sim.restart(*host));
     sim.assert_promises_kept();
 }
 
