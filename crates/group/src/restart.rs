@@ -219,13 +219,15 @@ impl Group {
             }
             return;
         }
-        let vouched = |roster: &Roster| {
+        let vouched = |(place, roster): (usize, &Roster)| {
             let others = roster.voters().filter(|voter| voter.id != me);
             let answered = others.clone().filter(|voter| confirmation.answers.iter().any(|a| a.member == voter.id));
-            // A whole majority, for it must also overlap those of the roster before.
-            answered.count() >= roster.majority().min(others.count())
+            // Half of the voters meet every majority. The applied roster needs a whole one, which also meets those of
+            // the roster before it, whom we no longer know.
+            let needed = if place == 0 { roster.majority() } else { roster.voters().count().div_ceil(2) };
+            answered.count() >= needed.min(others.count())
         };
-        if rosters.iter().all(vouched) {
+        if rosters.iter().enumerate().all(vouched) {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch.0).fold(self.node.raft.term, u64::max);
             self.node.raft.become_follower(epoch, raft::INVALID_ID);
             // We may have voted in this epoch, and cannot know for whom.

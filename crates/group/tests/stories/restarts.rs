@@ -226,3 +226,15 @@ fn a_disk_so_old_that_it_knows_no_other_member_is_confirmed_by_their_successors(
     crew.restore('C', yesterday);
     crew.assert_agreed("CDE");
 }
+
+#[test]
+fn a_shedding_that_was_under_way_at_a_power_cut_does_not_make_it_wait_for_two_more() {
+    let mut crew = Crew::of("ABCDEFGHI");
+    crew.hold(|letter| letter.to == 'A');
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('F')))));
+    crew.run_for(Duration::from_millis(100));
+    crew.crash("ABCDEFGHI");
+    crew.release();
+    crew.reboot("ABCDEF");
+    crew.assert_agreed("ABCDE");
+}

@@ -36,7 +36,7 @@ pub enum Guard {
     OthersOnly,
     /// It needs a majority of all voters. Without this, a majority of the others does: one fewer in an even group.
     FullMajority,
-    /// It needs that in every configuration that its log holds beyond the applied one, too.
+    /// It needs half of the voters in every configuration that its log holds beyond the applied one, too.
     LaterConfigurations,
     /// News of the new life travels with every message, and not only from the asker.
     CrashVector,

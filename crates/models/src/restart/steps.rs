@@ -168,8 +168,10 @@ impl Restarts {
     fn confirm(&self, new: &mut Process) -> Option<()> {
         let Role::Unconfirmed { accepted, best, epoch } = new.role else { return None };
         let configurations = if self.has(Guard::LaterConfigurations) { usize::MAX } else { 1 };
-        let is_enough = |&voters: &Members| voters.count(|voter| accepted.contains(voter)) >= self.needed(voters);
-        require(self.configurations_of(new).iter().take(configurations).all(is_enough))?;
+        let is_enough = |(place, &voters): (usize, &Members)| {
+            voters.count(|voter| accepted.contains(voter)) >= self.needed(voters, place > 0)
+        };
+        require(self.configurations_of(new).iter().take(configurations).enumerate().all(is_enough))?;
         require(new.log.position() >= best || !self.has(Guard::AdoptLog))?;
         let epoch = if self.has(Guard::AdoptEpoch) { epoch } else { new.log.last().epoch };
         new.follow(epoch.max(new.epoch));
@@ -177,12 +179,13 @@ impl Restarts {
         Some(())
     }
 
-    /// How many of `voters` must accept the new life.
-    fn needed(&self, voters: Members) -> usize {
+    /// How many of `voters` must accept the new life. A `later` configuration is one beyond the applied.
+    fn needed(&self, voters: Members, later: bool) -> usize {
         let others = voters.count(|voter| voter != X);
         match self.without {
             Some(Guard::OthersOnly) => voters.len() / 2 + 1 - usize::from(voters.contains(X)),
             Some(Guard::FullMajority) => others / 2 + 1,
+            _ if later => others.min(voters.len().div_ceil(2)),
             _ => others.min(voters.len() / 2 + 1),
         }
     }
