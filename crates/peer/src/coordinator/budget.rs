@@ -1,0 +1,81 @@
+//! What one cell may take of its coordinator's uplink.
+//!
+//! An action is proposed as it arrives. Only where many watch, or the uplink is thin, does it wait for company. Past its
+//! share the cell slows down, in ever larger entries, and lets no newcomer in.
+
+use std::time::Duration;
+
+use link::Class;
+use wire::Time;
+
+use crate::env::Net;
+
+/// An action waits this long for each watcher, up to the limit.
+const SPACING_EACH: Duration = Duration::from_micros(200);
+const MAX_SPACING: Duration = Duration::from_millis(25);
+/// Shares of the uplink, in percent: for all that the cell sends, and for the mere headers of its entries and events.
+const SHARE: u64 = 80;
+const HEADER_SHARE: u64 = 25;
+/// IP, UDP and QUIC headers and our own framing, on each packet.
+pub(super) const PACKET_OVERHEAD: usize = 90;
+/// What a newcomer costs beside its view: lookups, handshakes, the transfer and the welcome.
+pub(super) const ARRIVAL_BYTES: usize = 6 << 10;
+/// How far the cell may run ahead of its share before it lets nobody in, and before it slows down.
+const SWAMPED: Duration = Duration::from_millis(60);
+const BURST: Duration = Duration::from_millis(150);
+/// While earlier entries or events wait for the uplink, the next entry waits too, looking again this often, but not
+/// for longer than that.
+const CONGESTED: Duration = Duration::from_millis(5);
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
+
+pub(super) struct Budget {
+    proposed: Time,
+    spaced_until: Time,
+    /// When the cell's share will have carried all that it has sent.
+    sent_by: Time,
+}
+
+impl Budget {
+    pub fn new(now: Time) -> Self {
+        Self { proposed: now, spaced_until: now, sent_by: now }
+    }
+
+    pub fn last_proposal(&self) -> Time {
+        self.proposed
+    }
+
+    pub fn charge(&mut self, net: &Net, bytes: usize) {
+        self.sent_by = self.sent_by.max(net.now) + time_to_send(net, bytes, SHARE);
+    }
+
+    /// An entry of `bytes` goes to `members`, and its events will go to `children` of the `watchers`.
+    pub fn charge_entry(&mut self, net: &Net, bytes: usize, members: usize, children: usize, watchers: usize) {
+        let headers = time_to_send(net, PACKET_OVERHEAD * (members + children), HEADER_SHARE);
+        self.proposed = net.now;
+        self.spaced_until = net.now + (SPACING_EACH * watchers as u32).min(MAX_SPACING).max(headers);
+        self.charge(net, (bytes + PACKET_OVERHEAD) * members);
+    }
+
+    /// When the next entry may be proposed.
+    pub fn opens_at(&self, net: &Net) -> Time {
+        let congested = backlog(net) > 0 && net.now < self.proposed + LONGEST_WAIT;
+        let wait =
+            (self.sent_by - net.now).saturating_sub(BURST).max(if congested { CONGESTED } else { Duration::ZERO });
+        self.spaced_until.max(net.now + wait)
+    }
+
+    pub fn is_swamped(&self, net: &Net) -> bool {
+        let waiting = time_to_send(net, backlog(net), 100).max(net.links.usage().queue_delay);
+        self.sent_by - net.now > SWAMPED || waiting > SWAMPED
+    }
+}
+
+fn backlog(net: &Net) -> usize {
+    net.links.backlog(Class::Commit) + net.links.backlog(Class::Event)
+}
+
+/// Nothing is held back while the uplink is unknown.
+fn time_to_send(net: &Net, bytes: usize, percent: u64) -> Duration {
+    let kbit = u64::from(net.links.own_vitals().uplink_kbit) * percent / 100;
+    Duration::from_micros((bytes as u64 * 8_000).checked_div(kbit).unwrap_or(0))
+}
