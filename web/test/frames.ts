@@ -9,8 +9,16 @@ import { dice, times } from "../src/art/pen";
 import { launch, newPage } from "./browser";
 import { Puppet } from "./puppet";
 
+/** Of Chromium's trace, in microseconds. `tdur` leaves out the time for which the thread was not running. */
+interface Span {
+  name: string;
+  ts: number;
+  dur: number;
+  tdur?: number;
+}
+
 const [avatars, screenshot] = [Number(process.argv[2] ?? 900), process.argv[3]];
-const [BATCHES_A_SECOND, WARM_UP_MS, MEASURE_MS] = [20, 4000, 15_000];
+const [BATCHES_A_SECOND, WARM_UP_MS, MEASURE_MS] = [20, 4000, 30_000];
 
 const [peer, browser, roll] = [await Puppet.start(), await launch(), dice(1)];
 const anywhere = () => ashore({ x: Math.floor(roll(34, 222)), y: Math.floor(roll(34, 222)) });
@@ -27,30 +35,29 @@ const festival = setInterval(() => {
 }, 1000 / BATCHES_A_SECOND);
 
 const page = await newPage(browser, [], { width: 1280, height: 720, calm: false });
-// Adds up all that runs in the animation callbacks of each frame. It is text so that no compiler touches it.
-await page.addInitScript(`{
-  const request = requestAnimationFrame;
-  window.spent = new Map();
-  window.requestAnimationFrame = (callback) => request((frame) => {
-    const began = performance.now();
-    callback(frame);
-    spent.set(frame, (spent.get(frame) ?? 0) + performance.now() - began);
-  });
-}`);
 await page.goto(peer.page);
 await page.waitForTimeout(WARM_UP_MS);
-const devtools = await page.context().newCDPSession(page);
-await page.evaluate("spent.clear()");
-await devtools.send("Performance.enable");
+await browser.startTracing(page, { categories: ["devtools.timeline"] });
 await page.waitForTimeout(MEASURE_MS);
-const { metrics } = await devtools.send("Performance.getMetrics");
-const frames = (await page.evaluate<number[]>("[...spent.values()]")).sort((a, b) => a - b);
+const trace: Span[] = JSON.parse(String(await browser.stopTracing())).traceEvents;
 
-const at = (share: number) => frames[Math.floor((frames.length - 1) * share)]!.toFixed(1);
-const script = metrics.find(({ name }) => name === "ScriptDuration")!.value * 1000;
-const between = (script - frames.reduce((sum, ms) => sum + ms, 0)) / (MEASURE_MS / 1000);
-console.log(`${avatars} avatars, ${frames.length} frames: p50 ${at(0.5)}, p99 ${at(0.99)}, max ${at(1)} ms of script`);
-console.log(`between frames, for events and panels: ${between.toFixed(1)} ms of script a second`);
+// A frame has several callbacks, one straight after another.
+const frames: { end: number; cpu: number; wall: number }[] = [];
+for (const { ts, dur, tdur = 0 } of trace
+  .filter(({ name }) => name === "FireAnimationFrame")
+  .sort((a, b) => a.ts - b.ts)) {
+  const same = ts - (frames.at(-1)?.end ?? 0) < 2000 ? frames.pop()! : { cpu: 0, wall: 0 };
+  frames.push({ end: ts + dur, cpu: same.cpu + tdur, wall: same.wall + dur });
+}
+console.log(`${avatars} avatars, ${frames.length} frames. Script in a frame, in ms:`);
+for (const clock of ["cpu", "wall"] as const) {
+  const sorted = frames.map((frame) => frame[clock] / 1000).sort((a, b) => a - b);
+  const at = (share: number) => sorted[Math.floor((sorted.length - 1) * share)]!.toFixed(1);
+  console.log(`  ${clock}: p50 ${at(0.5)}, p99 ${at(0.99)}, max ${at(1)}`);
+}
+const calls = trace.reduce((sum, { name, tdur = 0 }) => sum + (name === "FunctionCall" ? tdur : 0), 0);
+const between = (calls - frames.reduce((sum, { cpu }) => sum + cpu, 0)) / MEASURE_MS;
+console.log(`Between frames, for events and panels: ${between.toFixed(0)} ms of CPU a second`);
 if (screenshot) await page.screenshot({ path: screenshot });
 clearInterval(festival);
 await browser.close();

@@ -41,6 +41,10 @@ export class World {
     return world;
   }
 
+  get marks(): string {
+    return join(this.dir, "marks");
+  }
+
   folder(peer: number): string {
     return join(this.dir, `peer-${String(peer).padStart(2, "0")}`);
   }

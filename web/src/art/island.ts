@@ -122,8 +122,8 @@ function underside(p: Pen, look: Look, rim: (angle: number) => number, roll: Dic
     }
   }
   for (const side of [-1, 1, -1, 1, -1]) {
-    const x = roll(250, 500);
-    p.at(side * x, 690 - x * 0.85 + roll(0, 70), roll(0.4, 1.1), () => {
+    const x = roll(200, 380);
+    p.at(side * x, 720 - x * 0.85 + roll(0, 50), roll(0.4, 1.1), () => {
       p.fill(blend(lit, dark, 0.3), "M-18 -6L-6 -14L14 -11L19 -2L3 26L-9 12Z").fill(
         blend(lit, dark, 0.7),
         "M19 -2L3 26L0 2Z",

@@ -14,8 +14,10 @@ import {
   flat,
   isSaved,
   type ItemId,
+  type OfferId,
   pick,
   recipeFor,
+  type Slot,
 } from "@driftmoor/client";
 import { describe, designInfo, sentence } from "./names";
 
@@ -98,11 +100,32 @@ export class Attempts {
     attempt.awaited &&=
       isSaved(outcome) && outcome.saved.cell === sight.scene.cell && outcome.saved.version > sight.scene.version;
     this.changed();
+    this.forget(attempt, SHOWN_MS[state]);
+    return isSaved(outcome);
+  }
+
+  /** The one change to a satchel that somebody else brings about. It is listed as if the player had asked for it. */
+  offerTaken(by: string, from: Slot, offer: OfferId): void {
+    const [action, words] = [flat({ accept: { from, offer } }), `${by} took your offer`];
+    const news: Attempt = {
+      key: this.count++,
+      id: null,
+      action,
+      words,
+      state: "saved",
+      note: "",
+      awaited: false,
+      spends: [],
+    };
+    this.all.push(news);
+    this.forget(news, SHOWN_MS.undone);
+  }
+
+  private forget(attempt: Attempt, afterMs: number): void {
     setTimeout(() => {
       this.all = this.all.filter((kept) => kept !== attempt);
       this.changed();
-    }, SHOWN_MS[state]);
-    return isSaved(outcome);
+    }, afterMs);
   }
 
   private cost(action: Flat<Action>): ItemId[] {

@@ -9,6 +9,8 @@ import {
   type Client,
   type Design,
   distance,
+  type Event,
+  type Flat,
   flat,
   type PeerId,
   type Scene,
@@ -55,7 +57,7 @@ export class Game {
     this.cell = this.scene.cell;
     this.attempts = new Attempts(client, () => this.changed());
     this.progress = new Progress(`goals ${this.player}`);
-    client.on("event", ({ event }) => this.me !== null && this.progress.note(flat(event), this.me));
+    client.on("event", ({ event }) => this.note(flat(event)));
     client.on("change", () => this.follow());
     this.follow();
   }
@@ -119,6 +121,14 @@ export class Game {
       return action.type === "walk" ? action.to : action.type === "build" ? action.at : undefined;
     });
     return goals.findLast(Boolean) ?? undefined;
+  }
+
+  private note(event: Flat<Event>): void {
+    if (this.me === null) return;
+    this.progress.note(event, this.me);
+    if (event.type === "traded" && event.with === this.me) {
+      this.attempts.offerTaken(this.scene.view.avatars[event.who]?.name ?? "Somebody", this.me, event.offer);
+    }
   }
 
   private follow(): void {

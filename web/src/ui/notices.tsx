@@ -49,7 +49,7 @@ function notice({ client, scene, siting, world }: Game): { tone: string; title: 
     return {
       tone: "",
       title: designInfo(siting.design).name,
-      words: "Click where it should stand, or press Enter to build it here. Esc cancels.",
+      words: "Click where it should stand, or press Enter. Esc cancels.",
     };
   }
 }

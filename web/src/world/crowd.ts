@@ -25,6 +25,8 @@ export interface Walker {
   /** The last goal that it was given, and where it will stand for that. */
   goal: Spot | null;
   stand: Spot;
+  /** Which side of a goal it keeps to, as an angle. */
+  side: number;
   facing: number;
 }
 
@@ -52,7 +54,7 @@ export class Crowd {
       if (!walker || !figure) continue;
       const mine = slot === game.me;
       const goal = (mine && game.pendingGoal()) || figure.walk.to;
-      if (goal !== walker.goal) [walker.goal, walker.stand] = [goal, standing(walker.player, goal, game)];
+      if (goal !== walker.goal) [walker.goal, walker.stand] = [goal, standing(walker, goal, game)];
       step(walker, seconds, now + slot, mine ? 1.2 : size);
       if (mine) game.here = walker.at;
     }
@@ -68,17 +70,26 @@ export class Crowd {
   private enter({ player, name, walk }: Figure, game: Game): Walker {
     const sprite = this.layer.addChild(new Sprite({ texture: this.textures[drifterOf(player)]!, alpha: 0 }));
     const at = { ...walkerAt(walk, game.tick) };
-    return { player, name, sprite, at, goal: null, stand: at, facing: 1 };
+    return {
+      player,
+      name,
+      sprite,
+      at,
+      goal: null,
+      stand: at,
+      side: dice(hashOf(player))(-0.3, Math.PI + 0.3),
+      facing: 1,
+    };
   }
 }
 
 /** The rules put everybody on the very spot of what they use. Each is drawn at a place of its own in front of it. */
-function standing(player: PeerId, goal: Spot, game: Game): Spot {
+function standing({ player, side }: Walker, goal: Spot, game: Game): Spot {
   const { nodes, buildings } = game.scene.view;
   const there = ({ at }: { at: Spot }) => at.x === goal.x && at.y === goal.y;
   const reach = nodes.some(there) || buildings.some(there) ? 11 : player === game.player ? 0 : 5;
-  const angle = dice(hashOf(player))(-0.3, Math.PI + 0.3);
-  return { x: goal.x + Math.cos(angle) * reach, y: goal.y + Math.sin(angle) * reach };
+
+  return { x: goal.x + Math.cos(side) * reach, y: goal.y + Math.sin(side) * reach };
 }
 
 function step(walker: Walker, seconds: number, phase: number, size: number): void {

@@ -6,7 +6,7 @@ import { itemPicture } from "../ui/pictures";
 import type { Crowd, Walker } from "./crowd";
 
 /** In a crowd only the nearest are named, and whoever speaks or is pointed at. More could not be read. */
-const [NEAREST, MAX_SPEAKING, MAX_FLOATING] = [20, 8, 12];
+const [ALL_NAMED_UP_TO, NEAREST, MAX_SPEAKING, MAX_FLOATING] = [24, 8, 5, 12];
 const CHOOSE_EVERY_MS = 300;
 const SPEECH_MS = 6000;
 
@@ -84,10 +84,10 @@ export class Labels {
 
 /** The first of `walkers` whose names would not cover each other, once there are too many to name them all. */
 function legible(walkers: Walker[]): Walker[] {
-  if (walkers.length <= NEAREST) return walkers;
+  if (walkers.length <= ALL_NAMED_UP_TO) return walkers;
   const chosen: Walker[] = [];
   for (const walker of walkers) {
-    const covers = ({ at }: Walker) => Math.abs(at.x - walker.at.x) < 24 && Math.abs(at.y - walker.at.y) < 14;
+    const covers = ({ at }: Walker) => Math.abs(at.x - walker.at.x) < 30 && Math.abs(at.y - walker.at.y) < 24;
     if (!chosen.some(covers) && chosen.push(walker) === NEAREST) break;
   }
   return chosen;

@@ -1,9 +1,10 @@
 //! Carries the local peers' datagrams, so that the launcher can split their network without their knowing.
 //!
 //! Each peer listens on a private port and advertises a public one, which is ours. What A sends to B's public port
-//! goes on to B's private one, from A's public port.
+//! goes on to B's private one, from A's public port. A guest, which is a peer that somebody has started by hand
+//! with an invite, is given a port when it first calls, and is on the visitor's side of any split.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -11,18 +12,22 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use tokio::net::UdpSocket;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
+
+use super::VISITOR;
 
 /// Peers in a local world: about what a laptop runs with ease.
 pub const MAX_PEERS: usize = 100;
 /// A world's ports are one block of these, which lie below all that peers and the kernel choose for themselves.
 const PORTS: std::ops::Range<u16> = 10_000..20_000;
 const BLOCK: u16 = 2 * MAX_PEERS as u16 + 1;
+const MAX_GUESTS: usize = 32;
 
 #[derive(Clone)]
 pub struct Switchboard {
     first_port: u16,
     public: Arc<[OnceLock<UdpSocket>]>,
+    guests: Arc<Mutex<BTreeMap<SocketAddr, Arc<UdpSocket>>>>,
     /// The peers on the far side of the split, if there is one.
     pub cut_off: watch::Sender<BTreeSet<usize>>,
 }
@@ -46,7 +51,7 @@ impl Switchboard {
         fs::create_dir_all(dir)?;
         fs::write(file, format!("{first_port}\n"))?;
         let public = (0..MAX_PEERS).map(|_| OnceLock::new()).collect();
-        Ok((Self { first_port, public, cut_off: watch::Sender::default() }, listener))
+        Ok((Self { first_port, public, guests: Arc::default(), cut_off: watch::Sender::default() }, listener))
     }
 
     pub fn private(&self, peer: usize) -> SocketAddr {
@@ -68,11 +73,40 @@ impl Switchboard {
         let (socket, mut datagram) = (self.public[to].get()?, vec![0; usize::from(u16::MAX)]);
         loop {
             let Ok((len, source)) = socket.recv_from(&mut datagram).await else { continue };
-            let from = usize::from(source.port().wrapping_sub(self.first_port));
-            if let Some(via) = self.public.get(from).and_then(OnceLock::get).filter(|_| self.joins(from, to)) {
+            if let Some((from, via)) = self.sender(source) {
+                if self.joins(from, to) {
+                    let _ = via.send_to(&datagram[..len], self.private(to)).await;
+                }
+            } else if let Some(via) = self.guest(source).await.filter(|_| self.joins(VISITOR, to)) {
                 let _ = via.send_to(&datagram[..len], self.private(to)).await;
             }
         }
+    }
+
+    async fn guest(&self, guest: SocketAddr) -> Option<Arc<UdpSocket>> {
+        let mut guests = self.guests.lock().await;
+        if !guests.contains_key(&guest) && guests.len() < MAX_GUESTS {
+            let socket = Arc::new(UdpSocket::bind(loopback(0)).await.ok()?);
+            tokio::spawn(self.clone().carry_to_guest(socket.clone(), guest));
+            guests.insert(guest, socket);
+        }
+        guests.get(&guest).cloned()
+    }
+
+    async fn carry_to_guest(self, socket: Arc<UdpSocket>, guest: SocketAddr) {
+        let mut datagram = vec![0; usize::from(u16::MAX)];
+        loop {
+            let Ok((len, source)) = socket.recv_from(&mut datagram).await else { continue };
+            if let Some((_, via)) = self.sender(source).filter(|(from, _)| self.joins(*from, VISITOR)) {
+                let _ = via.send_to(&datagram[..len], guest).await;
+            }
+        }
+    }
+
+    /// The peer whose private address this is, and its public socket.
+    fn sender(&self, source: SocketAddr) -> Option<(usize, &UdpSocket)> {
+        let peer = usize::from(source.port().checked_sub(self.first_port)?);
+        Some((peer, self.public.get(peer)?.get()?))
     }
 
     fn joins(&self, a: usize, b: usize) -> bool {
