@@ -34,3 +34,19 @@ The stories are in `crates/lab/sim/tests/stories`.
 | Each new coordinator of a crossing's source began the four seconds again. | A player kept out of play for 8 s, not 5, by an ordinary handover. | `a_player_whose_destination_cannot_answer_…`, on 19 of 40 other seeds. | An action says how long it has waited. |
 | A coordinator far from its cell's key could not see from its routing table that the world had outgrown the group, and looked only every five minutes. | **A cell that nobody could find** in a fast-growing world, and newcomers whose home it was left waiting. | `groups_grow_from_one_founder_…`, on 16 of 40 other seeds. | Guess the density at the key from one's own neighbours. |
 | The first fix that took "the word of two" stranded a removed member that knew only one who was left. | A peer of a tiny world kept out of its groups until an orphan's lookup freed it. | The small worlds' stories, on 3 of 40 other seeds. | A coordinator speaks for two once another voter has the roster. |
+
+## On real processes
+
+The tests are in `crates/node/tests`. Each of the first three was seen to fail before its fix.
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| A page that was damaged after it was sealed, but before a checkpoint named it, was never replaced. | A replica that wrote no checkpoint and never slept again, with a log that grew until its peer restarted. | `flipped_bits_in_chunks_are_never_served_…`, on its first run. | It is made again from the log. |
+| A client that had not subscribed numbered its actions by the clock alone. | After the clock was set back, every `driftmoor act` ended as unknown, and none was applied. | Asking what `doctor` should say about clocks; `a_player_whose_clock_was_once_far_ahead_can_still_act`. | Its first action looks for the last id. |
+| The epoch in a replica's record was not checked as those in messages are. | An overflow at the next campaign. | `no_record_panics_a_peer_that_starts_from_it`: 9 of 20,000 cases, and nothing else. | The record counts as unreadable. |
+| `driftmoor act say -hello` printed help. | Exit code 0, which means saved, for a line that was never sent. | Playing by hand. | Verbs that take free text have no `-h`. |
+
+One test was wrong: two of its scribes wrote the same words in one logbook, which looked like an action applied twice.
+
+`no_text_panics_the_parser_of_requests` and `…_of_invites` have each passed ten million damaged inputs. They are drawn at
+random, without guidance by coverage.

@@ -46,7 +46,17 @@ fn test() -> Result<()> {
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --workspace --all-targets --locked -- -D warnings"))?;
     run(&mut cargo("test --workspace --locked --no-fail-fast"))?;
+    test_the_audits_checker()?;
     web::test()
+}
+
+/// The audit itself is a command of its own, and the only part of the project that needs Python.
+fn test_the_audits_checker() -> Result<()> {
+    if Command::new("python3").arg("--version").output().is_err() {
+        eprintln!("There is no python3 here, so audit/test_check.py is not run.");
+        return Ok(());
+    }
+    run(Command::new("python3").args(["-B", "test_check.py"]).current_dir(root().join("audit")))
 }
 
 fn build_peer() -> Result<PathBuf> {
