@@ -34,11 +34,12 @@ mod seal;
 mod table;
 mod uplink;
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use api::{Class, Condition, Health, MAX_MESSAGE, Output, Tuning, Usage, Vitals};
-use wire::{Contact, Identity, PeerId, Rng, Time};
+use wire::{Contact, Identity, Packet, PeerId, Rng, Time};
 
 use crate::bulk::Bulk;
 use crate::detour::Detours;
@@ -63,6 +64,8 @@ pub struct Links {
     detours: Detours,
     uplink: Uplink,
     bulk: Bulk,
+    /// Second copies, and when each is due.
+    echoes: VecDeque<(Time, PeerId, Packet)>,
     /// The memory taken by messages that have partly arrived.
     reassembling: usize,
 }
@@ -84,6 +87,7 @@ impl Links {
             detours: Detours::new(&identity),
             uplink: Uplink::new(now, tuning.pacing),
             bulk: Bulk::new(),
+            echoes: VecDeque::new(),
             reassembling: 0,
         }
     }
@@ -95,13 +99,15 @@ impl Links {
             self.attend(now, slot);
         }
         self.uplink.drain(now);
+        self.send_echoes(now);
         if self.bulk.next_wake() <= now {
             self.pump(now);
         }
     }
 
     pub fn next_wake(&self) -> Time {
-        self.table.next_wake().min(self.uplink.next_wake()).min(self.bulk.next_wake())
+        let echo = self.echoes.front().map_or(Time::NEVER, |&(due, ..)| due);
+        self.table.next_wake().min(self.uplink.next_wake()).min(self.bulk.next_wake()).min(echo)
     }
 
     pub fn poll(&mut self) -> Option<Output> {

@@ -15,6 +15,12 @@ use crate::{Class, Links, MAX_MESSAGE, Output};
 /// Somebody whom we keep sending to, and who never has cause to answer, is probed this often.
 const MAX_MONOLOGUE: Duration = Duration::from_secs(10);
 
+/// Long enough for an echo to get a datagram of its own.
+const ECHO_DELAY: Duration = Duration::from_millis(3);
+/// An uplink with this long a queue has no room for echoes.
+const ECHO_QUEUE: Duration = Duration::from_millis(12);
+const MAX_ECHOES: usize = 64;
+
 impl Links {
     /// Sends a message of up to [`MAX_MESSAGE`] bytes to another peer.
     pub fn send(&mut self, now: Time, to: &Contact, class: Class, head: Bytes, body: Blob) {
@@ -48,6 +54,29 @@ impl Links {
             _ => Frame::Message.carrying(Lane::Prompt, &head, body),
         };
         self.transmit(now, slot, Cargo::Prompt(class), packet);
+    }
+
+    /// Sends a short prompt message, and a moment later an echo of it that is never sent again. It arrives once.
+    ///
+    /// When the only packet on a connection is lost, nothing shows it until a timer fires, and the message takes three
+    /// round trips longer. This is for messages that a player waits for and that nothing else would follow.
+    pub fn send_twice(&mut self, now: Time, to: &Contact, class: Class, head: Bytes) {
+        let usual = |slot: &Slot| self.table[*slot].is_calm() && !self.table[*slot].is_silent_for(now, MAX_MONOLOGUE);
+        let has_room = head.len() + MAX_WRAPPING <= Packet::MAX_PROBE && self.echoes.len() < MAX_ECHOES;
+        let slot = self.table.find(to.id).filter(usual).filter(|_| has_room && self.uplink.wait(now) < ECHO_QUEUE);
+        let Some(slot) = slot else { return self.send(now, to, class, head, Blob::default()) };
+        self.table[slot].used_at = now;
+        let packet = Frame::Numbered(self.next_serial()).carrying(Lane::Prompt, &head, Blob::default());
+        self.echoes.push_back((now + ECHO_DELAY, to.id, Packet { lane: Lane::Probe, ..packet.clone() }));
+        self.transmit(now, slot, Cargo::Prompt(class), packet);
+    }
+
+    pub(crate) fn send_echoes(&mut self, now: Time) {
+        while let Some((_, peer, packet)) = self.echoes.pop_front_if(|(due, ..)| *due <= now) {
+            if let Some(slot) = self.table.find(peer) {
+                self.transmit(now, slot, Cargo::Upkeep, packet);
+            }
+        }
     }
 
     /// Takes a packet from the transport, which vouches for `from`.

@@ -27,6 +27,8 @@ const PATIENCE: (Duration, Duration) = (Duration::from_millis(300), Duration::fr
 const LEAF_PATIENCE: Duration = Duration::from_millis(200);
 /// A snapshot or a mural is not sent to one child again within this long. If it is slow, another would be slower.
 const SERVE_AGAIN: Duration = Duration::from_secs(3);
+/// With fewer players than this, the next batch is too long in coming to show a loss, so events are sent twice.
+const QUIET_CELL: usize = 12;
 const MAX_CHILDREN: usize = 128;
 /// Batches that may overtake a paced snapshot.
 const MAX_EARLY: usize = 256;
@@ -432,7 +434,8 @@ impl Feed {
         let Some(mirror) = self.mirror.as_mut().filter(|mirror| mirror.is_next(&batch)) else { return };
         if !self.children.is_empty() {
             let fed = self.children.iter().filter(|child| !child.waiting).map(|child| &child.contact);
-            net.spread(fed, &Message::Feed(self.cell, FeedTalk::Batch(sealed.clone())));
+            let twice = batch.version() > batch.after && (mirror.view.present as usize) < QUIET_CELL;
+            net.spread(fed, &Message::Feed(self.cell, FeedTalk::Batch(sealed.clone())), twice);
         }
         mirror.take(batch, sealed);
         self.serve_waiting(net);

@@ -72,14 +72,22 @@ impl Net {
         let head = encode(&message);
         let longest = if matches!(message, Message::Group(..)) { LONGEST_FOR_GROUP } else { LONGEST_PROMPT };
         let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
-        self.links.send(self.now, to, class, head, body);
+        match message {
+            Message::Petition(_, Petition::Act { .. }) if !class.is_paced() => {
+                self.links.send_twice(self.now, to, class, head)
+            }
+            _ => self.links.send(self.now, to, class, head, body),
+        }
     }
 
     /// Sends one message of events to many, none of whom is this peer.
-    pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message) {
+    pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message, twice: bool) {
         let head = encode(message);
         for contact in to {
-            self.links.send(self.now, contact, Class::Event, head.clone(), Blob::default());
+            match twice {
+                true => self.links.send_twice(self.now, contact, Class::Event, head.clone()),
+                false => self.links.send(self.now, contact, Class::Event, head.clone(), Blob::default()),
+            }
         }
     }
 
