@@ -20,10 +20,11 @@ use crate::{Edit, Key, Note, Rare};
 const DOZE: Duration = Duration::from_secs(5);
 /// A checkpoint is written once the log is as big as the last one, but not before it has this many bytes, counting
 /// each entry's own record too.
-const MIN_LOG_BYTES: usize = 24 << 10;
+const MIN_LOG_BYTES: usize = 10 << 10;
 const ENTRY_OVERHEAD: usize = 64;
-/// Entries kept in memory from before the checkpoint, for a member that is a few seconds behind.
-const ENTRIES_KEPT: u64 = 128;
+/// Entries kept in memory from before the checkpoint, so that after an election nobody needs an image. A coordinator
+/// keeps more for a member that it knows to be behind.
+const ENTRIES_KEPT: u64 = 24;
 /// Changes of roster pile up in a sleeping cell's log. So many wake it for a checkpoint.
 const MAX_ASLEEP_ENTRIES: u64 = 32;
 /// A member measures its uplink again when the crowd reaches this, and each time that it has grown fourfold.

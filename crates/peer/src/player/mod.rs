@@ -335,7 +335,7 @@ impl Player {
                 let Some(mirror) = env.feeds.mirror(cell).filter(|mirror| mirror.version >= welcome.version) else {
                     return Time::NEVER;
                 };
-                if !has_mural(env, mirror) && now < impatient {
+                if !has_mural(&env.feeds, mirror) && now < impatient {
                     return impatient;
                 }
                 if let Some((_, welcome, _)) = self.welcome.take() {
@@ -410,7 +410,14 @@ impl Player {
             Place::In(visit) if let Some(mirror) = feeds.mirror(visit.cell) => {
                 let scene = &|| visit.scene(feeds, routes.hint(visit.cell), mirror, last_action);
                 let position = Position { cell: visit.cell, version: visit.version };
-                let showing = Showing { fresh: visit.fresh, stale: visit.stale, position, mirror: Some(mirror), scene };
+                let showing = Showing {
+                    fresh: visit.fresh,
+                    stale: visit.stale,
+                    position,
+                    complete: has_mural(feeds, mirror),
+                    mirror: Some(mirror),
+                    scene,
+                };
                 self.viewers.serve(net, Some(showing), wait, lapse)
             }
             Place::Seeking { glimpse: Some(glimpse), .. } => {
@@ -418,7 +425,7 @@ impl Player {
                 let position = Position { cell: glimpse.cell, version: glimpse.version };
                 self.viewers.serve(
                     net,
-                    Some(Showing { fresh: 0, stale: glimpse.stale, position, mirror: None, scene }),
+                    Some(Showing { fresh: 0, stale: glimpse.stale, position, complete: true, mirror: None, scene }),
                     wait,
                     lapse,
                 )

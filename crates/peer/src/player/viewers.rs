@@ -1,6 +1,7 @@
 //! The clients that want to see the player's cell, and the two promises made to them: a view that is not marked stale
 //! includes all that was saved before it was asked for, and no client is ever shown less than it has seen.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,6 +58,8 @@ pub(super) struct Showing<'a> {
     pub fresh: u32,
     pub stale: Option<Staleness>,
     pub position: Position,
+    /// False while a new mural is on its way.
+    pub complete: bool,
     /// `None` for a member's glimpse, which no events follow.
     pub mirror: Option<&'a Mirror>,
     pub scene: &'a dyn Fn() -> Scene,
@@ -71,8 +74,12 @@ impl Viewers {
         resume: Option<Position>,
         mut seen: Vec<Position>,
     ) {
+        // What a client has seen it has seen, whatever it says when it subscribes again.
         seen.truncate(MAX_SEEN);
-        seen.extend(resume);
+        seen.extend(resume.into_iter().chain(self.subscribers.remove(&client).into_iter().flat_map(|it| it.seen)));
+        seen.sort_by_key(|seen| (seen.cell, Reverse(seen.version)));
+        seen.dedup_by_key(|seen| seen.cell);
+        seen.truncate(2 * MAX_SEEN);
         let feed = Feed::Wanting { request: Request { asked, since: now }, resume, told: None };
         self.subscribers.insert(client, Subscriber { seen, feed, showing: resume.map(|resume| (resume.cell, false)) });
     }
@@ -153,6 +160,9 @@ impl Viewers {
         let verdict = |request: Request| {
             let showing = showing.as_ref()?;
             let current = showing.stale.is_none() && showing.fresh >= request.asked;
+            if current && !showing.complete && now < request.since + GIVE_WARNING {
+                return None;
+            }
             let given_up =
                 now >= request.since + SETTLE_FOR_STALE || showing.stale.is_some() && showing.mirror.is_some();
             (current || given_up).then_some((showing, showing.stale.or(Some(lapse)).filter(|_| !current)))

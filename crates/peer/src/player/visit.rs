@@ -8,8 +8,8 @@ use wire::{ActionId, Blob, CellId, Data, PlayerId, Tick, Time, Version};
 
 use super::actions::Actions;
 use super::viewers::Viewers;
-use crate::env::{Env, Mirror, Net};
-use crate::message::Welcome;
+use crate::env::{Feeds, Mirror, Net};
+use crate::message::{Hint, Welcome};
 
 pub(super) struct Visit {
     pub cell: CellId,
@@ -77,13 +77,7 @@ impl Visit {
         self.slot.is_none()
     }
 
-    pub fn scene(
-        &self,
-        feeds: &crate::env::Feeds,
-        hint: Option<&crate::message::Hint>,
-        mirror: &Mirror,
-        last_action: ActionId,
-    ) -> Scene {
+    pub fn scene(&self, feeds: &Feeds, hint: Option<&Hint>, mirror: &Mirror, last_action: ActionId) -> Scene {
         let mural = match mirror.view.mural.and_then(|mural| feeds.mural(mural.hash)) {
             Some(Blob::Bytes(bytes)) => Data(bytes.clone()),
             _ => Data::default(),
@@ -109,6 +103,6 @@ pub(super) fn departs(committed: &api::Committed, who: PlayerId) -> bool {
 }
 
 /// Whether all that a newcomer must see has arrived.
-pub(super) fn has_mural(env: &Env, mirror: &Mirror) -> bool {
-    mirror.view.mural.is_none_or(|mural| env.feeds.mural(mural.hash).is_some())
+pub(super) fn has_mural(feeds: &Feeds, mirror: &Mirror) -> bool {
+    mirror.view.mural.is_none_or(|mural| feeds.mural(mural.hash).is_some())
 }
