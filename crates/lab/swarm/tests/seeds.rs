@@ -1,0 +1,43 @@
+//! A fixed few hundred seeds, and every scenario that ever failed.
+
+use std::ops::ControlFlow;
+
+use driftmoor_swarm::{swarm, trial};
+use stage::{Overrides, Scenario};
+use wire::Planted;
+
+#[test]
+fn three_hundred_worlds_keep_their_promises_recover_and_between_them_reach_every_rare_path() {
+    let findings = swarm(1..=300, Planted::default(), |_| ControlFlow::Continue(()));
+    let failures: Vec<_> = findings.failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert_eq!(findings.never_reached(), []);
+    assert!(findings.beyond_help <= 15, "recovery was waived in {} runs", findings.beyond_help);
+}
+
+#[test]
+fn every_scenario_that_once_failed_passes() {
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed")).unwrap() {
+        let path = file.unwrap().path();
+        let scenario = Scenario::parse(&std::fs::read_to_string(&path).unwrap(), Overrides::default()).unwrap();
+        if let Some(failure) = trial(&scenario, Planted::default()).failure {
+            panic!("{}: {failure}", path.display());
+        }
+    }
+}
+
+/// The stories in the simulator's tests show that the checker catches each bug. These it must come upon by itself.
+#[test]
+#[cfg(debug_assertions)]
+fn the_swarm_finds_planted_bugs() {
+    use driftmoor_swarm::Failure;
+    use wire::Bug;
+
+    for bug in [Bug::AckBeforeMajority, Bug::SkipFsync, Bug::AbortAfterDeparture, Bug::ForgetActionsAtBorder] {
+        let caught = |failure: &Failure| matches!(failure, Failure::Violation(_));
+        let findings = swarm(1..=60, Planted::with(bug), |findings| {
+            if findings.failures.values().any(caught) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        assert!(findings.failures.values().any(caught), "{bug:?} went unnoticed");
+    }
+}
