@@ -31,6 +31,7 @@ mod message;
 mod peer;
 mod player;
 pub mod stored;
+pub mod trial;
 
 pub use io::{Batch, Boot, ClientId, Edit, Effect, Input, Key, Mark, Note, Origin, Rare};
 pub use peer::{Peer, Unreadable};
