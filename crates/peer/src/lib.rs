@@ -31,7 +31,6 @@ mod message;
 mod peer;
 mod player;
 pub mod stored;
-pub mod trial;
 
 pub use io::{Batch, Boot, ClientId, Edit, Effect, Input, Key, Mark, Note, Origin, Rare};
 pub use peer::{Peer, Unreadable};

@@ -76,14 +76,7 @@ impl Peer {
             now,
             booted: now,
             me,
-            links: Links::tuned(identity.clone(), rng.fork(), now, {
-                let usual = link::Tuning { pacing: !crate::trial::tried("unpaced"), ..Default::default() };
-                if crate::trial::tried("heartbeats") {
-                    link::Tuning { quiet: Duration::from_millis(300), alarms: false, ..usual }
-                } else {
-                    usual
-                }
-            }),
+            links: Links::new(identity.clone(), rng.fork(), now),
             overlay: Overlay::new(me.id, known, rng.fork(), now),
             identity,
             world,

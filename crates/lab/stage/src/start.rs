@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use overlay::{Directory, Key, ideal_table};
-use peer::genesis::{self, NEIGHBOURHOOD, SeededCell};
+use peer::genesis::{self, GROUP_SIZE, NEIGHBOURHOOD, SeededCell};
 use peer::{Mark, stored};
 use rayon::prelude::*;
 use rules::limits::PAGE_BYTES;
@@ -176,8 +176,7 @@ fn place(population: &Population, contacts: &[Contact], directory: &Directory) -
     let mut rng = dice::rng(population.scenario().seed, "members", &[]);
     let groups = (0..).map(CellId).zip(neighbourhoods).map(|(cell, mut near)| {
         near.sort_by_key(|peer| seats[peer.index()].len());
-        let voters: Voters =
-            near.iter().take(peer::trial::group_size()).map(|peer| (MemberId::draw(&mut rng), *peer)).collect();
+        let voters: Voters = near.iter().take(GROUP_SIZE).map(|peer| (MemberId::draw(&mut rng), *peer)).collect();
         voters.iter().for_each(|(member, peer)| seats[peer.index()].push((cell, *member)));
         voters
     });

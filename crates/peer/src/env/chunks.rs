@@ -229,11 +229,6 @@ impl Chunks {
         missing.sort();
         missing.dedup();
         holders.retain(|holder| holder.id != net.me.id);
-        if crate::trial::tried("one_source") {
-            holders.retain(|holder| net.standing(holder.id) == Standing::Up);
-            let one = holders.iter().copied().min_by_key(|holder| Hash::of(&wire::encode(&(cell, holder.id))));
-            holders = one.into_iter().collect();
-        }
         let copy = Copy { cell, missing, turn: net.rng.usize(..=holders.len()), holders };
         // Among equals, what is nearly done is finished first.
         let need = |copy: &Copy| (copy.holders.len(), copy.missing.len());

@@ -209,6 +209,6 @@ impl Liveness for Peers<'_> {
     }
 
     fn cost(&self, peer: PeerId) -> u32 {
-        if crate::trial::tried("any_coordinator") { 0 } else { self.cost_of(self.net.vitals(peer)) }
+        self.cost_of(self.net.vitals(peer))
     }
 }

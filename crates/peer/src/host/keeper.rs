@@ -11,7 +11,7 @@ use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
-use super::{NEIGHBOURHOOD, SHED_FLOOR};
+use super::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
 use crate::coordinator::Coordinator;
 use crate::env::{Env, Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
@@ -59,7 +59,6 @@ pub(super) struct Keeper {
     compare: bool,
     handover_at: Time,
     crowd_round: Time,
-    lone: Option<Contact>,
 }
 
 enum Search {
@@ -92,7 +91,6 @@ impl Keeper {
             compare: false,
             handover_at: now + SETTLE_IN,
             crowd_round: Time(0),
-            lone: None,
         }
     }
 
@@ -120,7 +118,7 @@ impl Keeper {
         (self.compare, self.rounds) = (true, self.rounds + 1);
         if !self.recruits.is_empty()
             || !matches!(self.search, Search::NotBefore(_))
-            || group.roster().members.len() != crate::trial::group_size()
+            || group.roster().members.len() != GROUP_SIZE
         {
             return;
         }
@@ -134,21 +132,6 @@ impl Keeper {
     /// Recruits the best of a crowd, if it would make a better coordinator than any voter.
     fn mind_crowd(&mut self, env: &mut Env, group: &Group, coordinator: &Coordinator) {
         let net = &mut env.net;
-        self.lone = coordinator
-            .candidates()
-            .next()
-            .map(|(contact, _)| contact)
-            .filter(|_| coordinator.crowd() == 1 && crate::trial::tried("own_coordinator"));
-        if let Some(lone) = self.lone {
-            if group.roster().on_peer(lone.id).is_some() {
-                (self.compare, self.handover_at) = (true, net.now);
-            } else if self.recruits.is_empty()
-                && group.can_change()
-                && group.roster().members.len() <= crate::trial::group_size()
-            {
-                self.recruit(net, lone);
-            }
-        }
         if coordinator.forecast() < CROWD || net.now < self.crowd_round {
             return;
         }
@@ -156,8 +139,7 @@ impl Keeper {
             self.handover_at = net.now + REGAUGING;
         }
         (self.compare, self.crowd_round) = (true, net.now + CROWD_ROUND);
-        if !self.recruits.is_empty() || group.roster().members.len() > crate::trial::group_size() || !group.can_change()
-        {
+        if !self.recruits.is_empty() || group.roster().members.len() > GROUP_SIZE || !group.can_change() {
             return;
         }
         let peers = Peers { net, crowd: coordinator.forecast() };
@@ -282,17 +264,6 @@ impl Keeper {
                 && net.standing(voter.contact.id) == Standing::Up
                 && group.keeps_up(net.now, voter.id)
         };
-        if let Some(lone) = self
-            .lone
-            .and_then(|lone| group.roster().on_peer(lone.id))
-            .copied()
-            .filter(|_| net.condition() == Condition::Well)
-        {
-            if fit(&&lone) {
-                group.hand_over(net.now, lone.id);
-            }
-            return;
-        }
         let best = group.roster().voters().filter(fit).map(|voter| (peers.cost(voter.contact.id), voter.id)).min();
         if let Some((_, voter)) = best.filter(|&(cost, _)| good_enough(cost)) {
             group.hand_over(net.now, voter);
@@ -306,9 +277,7 @@ impl Keeper {
         let shed = roster.members.iter().find(|member| match loss(net, group, member) {
             None => false,
             Some(_) if !member.voter => true,
-            Some(Loss::Suspected) => {
-                voters > if crate::trial::tried("copy_first") { crate::trial::group_size() } else { SHED_FLOOR }
-            }
+            Some(Loss::Suspected) => voters > SHED_FLOOR,
             Some(Loss::Certain) => serving > (voters - 1) / 2 || voters > SHED_FLOOR,
         });
         if let Some(member) = shed {
@@ -327,12 +296,10 @@ impl Keeper {
             self.drifted = false;
             return recruit.seat.map(|seat| Change::Admit(seat, recruit.contact));
         }
-        if voters > crate::trial::group_size() {
+        if voters > GROUP_SIZE {
             let peers = Peers { net, crowd };
             let best = roster.voters().min_by_key(|voter| peers.cost(voter.contact.id)).filter(|_| crowd >= CROWD);
-            let spare = roster
-                .voters()
-                .filter(|&voter| Some(voter) != best && self.lone.is_none_or(|lone| lone.id != voter.contact.id));
+            let spare = roster.voters().filter(|&voter| Some(voter) != best);
             return spare
                 .max_by_key(|voter| self.distance(net, voter.contact.id))
                 .map(|voter| Change::Remove(voter.id));
@@ -347,8 +314,7 @@ impl Keeper {
     fn vacancies(&self, net: &Net, group: &Group) -> usize {
         let serving = group.roster().members.iter().filter(|member| loss(net, group, member).is_none()).count();
         let admitted = usize::from(!group.can_change() && group.is_admitting());
-        (crate::trial::group_size() + usize::from(self.drifted))
-            .saturating_sub(serving + admitted + self.recruits.len())
+        (GROUP_SIZE + usize::from(self.drifted)).saturating_sub(serving + admitted + self.recruits.len())
     }
 
     fn search(&mut self, net: &mut Net, group: &Group) -> Time {

@@ -343,9 +343,8 @@ impl Host {
         let now = env.net.now;
         self.seats.expire(env);
         if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
-            let short = |replica: &Replica| {
-                replica.keeper.is_some() && replica.group.roster().members.len() < crate::trial::group_size()
-            };
+            let short =
+                |replica: &Replica| replica.keeper.is_some() && replica.group.roster().members.len() < GROUP_SIZE;
             self.touch_where(short, |replica| replica.keeper.iter_mut().for_each(|keeper| keeper.hurry(now)));
         }
         for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use peer::genesis::GROUP_SIZE;
 use wire::{Epoch, Index, MemberId};
 
 use super::State;
@@ -85,7 +86,7 @@ impl Group {
     /// Whether it has all the voters that a world of `peers` can give it, each staying and with every byte.
     pub fn is_whole(&self, peers: usize) -> bool {
         let sound = self.seated().filter(|holder| holder.whole && holder.state == State::Running);
-        sound.count() >= peer::trial::group_size().min(peers).max(self.majority())
+        sound.count() >= GROUP_SIZE.min(peers).max(self.majority())
     }
 
     pub fn track_majority(&mut self, at: At) {
