@@ -247,12 +247,23 @@ impl Tree {
             (relays_under(*parent) >= self.slots(*parent), self.depth(*parent), relays_under(*parent))
         };
         let parent = self.parents().filter(allowed).min_by_key(rank).flatten();
+        let sinks = self.depth(parent) >= self.depth(Some(relay));
         self.hang(relay, parent);
+        if sinks {
+            // Or each narrowing of the root would put whole branches another hop away.
+            for child in self.relays.clone() {
+                if self.nodes[&child].parent == Some(relay) {
+                    self.raise(child, Some(Some(relay)));
+                }
+            }
+        }
         if self.load(parent) > self.slots(parent) {
             // The most central leaf loses least by another hop.
             let leaves = self.children_of(parent).into_iter().filter(|child| self.nodes[child].duty != Duty::Relay);
-            if let Some(leaf) = leaves.min_by_key(|leaf| self.nodes[leaf].vitals.remoteness_ms) {
-                self.hang(leaf, Some(relay));
+            match leaves.min_by_key(|leaf| self.nodes[leaf].vitals.remoteness_ms) {
+                Some(leaf) if self.load(Some(relay)) < self.slots(Some(relay)) => self.hang(leaf, Some(relay)),
+                Some(leaf) => self.place(leaf, Some(parent)),
+                None => {}
             }
         }
     }
