@@ -27,7 +27,10 @@ def brief(entry):
 
 
 def report(path):
-    h = History(record.load(path))
+    return judge(History(record.load(path)))
+
+
+def judge(h):
     outcomes = Counter(r.outcome[0] or "cut off" for a in h.actions.values() for r in a.requests)
     retries = sum(len(a.requests) - 1 for a in h.actions.values())
     print(f"\n{len(h.actions)} actions and {retries} retries: {dict(outcomes)}")

@@ -10,6 +10,7 @@ record, it did so in fact, and no check of safety needs a clock.
 import gzip
 import json
 import time
+import zlib
 
 
 class Recorder:
@@ -28,6 +29,30 @@ class Recorder:
 
     def close(self):
         self.file.close()
+
+
+class LastingRecorder(Recorder):
+    """For a client that dies with its machine: no entry waits in a buffer, and times are the wall clock's."""
+
+    def __init__(self, path):
+        self.file = gzip.open(path, "wt")
+
+    def now(self):
+        return round(time.time(), 4)
+
+    def note(self, kind, **fields):
+        super().note(kind, **fields)
+        self.file.flush()
+
+    def message(self, kind, connection, text):
+        super().message(kind, connection, text)
+        self.file.flush()
+
+
+def load_lasting(path):
+    """The whole entries of a record that may have been cut short."""
+    text = zlib.decompressobj(wbits=zlib.MAX_WBITS | 16).decompress(path.read_bytes())
+    return [json.loads(line) for line in text.split(b"\n")[:-1]]
 
 
 def load(path):

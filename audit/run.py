@@ -59,9 +59,8 @@ async def knock(world):
         peer.player.send({"type": "nonsense"})
 
 
-async def take_stock(world, cells):
-    """Play stops. Everybody retries and looks once more; then every cell is audited and its logbook read."""
-    players = [peer.player for peer in world.peers]
+async def stop_playing(players, recorder):
+    """Play stops, and everybody retries once more."""
     for player in players:
         player.playing = False
 
@@ -69,14 +68,8 @@ async def take_stock(world, cells):
         while any(player.under_way for player in players):
             await asyncio.sleep(0.1)
 
-    async def insist(kind, **fields):
-        for player in random.Random(str(fields)).sample(players, 3):
-            reply = await within(15, player.ask(kind, **fields))
-            if reply and reply["type"] == kind:
-                return reply
-
     await within(20, quiet())
-    world.recorder.note("last_retries")
+    recorder.note("last_retries")
     for player in players:
         for action_id in sorted(player.in_doubt | set(player.decided[-45:]) | set(player.decided[:3])):
             player.retry(action_id)
@@ -84,7 +77,18 @@ async def take_stock(world, cells):
                 await within(20, quiet())
     await within(20, quiet())
     await asyncio.sleep(3)
-    world.recorder.note("final", cells=cells)
+
+
+async def read_back(players, recorder, cells):
+    """Everybody looks; then every cell is audited and its logbook read."""
+
+    async def insist(kind, **fields):
+        for player in (random.Random(str(fields)).sample(players, len(players)) * 3)[:3]:
+            reply = await within(15, player.ask(kind, **fields))
+            if reply and reply["type"] == kind:
+                return reply
+
+    recorder.note("final", cells=cells)
     await within(15, asyncio.gather(*(player.ask("look") for player in players)))
 
     async def audit(cell):
@@ -116,7 +120,9 @@ async def play(world, options):
             await world.settle()
     except Stuck as why:
         world.recorder.note("stuck", why=str(why))
-    await take_stock(world, options.cells)
+    players = [peer.player for peer in world.peers]
+    await stop_playing(players, world.recorder)
+    await read_back(players, world.recorder, options.cells)
 
 
 async def drive(options, root):
