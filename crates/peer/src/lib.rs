@@ -30,6 +30,7 @@ mod io;
 mod message;
 mod peer;
 mod player;
+mod sizes;
 pub mod stored;
 
 pub use io::{Batch, Boot, ClientId, Edit, Effect, Input, Key, Mark, Note, Origin, Rare};

@@ -1,6 +1,8 @@
 //! Everything that one peer says to another. A peer says the same things to itself, so no part of it needs to know
 //! whether a coordinator, a relay or a neighbouring cell is near or far.
 
+use std::time::Duration;
+
 use api::{Outcome, Tag};
 use link::Vitals;
 use rules::{Action, Satchel, Slot};
@@ -11,6 +13,9 @@ use wire::{
 };
 
 use crate::cell::{Delivery, Login, Start, TransferNumber, Whereabouts};
+
+/// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
+pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {

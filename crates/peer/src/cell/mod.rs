@@ -5,6 +5,7 @@
 //! overtaken or repeated changes nothing.
 
 mod border;
+mod clock;
 mod passport;
 pub(crate) mod tree;
 
@@ -13,6 +14,7 @@ use std::net::SocketAddr;
 
 use api::{Committed, Outcome, Refusal};
 pub(crate) use border::{Border, Delivery, TransferNumber, Traveller, Whereabouts};
+pub(crate) use clock::Clock;
 pub(crate) use passport::{Badge, Login, Passport, RECORDED_ACTIONS, Recall, SIGNED_ACTION, signed_form};
 use rules::{Action, Avatar, Effects};
 use serde::{Deserialize, Serialize};

@@ -8,10 +8,8 @@ use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 use super::budget::PACKET_OVERHEAD;
 use super::tree::Tree;
 use crate::env::Net;
-use crate::message::{FeedTalk, Message};
+use crate::message::{FeedTalk, Message, WATCH_LEASE};
 
-/// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
-pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
 const REVIEW: Duration = Duration::from_secs(1);
 /// Relays are reminded of their duty every so many reviews, which keeps their feeds alive.
 const REMIND_RELAYS: u32 = 4;

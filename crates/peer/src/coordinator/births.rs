@@ -13,8 +13,8 @@ use super::errands::Errand;
 use super::{Coordinator, Desk};
 use crate::cell::{Command, tree};
 use crate::env::Quest;
-use crate::host::{GROUP_SIZE, SHED_FLOOR};
 use crate::message::{Hint, Message, RouteTalk, SeatTalk};
+use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
 /// For the lookup, and then for the founders: a handshake, a round trip and an fsync.
 const FIND: Duration = Duration::from_secs(5);

@@ -16,7 +16,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use api::{Outcome, Tag};
-pub(crate) use audience::WATCH_LEASE;
 use group::Group;
 use link::Vitals;
 use rules::Action;
@@ -29,11 +28,10 @@ use self::errands::{Errand, Errands};
 use self::transfers::Crossing;
 use crate::Rare;
 use crate::cell::{
-    Applied, Badge, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, Start, State, TransferNumber,
+    Applied, Badge, Clock, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, Start, State, TransferNumber,
     tree as family,
 };
 use crate::env::{Batch, Env};
-use crate::host::{Clock, hint_of};
 use crate::message::{Answer, Hint, Message, Petition, Welcome, Word};
 
 /// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
@@ -295,7 +293,7 @@ impl Coordinator {
             slot: state.game.slot_of(player.id),
             satchel,
             last_action: passport.last_action(),
-            hint: hint_of(&desk.env.net, desk.group),
+            hint: desk.env.net.hint_of(desk.group),
         };
         desk.env.net.answer(&player, self.cell, Answer::Welcome(Box::new(welcome)));
     }

@@ -283,7 +283,7 @@ impl Chunks {
         });
 
         for copy in self.copies.iter_mut().filter(|_| net.condition() == Condition::Well).collect::<Vec<_>>() {
-            let urgent = copy.holders.len() <= crate::host::SHED_FLOOR + 1;
+            let urgent = copy.holders.len() <= crate::sizes::SHED_FLOOR + 1;
             // Holders are taken in turn, so that one who lacks a chunk is not always asked for the same.
             copy.turn += 1;
             for holder in

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use group::{Liveness, Standing};
+use group::{Group, Liveness, Standing};
 use link::{Class, Condition, Health, Links, Vitals};
 use overlay::{Key, LookupId, Overlay};
 use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Rng, Time, World, encode};
@@ -158,6 +158,18 @@ impl Net {
             self.me
         } else {
             Contact { addr: self.links.addr(contact.id).unwrap_or(contact.addr), ..contact }
+        }
+    }
+
+    /// What a member tells others of its group.
+    pub fn hint_of(&self, group: &Group) -> Hint {
+        let roster = group.roster();
+        Hint {
+            epoch: group.epoch(),
+            coordinator: group.coordinator().map(|coordinator| self.freshen(coordinator)),
+            roster: roster.index,
+            voters: roster.voters().map(|voter| self.freshen(voter.contact)).collect(),
+            stranded: group.voters_up(&Peers { net: self, crowd: 0 }) < roster.majority(),
         }
     }
 

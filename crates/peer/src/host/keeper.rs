@@ -11,10 +11,10 @@ use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
-use super::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
 use crate::coordinator::Coordinator;
 use crate::env::{Env, Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
+use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
 
 /// After a start, how long a member that has not been heard yet is waited for. The whole world may be starting.
 const STARTING_UP: Duration = Duration::from_secs(20);
@@ -373,7 +373,7 @@ impl Keeper {
                 net.release(recruit.contact.id);
             } else if now >= recruit.invite_at {
                 recruit.invite_at = now + INVITE_AGAIN;
-                let voters = super::hint_of(net, group).voters;
+                let voters = net.hint_of(group).voters;
                 let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, tick };
                 net.send(&recruit.contact, Message::Seat(self.cell, invite));
             }

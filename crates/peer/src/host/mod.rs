@@ -1,6 +1,5 @@
 //! The cells that this peer hosts: making, waking, driving and erasing their replicas.
 
-mod clock;
 mod keeper;
 mod replica;
 mod seats;
@@ -9,7 +8,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
-pub(crate) use clock::Clock;
 use group::records::Stored;
 use group::{Group, Image, Roster};
 use link::Condition;
@@ -18,17 +16,11 @@ use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, dec
 
 use self::replica::{Fate, Replica};
 use self::seats::{Seat, Seats, prepared_key};
-use crate::cell::{State, tree};
-use crate::env::{Env, Net, Peers, Quest, Reader, Waiter};
+use crate::cell::{Clock, State, tree};
+use crate::env::{Env, Net, Quest, Reader, Waiter};
 use crate::message::{Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk};
+use crate::sizes::GROUP_SIZE;
 use crate::{Key, Unreadable};
-
-/// How many voters a whole group has. See `journal/group-size.md`.
-pub const GROUP_SIZE: usize = 9;
-/// Suspicion alone never shrinks a group below this: a wrong guess must not leave a cell on one or two disks.
-pub(crate) const SHED_FLOOR: usize = 5;
-/// Members are drawn from this many peers closest to the cell's key, the least loaded first.
-pub const NEIGHBOURHOOD: usize = 16;
 
 /// Every replica is looked in on once in this many rounds of chores.
 const ROUNDS_A_TOUR: usize = 10;
@@ -54,18 +46,6 @@ pub(crate) struct Host {
     scrubbed: (CellId, usize),
     suspect_disk: bool,
     known_peers: usize,
-}
-
-/// What a member tells others of its group.
-pub(crate) fn hint_of(net: &Net, group: &Group) -> Hint {
-    let roster = group.roster();
-    Hint {
-        epoch: group.epoch(),
-        coordinator: group.coordinator().map(|coordinator| net.freshen(coordinator)),
-        roster: roster.index,
-        voters: roster.voters().map(|voter| net.freshen(voter.contact)).collect(),
-        stranded: group.voters_up(&Peers { net, crowd: 0 }) < roster.majority(),
-    }
 }
 
 /// A cell as it is when born.
@@ -132,7 +112,7 @@ impl Host {
     }
 
     pub fn hint(&self, net: &Net, cell: CellId) -> Option<Hint> {
-        self.replicas.get(&cell).map(|replica| hint_of(net, &replica.group))
+        self.replicas.get(&cell).map(|replica| net.hint_of(&replica.group))
     }
 
     pub fn status(&self, env: &Env) -> (Vec<api::Hosted>, Vec<CellId>) {

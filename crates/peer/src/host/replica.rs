@@ -9,8 +9,7 @@ use link::Condition;
 use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, encode};
 
 use super::keeper::Keeper;
-use super::{Clock, hint_of};
-use crate::cell::{Applied, State};
+use crate::cell::{Applied, Clock, State};
 use crate::coordinator::{Coordinator, Desk};
 use crate::env::{Env, Peers, Waiter};
 use crate::message::{Answer, Message};
@@ -224,7 +223,7 @@ impl Replica {
         if self.group.role() == Role::Unconfirmed {
             return;
         }
-        let (hint, cell) = (hint_of(&env.net, &self.group), self.cell);
+        let (hint, cell) = (env.net.hint_of(&self.group), self.cell);
         let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
         let Some(((_, passport), satchel)) = state.passport(player.id).zip(state.game.satchel(player.id)) else {
             return;

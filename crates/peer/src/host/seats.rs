@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, ChunkRef, Contact, MemberId, Tick, Time, encode};
 
-use super::Clock;
+use crate::cell::Clock;
 use crate::env::{Env, Waiter};
 use crate::message::{Message, OfferTalk};
 use crate::{Edit, Key};

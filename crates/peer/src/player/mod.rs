@@ -18,9 +18,8 @@ use self::viewers::{Showing, Viewers};
 use self::visit::{Progress, Visit, has_mural};
 use crate::ClientId;
 use crate::cell::{Login, Start, Whereabouts, tree};
-use crate::coordinator::WATCH_LEASE;
 use crate::env::{Env, Record};
-use crate::message::{Answer, Hint, Message, Petition, RouteTalk, Welcome};
+use crate::message::{Answer, Hint, Message, Petition, RouteTalk, WATCH_LEASE, Welcome};
 
 /// Longer than a handshake and a commit take. It grows while the knocks go unanswered.
 const KNOCK_AGAIN: Duration = Duration::from_millis(600);
