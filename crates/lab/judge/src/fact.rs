@@ -141,6 +141,7 @@ pub(crate) enum HostFact {
     Holds { member: MemberId, group: Box<Voters>, bytes: u64, whole: bool },
     Dropped(CellId),
     DiskReplaced,
+    ClockRate(f64),
     Elected { cell: CellId, epoch: Epoch, handover: bool },
     SteppedDown { cell: CellId, epoch: Epoch },
     Copied(u64),

@@ -85,6 +85,11 @@ impl Recorder {
         self.host(now, HostFact::DiskReplaced);
     }
 
+    /// From now on the peer's clock runs at this rate, across restarts too.
+    pub fn clock_rate(&mut self, now: Time, rate: f64) {
+        self.host(now, HostFact::ClockRate(rate));
+    }
+
     pub fn usage(&mut self, now: Time, usage: Usage) {
         self.host(now, HostFact::Used(Box::new(usage)));
     }

@@ -6,7 +6,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
-use api::Outcome;
+use api::{Outcome, Reply, Request, Role};
 use judge::{Mode, Report, Violation};
 use peer::genesis::GROUP_SIZE;
 use peer::{Rare, stored};
@@ -91,11 +91,16 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     let mut sim = Sim::new(scenario, setup, Options { planted, ..Options::default() }).expect("nothing is recorded");
     sim.play(|_| {});
     let recovered = recover(&mut sim);
-    let beyond_help = recovered.is_err() && cells(&sim).any(|cell| is_beyond_help(&sim, cell));
+    let mut lost: Vec<_> = cells(&sim).filter(|_| recovered.is_err()).collect();
+    lost.retain(|cell| is_beyond_help(&mut sim, *cell));
+    let beyond_help = !lost.is_empty();
+    // Anybody may be waiting for a cell that is lost, but the other groups have no excuse.
+    let others = || cells(&sim).filter(|cell| !lost.contains(cell)).try_for_each(|cell| is_whole(&sim, cell));
+    let recovered = if beyond_help { others() } else { recovered };
     sim.run_for(REST);
     let report = sim.finish().expect("nothing is recorded");
     let violation = report.violations().first().cloned().map(Failure::Violation);
-    let failure = violation.or(recovered.err().filter(|_| !beyond_help).map(Failure::NoRecovery));
+    let failure = violation.or(recovered.err().map(Failure::NoRecovery));
     Trial { failure, beyond_help, rare: Rare::ALL.into_iter().filter(|path| was_reached(&report, *path)).collect() }
 }
 
@@ -125,13 +130,17 @@ fn recover(sim: &mut Sim) -> Result<(), String> {
 }
 
 fn is_mended(sim: &Sim, running: &[PeerNo]) -> Result<(), String> {
-    for cell in cells(sim) {
-        let (voters, serving) = (sim.voters(cell), serving(sim, cell));
-        if serving < voters.len().max(GROUP_SIZE.min(running.len())) {
-            return Err(format!("cell {cell} has only {serving} voters that run with its data, of {voters:?}"));
-        }
-    }
+    cells(sim).try_for_each(|cell| is_whole(sim, cell))?;
     running.iter().find(|peer| !sim.is_in_play(**peer)).map_or(Ok(()), |peer| Err(format!("{peer} is not in play")))
+}
+
+fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
+    let (voters, serving) = (sim.voters(cell), serving(sim, cell).len());
+    let running = sim.peers().filter(|peer| sim.is_running(*peer)).count();
+    if serving < voters.len().max(GROUP_SIZE.min(running)) {
+        return Err(format!("cell {cell} has only {serving} voters that run with its data, of {voters:?}"));
+    }
+    Ok(())
 }
 
 /// Those that have been born.
@@ -139,18 +148,25 @@ fn cells(sim: &Sim) -> impl Iterator<Item = CellId> {
     (0..sim.population().world().cells).map(CellId).filter(|cell| !sim.voters(*cell).is_empty())
 }
 
-/// How many of a cell's voters are running with the replica that they were elected with.
-fn serving(sim: &Sim, cell: CellId) -> usize {
+/// Those of a cell's voters that are running with the replica that they were elected with.
+fn serving(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
     let votes = |(member, group): (MemberId, stored::Group)| group.voters.iter().any(|(voter, _)| *voter == member);
     let holds = |voter: &PeerNo| {
         sim.shelf(*voter, cell).iter().filter_map(|(key, value)| stored::group(*key, value)).any(votes)
     };
-    sim.voters(cell).into_iter().filter(|voter| sim.is_running(*voter)).filter(holds).count()
+    sim.voters(cell).into_iter().filter(|voter| sim.is_running(*voter)).filter(holds).collect()
 }
 
-/// Whether so many of its voters are gone for good that the rest are a bare majority or less. After a reboot even a
-/// bare majority rightly waits.
-fn is_beyond_help(sim: &Sim, cell: CellId) -> bool {
-    let (voters, serving) = (sim.voters(cell).len(), serving(sim, cell));
-    serving < voters && serving <= voters / 2 + 1
+/// Whether so many of its voters are gone for good that the rest are no majority, or a bare one that a reboot has left
+/// unconfirmed.
+fn is_beyond_help(sim: &mut Sim, cell: CellId) -> bool {
+    let (majority, serving) = (sim.voters(cell).len() / 2 + 1, serving(sim, cell));
+    let bare = serving.len() == majority && majority < sim.voters(cell).len();
+    serving.len() < majority || bare && serving.iter().any(|voter| is_unconfirmed(sim, *voter, cell))
+}
+
+fn is_unconfirmed(sim: &mut Sim, peer: PeerNo, cell: CellId) -> bool {
+    sim.listen_to(peer);
+    let Reply::Status { status, .. } = sim.ask(peer, |tag| Request::Status { tag }) else { return false };
+    status.hosted.iter().any(|hosted| hosted.cell == cell && hosted.role == Role::Unconfirmed)
 }

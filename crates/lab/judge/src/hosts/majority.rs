@@ -17,7 +17,7 @@ use crate::fact::CutKind;
 use crate::tally::Tally;
 use crate::violation::{Kind, Violation};
 
-/// How long a subscription may stay unmarked after its cell has lost its majority.
+/// How long a subscription may stay unmarked after its cell has lost its majority, by its peer's clock if that is slow.
 const NOTICE: Duration = Duration::from_secs(5);
 /// The lab notes a real signal a little before or after it strikes.
 pub(crate) const BLUR: Duration = Duration::from_millis(100);
@@ -65,7 +65,9 @@ impl Hosts {
         // Across a one-way cut, a subscriber may well go on hearing the majority.
         let cuts = self.cuts.total().filter(|cut| cut.kind == CutKind::Both);
         for (lack, why) in outages(group).chain(cuts.filter_map(|cut| outnumbered(group, cut, who, true))) {
-            let overdue = shown.start.max(lack.start.max(awake) + NOTICE) + BLUR;
+            let since = lack.start.max(awake);
+            let noticed = self.hosts.get(&who).map_or(since + NOTICE, |host| host.pace.after(since, NOTICE));
+            let overdue = shown.start.max(noticed) + BLUR;
             if overdue <= shown.end && overdue + BLUR < lack.end {
                 let violation =
                     Violation::new(Kind::UnmarkedStale, cell, "a view with no majority behind it was not marked")

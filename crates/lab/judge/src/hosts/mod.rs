@@ -6,6 +6,7 @@
 mod cuts;
 mod group;
 mod majority;
+mod pace;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use cuts::Cuts;
 use group::{Group, Holder, Reign};
 pub(crate) use majority::{Ack, BLUR};
+use pace::Pace;
 use usage::Meters;
 use wire::{CellId, Map, MemberId, PeerId};
 
@@ -42,6 +44,8 @@ struct Host {
     state: State,
     since: At,
     started: At,
+    has_stopped: bool,
+    pace: Pace,
     /// The cells on its disk.
     cells: Vec<CellId>,
 }
@@ -109,6 +113,7 @@ impl Hosts {
                     reign.ended_while_fit.get_or_insert(fit);
                 }
             }
+            HostFact::ClockRate(rate) => self.host(peer).pace.set(at, rate),
             HostFact::Copied(bytes) => tally.count(at, Count::CopiedBytes, bytes),
             HostFact::Rare(path) => tally.reason("rare_paths", &path, 1),
             HostFact::Used(ref usage) => self.meters.read(at, peer.into(), usage, tally),
@@ -143,11 +148,14 @@ impl Hosts {
         !self.partial && self.groups.get(&cell).is_some_and(|group| group.spare_voters() > Some(0))
     }
 
-    /// Whether a bare majority runs and has no coordinator. After a reboot it waits like that for one more voter, since
-    /// it cannot know that its disks are current.
+    /// Whether a bare majority runs, has no coordinator, and includes a peer that has restarted. After a reboot it waits
+    /// like that for one more voter, since it cannot know that its disks are current.
     pub fn awaits_one_more(&self, cell: CellId) -> bool {
-        let bare = !self.partial && self.groups.get(&cell).is_some_and(|group| group.spare_voters() == Some(0));
-        bare && !self.coordinator(cell).is_some_and(|who| self.is_running(who))
+        let restarted = |holder: &Holder| self.hosts[&holder.who].has_stopped;
+        let in_doubt = |group: &Group| group.spare_voters() == Some(0) && group.working().any(restarted);
+        !self.partial
+            && self.groups.get(&cell).is_some_and(in_doubt)
+            && !self.coordinator(cell).is_some_and(|who| self.is_running(who))
     }
 
     pub fn key(&self, who: Who) -> Option<PeerId> {
@@ -174,7 +182,15 @@ impl Hosts {
     }
 
     fn host(&mut self, key: PeerId) -> &mut Host {
-        let absent = || Host { key, state: State::Down, since: At(0), started: At(0), cells: Vec::new() };
+        let absent = || Host {
+            key,
+            state: State::Down,
+            since: At(0),
+            started: At(0),
+            has_stopped: false,
+            pace: Pace::default(),
+            cells: Vec::new(),
+        };
         self.hosts.entry(key.into()).or_insert_with(absent)
     }
 
@@ -192,6 +208,7 @@ impl Hosts {
         if life == Life::Started {
             host.started = at;
         }
+        host.has_stopped |= life == Life::Stopped;
         let cells = host.cells.clone();
         self.running = self.running + usize::from(state == State::Running) - usize::from(was == State::Running);
         let vanishes = was == State::Running && state != State::Running;

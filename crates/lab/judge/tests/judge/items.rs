@@ -122,7 +122,7 @@ fn a_transfer_hangs_only_while_its_destination_is_frozen() {
         lab.depart(ADA, THERE);
         lab.cell(HERE).outbound.push(Outbound { player: key(ADA), to: THERE, items: Vec::new() });
         let now = lab.now;
-        (0..if wrong { 3 } else { 5 }).for_each(|host| lab.recorder(host).replica_gone(now, THERE));
+        (0..if wrong { 4 } else { 5 }).for_each(|host| lab.recorder(host).replica_gone(now, THERE));
     });
 }
 

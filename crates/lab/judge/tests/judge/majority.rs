@@ -126,6 +126,25 @@ fn a_paused_subscriber_has_five_seconds_from_waking() {
 }
 
 #[test]
+fn a_slow_clock_is_given_five_of_its_own_seconds_and_a_fast_one_five_true_ones() {
+    // The rate holds for the first two seconds.
+    for (rate, allowed_ms) in [(0.5, 6000), (5.0, 5000)] {
+        twins(&[UnmarkedStale], |lab, wrong| {
+            let set = |lab: &mut Lab, rate| {
+                let now = lab.now;
+                [ADA, BOB].into_iter().for_each(|peer| lab.recorder(peer).clock_rate(now, rate));
+            };
+            set(lab, rate);
+            lab.life(0..5, Life::Stopped);
+            lab.wait(2000);
+            set(lab, 1.0);
+            lab.wait(if wrong { allowed_ms + 200 } else { allowed_ms - 100 } - 2000);
+            mark_all(lab);
+        });
+    }
+}
+
+#[test]
 fn a_look_at_a_frozen_cell_is_marked() {
     twins(&[UnmarkedStale], |lab, wrong| {
         lab.life(0..5, Life::Stopped);
@@ -139,16 +158,22 @@ fn a_look_at_a_frozen_cell_is_marked() {
 }
 
 #[test]
-fn the_disks_of_a_bare_majority_are_held_to_account_only_once_it_has_a_coordinator() {
-    twins(&[LostAck], |lab, wrong| {
+fn the_disks_of_a_bare_majority_are_excused_only_after_a_restart_and_until_it_has_a_coordinator() {
+    fn lose_an_action(lab: &mut Lab, restarted: bool, elected: bool) {
         let before = lab.cell(HERE).clone();
         lab.act(ADA, &WALK);
         *lab.cell(HERE) = before;
         lab.life(0..4, Life::Stopped);
-        if wrong {
+        if restarted {
+            lab.life([4], Life::Stopped);
+            lab.life([4], Life::Started);
+        }
+        if elected {
             elect(lab, 8, 1, false);
         }
-    });
+    }
+    twins(&[LostAck], |lab, wrong| lose_an_action(lab, true, wrong));
+    twins(&[LostAck], |lab, wrong| lose_an_action(lab, !wrong, false));
 }
 
 #[test]

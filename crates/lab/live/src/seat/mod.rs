@@ -167,6 +167,7 @@ impl Seat {
         let mut process = self.process.lock();
         process.computer.set_conditions(&conditions);
         process.uplink_mbit = conditions.uplink_mbit;
+        self.desk.record(|recorder, now| recorder.clock_rate(now, conditions.clock_rate));
         network.connect(self.no, conditions);
     }
 

@@ -80,6 +80,7 @@ impl Host {
 
     pub fn set_conditions(&mut self, context: &mut Context, conditions: Conditions) {
         self.line.link.set_conditions(conditions);
+        self.recorder.clock_rate(context.now, conditions.clock_rate);
         if let Some(process) = &mut self.process {
             process.clock.set_rate(context.now, conditions.clock_rate);
             process.wake = context.now;
