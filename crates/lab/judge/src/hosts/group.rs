@@ -1,5 +1,6 @@
 //! One cell's group, as the disks show it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -32,6 +33,14 @@ pub(super) struct Reign {
     pub ended_while_fit: Option<bool>,
 }
 
+/// A part of an outage in which the same voters ran.
+#[derive(Debug)]
+struct Shift {
+    since: At,
+    voters: Vec<Who>,
+    majority: usize,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Group {
     index: Index,
@@ -48,6 +57,7 @@ pub(super) struct Group {
     pub has_thawed: bool,
     /// When no majority could have voted, even counting those with damaged chunks. The last may be open.
     pub outages: Vec<Range<At>>,
+    shifts: Vec<Shift>,
 }
 
 impl Group {
@@ -89,6 +99,17 @@ impl Group {
         sound.count() >= GROUP_SIZE.min(peers).max(self.majority())
     }
 
+    /// Whether a majority ran during `span`, which lies within an outage, though never all at once. Some write an
+    /// action down and stop, others start and do the same, and then it is rightly saved.
+    pub fn ran_by_turns(&self, span: Range<At>) -> bool {
+        let first = self.shifts.partition_point(|shift| shift.since <= span.start).saturating_sub(1);
+        let mut ran = BTreeSet::<Who>::new();
+        self.shifts[first..].iter().take_while(|shift| shift.since <= span.end).any(|shift| {
+            ran.extend(&shift.voters);
+            ran.len() >= shift.majority
+        })
+    }
+
     pub fn track_majority(&mut self, at: At) {
         let imagined = |since: At| self.changed == at && at < since + DISK_LAG;
         let (frozen, silenced) = (self.spare_voters().is_none(), self.working().count() < self.majority());
@@ -100,6 +121,12 @@ impl Group {
             self.frozen_since.get_or_insert(at);
         } else if let Some(since) = self.frozen_since.take() {
             self.has_thawed |= !imagined(since);
+        }
+        if silenced {
+            let (voters, majority) = (self.working().map(|holder| holder.who).collect(), self.majority());
+            if self.shifts.last().is_none_or(|last| (&last.voters, last.majority) != (&voters, majority)) {
+                self.shifts.push(Shift { since: at, voters, majority });
+            }
         }
         match (silenced, self.outages.last_mut().filter(|outage| outage.end == At::NEVER)) {
             (true, None) => self.outages.push(at..At::NEVER),

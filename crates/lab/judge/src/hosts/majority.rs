@@ -80,8 +80,9 @@ impl Hosts {
 
     fn lack_around(&self, ack: &Ack, since_last_change: bool) -> Option<Lack> {
         let group = self.groups.get(&ack.event.cell)?;
-        let cuts = self.cuts.total().filter_map(|cut| outnumbered(group, cut, ack.who, since_last_change));
-        outages(group).chain(cuts).find(|(lack, _)| lack.start + BLUR < ack.sent && ack.at + BLUR < lack.end)
+        let mut cuts = self.cuts.total().filter_map(|cut| outnumbered(group, cut, ack.who, since_last_change));
+        let spans = |(lack, _): &Lack| lack.start + BLUR < ack.sent && ack.at + BLUR < lack.end;
+        outages(group).find(spans).filter(|_| !group.ran_by_turns(ack.sent..ack.at)).or_else(|| cuts.find(spans))
     }
 }
 

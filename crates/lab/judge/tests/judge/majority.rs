@@ -50,6 +50,23 @@ fn an_acknowledgment_may_be_in_flight_when_the_majority_dies() {
 }
 
 #[test]
+fn five_may_save_an_action_by_turns_but_only_after_it_was_sent() {
+    twins(&[MinorityWrite], |lab, wrong| {
+        lab.life(0..5, Life::Stopped);
+        mark_all(lab);
+        lab.wait(500);
+        let early = (!wrong).then(|| lab.send(ADA, &WALK));
+        lab.wait(100);
+        lab.life([5], Life::Stopped);
+        lab.wait(100);
+        let id = early.unwrap_or_else(|| lab.send(ADA, &WALK));
+        lab.life([0], Life::Started);
+        lab.commit(ADA, HERE, id, &WALK);
+        lab.acknowledge(ADA, id, HERE);
+    });
+}
+
+#[test]
 fn a_majority_is_of_the_voters_that_the_group_has_shrunk_to() {
     twins(&[MinorityWrite], |lab, wrong| {
         lab.holds(8, group(HERE, 5, if wrong { 0..9 } else { 4..9 }), true);
