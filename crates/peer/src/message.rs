@@ -112,7 +112,10 @@ pub(crate) enum Answer {
     /// Your avatar has this login, which is not yours.
     Fenced(Login),
     /// One member's last committed state.
-    Glimpse(Box<api::Scene>),
+    Glimpse {
+        crossings: u64,
+        scene: Box<api::Scene>,
+    },
     Audit(Tag, Box<api::Audit>),
     /// To a newcomer, from its inviter: I am in this cell.
     Beside(Hint),

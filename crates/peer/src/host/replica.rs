@@ -241,7 +241,7 @@ impl Replica {
             mural: Default::default(),
             last_action: passport.last_action(),
         };
-        env.net.answer(&player, cell, Answer::Glimpse(Box::new(scene)));
+        env.net.answer(&player, cell, Answer::Glimpse { crossings: passport.crossings, scene: Box::new(scene) });
     }
 
     /// Runs `job` as the cell's coordinator, waking the cell for it. `None` if this member does not coordinate.

@@ -27,6 +27,9 @@ const SLOWEST_KNOCK: Duration = Duration::from_secs(2);
 /// A watched cell commits every second. After this long the player knocks, and after that long the view is stale.
 const SILENCE: Duration = Duration::from_millis(1400);
 const STALE: Duration = Duration::from_secs(3);
+/// What arrives may have been long on the way. So however lately the player has heard, the view is also stale this
+/// long after the cell is last known to have committed: just within the five seconds that are promised.
+const UNPROVEN: Duration = Duration::from_millis(4500);
 /// How long a welcome waits for what should come with it: the mural, or the last events of the cell that was left.
 const TRIMMINGS: Duration = Duration::from_millis(1200);
 /// How long a newcomer waits to hear where its inviter is now.
@@ -48,6 +51,9 @@ pub(crate) struct Player {
     welcome: Option<(CellId, Box<Welcome>, Time)>,
     /// Numbers the knocks. The next may be the same, unless somebody has since asked for a view.
     asked: u32,
+    asked_at: Time,
+    /// The cell has committed at this time or later. A welcome shows that of its knock, and ticks carry it forward.
+    proven: Time,
     knock: Option<Knock>,
     spoke: Time,
     actions: Actions,
@@ -89,6 +95,8 @@ impl Player {
             place: Place::Seeking { landed: false, glimpse: None },
             welcome: None,
             asked: 1,
+            asked_at: now,
+            proven: now,
             knock: Some(Knock { at: now, unanswered: 0 }),
             spoke: now,
             actions: Actions::default(),
@@ -136,7 +144,7 @@ impl Player {
 
     /// Knocks anew, so that the welcome is later than anything saved so far.
     fn ask(&mut self, now: Time) -> u32 {
-        self.asked += 1;
+        (self.asked, self.asked_at) = (self.asked + 1, now);
         self.knock_at(now);
         self.asked
     }
@@ -180,6 +188,9 @@ impl Player {
                 if welcome.login == self.login && self.lead.is_none_or(|lead| welcome.crossings >= lead.crossings) =>
             {
                 self.logged_in = true;
+                if welcome.asked == self.asked {
+                    self.proven = self.proven.max(self.asked_at);
+                }
                 self.actions.last = self.actions.last.max(welcome.last_action);
                 env.routes.learn(&mut env.net, cell, from.id, welcome.hint.clone());
                 let same = |(_, waiting, _): &&(_, Box<Welcome>, _)| waiting.crossings == welcome.crossings;
@@ -206,7 +217,11 @@ impl Player {
                 self.login.number = login.number.saturating_add(1);
                 self.knock_at(now);
             }
-            Answer::Glimpse(scene) if Some(cell) == self.cell() && scene.cell == cell => {
+            // A member that lags may still have the avatar as it was on an earlier stay.
+            Answer::Glimpse { crossings, scene }
+                if scene.cell == cell
+                    && self.lead.is_some_and(|lead| lead.cell == cell && crossings >= lead.crossings) =>
+            {
                 if let Place::Seeking { glimpse, .. } = &mut self.place
                     && glimpse.as_ref().is_none_or(|best| best.version < scene.version)
                 {
@@ -245,14 +260,14 @@ impl Player {
         if let Place::In(visit) = &mut self.place {
             let silence = now - visit.heard;
             // Once stale, always stale until a knock made since has been welcomed.
-            if silence >= STALE && visit.stale.is_none() {
-                self.asked += 1;
+            let lapsed = silence >= STALE || now >= self.proven + UNPROVEN;
+            if lapsed && visit.stale.is_none() || now >= self.proven + STALE && visit.fresh >= self.asked {
+                (self.asked, self.asked_at) = (self.asked + 1, now);
             }
-            visit.stale = (silence >= STALE || visit.stale.is_some()).then_some(lapse);
+            visit.stale = (lapsed || visit.stale.is_some()).then_some(lapse);
             let unsure =
                 silence >= SILENCE || visit.stale.is_some() || visit.fresh < self.asked || visit.is_out_of_sight();
-            wake = [SILENCE, STALE]
-                .map(|span| visit.heard + span)
+            wake = [visit.heard + SILENCE, visit.heard + STALE, self.proven + STALE, self.proven + UNPROVEN]
                 .into_iter()
                 .filter(|&time| time > now)
                 .fold(wake, Time::min);
@@ -289,9 +304,11 @@ impl Player {
         let now = env.net.now;
         let (Place::In(visit), Some(lead)) = (&mut self.place, self.lead) else { return };
         let mirror = env.feeds.mirror(visit.cell);
-        match mirror
-            .map_or(Progress::Gap, |mirror| visit.follow(&mut env.net, mirror, &mut self.actions, &mut self.viewers))
-        {
+        let before = visit.tick;
+        let progress = mirror
+            .map_or(Progress::Gap, |mirror| visit.follow(&mut env.net, mirror, &mut self.actions, &mut self.viewers));
+        self.proven += visit.time_since(before).min(now - self.proven);
+        match progress {
             Progress::Stayed => {}
             Progress::Departed(cell) => {
                 self.follow_lead(env, Whereabouts { cell, crossings: lead.crossings + 1 }, now + KNOCK_AGAIN)

@@ -1,6 +1,7 @@
 //! The player's stay in one cell: the private part of the scene, kept in step with the cell's events.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use api::{Scene, Staleness};
 use rules::{Event, Satchel, Slot};
@@ -14,7 +15,8 @@ use crate::message::{Hint, Welcome};
 pub(super) struct Visit {
     pub cell: CellId,
     pub version: Version,
-    tick: Tick,
+    /// Zero until the mirror has been followed once.
+    pub tick: Tick,
     slot: Option<Slot>,
     satchel: Satchel,
     /// The last knock whose welcome we have caught up with.
@@ -71,6 +73,12 @@ impl Visit {
             viewers.pass_on(net, self.cell, mirror.epoch, self.tick, &Arc::default());
         }
         Progress::Stayed
+    }
+
+    /// How long the cell has taken, by its own ticks, to get here from an `earlier` tick of this visit.
+    pub fn time_since(&self, earlier: Tick) -> Duration {
+        let ticks = if earlier == Tick(0) { 0 } else { self.tick.0.saturating_sub(earlier.0) };
+        Duration::from_millis(ticks.saturating_mul(1000 / Tick::PER_SECOND))
     }
 
     pub fn is_out_of_sight(&self) -> bool {

@@ -1,6 +1,7 @@
 //! What a client is shown only ever goes forward, and only one login plays an avatar.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use api::{Outcome, Position, Refusal, Reply, Request, Staleness, Wait};
 use driftmoor_sim::{Sim, Verdict};
@@ -10,7 +11,7 @@ use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
 use wire::{Invite, Map, Planted};
 
-use crate::telling::{Tape, Telling, busy_world, is_saved, secs};
+use crate::telling::{Journey, Tape, Telling, busy_world, is_saved, secs};
 
 /// Checks the player's whole transcript, beside the judge: no view is older than one before, and events have no gap.
 fn assert_only_forward(sim: &Sim, player: PeerNo) {
@@ -128,7 +129,7 @@ fn a_client_that_was_away_during_a_round_trip_is_given_a_view_and_not_the_events
     sim.travel(player, away.cell);
 
     // This cell's events cannot tell it what it gathered elsewhere.
-    let back = sim.now() + std::time::Duration::from_millis(1);
+    let back = sim.now() + Duration::from_millis(1);
     sim.run_to(back);
     sim.request(player, Request::Subscribe { resume: Some(away), seen: Vec::new() });
     sim.run_for(secs(1));
@@ -138,6 +139,59 @@ fn a_client_that_was_away_during_a_round_trip_is_given_a_view_and_not_the_events
         |reply| matches!(reply, Reply::View { scene } if scene.satchel.items.len() == 1)
     ));
     assert!(!sim.was_told(player, back, |reply| matches!(reply, Reply::Resumed { .. })));
+}
+
+#[test]
+fn events_that_were_long_on_the_way_do_not_put_off_the_stale_mark() {
+    let mut sim = Sim::story("");
+    let (player, cell, _) = sim.guest();
+    sim.gets_through(2, player);
+    let held = Arc::new(Mutex::new(Tape::new()));
+    let holding = held.clone();
+    sim.intercept(move |_, from, to, packet| {
+        holding.lock().unwrap().extend((to == player).then(|| (from, to, packet.clone())));
+        if to == player { Verdict::Drop } else { Verdict::Pass }
+    });
+    sim.send(player, Action::Say { text: "last words".into() });
+    sim.run_for(Duration::from_millis(250));
+    let (lost, hosts) = (sim.now(), sim.majority_of(cell, &[player]));
+    hosts.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+
+    sim.run_for(Duration::from_millis(2600));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    held.lock().unwrap().drain(..).for_each(|(from, to, packet)| sim.inject(from, to, packet));
+    sim.run_to(lost + secs(5));
+    assert!(sim.was_told(player, lost, |reply| matches!(reply, Reply::Events { events, .. } if !events.is_empty())));
+    assert!(sim.was_told(player, lost, |reply| matches!(reply, Reply::Stale { why: Some(_), .. })));
+    hosts.iter().for_each(|host| sim.restart(*host));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_laggard_cannot_show_a_returning_player_the_satchel_of_its_earlier_stay() {
+    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 0.5");
+    let Journey { traveller, from, to, crossing, .. } = sim.journey();
+    let coordinators = [from, to].map(|cell| sim.coordinator(cell).unwrap());
+    let laggards = sim.all_but(&[traveller, coordinators[0], coordinators[1]])[..2].to_vec();
+    sim.run_for(secs(3));
+
+    // The player hears of none of this from the cell that it leaves, so it has seen no more of it than the laggards.
+    let cut = sim.partition(&laggards, Direction::Both);
+    sim.intercept(
+        move |_, from, to, _| if to == traveller && from != coordinators[1] { Verdict::Drop } else { Verdict::Pass },
+    );
+    sim.send(traveller, Action::Gather { node: None });
+    sim.send(traveller, crossing);
+    sim.within(5, "the other side is in view", |sim| sim.cell_of(traveller) == Some(to));
+    sim.saves(traveller, Action::Sail { cell: from });
+
+    sim.mend(cut);
+    let cut = sim.partition(&[laggards, vec![traveller]].concat(), Direction::Both);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(10));
+    sim.mend(cut);
+    sim.gets_through(20, traveller);
+    sim.assert_promises_kept();
 }
 
 /// Runs a second peer under the player's key and address, with an empty disk, until it has shown its client a view.
