@@ -9,7 +9,7 @@ use client::{Address, Connection};
 use judge::Happening;
 use stage::{StartingCell, StartingWorld, dice};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use wire::{CellId, Hash, Invite, Time};
 
 use crate::Clock;
@@ -26,6 +26,9 @@ const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(1);
 const CELLS_READ: usize = 16;
 /// Cells that each peer audits at once.
 const AUDITS_A_PEER: usize = 2;
+/// An audit wakes a cell and costs a lookup's handshakes, and a busy machine drowns if all come at once. They are begun
+/// this far apart, or closer if the last would otherwise have less than half of the time.
+const AUDIT_GAP: Duration = Duration::from_millis(20);
 /// The schedule stands still while a peer is asked for an invite, which it can give without asking anyone.
 const INVITE_PATIENCE: Duration = Duration::from_millis(250);
 
@@ -57,7 +60,9 @@ pub async fn audit(inquiries: Vec<Inquiry>, folders: Vec<PathBuf>, clock: Clock)
     let most_at_once = (folders.len() * AUDITS_A_PEER).max(1);
     let auditors = Arc::new(Auditors { folders, deadline: Instant::now() + AUDIT_TIME });
     let (mut asking, mut found) = (JoinSet::new(), Vec::new());
+    let (began, gap) = (Instant::now(), AUDIT_GAP.min(AUDIT_TIME / 2 / inquiries.len().max(1) as u32));
     for (turn, inquiry) in inquiries.into_iter().enumerate() {
+        sleep_until(began + gap * turn as u32).await;
         if asking.len() >= most_at_once {
             found.extend(asking.join_next().await.map(|done| done.expect("an audit does not panic")));
         }
