@@ -1,6 +1,6 @@
 //! Questions that the lab itself puts to peers, through their client API: invites, and the final audit.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use wire::{CellId, Hash, Invite, Time};
 
-use crate::Clock;
 use crate::net::Plan;
+use crate::seat::{Seat, Venue};
 
 /// The whole audit may take this long: enough to read a large cell from one slow uplink twice over.
 pub const AUDIT_TIME: Duration = Duration::from_secs(90);
@@ -54,11 +54,13 @@ pub fn inquiries(world: &StartingWorld, seed: u64, plan: &Plan) -> Vec<Inquiry> 
     cells.into_iter().enumerate().map(inquiry).collect()
 }
 
-/// Audits the cells through the running peers that have these folders.
+/// Audits the cells through this machine's running peers.
 /// Each finding has the time at which it was asked for: it need not include what happened later.
-pub async fn audit(inquiries: Vec<Inquiry>, folders: Vec<PathBuf>, clock: Clock) -> Vec<(Time, Happening)> {
-    let most_at_once = (folders.len() * AUDITS_A_PEER).max(1);
-    let auditors = Arc::new(Auditors { folders, deadline: Instant::now() + AUDIT_TIME });
+pub async fn audit(inquiries: Vec<Inquiry>, venue: Arc<Venue>) -> Vec<(Time, Happening)> {
+    let (clock, mut seats) = (venue.clock, venue.all_seats());
+    seats.retain(|seat| seat.is_running());
+    let most_at_once = (seats.len() * AUDITS_A_PEER).max(1);
+    let auditors = Arc::new(Auditors { venue, seats, deadline: Instant::now() + AUDIT_TIME });
     let (mut asking, mut found) = (JoinSet::new(), Vec::new());
     let (began, gap) = (Instant::now(), AUDIT_GAP.min(AUDIT_TIME / 2 / inquiries.len().max(1) as u32));
     for (turn, inquiry) in inquiries.into_iter().enumerate() {
@@ -74,7 +76,8 @@ pub async fn audit(inquiries: Vec<Inquiry>, folders: Vec<PathBuf>, clock: Clock)
 }
 
 struct Auditors {
-    folders: Vec<PathBuf>,
+    venue: Arc<Venue>,
+    seats: Vec<Arc<Seat>>,
     deadline: Instant,
 }
 
@@ -102,12 +105,17 @@ impl Auditors {
 
     /// The first answer that is not an error, from the peer whose turn it is or from those after it.
     async fn ask(&self, turn: usize, request: Request) -> Option<Reply> {
-        let folders = self.folders.iter().cycle().skip(turn % self.folders.len().max(1));
-        for folder in folders.take(ATTEMPTS).take_while(|_| Instant::now() < self.deadline) {
-            match timeout_at(self.deadline.min(Instant::now() + PATIENCE), ask(folder, &request)).await {
-                Ok(Some(Reply::Error { .. }) | None) | Err(_) => sleep(BETWEEN_ATTEMPTS).await,
-                Ok(reply) => return reply,
-            }
+        let seats = self.seats.iter().cycle().skip(turn % self.seats.len().max(1));
+        for seat in seats.take(ATTEMPTS).take_while(|_| Instant::now() < self.deadline) {
+            let patience = self.deadline.min(Instant::now() + PATIENCE);
+            let why = match timeout_at(patience, ask(&seat.places.folder, &request)).await {
+                Ok(Some(Reply::Error { message, .. })) => message,
+                Ok(Some(reply)) => return Some(reply),
+                Ok(None) => "no connection".into(),
+                Err(_) => "no answer in time".into(),
+            };
+            self.venue.log.write(self.venue.clock.now(), seat.no, &format!("{request:?} failed: {why}"));
+            sleep(BETWEEN_ATTEMPTS).await;
         }
         None
     }

@@ -26,7 +26,7 @@ const METER_EVERY: Duration = Duration::from_secs(10);
 const SHORTEST_SPAN: Duration = Duration::from_secs(9);
 
 struct Show<'a, 'b> {
-    venue: &'a Venue,
+    venue: &'a Arc<Venue>,
     conductor: &'a mut Conductor<'b>,
     progress: &'a mut dyn FnMut(Time),
     /// Set by Ctrl-C, by a watcher that fails, and at the end.
@@ -35,7 +35,7 @@ struct Show<'a, 'b> {
 
 /// Plays the scenario to its end, and says how well the machine kept up while it was timed.
 pub fn perform(
-    venue: &Venue,
+    venue: &Arc<Venue>,
     conductor: &mut Conductor<'_>,
     inquiries: Vec<Inquiry>,
     mut progress: impl FnMut(Time),
@@ -100,9 +100,7 @@ impl Show<'_, '_> {
     }
 
     fn audit(&mut self, inquiries: Vec<Inquiry>) -> Result<()> {
-        let seats = self.venue.all_seats().into_iter().filter(|seat| seat.is_running());
-        let folders = seats.map(|seat| seat.places.folder.clone()).collect();
-        let audit = self.venue.runtime.spawn(ask::audit(inquiries, folders, self.venue.clock));
+        let audit = self.venue.runtime.spawn(ask::audit(inquiries, self.venue.clone()));
         while !audit.is_finished() {
             self.play_until(self.venue.clock.now() + FEED_EVERY)?;
         }
