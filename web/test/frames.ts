@@ -44,7 +44,7 @@ const trace: Span[] = JSON.parse(String(await browser.stopTracing())).traceEvent
 // A frame has several callbacks, one straight after another.
 const frames: { end: number; cpu: number; wall: number }[] = [];
 for (const { ts, dur, tdur = 0 } of trace
-  .filter(({ name }) => name === "FireAnimationFrame")
+  .filter(({ name, dur }) => name === "FireAnimationFrame" && dur)
   .sort((a, b) => a.ts - b.ts)) {
   const same = ts - (frames.at(-1)?.end ?? 0) < 2000 ? frames.pop()! : { cpu: 0, wall: 0 };
   frames.push({ end: ts + dur, cpu: same.cpu + tdur, wall: same.wall + dur });

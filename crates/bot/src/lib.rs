@@ -49,7 +49,7 @@ impl Deed {
             Action::Offer { .. } | Action::Accept { .. } | Action::Cancel { .. } => Some(Self::Trade),
             Action::Drop { .. } | Action::PickUp { .. } | Action::Put { .. } | Action::Take { .. } => Some(Self::Trade),
             Action::Say { .. } => Some(Self::Say),
-            Action::Write { .. } | Action::Paint { .. } | Action::Cross { .. } | Action::Sail { .. } => None,
+            _ => None,
         }
     }
 }

@@ -44,7 +44,7 @@ export function Group({ watch, status }: Props) {
   return (
     <section aria-label="This cell">
       <h2>
-        {islandName(client.hello!.world, cell)} <small>cell {cell}, where you are</small>
+        {islandName(client.hello!.world, cell)} <small>cell {cell}</small>
         <b class={live.stale ? "pill bad" : "pill good"}>
           {live.stale ? `stale: ${live.stale.replaceAll("_", " ")}` : "current"}
         </b>
