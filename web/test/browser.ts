@@ -5,9 +5,13 @@ import { type Browser, chromium, type Page } from "playwright-core";
 /** Like the others in these tests, a limit on hanging and not on speed. */
 const PATIENCE_MS = 90_000;
 
-export function launch(): Promise<Browser> {
+/** Without a GPU, WebGL is several times dearer than the plain canvas that the page falls back on. */
+export function launch({ webgl = false } = {}): Promise<Browser> {
   const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
-  return chromium.launch({ executablePath, args: ["--disable-quic", "--enable-unsafe-swiftshader"] });
+  return chromium.launch({
+    executablePath,
+    args: ["--disable-quic", webgl ? "--enable-unsafe-swiftshader" : "--disable-3d-apis"],
+  });
 }
 
 /** Adds all that goes wrong in the page to `faults`. With no GPU every frame is dear, so by default it is calm. */

@@ -91,7 +91,7 @@ test("names, chat and writing are shown as text, never as markup", async () => {
     await page.locator(where).getByText(words, { exact: true }).waitFor();
     expect(await page.locator(".evil").count()).toBe(0);
   };
-  for (const words of [name, text]) for (const where of [".tag", ".chat"]) await shown(where, words);
+  for (const words of [text, name]) for (const where of [".tag", ".chat"]) await shown(where, words);
   await page.keyboard.press("t");
   await shown(".offers", name);
 

@@ -2,7 +2,7 @@
 
 import { type Client, inFolder } from "@driftmoor/client/node";
 import type { Browser, Page } from "playwright-core";
-import { afterAll, afterEach, beforeAll, beforeEach, describe, expect, test } from "vitest";
+import { afterAll, afterEach, beforeAll, beforeEach, describe, expect, onTestFinished, test } from "vitest";
 import { button, launch, newPage, satchel, staleMark } from "./browser";
 import { World } from "./world";
 
@@ -51,6 +51,15 @@ async function offer(maker: Page, give: string, want: string, taker: Page): Prom
   await button(taker, "Accept").waitFor();
 }
 
+/**
+ * Waits for a coordinator of a later epoch. The dead one stays dead, unless it was a player's own peer, without which
+ * a page can show nothing: the launcher restarts Ada's, and this restarts Bob's.
+ */
+async function failover(epoch: number): Promise<void> {
+  await expect.poll(() => world.here?.epoch).toBeGreaterThan(epoch);
+  if (world.survey!.peers[1]!.state === "killed") world.order("heal");
+}
+
 describe("two players", () => {
   test("gather, craft and trade", async () => {
     await gather(ada, "Driftwood", 2);
@@ -71,7 +80,7 @@ describe("two players", () => {
     await button(ada, "Accept").focus();
     await ada.keyboard.press("Enter");
     world.order("kill_coordinator");
-    await expect.poll(() => world.here?.epoch).toBeGreaterThan(epoch);
+    await failover(epoch);
     await expectSatchels({ plank: 1 }, { floatstone: 3 });
   });
 
@@ -82,7 +91,7 @@ describe("two players", () => {
     world.order("kill_coordinator");
     await expect.poll(() => world.survey?.news, { interval: 1 }).toMatch(/^Killed the coordinator/);
     await bob.keyboard.press("Enter");
-    await expect.poll(() => world.here?.epoch).toBeGreaterThan(epoch);
+    await failover(epoch);
     await expectSatchels({ floatstone: 1 }, { floatstone: 2, plank: 1 });
   });
 
@@ -142,6 +151,15 @@ describe("two players", () => {
     await ada.locator(".tag", { hasText: "Alder" }).waitFor({ state: "attached" });
     await expectSatchels({ floatstone: 3 }, {});
   });
+});
+
+test("the page draws with WebGL under the peer's content security policy", async () => {
+  const browser = await launch({ webgl: true });
+  onTestFinished(() => browser.close());
+  const page = await newPage(browser, faults);
+  await page.goto(world.page(2));
+  await page.locator(".tag.mine").waitFor({ state: "attached" });
+  expect(await page.locator("canvas").evaluate((it: HTMLCanvasElement) => !!it.getContext("webgl2"))).toBe(true);
 });
 
 test("a player's own peer offers no way to harm the world", async () => {

@@ -2,7 +2,7 @@
 
 import { type Cost, count, type Item, type Kind } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
-import { useEffect, useRef } from "preact/hooks";
+import { useLayoutEffect, useRef } from "preact/hooks";
 import type { Game } from "../game/game";
 import { kindInfo } from "../game/names";
 import { itemPicture } from "./pictures";
@@ -18,7 +18,7 @@ export function Window({
   children,
 }: Props & { title: string; about?: string; children: ComponentChildren }) {
   const self = useRef<HTMLElement>(null);
-  useEffect(() => self.current?.focus(), []);
+  useLayoutEffect(() => self.current?.focus(), []);
   return (
     <section class={`window ${game.panel?.name}`} role="dialog" aria-label={title} tabIndex={-1} ref={self}>
       <header>
