@@ -1,7 +1,9 @@
 //! `driftmoor-lab swarm`.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -48,7 +50,12 @@ impl Swarm {
         }
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} runs, {msg} failed, {eta} left")?;
         let bar = ProgressBar::new(seeds.end - seeds.start).with_style(style);
+        let told = Mutex::new(BTreeSet::new());
         let findings = swarm::swarm(seeds, Planted::default(), |findings| {
+            let mut told = told.lock().expect("no panic");
+            for (seed, failure) in findings.failures.iter().filter(|(seed, _)| told.insert(**seed)) {
+                bar.suspend(|| eprintln!("Seed {seed} has failed: {}", failure.name()));
+            }
             bar.set_position(findings.runs);
             bar.set_message(findings.failures.len().to_string());
             if findings.failures.is_empty() || self.keep_going {

@@ -11,7 +11,7 @@ use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
 use wire::{Invite, Map, Planted};
 
-use crate::telling::{Journey, Tape, Telling, busy_world, is_saved, secs};
+use crate::telling::{Tape, Telling, busy_world, is_saved, secs};
 
 /// Checks the player's whole transcript, beside the judge: no view is older than one before, and events have no gap.
 fn assert_only_forward(sim: &Sim, player: PeerNo) {
@@ -169,28 +169,29 @@ fn events_that_were_long_on_the_way_do_not_put_off_the_stale_mark() {
 
 #[test]
 fn a_laggard_cannot_show_a_returning_player_the_satchel_of_its_earlier_stay() {
-    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 0.5");
-    let Journey { traveller, from, to, crossing, .. } = sim.journey();
-    let coordinators = [from, to].map(|cell| sim.coordinator(cell).unwrap());
-    let laggards = sim.all_but(&[traveller, coordinators[0], coordinators[1]])[..2].to_vec();
-    sim.run_for(secs(3));
+    // A group of five sheds nobody, so the player goes on asking the laggard.
+    let mut sim = Sim::story("peers.online = 5\nworld.cells_per_peer = 0.8");
+    sim.run_for(secs(15));
+    let (player, home, coordinator) = sim.guest();
+    let abroad = wire::CellId((home.0 + 1) % 4);
+    let spared = [player, coordinator, sim.coordinator(abroad).unwrap()];
+    let laggards = sim.all_but(&spared)[..1].to_vec();
 
-    // The player hears of none of this from the cell that it leaves, so it has seen no more of it than the laggards.
+    // The player misses the end of its stay, so it has seen no more of the cell than the laggard has.
     let cut = sim.partition(&laggards, Direction::Both);
-    sim.intercept(
-        move |_, from, to, _| if to == traveller && from != coordinators[1] { Verdict::Drop } else { Verdict::Pass },
-    );
-    sim.send(traveller, Action::Gather { node: None });
-    sim.send(traveller, crossing);
-    sim.within(5, "the other side is in view", |sim| sim.cell_of(traveller) == Some(to));
-    sim.saves(traveller, Action::Sail { cell: from });
+    sim.send(player, Action::Gather { node: None });
+    sim.send(player, Action::Sail { cell: abroad });
+    sim.intercept(move |_, _, to, _| if to == player { Verdict::Drop } else { Verdict::Pass });
+    sim.run_for(secs(6));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.within(5, "the other side is in view", |sim| sim.cell_of(player) == Some(abroad));
+    sim.saves(player, Action::Sail { cell: home });
 
     sim.mend(cut);
-    let cut = sim.partition(&[laggards, vec![traveller]].concat(), Direction::Both);
-    sim.intercept(|_, _, _, _| Verdict::Pass);
+    let cut = sim.partition(&[laggards, vec![player]].concat(), Direction::Both);
     sim.run_for(secs(10));
     sim.mend(cut);
-    sim.gets_through(20, traveller);
+    sim.gets_through(20, player);
     sim.assert_promises_kept();
 }
 
