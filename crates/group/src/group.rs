@@ -62,7 +62,7 @@ pub(crate) enum Phase {
 impl Group {
     /// A replica read from disk. It is unconfirmed unless the disk is `proven` to be the one that it last wrote.
     pub fn resume(now: Time, stored: Stored, proven: bool, rng: Rng, planted: Planted) -> Self {
-        let Stored { me, image, pledges } = stored;
+        let Stored { me, image, pledges, roster_written } = stored;
         let mut group = Self {
             me,
             node: raft_node(me, image, pledges.epoch, pledges.vote),
@@ -77,6 +77,10 @@ impl Group {
             rng,
             planted,
         };
+        if roster_written < group.roster().index {
+            // The next checkpoint erases the entries that the roster was brought up to date from.
+            group.outputs.push(Output::Put(records::ROSTER, encode(&(me, group.roster()))));
+        }
         if !(group.pledged.confirmed && proven || planted.has(Bug::TrustOldDisk)) {
             group.unconfirm(now);
         }
@@ -287,7 +291,8 @@ impl Group {
             self.lives.forget(gone);
         }
         let committed = image.committed;
-        let stored = Stored { me: self.me, image, pledges: Pledges { epoch, vote, committed, ..self.pledges() } };
+        let stored =
+            Stored { pledges: Pledges { epoch, vote, committed, ..self.pledges() }, ..Stored::fresh(self.me, image) };
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..u64::MAX));
         self.outputs.extend(stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)));
         self.outputs.extend([Output::Reset, Output::RosterChanged]);

@@ -36,6 +36,8 @@ pub struct Stored {
     pub me: MemberId,
     pub image: Image,
     pub(crate) pledges: Pledges,
+    /// The last change that the [`ROSTER`] slot includes. A crash can leave it behind the committed entries.
+    pub(crate) roster_written: Index,
 }
 
 impl Stored {
@@ -43,7 +45,7 @@ impl Stored {
     pub fn fresh(me: MemberId, image: Image) -> Self {
         let (epoch, committed) = (image.tip().epoch, image.committed);
         let pledges = Pledges { epoch, vote: None, committed, lives: Lives::default(), confirmed: true };
-        Self { me, image, pledges }
+        Self { me, roster_written: image.roster.index, image, pledges }
     }
 
     /// `None` unless the slots, given in order, hold one whole replica.
@@ -52,6 +54,7 @@ impl Stored {
         let mut take = |wanted| slots.next().filter(|&(slot, _)| slot == wanted).map(|(_, value)| value);
         let pledges: Pledges = decode(take(PLEDGES)?).ok()?;
         let (me, mut roster) = read_roster(take(ROSTER)?)?;
+        let roster_written = roster.index;
         let checkpoint: Checkpoint = decode(take(CHECKPOINT)?).ok()?;
 
         let mut entries = Vec::new();
@@ -66,7 +69,7 @@ impl Stored {
             entries.push(entry);
         }
         let image = Image { checkpoint, entries, committed: pledges.committed, roster };
-        (image.is_sound() && pledges.epoch.0 < NUMBER_LIMIT).then_some(Self { me, image, pledges })
+        (image.is_sound() && pledges.epoch.0 < NUMBER_LIMIT).then_some(Self { me, image, pledges, roster_written })
     }
 
     /// The slots that [`read`](Self::read) would make this of.

@@ -238,3 +238,27 @@ fn a_shedding_that_was_under_way_at_a_power_cut_does_not_make_it_wait_for_two_mo
     crew.reboot("ABCDEF");
     crew.assert_agreed("ABCDE");
 }
+
+#[test]
+fn a_change_that_was_applied_by_a_restart_outlasts_its_entry() {
+    let mut crew = Crew::of("ABCDE");
+    crew.save("ABCDE", "before");
+    crew.rest();
+    crew.hold(|letter| letter.to == 'D');
+    crew.change('A', Change::Remove(seat('E')));
+    crew.save("ABC", "after");
+
+    // D hears of the change and of its commit at once, writes both down, and stops before it has applied it.
+    crew.release().into_iter().for_each(|letter| crew.deliver_quietly(letter));
+    crew.drive('D');
+    crew.home('D').finish_write();
+    crew.crash("D");
+    crew.restart("D");
+    assert_eq!(crew.voters('D'), "ABCD");
+
+    crew.checkpoint('D', 0);
+    crew.run_for(Duration::from_secs(1));
+    crew.crash("D");
+    crew.restart("D");
+    assert_eq!(crew.voters('D'), "ABCD");
+}
