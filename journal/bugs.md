@@ -50,3 +50,24 @@ One test was wrong: two of its scribes wrote the same words in one logbook, whic
 
 `no_text_panics_the_parser_of_requests` and `…_of_invites` have each passed ten million damaged inputs. They are drawn at
 random, without guidance by coverage.
+
+## Found by the swarm
+
+The scenarios are in `crates/lab/swarm/tests/failed`. Any change to the peer reshuffles a run, and the first four that we
+tried passed without their fixes a few commits later. So each bug also has a story, which was seen to fail without the fix.
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| A member that stopped between writing a committed change and applying it replayed the change at its restart, but never wrote the roster. Its next checkpoint erased the entry. | After a second restart, **a member with an old roster for good**, counting majorities among the wrong voters. | Seed 40324, as a voter whose disk called it a learner; `a_change_that_was_applied_by_a_restart_outlasts_its_entry`. | A replayed roster is written at once. |
+| A player on the way back into a cell took a lagging member's glimpse of its earlier stay. | **A wrong satchel** in a view that was marked stale. | Seeds 33624 and 34443; `a_laggard_cannot_show_a_returning_player_the_satchel_of_its_earlier_stay`. | A glimpse says how many crossings it knows of. |
+| A view's age was counted from when the last word arrived, however long that had been on the way. | A cell shown as current 7.8 s after it had lost its majority. | Seed 32695; `events_that_were_long_on_the_way_do_not_put_off_the_stale_mark`. | The player also dates the last commit, by its own knock and the cell's ticks. |
+
+Seeds 82 and 1263 were the proposed roster's majority, above. Twice the checker was wrong:
+
+- It held a peer whose clock ran at a half or a tenth of the speed to five true seconds (seeds 1115 and 1932). It now counts a
+  slow clock's own seconds, and a fast one's true ones.
+- It took any action that was saved while no majority ran for a minority's write. In seed 31934 voters crashed and
+  restarted in between, and a majority can write an action down by turns. It now counts all who ran between the sending and the answer.
+
+It was also too lenient. It excused every bare majority without a coordinator, where the promise excuses only one with a rebooted
+member, and one lost cell excused all other groups from becoming whole.
