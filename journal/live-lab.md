@@ -94,6 +94,18 @@ not 45, and there were 1,282 needless elections. Only time was lost.
 
 Peers run ten steps nicer than the lab. The run with 352 ms above was the one try without that.
 
+## Open: full-size cells, on a machine that was late
+
+| run, with 2 MB cells | links late, p99 | `repair_s.p50`, live / sim | copied, live / sim | pages that did not come |
+| --- | --- | --- | --- | --- |
+| 30 peers, 1-minute sessions | 52 ms | 107 / 29 | 0.28 / 0.77 | 1 |
+| the same again | 11 ms | inf / 29 | 0.46 / 0.77 | 2 |
+| 40 peers, of which two vanish | 121 ms | inf / 7.5 | 0.19 / 1.00 | 6 |
+
+Copying crawled, and the audit's reads ran into the peer's own 12 s deadline at three peers in turn, which counts as
+`vanished`. A guess, not tested: bulk traffic backs off when delay
+rises, and takes a late emulator for a full queue. Repeat the last run on a quiet machine to tell.
+
 ## Not measured
 
 1,200 real peers, 400 with full-size cells, and more than one real machine.
