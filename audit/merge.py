@@ -75,15 +75,16 @@ def describe_cuts(h):
             saves[action.sent["peer"]].append((action.sent["t"], request.reply["t"]))
     statuses = [e for e in h.entries if e["k"] == "got" and e["m"]["type"] == "status"]
 
-    def resumed(peers, cut, since):
-        waits = [min((got for sent, got in saves[peer] if sent > cut), default=float("inf")) - since for peer in peers]
+    def resumed(since):
+        waits = [min((got for sent, got in saves[peer] if sent > t), default=float("inf")) - t for peer, t in since.items()]
         return f"{statistics.median(waits):.1f}/{max(waits):.1f}" if waits else "-"
 
-    print("Seconds to resume are median/worst: the others' from the cut, the victims' from the last restart.")
+    print("Seconds to resume are median/worst: the others' from the cut, the victims' from their own restart.")
     print("   at s  machines  within s  busy cells led  ack ms  saved in last s  down s  unconfirmed     others    victims")
     for cut in cuts(h):
         first, last, victims = cut[0]["t"], cut[-1]["t"], {note["peer"] for note in cut}
-        back = max(next((n["t"] for n in h.notes["start"] if n["peer"] == v and n["t"] > last), last) for v in victims)
+        back = {v: next((n["t"] for n in h.notes["start"] if n["peer"] == v and n["t"] > last), last) for v in victims}
+        others = dict.fromkeys(set(saves) - victims, last)
         before = {e["peer"]: e for e in statuses if e["t"] <= last and e["peer"] in victims}
         after = {e["peer"]: e for e in reversed(statuses) if e["t"] > last and e["peer"] in victims}
         led = sum(c["role"] == "coordinator" and c["cell"] < HOT_CELLS for e in before.values() for c in e["m"]["status"]["hosted"])
@@ -91,7 +92,7 @@ def describe_cuts(h):
         took = [got - sent for each in saves.values() for sent, got in each if first - 1 < got <= first]
         print(
             f"{first:7.1f} {len(victims):9} {last - first:9.2f} {led:15} {statistics.median(took or [0]) * 1000:7.0f} {len(took):16}"
-            f" {back - last:7.1f} {unconfirmed:12} {resumed(set(saves) - victims, last, last):>10} {resumed(victims, last, back):>10}"
+            f" {max(back.values()) - last:7.1f} {unconfirmed:12} {resumed(others):>10} {resumed(back):>10}"
         )
 
 

@@ -53,10 +53,10 @@ fn test() -> Result<()> {
 /// The audit itself is a command of its own, and the only part of the project that needs Python.
 fn test_the_audits_checker() -> Result<()> {
     if Command::new("python3").arg("--version").output().is_err() {
-        eprintln!("There is no python3 here, so audit/test_check.py is not run.");
+        eprintln!("There is no python3 here, so the audit's tests are not run.");
         return Ok(());
     }
-    run(Command::new("python3").args(["-B", "test_check.py"]).current_dir(root().join("audit")))
+    run(Command::new("python3").args(["-B", "-m", "unittest"]).current_dir(root().join("audit")))
 }
 
 fn build_peer() -> Result<PathBuf> {
