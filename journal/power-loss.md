@@ -52,10 +52,10 @@ within 0.5 s of each other, and mostly within 0.2 s.
 ## What else it found
 
 1. **A recruit's copy can hang.** In the first world, twelve peers joined a busy cell that had one voter. Five recruits
-   then listed it under `copying` for 28 to 45 s, the first 12 with no fault, and each finished only after it had itself
+   then made no progress with it for 28 to 45 s, the first 12 with no fault, and each finished only after it had itself
    been restarted. So the cell had four voters when we cut "a minority", three of them among the victims, and it froze
    until they were back: the 6.7 s above. Nothing was lost, but four copies are not the nine that we promise.
-2. **Repair is slow on slow disks.** Two busy cells still had eight voters when the second world ended, 27 s after its
+2. **Repair was slow on slow disks,** for a reason that we have not found. Two busy cells still had eight voters when the second world ended, 27 s after its
    last cut.
 3. **176 of 13,696 scenes came without their mural's bytes.** PROTOCOL.md allows that, and the audit's
    `chunks_are_what_was_stored` does not, so `merge.py` exited with 1 on both sound worlds. It reported nothing else.
