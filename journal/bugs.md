@@ -53,8 +53,8 @@ random, without guidance by coverage.
 
 ## Found by the swarm
 
-The scenarios are in `crates/lab/swarm/tests/failed`. Any change to the peer reshuffles a run, and the first four that we
-tried passed without their fixes a few commits later. So each bug also has a story, which was seen to fail without the fix.
+The scenarios are in `crates/lab/swarm/tests/failed`. Any change to the peer reshuffles a run, and three of these
+passed without their fixes a few commits later. So each bug also has a story, which was seen to fail without the fix.
 
 | what was wrong | what it could have caused | what found it | the fix |
 | --- | --- | --- | --- |
@@ -64,7 +64,7 @@ tried passed without their fixes a few commits later. So each bug also has a sto
 
 Seeds 82 and 1263 were the proposed roster's majority, above. Twice the checker was wrong:
 
-- It held a peer whose clock ran at a half or a tenth of the speed to five true seconds (seeds 1115 and 1932). It now counts a
+- It held a peer whose clock ran at a half or a tenth of the speed to five true seconds (seeds 1115, 1932 and 2555). It now counts a
   slow clock's own seconds, and a fast one's true ones.
 - It took any action that was saved while no majority ran for a minority's write. In seed 31934 voters crashed and
   restarted in between, and a majority can write an action down by turns. It now counts all who ran between the sending and the answer.
