@@ -6,6 +6,7 @@ mod command_line;
 mod disks;
 mod limits;
 mod players;
+mod samples;
 mod scribe;
 mod survival;
 mod world;
