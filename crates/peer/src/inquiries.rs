@@ -109,12 +109,12 @@ impl Inquiries {
                 Subject::Audit(serial) => _ = env.petition(inquiry.cell, Petition::Audit(serial)),
                 Subject::Chunk(hash) if env.chunks.has(hash) => {
                     let me = env.net.me;
-                    env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { urgent: false }));
+                    env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { urgent: true }));
                 }
                 Subject::Chunk(_) if unknown => {}
                 Subject::Chunk(hash) => {
                     let holder = voters[(hash.short() as usize).wrapping_add(inquiry.tries) % voters.len()];
-                    env.net.send(&holder, Message::Chunk(hash, ChunkTalk::Want { urgent: false }));
+                    env.net.send(&holder, Message::Chunk(hash, ChunkTalk::Want { urgent: true }));
                 }
             }
             if unknown || inquiry.tries > 0 {

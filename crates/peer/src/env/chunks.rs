@@ -75,7 +75,6 @@ struct Copy {
 }
 
 struct Ask {
-    cell: CellId,
     chunk: ChunkRef,
     holder: Contact,
     due: Time,
@@ -246,13 +245,16 @@ impl Chunks {
             }
             return;
         }
-        let asked = self.asked.iter().position(|ask| ask.chunk.hash == hash && ask.holder.id == from.id);
-        let Some(ask) = asked.map(|at| self.asked.swap_remove(at)) else { return };
-        if matches!(talk, ChunkTalk::Have) && body.name() == ask.chunk {
-            net.note(Note::Copied { cell: ask.cell, bytes: body.len() as u64 });
-            self.store(net, ask.chunk, body.clone());
-        } else {
-            self.shunned.push((from.id, net.now + SHUN));
+        let asked = self.asked.extract_if(.., |ask| ask.chunk.hash == hash && ask.holder.id == from.id).count() > 0;
+        // It is taken however late it comes. From a slow holder, all of them come late.
+        let lacking = |copy: &Copy| Some((copy.cell, *copy.missing.iter().find(|chunk| chunk.hash == hash)?));
+        match self.copies.iter().find_map(lacking) {
+            Some((cell, chunk)) if matches!(talk, ChunkTalk::Have) && body.name() == chunk => {
+                net.note(Note::Copied { cell, bytes: body.len() as u64 });
+                self.store(net, chunk, body.clone());
+            }
+            _ if asked => self.shunned.push((from.id, net.now + SHUN)),
+            _ => return,
         }
         self.tend(net);
     }
@@ -298,7 +300,7 @@ impl Chunks {
                     presence(chunk) == Some(Presence::Absent) && self.asked.iter().all(|ask| ask.chunk != **chunk)
                 };
                 let Some(&chunk) = copy.missing.iter().find(wanted) else { break };
-                self.asked.push(Ask { cell: copy.cell, chunk, holder: *holder, due: now + ASK_PATIENCE });
+                self.asked.push(Ask { chunk, holder: *holder, due: now + ASK_PATIENCE });
                 net.send(holder, Message::Chunk(chunk.hash, ChunkTalk::Want { urgent }));
             }
         }

@@ -1,5 +1,6 @@
 //! The cells that this peer hosts: making, waking, driving and erasing their replicas.
 
+mod images;
 mod keeper;
 mod replica;
 mod seats;
@@ -14,6 +15,7 @@ use link::Condition;
 use overlay::LookupId;
 use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode, encode};
 
+use self::images::Images;
 use self::replica::{Fate, Replica};
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, State, tree};
@@ -38,6 +40,7 @@ const SCRUB: (usize, usize) = (1, 24);
 pub(crate) struct Host {
     replicas: BTreeMap<CellId, Box<Replica>>,
     seats: Seats,
+    images: Images,
     dirty: Vec<CellId>,
     timers: BinaryHeap<Reverse<(Time, CellId)>>,
     outputs: Vec<group::Output>,
@@ -136,31 +139,36 @@ impl Host {
 
     pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
         let member = message.addressee();
-        if env.net.condition() == Condition::Sick {
-            return;
+        let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
+        let ours = match self.replicas.get(&cell) {
+            _ if env.net.condition() == Condition::Sick => return,
+            Some(replica) => replica.group.me() == member,
+            None => message.image().is_some() && (self.seats.keeps(cell, member) || amnesiac),
+        };
+        if ours {
+            self.images
+                .admit(env, cell, from, message)
+                .into_iter()
+                .for_each(|message| self.step(env, from, cell, message));
+        } else if let Some(answer) =
+            if amnesiac { message.answer_from_nothing() } else { message.bounce(self.seats.keeps(cell, member)) }
+        {
+            env.net.send(&from, Message::Group(cell, answer));
         }
-        let hosted = self.replicas.get(&cell).map(|replica| replica.group.me());
-        if let (None, Some(image)) = (hosted, message.image()) {
-            let amnesiac = env
-                .planted
-                .has(Bug::VoteFromEmptyDisk)
-                .then_some(Seat { proven: true, clock: Clock::new(env.net.now) });
-            if let Some(seat) = self.seats.seat(env.net.now, cell, member).or(amnesiac) {
-                let (chunks, holders) =
-                    (&image.checkpoint.chunks, image.roster.voters().map(|voter| voter.contact).collect());
-                // The coordinator sends the image again when it finds the seat still unfilled.
-                if !env.chunks.has_all(chunks) && self.seats.also_copy(env, cell, chunks, holders) {
-                    return;
-                }
+    }
+
+    /// Gives a message to the replica, which its image may first have to make.
+    fn step(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
+        if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {
+            let (now, member) = (env.net.now, message.addressee());
+            let amnesiac =
+                env.planted.has(Bug::VoteFromEmptyDisk).then(|| Seat { proven: true, clock: Clock::new(now) });
+            if let Some(seat) = self.seats.seat(now, cell, member).or(amnesiac) {
                 self.fill(env, cell, member, seat, image.clone());
             }
         }
-        if let Some(replica) = self.touch(cell).filter(|replica| replica.group.me() == member) {
-            return replica.step(env, from, message);
-        }
-        let amnesiac = message.answer_from_nothing().filter(|_| env.planted.has(Bug::VoteFromEmptyDisk));
-        if let Some(answer) = amnesiac.or_else(|| message.bounce(self.seats.keeps(cell, member))) {
-            env.net.send(&from, Message::Group(cell, answer));
+        if let Some(replica) = self.touch(cell) {
+            replica.step(env, from, message);
         }
     }
 
@@ -308,7 +316,9 @@ impl Host {
 
     pub fn on_copied(&mut self, env: &mut Env, cell: CellId) {
         self.seats.on_copied(env, cell);
-        self.touch(cell).into_iter().for_each(|replica| replica.on_copied(env));
+        if let Some((from, message)) = self.images.release(env, cell) {
+            self.step(env, from, cell, message);
+        }
     }
 
     pub fn on_chunk_lost(&mut self, env: &mut Env, hash: Hash) {
@@ -322,6 +332,7 @@ impl Host {
     pub fn do_chores(&mut self, env: &mut Env) {
         let now = env.net.now;
         self.seats.expire(env);
+        self.images.expire(env);
         if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
             let short =
                 |replica: &Replica| replica.keeper.is_some() && replica.group.roster().members.len() < GROUP_SIZE;

@@ -30,8 +30,6 @@ const MAX_ASLEEP_ENTRIES: u64 = 32;
 const FIRST_GAUGE: usize = 6;
 /// How often an idle member checks that its group still has it.
 const HAIL_EVERY: Duration = Duration::from_secs(180);
-/// How long an image waits for its chunks. Its sender will send another.
-const IMAGE_PATIENCE: Duration = Duration::from_secs(60);
 
 pub(super) struct Replica {
     pub cell: CellId,
@@ -44,7 +42,6 @@ pub(super) struct Replica {
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
     pinned: Arc<[ChunkRef]>,
-    awaited: Option<Box<AwaitedImage>>,
     hail_at: Time,
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
@@ -64,14 +61,6 @@ struct Awake {
     coordinator: Option<Coordinator>,
 }
 
-/// A message that may be stepped only when the chunks of its image are on disk.
-struct AwaitedImage {
-    from: Contact,
-    message: group::Message,
-    chunks: Arc<[ChunkRef]>,
-    until: Time,
-}
-
 pub(super) enum Fate {
     WakeAt(Time),
     Removed,
@@ -89,7 +78,6 @@ impl Replica {
             keeper: None,
             partners: Vec::new(),
             pinned: Arc::new([]),
-            awaited: None,
             hail_at: now + HAIL_EVERY + HAIL_EVERY * env.net.rng.u32(..100) / 100,
             wake: Time::NEVER,
             dirty: false,
@@ -103,7 +91,6 @@ impl Replica {
     pub fn erase(mut self, env: &mut Env) {
         self.unload(env);
         self.drop_keeper(env);
-        self.give_up_image(env);
         self.partners.iter().for_each(|&partner| env.net.release(partner));
         env.chunks.unpin(env.net.now, &self.pinned);
         env.disk.edit(Edit::Erase { shelf: self.cell.0, slots: 0..u64::MAX });
@@ -146,32 +133,8 @@ impl Replica {
     }
 
     pub fn step(&mut self, env: &mut Env, from: Contact, message: group::Message) {
-        if let Some(image) = message.image() {
-            env.net.note(Note::Copied { cell: self.cell, bytes: image.checkpoint.state.len() as u64 });
-            if !env.chunks.has_all(&image.checkpoint.chunks) {
-                let (chunks, holders) =
-                    (image.checkpoint.chunks.clone(), image.roster.voters().map(|m| m.contact).collect());
-                env.chunks.pin(&chunks);
-                self.give_up_image(env);
-                env.chunks.fetch(&mut env.net, self.cell, &chunks, holders);
-                self.awaited =
-                    Some(Box::new(AwaitedImage { from, message, chunks, until: env.net.now + IMAGE_PATIENCE }));
-                return;
-            }
-        }
         self.hail_at = self.hail_at.max(env.net.now + HAIL_EVERY);
         self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
-    }
-
-    pub fn on_copied(&mut self, env: &mut Env) {
-        if let Some(awaited) = self.awaited.take_if(|awaited| env.chunks.has_all(&awaited.chunks)) {
-            self.group.step(env.net.now, awaited.from, awaited.message, &Peers { net: &env.net, crowd: 0 });
-            env.chunks.unpin(env.net.now, &awaited.chunks);
-        }
-    }
-
-    fn give_up_image(&mut self, env: &mut Env) {
-        self.awaited.take().inspect(|awaited| env.chunks.unpin(env.net.now, &awaited.chunks));
     }
 
     /// Replaces chunks that the disk has lost: the checkpoint's from other members, and later ones from the log.
@@ -206,9 +169,6 @@ impl Replica {
             self.hail_at = now + HAIL_EVERY;
             self.group.hail();
             self.mend(env);
-        }
-        if self.awaited.as_ref().is_some_and(|awaited| now >= awaited.until) {
-            self.give_up_image(env);
         }
         if self.group.applied().0 - self.group.checkpoint().index.0 > MAX_ASLEEP_ENTRIES && !self.is_awake() {
             self.rouse(env, self.group.applied());

@@ -101,14 +101,6 @@ impl Seats {
         self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until: now + INVITATION });
     }
 
-    /// Fetches what an image names beyond what the invitation did. Returns false if there is no invitation.
-    pub fn also_copy(&mut self, env: &mut Env, cell: CellId, chunks: &[ChunkRef], holders: Vec<Contact>) -> bool {
-        let Some(invited) = self.invited.get(&cell) else { return false };
-        let (inviter, tick) = (invited.inviter, invited.clock.tick_at(env.net.now));
-        self.on_invite(env, cell, inviter, chunks.to_vec(), holders, tick);
-        true
-    }
-
     pub fn on_copied(&self, env: &mut Env, cell: CellId) {
         if let Some(invited) = self.invited.get(&cell).filter(|invited| env.chunks.has_all(&invited.chunks)) {
             env.net.send(&invited.inviter, Message::Offer(cell, OfferTalk::Ready(invited.seat)));

@@ -1,9 +1,10 @@
 //! Worlds with fewer peers than a group has seats, and their growing up.
 
 use driftmoor_sim::Sim;
+use rules::Action;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
-use wire::CellId;
+use wire::{CellId, Data};
 
 use crate::telling::{Telling, is_saved, secs};
 
@@ -131,4 +132,28 @@ fn groups_grow_from_one_founder_to_nine_and_stay_findable_as_the_world_outgrows_
     }
     until_every_group_has(&mut sim, 9);
     sim.assert_promises_kept();
+}
+
+#[test]
+fn recruits_take_their_seats_in_a_cell_whose_mural_never_stops_changing() {
+    let mut sim = founded(1, 1);
+    (0..8).for_each(|_| _ = sim.join(FOUNDER));
+    for coat in 0..150 {
+        sim.send(FOUNDER, Action::Paint { data: Data(vec![coat; 12_000].into()) });
+        sim.run_for(secs(1) / 5);
+    }
+    assert_eq!(sim.voters(CellId(0)).len(), 9);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_copy_gets_done_though_every_chunk_comes_later_than_it_was_waited_for() {
+    let mut sim = founded(1, 1);
+    for page in 0..4 {
+        assert!(is_saved(sim.act(FOUNDER, Action::Write { data: Data(vec![page; 32_000].into()) })));
+    }
+    sim.run_for(secs(2));
+    sim.condition(FOUNDER, |home| home.uplink_mbit = 0.12);
+    sim.join(FOUNDER);
+    sim.within(150, "the recruit votes", |sim| sim.voters(CellId(0)).len() == 2);
 }
