@@ -71,3 +71,18 @@ Seeds 82 and 1263 were the proposed roster's majority, above. Twice the checker 
 
 It was also too lenient. It excused every bare majority without a coordinator, where the promise excuses only one with a rebooted
 member, and one lost cell excused all other groups from becoming whole.
+
+## Found by running the scenarios and the audit
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| A learner in a sleeping cell was never promoted, because `raft` left it probing. | Groups that shrank to five and stayed there. | The first run of `evening`: `repair_s` was infinite. | A member that has the last entry keeps up, whatever its state. |
+| A player that missed its own departure never asked its home again. | A player stale for good after a partition. | `split`: `final_seen_ms` was infinite. | Every fourth unanswered knock goes to the home. |
+| The limit on feeds counted those of the cells that a peer coordinates. | Crossings of 950 ms for the best placed peers. | `cross_ms.p99` in `split`, and a trace. | Only others' feeds count. |
+| An uplink that became slower lost the very trains that would have shown it. | A coordinator that overflowed its router for as long as it had a crowd. | `festival`. | A long queue while sending much cuts the estimate. |
+| Subscribing again on one connection forgot what the client had seen. | **A client going backward**, after its peer restarted behind a partition. | The independent audit. | What a client has seen only rises. |
+| A look could come before a newly painted mural did. | A blank mural in a current scene. | The independent audit. | It waits a little, and the protocol says when a mural may be empty. |
+| A peer that was saying goodbye refused actions as "playing elsewhere". | A wrong reason. | The independent audit. | It says "not in play". |
+| A recruit dropped an image that named a chunk it lacked, and fetched the chunk for the next image, which named another. | A busy cell stuck at four voters, and frozen by a cut of four machines in thirteen. | Real machines, in `power-loss.md`; `recruits_take_their_seats_in_a_cell_whose_mural_never_stops_changing`. | The image waits for its chunks. |
+| Every new mural went to every watcher, ahead of all copies. | One painter could stop the repair of all the coordinator's cells. | The same story, which still failed after that fix. | Repainting gets a tenth of the uplink. |
+| A chunk that came later than five seconds after it was asked for was thrown away. | No copy ever finishing from a very slow holder. | Reading, after live runs on a starved machine; `a_copy_gets_done_though_every_chunk_comes_later_than_it_was_waited_for`. | It is taken however late. |

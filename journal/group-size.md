@@ -47,6 +47,10 @@ A storm on 300 simulated peers: a tenth leave silently in 150 s, beside ordinary
 Without pacing the storm stalls the game, and repair is only 6% faster. With one source, repair takes nearly twice as long,
 and more than one in a hundred had not finished when the run ended.
 
+We guessed that the slow repairs queue at newcomers, who are everybody's first choice. So we let a peer copy four cells at
+once instead of twelve, and kept the runners-up of each canvass in reserve. `repair_s.p99` stayed at 26.6 s, and we did not
+keep the change. The next suspect is the holders: a dead peer's cells all have the same few.
+
 ## What failed
 
 The first run of `evening` kept every promise and met every line but one: **no repair ever finished.** `raft` leaves a

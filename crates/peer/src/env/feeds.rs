@@ -29,6 +29,8 @@ const LEAF_PATIENCE: Duration = Duration::from_millis(200);
 const SERVE_AGAIN: Duration = Duration::from_secs(3);
 /// With fewer players than this, the next batch is too long in coming to show a loss, so events are sent twice.
 const QUIET_CELL: usize = 12;
+/// The share of the uplink, in percent, that a painter may take. Watchers skip the murals that do not fit.
+const REPAINT_SHARE: u64 = 10;
 const MAX_CHILDREN: usize = 128;
 /// Batches that may overtake a paced snapshot.
 const MAX_EARLY: usize = 256;
@@ -64,6 +66,8 @@ struct Feed {
     children: Vec<Child>,
     early: Vec<(Batch, Sealed)>,
     tapped: Time,
+    /// When a changed mural may next be sent to the children.
+    repaint_at: Time,
     /// When the parent was last heard, and the usual gap.
     heard: Time,
     gap: Duration,
@@ -73,6 +77,8 @@ struct Child {
     contact: Contact,
     until: Time,
     mural: Option<Hash>,
+    /// It has not been sent a mural yet.
+    newcomer: bool,
     /// It waits for a snapshot that we cannot give yet.
     waiting: bool,
     /// Until when a snapshot or a mural may still be on its way to it.
@@ -220,7 +226,14 @@ impl Feeds {
             return;
         };
         let Some((.., contents)) = self.murals.iter().find(|(_, kept, _)| *kept == hash) else { return };
-        for child in feed.children.iter_mut().filter(|child| child.mural != Some(hash)) {
+        let may_repaint = net.now >= feed.repaint_at;
+        let wants = |child: &&mut Child| child.mural != Some(hash) && (child.newcomer || may_repaint);
+        for child in feed.children.iter_mut().filter(wants) {
+            if !std::mem::take(&mut child.newcomer) {
+                let kbit = u64::from(net.links.own_vitals().uplink_kbit).max(1000) * REPAINT_SHARE / 100;
+                feed.repaint_at =
+                    feed.repaint_at.max(net.now) + Duration::from_millis(contents.len() as u64 * 8 / kbit);
+            }
             child.mural = Some(hash);
             net.send_with(&child.contact, Message::Feed(cell, FeedTalk::Mural), contents.clone());
         }
@@ -274,6 +287,7 @@ impl Feed {
             children: Vec::new(),
             early: Vec::new(),
             tapped: now,
+            repaint_at: now,
             heard: now,
             gap: PATIENCE.1,
         }
@@ -363,11 +377,13 @@ impl Feed {
             return;
         }
         let served_until = earlier.as_ref().map_or(net.now, |earlier| earlier.served_until);
+        let newcomer = earlier.is_none();
         let mural = earlier.filter(|_| net.now < served_until).map_or(mural, |earlier| earlier.mural);
         let root = self.parent.is_none();
         let missed = self.mirror.as_ref().zip(have).and_then(|(mirror, have)| mirror.since(have));
         let missed = missed.filter(|missed| root || missed.clone().all(|recent| recent.sealed.signature.is_some()));
-        let child = Child { contact: from, until: net.now + LEASE, mural, waiting: missed.is_none(), served_until };
+        let child =
+            Child { contact: from, until: net.now + LEASE, mural, newcomer, waiting: missed.is_none(), served_until };
         for recent in missed.into_iter().flatten() {
             net.send(&from, Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone())));
         }
