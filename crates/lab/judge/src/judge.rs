@@ -286,7 +286,7 @@ impl Judge {
         self.judge_cells(At::NEVER, Vec::new());
         let (mut frozen_ever, mut frozen_at_end) = self.hosts.finish(&mut self.tally);
         for &(at, cell) in &self.unreadable {
-            if self.hosts.has_voters_to_spare(cell) {
+            if self.hosts.must_answer(cell) {
                 let violation = Violation::new(Kind::Vanished, cell, "a cell with a running majority does not answer");
                 self.tally.violated(violation.given(at, "its final audit failed"));
             } else {

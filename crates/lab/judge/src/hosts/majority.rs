@@ -17,7 +17,7 @@ use crate::fact::CutKind;
 use crate::tally::Tally;
 use crate::violation::{Kind, Violation};
 
-/// How long a subscription may stay unmarked after its cell has lost its majority, by its peer's clock if that is slow.
+/// How long a subscription may stay unmarked after its cell has lost its majority, by its peer's clock if very slow.
 const NOTICE: Duration = Duration::from_secs(5);
 /// The lab notes a real signal a little before or after it strikes.
 pub(crate) const BLUR: Duration = Duration::from_millis(100);

@@ -143,9 +143,10 @@ impl Hosts {
         !self.partial && self.groups.get(&cell).is_some_and(lacks_majority)
     }
 
-    /// Whether the cell surely has more than a bare majority.
-    pub fn has_voters_to_spare(&self, cell: CellId) -> bool {
-        !self.partial && self.groups.get(&cell).is_some_and(|group| group.spare_voters() > Some(0))
+    /// Whether the cell surely has a majority, and no reason to wait for more.
+    pub fn must_answer(&self, cell: CellId) -> bool {
+        let has_majority = |group: &Group| group.spare_voters().is_some();
+        !self.partial && self.groups.get(&cell).is_some_and(has_majority) && !self.awaits_one_more(cell)
     }
 
     /// Whether a bare majority runs, has no coordinator, and includes a peer that has restarted. After a reboot it waits

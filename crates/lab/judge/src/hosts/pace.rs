@@ -1,16 +1,19 @@
-//! A peer can keep a deadline only by its own clock, so one whose clock runs slow is given that much longer.
+//! A peer can keep a deadline only by its own clock, so one whose clock is far too slow is given that much longer.
 
 use std::time::Duration;
 
 use crate::at::At;
 
-/// Each change of a clock's rate. A fast clock counts as a true one: it shortens no deadline.
+/// A peer must leave enough slack for a clock that is this slow. No slack would do for every rate.
+const SLOWEST_TRUE_RATE: f64 = 0.9;
+
+/// Each change of a clock's rate. A clock that is fast, or only a little slow, counts as a true one.
 #[derive(Debug, Default)]
 pub(super) struct Pace(Vec<(At, f64)>);
 
 impl Pace {
     pub fn set(&mut self, at: At, rate: f64) {
-        let rate = rate.min(1.0);
+        let rate = if rate < SLOWEST_TRUE_RATE { rate } else { 1.0 };
         if rate != self.0.last().map_or(1.0, |(_, rate)| *rate) {
             self.0.push((at, rate));
         }

@@ -143,9 +143,9 @@ fn a_paused_subscriber_has_five_seconds_from_waking() {
 }
 
 #[test]
-fn a_slow_clock_is_given_five_of_its_own_seconds_and_a_fast_one_five_true_ones() {
+fn a_very_slow_clock_is_given_five_of_its_own_seconds_and_any_other_five_true_ones() {
     // The rate holds for the first two seconds.
-    for (rate, allowed_ms) in [(0.5, 6000), (5.0, 5000)] {
+    for (rate, allowed_ms) in [(0.5, 6000), (0.9, 5000), (5.0, 5000)] {
         twins(&[UnmarkedStale], |lab, wrong| {
             let set = |lab: &mut Lab, rate| {
                 let now = lab.now;
