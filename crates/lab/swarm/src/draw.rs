@@ -1,8 +1,8 @@
 //! A scenario for each seed.
 //!
 //! The faults stay within what is promised. At most one disk in a run goes back in time, be it from an old backup or by
-//! a torn log, and events take no more than a minority of a whole group away for good. Churn may take more, and a
-//! group may have shed some already, so now and then a cell still freezes for ever. That must break no promise either.
+//! a torn log. In most runs events take no more than a minority of a whole group away for good, so that recovery can be
+//! demanded. The rest may freeze a cell for ever, as may churn, and that must break no promise either.
 //!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
@@ -17,6 +17,8 @@ use stage::{Scenario, dice};
 use wire::Rng;
 
 const MAX_LOST: u32 = GROUP_SIZE as u32 / 2;
+/// One seed in so many may lose any number of peers for good.
+const UNSPARING_ONE_IN: u64 = 4;
 const FAULTS: RangeInclusive<usize> = 3..=7;
 
 #[derive(Clone, Copy)]
@@ -50,6 +52,7 @@ pub fn draw(seed: u64) -> Scenario {
     let mut scenario = dice.world(seed);
     let sorts: Vec<_> = (0..dice.0.usize(2..=5)).map(|_| dice.one_of(&SORTS)).collect();
     let (faults, mut rolled_back) = (dice.0.usize(FAULTS), false);
+    let sparing = !seed.is_multiple_of(UNSPARING_ONE_IN);
     // Faults that begin close together meet in ways that faults far apart never do.
     let climax_ms = dice.0.u64(5_000..40_000);
     while scenario.events.iter().filter(|event| event.kind.who().is_some()).count() < faults {
@@ -59,8 +62,10 @@ pub fn draw(seed: u64) -> Scenario {
             sort => sort,
         };
         let at_ms = if dice.0.bool() { climax_ms + dice.0.u64(..4_000) } else { dice.0.u64(..50_000) };
-        let event = dice.event(sort, at_ms, scenario.cells());
-        let too_many = scenario.events.iter().chain([&event]).map(lost_for_good).sum::<u32>() > MAX_LOST;
+        let mut event = dice.event(sort, at_ms, scenario.cells());
+        // Undoing a login would take as many peers away for good.
+        event.lasts = event.lasts.filter(|_| !(sparing && matches!(sort, Sort::Login)));
+        let too_many = sparing && scenario.events.iter().chain([&event]).map(lost_for_good).sum::<u32>() > MAX_LOST;
         scenario.events.push(if too_many { dice.event(Sort::Reboot, at_ms, scenario.cells()) } else { event });
     }
     scenario.events.sort_by_key(|event| event.at);
@@ -174,9 +179,7 @@ impl Dice {
         let lasts = self.span(100..=30_000);
         let once = matches!(sort, Sort::Wipe | Sort::Rollback | Sort::Logoff | Sort::Login | Sort::Crowd);
         let every = (!once && self.0.u8(..3) == 0).then(|| Span(lasts.0 + self.span(1_000..=15_000).0));
-        // Undoing a login would take as many peers away for good.
-        let lasts = (!matches!(sort, Sort::Login)).then_some(lasts);
-        Event { at: Span(Duration::from_millis(at_ms)), lasts, every, until: None, kind }
+        Event { at: Span(Duration::from_millis(at_ms)), lasts: Some(lasts), every, until: None, kind }
     }
 
     fn degradation(&mut self) -> Degradation {
@@ -198,12 +201,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_every_fourth_seed_may_take_a_majority_away_for_good_and_some_do() {
+        let lost = |seed: &u64| draw(*seed).events.iter().map(lost_for_good).sum::<u32>();
+        let ruinous: Vec<_> = (0..300).filter(|seed| lost(seed) > 4).collect();
+        assert!(!ruinous.is_empty() && ruinous.iter().all(|seed| seed % 4 == 0), "{ruinous:?}");
+    }
+
+    #[test]
     fn every_draw_is_a_sound_file_with_12_peers_a_minute_three_faults_and_borders_to_cross() {
         for scenario in (0..2000).map(draw) {
             assert_eq!(Scenario::parse(&scenario.to_toml(), Overrides::default()).as_ref(), Ok(&scenario));
             let count = |test: fn(&Kind) -> bool| scenario.events.iter().filter(|event| test(&event.kind)).count();
             assert!(scenario.peers.online >= 12 && scenario.duration >= Span::secs(60));
-            assert!(scenario.events.iter().map(lost_for_good).sum::<u32>() <= 4);
             assert!(count(|kind| kind.who().is_some()) >= 3 && scenario.cells() >= 2);
             assert!(count(|kind| matches!(kind, Kind::Crash { disk: DiskFate::Old | DiskFate::Corrupt, .. })) <= 1);
         }
