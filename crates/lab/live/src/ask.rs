@@ -90,17 +90,8 @@ impl Auditors {
         let mut hashes: Vec<_> = seeded.map(|seeded| seeded.into_iter().chain(listed).collect()).unwrap_or_default();
         hashes.sort();
         hashes.dedup();
-        let mut found = vec![Happening::Audited(audit)];
-        for hash in hashes {
-            let reply = self.ask(turn, Request::Read { tag: 0, cell, hash }).await;
-            if reply.is_none() && Instant::now() >= self.deadline && found.len() > 1 {
-                // Pages were coming, but the cell is too large to read in the time. The report says how many were.
-                break;
-            }
-            let intact = matches!(reply, Some(Reply::Read { data, .. }) if Hash::of(&data.0) == hash);
-            found.push(Happening::PageRead { cell, hash, intact });
-        }
-        found
+        let pages = read_back(cell, hashes, |request| self.ask(turn, request)).await;
+        [Happening::Audited(audit)].into_iter().chain(pages).collect()
     }
 
     /// The first answer that is not an error, from the peer whose turn it is or from those after it.
@@ -121,9 +112,40 @@ impl Auditors {
     }
 }
 
+/// A finding for every page. One that does not come counts as lost, even if only for want of time.
+async fn read_back<F>(cell: CellId, hashes: Vec<Hash>, ask: impl Fn(Request) -> F) -> Vec<Happening>
+where
+    F: Future<Output = Option<Reply>>,
+{
+    let mut found = Vec::new();
+    for hash in hashes {
+        let reply = ask(Request::Read { tag: 0, cell, hash }).await;
+        let intact = matches!(reply, Some(Reply::Read { data, .. }) if Hash::of(&data.0) == hash);
+        found.push(Happening::PageRead { cell, hash, intact });
+    }
+    found
+}
+
 /// A connection that has not subscribed hears nothing but its answers.
 async fn ask(folder: &Path, request: &Request) -> Option<Reply> {
     let mut connection = Connection::open(&Address::in_folder(folder).ok()?).await.ok()?;
     connection.requests.send(request).await.ok()?;
     connection.replies.recv().await.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn pages_that_come_changed_or_are_left_when_the_answers_stop_count_as_lost() {
+        let hashes = ["first", "second", "third", "fourth"].map(|page| Hash::of(page.as_bytes()));
+        let first_page = || serde_json::from_str(r#"{"type":"read","tag":0,"data":"Zmlyc3Q="}"#).unwrap();
+        let ask = |request| async move {
+            matches!(request, Request::Read { hash, .. } if hashes[..2].contains(&hash)).then(first_page)
+        };
+        let found = read_back(CellId(0), hashes.into(), ask).await;
+        let lost: Vec<_> = found.iter().map(|it| matches!(it, Happening::PageRead { intact: false, .. })).collect();
+        assert_eq!(lost, [false, true, true, true]);
+    }
 }
