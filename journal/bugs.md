@@ -65,12 +65,12 @@ passed without their fixes a few commits later. So each bug also has a story, wh
 Seeds 82 and 1263 were the proposed roster's majority, above. Twice the checker was wrong:
 
 - It held a peer whose clock ran at a half or a tenth of the speed to five true seconds (seeds 1115, 1932 and 2555). It now counts a
-  slow clock's own seconds, and a fast one's true ones.
+  very slow clock's own seconds, which is weaker than what was first promised: see `changed-tests.md`.
 - It took any action that was saved while no majority ran for a minority's write. In seed 31934 voters crashed and
   restarted in between, and a majority can write an action down by turns. It now counts all who ran between the sending and the answer.
 
 It was also too lenient. It excused every bare majority without a coordinator, where the promise excuses only one with a rebooted
-member, and one lost cell excused all other groups from becoming whole.
+member (it now asks for a restarted one), and one lost cell excused all other groups from becoming whole.
 
 ## Found by running the scenarios and the audit
 

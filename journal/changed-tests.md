@@ -1,0 +1,22 @@
+# Fault tests that were changed
+
+When a fault test fails, the system is mended. If the test itself is wrong, it is replaced by one as strict, and somebody
+who did not make the change checks it against the promises. These are those checks.
+
+| the change | why it was made | was the old test wrong? | verdict |
+| --- | --- | --- | --- |
+| A slow clock gets five of its own seconds to mark a view stale (0779c64). | Clocks at a half and a tenth of true speed marked late. | In part. A peer that hears nothing has only its clock, so no margin does for every rate. But it can leave some. | **Too lenient, tightened:** a clock up to a tenth slow is held to five true seconds again. Below that the promise really is weaker than it was, and `GUARANTEES.md` says so. |
+| A bare majority is excused only after a restart (0779c64). | Any bare majority had been excused. | Yes, too lenient. | **Stricter, and tightened further:** one that failed to answer its audit was still excused without a restart. |
+| Voters that run by turns may save an action (a698d0d). | Swarm seed 31934. | Yes. The promise is of a majority's disks, and no voter can know that another has stopped since it answered. | **Sound.** Only distinct voters that ran between the sending and the answer count, and partitions get no such excuse. |
+| The swarm takes at most four peers away for good (36f4b85). | Recovery cannot be demanded of a cell that has lost its majority. | No. It already waived recovery there, and the promises must hold all the same. | **Narrower, restored in part:** every fourth seed is drawn as before. The 300 seeds passed so at the first try, within the same limit on waivers. |
+| A live audit is dated when it was asked for (c62243e). | Cells seemed to lack events that came after they had been read. | Yes. A view need hold only what was saved before it was asked for. | **Sound.** |
+| Live audits begin 20 ms apart (51ee213). | All at once, on a starved machine, they began a storm of elections: 1,306 violations. | Yes, in calling late cells vanished. But the storm was real. | **Accepted:** the same cells, questions and 90 s, though the last are asked up to 45 s later. The storm is a weakness of starved peers (`live-lab.md`), and the pacing does not mend it. |
+| Pages still unread after those 90 s were passed over (298c131). | A cell might be too large to read in the time. | It could not fail there. | **Tightened:** they count as lost. |
+| The page's failover tests restart the player's own peer, if it was the coordinator that they killed (8102efb). | The trade never showed on a page whose peer stayed dead. | Yes. Nothing is promised to a player whose own peer is down. | **Sound.** The restart comes only after another peer has been elected, and both satchels and the ledger must still be exact. |
+| In the group's stories, a disk is proven only after a write since its machine booted (cdabe34). | Two coordinators in one epoch. | Yes. The harness gave a proof that no real peer can have. | **Sound.** `Peer::boot` starts a new lineage for an unproven disk and puts every doubt in the first batch, and the store keeps the mark only once that is synced. |
+
+## Still looser than the promises
+
+- The checker cannot tell a reboot from a crash, so it excuses a bare majority without a coordinator after either. The
+  group's stories, and the swarm's demand for recovery, do hold a bare majority to resuming after a crash.
+- An audit is not held to the last 2 s before it was asked for. No new actions are sent while a run settles.
