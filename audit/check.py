@@ -9,12 +9,13 @@ import json
 import re
 from collections import Counter
 
+import chunks
 import record
 import safety
 import service
 from history import History
 
-CHECKS = safety.CHECKS + service.CHECKS
+CHECKS = safety.CHECKS + chunks.CHECKS + service.CHECKS
 SHOWN = 3
 
 

@@ -207,7 +207,10 @@ async def old_backup(world, rng):
 
 @fault
 async def restart_marooned(world, rng):
-    """Peers restart behind a partition, knowing less than their clients, who retry what was already saved."""
+    """Peers restart behind a partition, knowing less than their clients, who retry what was already saved.
+
+    They also subscribe a second time, without `seen`, which must not make the peer forget the first.
+    """
     side = rng.sample(world.peers, MINORITY)
     await kill(side)
     await sleep(rng.uniform(0, 2))
@@ -217,6 +220,9 @@ async def restart_marooned(world, rng):
     for peer in side:
         for action_id in peer.player.decided[-2:]:
             peer.player.retry(action_id)
+        if peer.player.socket:
+            peer.player.send({"type": "subscribe"})
+            peer.player.ask("look")
     await sleep(OUTAGE_S)
     world.network()
 

@@ -41,8 +41,7 @@ class Action:
 
     @property
     def may_have_happened(self):
-        denied = self.answered("against_rules") or self.requests[0].outcome[0] == "refused"
-        return self.happened or not denied
+        return self.happened or not (self.answered("against_rules") or self.answered("refused"))
 
 
 class History:
@@ -120,6 +119,11 @@ class History:
     def elapsed(self, since, until):
         """Seconds between two times, less those in which the machine itself stalled."""
         return until - since - sum(max(0, min(until, s["t"]) - max(since, s["since"])) for s in self.notes["stall"])
+
+    def troubled(self, since, until):
+        """Whether a fault was in force, or the world had yet to settle, at any point between two entries."""
+        settled = max((n["i"] for n in self.notes["settled"] if n["i"] < since["i"]), default=None)
+        return settled is None or any(settled < n["i"] < until["i"] for n in self.notes["fault"])
 
     def fault_at(self, entry):
         return next((f["name"] for f in reversed(self.notes["fault"]) if f["i"] < entry["i"]), "no fault")

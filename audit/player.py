@@ -16,6 +16,7 @@ action_ids, tags, connections = itertools.count(1), itertools.count(1), itertool
 UNDER_WAY = 4
 MOST_BUILDINGS = 6  # Far from any cap, so that no chest crumbles with things in it.
 HOT_CELLS = 3
+MURAL_TRIES = 60  # A second apart, so as to outlast any fault.
 MIX = {
     "gather": 22, "craft": 9, "build": 4, "drop": 4, "pick_up": 6, "put": 5, "take": 5, "offer": 5, "accept": 8,
     "cancel": 1, "say": 4, "walk": 2, "write": 7, "paint": 1, "cross": 4, "sail": 6,
@@ -36,6 +37,7 @@ class Player:
         self.seen, self.kinds = {}, {}
         self.actions, self.under_way, self.in_doubt, self.decided, self.questions = {}, set(), set(), [], {}
         self.last_saved = 0
+        self.fetching = set()  # The murals that came empty, and are being read.
         self.playing = self.restless = True
         self.lure = []  # Cells that the driver has just frozen, and wants players to try for.
         self.tasks = [asyncio.create_task(self._stay_connected()), asyncio.create_task(self._play())]
@@ -100,6 +102,9 @@ class Player:
     def _hear(self, m):
         if scene := m.get("scene"):
             self._saw(scene["cell"], scene["version"])
+            if (chunk := scene["view"]["mural"]) and not scene["mural"] and chunk["hash"] not in self.fetching:
+                self.fetching.add(chunk["hash"])
+                self.tasks.append(asyncio.create_task(self._fetch_mural(scene["cell"], chunk["hash"])))
         if m["type"] == "hello":
             self.key, self.world = m["player"], m["world"]
         elif m["type"] == "view":
@@ -114,6 +119,13 @@ class Player:
             self._outcome(m["id"], split(m["outcome"])[0])
         elif (future := self.questions.pop(m.get("tag"), None)) and not future.done():
             future.set_result(m)
+
+    async def _fetch_mural(self, cell, name):
+        for _ in range(MURAL_TRIES):
+            if "data" in (await self.ask("read", cell=cell, hash=name) or {}):
+                break
+            await asyncio.sleep(1)
+        self.fetching.discard(name)
 
     def _outcome(self, action_id, outcome):
         self.under_way.discard(action_id)

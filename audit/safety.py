@@ -67,22 +67,6 @@ def logbooks_hold_what_was_written(h):
                     yield f"action {action.id} is missing from the logbook of cell {cell}", *evidence
 
 
-def chunks_are_what_was_stored(h):
-    """A hash always names the same bytes: for a mural, those that were painted."""
-    known = {}
-    for entry, _, event in h.events.values():
-        if (painted := event["event"].get("painted")) and (action := h.actions.get(event.get("action"))):
-            known[painted["mural"]["hash"]] = (action.fields.get("data"), action.sent)
-    shown = [(q.sent["m"]["hash"], q.reply["m"]["data"], q.reply) for q in h.questions.values() if q.reply and "data" in q.reply["m"]]
-    shown += [(s["view"]["mural"]["hash"], s["mural"], e) for e in h.scenes if (s := e["m"]["scene"])["view"]["mural"]]
-    for name, data, entry in shown:
-        h.examined["chunks_are_what_was_stored"] += 1
-        if not data:  # No player stores an empty one.
-            yield f"chunk {name} is shown empty", entry
-        elif data != known.setdefault(name, (data, entry))[0]:
-            yield f"chunk {name} is shown with other bytes", known[name][1], entry
-
-
 def one_history(h):
     """Everybody sees the same event under a version, and one coordinator in an epoch. No cell ends before any of them."""
     for entry, cell, event in h.sightings:
@@ -295,14 +279,17 @@ def avatars_are_in_one_place(h):
     unseen = Counter(a.sent["player"] for a in h.actions.values() if a.name in CROSSINGS and a.may_have_happened and not a.events)
     births = set()
     first = {e["player"]: e["m"]["scene"] for e in reversed(h.scenes)}
-    for entry, cell, e in h.named("arrived"):
+    for entry, cell, event in h.events.values():
+        if not (e := event["event"].get("arrived")):
+            continue
         h.examined["avatars_are_in_one_place"] += 1
         departure = (e["player"], e["from"], cell, frozenset(e["items"]))
-        if departures[departure]:
-            departures[departure] -= 1
-        # A birth is not marked. It is an empty-handed arrival, once, where the player first found itself.
-        elif not e["items"] and e["player"] not in births and first.get(e["player"], {"cell": cell})["cell"] == cell:
+        # A birth is not marked. It is an empty-handed arrival, once, that the player's first scene already includes.
+        scene = first.get(e["player"], {"cell": cell, "version": event["version"]})
+        if not e["items"] and e["player"] not in births and scene["cell"] == cell and event["version"] <= scene["version"]:
             births.add(e["player"])
+        elif departures[departure]:
+            departures[departure] -= 1
         elif unseen[e["player"]]:
             unseen[e["player"]] -= 1
         else:
@@ -354,7 +341,7 @@ def a_login_fences_the_old(h):
 
 
 CHECKS = [
-    saved_means_saved, logbooks_hold_what_was_written, chunks_are_what_was_stored, one_history, views_are_sums_of_events,
-    no_gaps, never_backward, unmarked_views_are_fresh, outcomes_are_true, refused_retries_stay_refused, items_are_conserved,
+    saved_means_saved, logbooks_hold_what_was_written, one_history, views_are_sums_of_events, no_gaps,
+    never_backward, unmarked_views_are_fresh, outcomes_are_true, refused_retries_stay_refused, items_are_conserved,
     avatars_are_in_one_place, no_majority_no_writes, a_login_fences_the_old,
 ]  # fmt: skip

@@ -13,12 +13,13 @@ import unittest
 from pathlib import Path
 
 import check
+from blake3 import blake3
 from history import History
 from player import encode, marker
 from record import Recorder
 
 WOOD, STONE, PLANK = ({"id": f"0.{n}", "kind": kind} for n, kind in enumerate(("driftwood", "floatstone", "plank")))
-MURAL = {"hash": "ab", "len": 3}
+MURAL = {"hash": blake3(b"\0\1\2"), "len": 3}
 
 
 class Story:
@@ -35,6 +36,7 @@ class Story:
         self.connect(1, "p1", "A")
         self.connect(2, "p2", "B")
         self.note("knock", what="a wrong token", want=401, got=401)
+        self.note("settled")
         self.note("calm")
         self.act(1, 1, {"gather": {"node": 0}}, {"gathered": {"who": 0, "node": 0, "item": WOOD}})
         self.act(1, 2, {"gather": {"node": 1}}, {"gathered": {"who": 0, "node": 1, "item": STONE}})
@@ -52,6 +54,11 @@ class Story:
         self.got(1, "landing", type="view", scene=self.scene(1, "A"))
         self.event(1, None, {"arrived": {**journey, "from": 0}}, "arrival")
 
+        self.note("fault", name="kill_majority")
+        self.ask(2, "look", "blank look", scene={**self.scene(0, "B"), "stale": "out_of_touch", "mural": ""})
+        self.send(2, type="read", tag=0, cell=0, hash=MURAL["hash"])
+        self.got(2, "failed read", type="error", tag=0, message="nobody has it")
+        self.ask(2, "read", "second read", {"hash": MURAL["hash"]}, data="AAEC")
         self.note("outage", sides=[["p1", "p2"]], groups={"0": ["p1", "p2", "x"], "1": ["p1", "x", "y"]}, notice_s=0)
         self.t += 1
         self.got(1, "marked", type="stale", cell=1, why="no_majority")
@@ -77,12 +84,13 @@ class Story:
         self.note("last_retries")
         self.answer(1, 6, {"say": {"text": "hi"}}, {"saved": {"cell": 0, "version": 6}}, "retry 6")
         self.note("final", cells=2)
+        self.ask(2, "status", "last word", status={"hosted": []})
         for cell, player, page in ((0, "B", marker(4)), (1, "A", b"")):
             items = [[item, {"avatar": {"player": player}}] for item in self.carried[player]]
             ledger = {"avatars": [player], "items": items, "pages": [], "open_page": encode(page)}
             state = {"cell": cell, "version": self.versions[cell], "view": self.scene(cell, player)["view"]}
             self.ask(1, "audit", f"audit {cell}", audit={**state, "ledger": ledger, "outbound": []})
-        self.ask(1, "read", "read", {"hash": "ab"}, data="AAEC")
+        self.ask(1, "read", "read", {"hash": MURAL["hash"]}, data="AAEC")
 
     def add(self, name, entry):
         self.t += 0.001
@@ -167,9 +175,15 @@ DOCTORED = {
     "an_ack_beyond_the_final_state": ("saved_means_saved", "ends earlier", "set", "audit 0", "audit.version", 3),
     "a_lost_write": ("logbooks_hold_what_was_written", "missing", "set", "audit 0", "audit.ledger.open_page", ""),
     "a_doubled_write": ("logbooks_hold_what_was_written", "[0, 1]", "set", "audit 1", "audit.ledger.open_page", encode(marker(4))),
-    "an_unreadable_chunk": ("logbooks_hold_what_was_written", "could not be read", "remove", "read"),
+    "an_unreadable_chunk": ("logbooks_hold_what_was_written", "could not be read", "set", "audit 0", "audit.ledger.pages", [{"hash": "cd"}]),
+    "a_refused_retry_that_wrote": ("logbooks_hold_what_was_written", "action 8", "set", "audit 1", "audit.ledger.open_page", encode(marker(8))),
     "a_corrupt_chunk": ("chunks_are_what_was_stored", "other bytes", "set", "read", "data", "AAED"),
-    "a_blank_mural": ("chunks_are_what_was_stored", "empty", "set", "look", "scene.mural", ""),
+    "an_empty_read": ("chunks_are_what_was_stored", "other bytes", "set", "read", "data", ""),
+    "a_corrupt_mural": ("chunks_are_what_was_stored", "other bytes", "set", "look", "scene.mural", "AAED"),
+    "a_paint_under_another_hash": ("chunks_are_what_was_stored", "other bytes", "set", "event 5 on 1", "events.0.event.painted.mural.hash", "cd"),
+    "a_mural_from_nowhere": ("chunks_are_what_was_stored", "does not name", "set", "view 1", "scene.mural", "AAEC"),
+    "blank_murals_in_current_scenes": ("empty_murals_are_rare", "1 of 2", "set", "look", "scene.mural", ""),
+    "a_blank_mural_that_cannot_be_read": ("empty_murals_can_be_read", "never got", "remove", "second read"),
     "a_fork": ("one_history", "is both", "set", "event 6 on 2", "events.0.event.said.text", "ho"),
     "an_event_rolled_back": ("one_history", "ends earlier", "set", "audit 1", "audit.version", 0),
     "two_coordinators": ("one_history", "two coordinators", "set", "look", "scene.coordinator", "B"),
@@ -230,6 +244,43 @@ class Checks(unittest.TestCase):
             story.delay("event 1 on 2", 0.5)
             story.entries.insert(0, {"k": "stall", "since": began, "t": began + stall})
             self.assertEqual(bool(story.found("seen_promptly")), late)
+
+    def test_the_hash_is_blake3(self):
+        for length, begins in ((0, "af1349b9f5f9a1a6"), (1, "2d3adedff11b61f1"), (1025, "d00278ae47eb27b3"), (2049, "5f4d72f40d7a5f82")):
+            self.assertEqual(blake3(bytes(n % 251 for n in range(length)))[:16], begins)
+
+    def test_one_blank_mural_in_a_hundred_is_allowed_but_none_without_faults(self):
+        for whole, calm, complaints in ((97, False, 0), (96, False, 1), (97, True, 1)):
+            story = Story()
+            for _ in range(whole):
+                story.ask(2, "look", None, scene=story.scene(0, "B"))
+            if calm:
+                story.note("calm")
+            story.ask(2, "look", None, scene={**story.scene(0, "B"), "mural": ""})
+            story.note("calm_over")
+            self.assertEqual(len(story.found("empty_murals_are_rare")), complaints)
+
+    def test_a_current_scenes_blank_mural_may_fail_to_be_read_only_under_a_fault(self):
+        story = Story()
+        story.set("blank look", "scene.stale", None)
+        self.assertEqual(story.found("empty_murals_can_be_read"), [])
+        story.remove("fault")
+        self.assertIn("without any fault", "".join(story.found("empty_murals_can_be_read")))
+
+    def test_a_blank_mural_need_not_be_readable_once_it_is_painted_over(self):
+        for version, complaints in ((4, 0), (5, 1)):
+            story = Story()
+            story.remove("second read")
+            story.set("blank look", "scene.version", version)
+            self.assertEqual(len(story.found("empty_murals_can_be_read")), complaints)
+
+    def test_an_arrival_is_a_birth_only_once_and_only_up_to_the_first_scene(self):
+        for arrivals, first_scene, complaints in ((1, 9, 0), (1, 8, 1), (2, 10, 1)):
+            story = Story()
+            story.set("view 2", "scene.version", first_scene)
+            for _ in range(arrivals):
+                story.event(0, None, {"arrived": {"slot": 0, "player": "B", "from": 1, "items": []}}, "birth")
+            self.assertEqual(len(story.found("avatars_are_in_one_place")), complaints)
 
     def test_a_saved_record_is_checked_again_with_its_evidence(self):
         for doctor, code in ((False, 0), (True, 1)):
