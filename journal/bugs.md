@@ -86,3 +86,6 @@ member (it now asks for a restarted one), and one lost cell excused all other gr
 | A recruit dropped an image that named a chunk it lacked, and fetched the chunk for the next image, which named another. | A busy cell stuck at four voters, and frozen by a cut of four machines in thirteen. | Real machines, in `power-loss.md`; `recruits_take_their_seats_in_a_cell_whose_mural_never_stops_changing`. | The image waits for its chunks. |
 | Every new mural went to every watcher, ahead of all copies. | One painter could stop the repair of all the coordinator's cells. | The same story, which still failed after that fix. | Repainting gets a tenth of the uplink. |
 | A chunk that came later than five seconds after it was asked for was thrown away. | No copy ever finishing from a very slow holder. | Reading, after live runs on a starved machine; `a_copy_gets_done_though_every_chunk_comes_later_than_it_was_waited_for`. | It is taken however late. |
+
+The swarm's seeds 1255, 1323, 2123, 2862 and 10230 failed on early commits and are kept as tests. They pass now, but nobody
+traced them to a cause.

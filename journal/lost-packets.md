@@ -17,6 +17,9 @@ only when that has been answered.
 | Once, on the stream | 128 | 174 | 280 | 38.4 |
 | **Again as a datagram, 3 ms later** | 128 | 172 | **186** | 39.6 |
 
+On real processes, three runs each against the baseline, p999 went from 303-335 ms to 199-207, and p99 did not move
+(`../docs/PERFORMANCE.md`).
+
 We did not build the third option, following the message with an empty packet so that the gap shows sooner. It costs the
 same packets and would still lose a round trip.
 
