@@ -89,3 +89,9 @@ member (it now asks for a restarted one), and one lost cell excused all other gr
 
 The swarm's seeds 1255, 1323, 2123, 2862 and 10230 failed on early commits and are kept as tests. They pass now, but nobody
 traced them to a cause.
+
+## Found late
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| Making room for a watcher could make that watcher a relay, above the place that it was then hung in. | A circle in the relay tree, and **a crowd's coordinator in an endless loop**. | `peak` at 1,200 peers, which hung; `whatever_happens_to_it_it_stays_a_tree`. | Nothing is hung beneath itself. |

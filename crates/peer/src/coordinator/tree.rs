@@ -269,6 +269,10 @@ impl Tree {
     }
 
     fn hang(&mut self, peer: PeerId, parent: Parent) {
+        // While a place was being made for it, the node may itself have been made a relay, above that very place.
+        if self.ancestors(parent).any(|above| above == peer) {
+            return;
+        }
         let node = self.nodes.get_mut(&peer).expect("only nodes are hung");
         let former = std::mem::replace(&mut node.parent, parent);
         *self.load_mut(former) -= 1;
@@ -394,5 +398,33 @@ mod tests {
         (0..20).for_each(|_| tree.rebalance(Time(u64::MAX / 2), 17_000, 20));
         assert!(tree.relays.is_empty());
         assert_eq!(deepest_within_budget(&tree), 1);
+    }
+
+    #[test]
+    fn whatever_happens_to_it_it_stays_a_tree() {
+        for seed in 0..200 {
+            let (mut tree, mut rng) = (Tree::new(), Rng::with_seed(seed));
+            for step in 0..600 {
+                let (now, someone) = (Time(step * 100_000), peer(rng.u32(..150)));
+                let kbit = [2_000, 3_000, 10_000, 17_000][rng.usize(..4)];
+                let vitals = Vitals {
+                    remoteness_ms: rng.u16(45..100),
+                    uplink_kbit: kbit,
+                    spare_kbit: kbit,
+                    ..Vitals::default()
+                };
+                match rng.u8(..10) {
+                    0 => tree.rebalance(now, kbit, rng.u32(20..1500)),
+                    1 => tree.dismiss(someone),
+                    2 => tree.rehang(someone),
+                    3 => tree.leave(someone),
+                    _ => tree.join(now, someone, vitals, 20_000 * rng.usize(..2)),
+                }
+                for (&node, Node { parent, .. }) in &tree.nodes {
+                    assert!(parent.is_none_or(|parent| tree.relays.contains(&parent)), "seed {seed}, step {step}");
+                    assert!(tree.ancestors(Some(node)).nth(tree.nodes.len()).is_none(), "seed {seed}, step {step}");
+                }
+            }
+        }
     }
 }
