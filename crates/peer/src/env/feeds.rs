@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use link::Class;
 use rules::View;
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Tick, Time, Version, decode, encode};
 
@@ -31,6 +32,9 @@ const SERVE_AGAIN: Duration = Duration::from_secs(3);
 const QUIET_CELL: usize = 12;
 /// The share of the uplink, in percent, that a painter may take. Watchers skip the murals that do not fit.
 const REPAINT_SHARE: u64 = 10;
+/// With more than this waiting for the uplink, a snapshot would be out of date when it came, and its child would only ask
+/// for another. So the child waits here, and each new batch is a chance to serve it.
+const MAX_VIEW_BACKLOG: usize = 64 << 10;
 const MAX_CHILDREN: usize = 128;
 /// Batches that may overtake a paced snapshot.
 const MAX_EARLY: usize = 256;
@@ -365,23 +369,24 @@ impl Feed {
     }
 
     fn on_tap(&mut self, net: &mut Net, from: Contact, have: Option<Version>, mural: Option<Hash>, relay: bool) {
-        if self
-            .children
-            .iter()
-            .any(|child| child.contact.id == from.id && net.now < child.served_until && have.is_none())
+        let root = self.parent.is_none();
+        let missed = self.mirror.as_ref().zip(have).and_then(|(mirror, have)| mirror.since(have));
+        let missed = missed.filter(|missed| root || missed.clone().all(|recent| recent.sealed.signature.is_some()));
+        let known = self.children.iter().position(|child| child.contact.id == from.id);
+        // One that waits for a snapshot, or has one on the way, keeps its turn.
+        if let Some(child) = known.map(|at| &mut self.children[at]).filter(|_| missed.is_none())
+            && (child.waiting || net.now < child.served_until)
         {
+            child.until = net.now + LEASE;
             return;
         }
-        let earlier = self.children.extract_if(.., |child| child.contact.id == from.id).next();
+        let earlier = known.map(|at| self.children.remove(at));
         if self.children.len() >= MAX_CHILDREN {
             return;
         }
         let served_until = earlier.as_ref().map_or(net.now, |earlier| earlier.served_until);
         let newcomer = earlier.is_none();
         let mural = earlier.filter(|_| net.now < served_until).map_or(mural, |earlier| earlier.mural);
-        let root = self.parent.is_none();
-        let missed = self.mirror.as_ref().zip(have).and_then(|(mirror, have)| mirror.since(have));
-        let missed = missed.filter(|missed| root || missed.clone().all(|recent| recent.sealed.signature.is_some()));
         let child =
             Child { contact: from, until: net.now + LEASE, mural, newcomer, waiting: missed.is_none(), served_until };
         for recent in missed.into_iter().flatten() {
@@ -397,6 +402,9 @@ impl Feed {
             return;
         };
         for child in self.children.iter_mut().filter(|child| child.waiting) {
+            if net.links.backlog(Class::View) > MAX_VIEW_BACKLOG {
+                return;
+            }
             (child.waiting, child.served_until) = (false, net.now + SERVE_AGAIN);
             net.send(&child.contact, Message::Feed(self.cell, mirror.snapshot()));
         }
@@ -420,9 +428,10 @@ impl Feed {
         let overdue = net.now >= self.tapped + TAP_AGAIN;
         let Some(batch) = self.open(net, from.id, &sealed) else { return };
         if self.mirror.as_ref().is_none_or(|mirror| batch.after > mirror.version) {
-            if self.early.len() < MAX_EARLY {
-                self.early.push((batch, sealed));
+            if self.early.len() == MAX_EARLY {
+                self.early.remove(0);
             }
+            self.early.push((batch, sealed));
             // A parent sends what we lack first, unless that is a snapshot on its way or cannot be checked.
             match &self.mirror {
                 Some(mirror) if overdue => self.tap(net, Some(mirror.version).filter(|_| self.early.len() == 1), mural),
