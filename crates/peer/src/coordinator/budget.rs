@@ -20,6 +20,8 @@ const HEADER_SHARE: u64 = 25;
 pub(super) const PACKET_OVERHEAD: usize = 90;
 /// What a newcomer costs beside its view: lookups, handshakes, the transfer and the welcome.
 pub(super) const ARRIVAL_BYTES: usize = 6 << 10;
+/// What a knock costs beside its entry: the assignment and the welcome.
+pub(super) const KNOCK_BYTES: usize = 900;
 /// How far the cell may run ahead of its share before it lets nobody in, and before it slows down.
 const SWAMPED: Duration = Duration::from_millis(60);
 const BURST: Duration = Duration::from_millis(150);
@@ -64,10 +66,18 @@ impl Budget {
         self.spaced_until.max(net.now + wait)
     }
 
-    pub fn is_swamped(&self, net: &Net) -> bool {
-        let waiting = time_to_send(net, backlog(net), 100).max(net.links.usage().queue_delay);
-        self.sent_by - net.now > SWAMPED || waiting > SWAMPED
+    pub fn is_slowed(&self, net: &Net) -> bool {
+        self.sent_by - net.now > BURST
     }
+
+    pub fn is_swamped(&self, net: &Net) -> bool {
+        self.sent_by - net.now > SWAMPED || is_congested(net)
+    }
+}
+
+/// Whether what is sent now would wait long, in our own queue or in the router's.
+pub(super) fn is_congested(net: &Net) -> bool {
+    time_to_send(net, backlog(net), 100).max(net.links.usage().queue_delay) > SWAMPED
 }
 
 fn backlog(net: &Net) -> usize {

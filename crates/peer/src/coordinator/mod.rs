@@ -23,7 +23,7 @@ use wire::{ActionId, Bug, CellId, Contact, Epoch, Index, Map, PlayerId, Set, Sig
 
 use self::audience::Audience;
 use self::births::Birth;
-use self::budget::{ARRIVAL_BYTES, Budget};
+use self::budget::{ARRIVAL_BYTES, Budget, KNOCK_BYTES};
 use self::errands::{Errand, Errands};
 use self::transfers::Crossing;
 use crate::Rare;
@@ -44,6 +44,8 @@ const CROWDED_QUEUE: usize = 512;
 const FULL_QUEUE: usize = 4096;
 /// About how big a view is: in itself, and for each avatar in it.
 const VIEW_BYTES: (usize, usize) = (4_000, 75);
+/// Fewer watchers than this cannot fill an uplink by knocking.
+const SIEGE: usize = 32;
 const MAX_AUDITS: usize = 16;
 /// Routes to the neighbours are checked this often, which is also often enough to keep their connections open.
 const WARM_NEIGHBOURS: Duration = Duration::from_secs(12);
@@ -157,6 +159,12 @@ impl Coordinator {
                     desk.env.net.answer(&from, self.cell, Answer::Lead(self.epoch));
                 }
             }
+            // A crowd that hears nothing knocks and complains, and answering it all would leave no room for its events.
+            Petition::Enter { .. } | Petition::Starved(_) if self.is_besieged(desk) => {
+                if desk.state.game.is_present(from.id) {
+                    self.audience.touch(now, from);
+                }
+            }
             Petition::Starved(relay) => self.audience.on_starved(&mut desk.env.net, from.id, relay),
             // All the rest are repeated by those who need them.
             _ if self.queue.len() >= 2 * FULL_QUEUE => {}
@@ -173,6 +181,11 @@ impl Coordinator {
             }
             Petition::Word { .. } => {}
         }
+    }
+
+    fn is_besieged(&self, desk: &Desk) -> bool {
+        let net = &desk.env.net;
+        self.audience.len() >= SIEGE && (budget::is_congested(net) || self.budget.is_slowed(net))
     }
 
     fn on_enter(
@@ -258,6 +271,8 @@ impl Coordinator {
         self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { welcome_bytes } else { 0 });
         if newcomer && self.audience.len() > 1 {
             self.budget.charge(&desk.env.net, ARRIVAL_BYTES);
+        } else {
+            self.budget.charge(&desk.env.net, KNOCK_BYTES);
         }
     }
 
