@@ -95,3 +95,4 @@ traced them to a cause.
 | what was wrong | what it could have caused | what found it | the fix |
 | --- | --- | --- | --- |
 | Making room for a watcher could make that watcher a relay, above the place that it was then hung in. | A circle in the relay tree, and **a crowd's coordinator in an endless loop**. | `peak` at 1,200 peers, which hung; `whatever_happens_to_it_it_stays_a_tree`. | Nothing is hung beneath itself. |
+| A crowd whose coordinator had died could keep a weak successor busy with knocks for ever. | A cell refusing actions for many minutes, with a majority up. | `evening` at 40,000 peers, and `peak`. | Eased, not cured: see `crowds.md`. |

@@ -40,7 +40,29 @@ With all five, 900 players arriving in two minutes (1,200 peers, 200 s): `crowd_
 - That retries are harmless because they are idempotent. They are, for correctness. For load, each of 250 waiting
   cells asking "who coordinates?" three times a second is more than the whole uplink.
 
+## Losing a crowd's coordinator is still the weak point
+
+The first `evening` at 40,000 peers had one busy cell in which about forty actions a second were refused for the last ten
+minutes, and whose group never became whole. `peak` at 1,200 peers collapsed for minutes too. No answer was wrong.
+
+We reproduced a collapse with 300 players in one cell of a 380-peer world: cut its followers to 3 Mbit/s, then kill its
+coordinator. The successor has to shake hands with everybody and build a new tree. While it is late with events, every
+player knocks and complains, and answering that takes the whole uplink. The stronger peer that it has recruited never gets
+its copy.
+
+| | after the death |
+| --- | --- |
+| As it was | Still refusing every action 65 s later, when the run ended. |
+| No snapshot is sent into a backlog | The same. |
+| And knocks and complaints are ignored while the uplink is full | Back at 237 ms after 35 s. |
+
+With members of ordinary strength the same crowd takes 5 to 15 s to come back, where the aim is 5. We have not shown that
+the cell at 40,000 peers failed in this way, only that it looks the same from outside.
+
+These are brakes, not a cure. The cure is for a crowd to have a *strong successor already in the group*, and for the tree
+to outlive its root: relays know their children, so a successor need speak only to the relays.
+
 ## Not done yet
 
 The rival ways to spread events (proposals sent early with a commit notice behind them, or stripes over several trees)
-have not been built. After a crowd's coordinator dies the tree is built afresh, with a handshake for every player.
+have not been built.

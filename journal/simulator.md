@@ -60,6 +60,11 @@ them under a fifth; most is the peer's own logs, `raft` nodes and chunk tables. 
 
 The last is a real trade-off of the peer's, more checkpoints and more images for slow members, and should not be made to suit a simulator.
 
+We later took a checkpoint after 10 KB and 24 entries kept, once a coordinator kept more for whoever was behind (664 MB). The
+whole of `evening` at 40,000 peers then took **2.47 wall seconds for each simulated one**, on 26 threads of a machine that other
+work was using, and peaked at **88 GB**. It was at 67 GB after 100 s and grew through the run, so the extrapolation from 400 peers was
+too low. We have not found out what grows. Unloading the `raft` nodes of sleeping followers would save about a tenth.
+
 ## What the swarm can and cannot find
 
 With each bug planted, of 40 runs the checker convicted 16 for acknowledging before a majority, 15 for skipping the fsync, 36 for aborting after
