@@ -96,3 +96,9 @@ traced them to a cause.
 | --- | --- | --- | --- |
 | Making room for a watcher could make that watcher a relay, above the place that it was then hung in. | A circle in the relay tree, and **a crowd's coordinator in an endless loop**. | `peak` at 1,200 peers, which hung; `whatever_happens_to_it_it_stays_a_tree`. | Nothing is hung beneath itself. |
 | A crowd whose coordinator had died could keep a weak successor busy with knocks for ever. | A cell refusing actions for many minutes, with a majority up. | `evening` at 40,000 peers, and `peak`. | Eased, not cured: see `crowds.md`. |
+
+## Open
+
+Swarm seed 500869, at `c69a692`, the one failure in 6,000: after a power cut of the whole world one newcomer never gets into
+play. It keeps asking a single peer for the way, so its invite may have named nobody who came back. No answer was wrong.
+`driftmoor-lab swarm --runs 1 --seed 500869` shows it.

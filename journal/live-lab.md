@@ -108,4 +108,5 @@ rises, and takes a late emulator for a full queue. Repeat the last run on a quie
 
 ## Not measured
 
-1,200 real peers, 400 with full-size cells, and more than one real machine.
+1,200 real peers, and more than one real machine. Copying 2 MB cells, which crawled on a starved machine, was later as fast as in
+`sim` on a calm one, at 200 and at 400 peers (`../docs/PERFORMANCE.md`).
