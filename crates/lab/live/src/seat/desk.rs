@@ -172,18 +172,9 @@ impl State {
     }
 
     fn make(&mut self, now: Time, next: Move) {
-        let request = match next {
-            Move::Unsent(action) => return self.recorder.unsent(now, &action),
-            Move::Send { due, request } => {
-                self.recorder.sent(now, due, &request);
-                request
-            }
-            Move::Probe(request) => {
-                self.recorder.probe(now, &request);
-                request
-            }
-        };
-        self.send(request);
+        if let Some(request) = next.record(now, &mut self.recorder) {
+            self.send(request);
+        }
     }
 
     fn send(&self, request: Request) {

@@ -210,21 +210,7 @@ impl Host {
     }
 
     fn make_moves(&mut self, now: Time) {
-        for play in self.moves.drain(..) {
-            let request = match play {
-                Move::Send { due, request } => {
-                    self.recorder.sent(now, due, &request);
-                    request
-                }
-                Move::Probe(request) => {
-                    self.recorder.probe(now, &request);
-                    request
-                }
-                Move::Unsent(action) => {
-                    self.recorder.unsent(now, &action);
-                    continue;
-                }
-            };
+        for request in self.moves.drain(..).filter_map(|play| play.record(now, &mut self.recorder)) {
             trace::request(&request, self.player.sight().map(|sight| sight.position.cell));
             self.inputs.extend(self.process.is_some().then_some(Input::Request(CLIENT, request)));
         }

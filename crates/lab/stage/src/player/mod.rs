@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use api::{Outcome, Position, Reply, Request, Scene, Tag};
 use bot::Deed;
+use judge::Recorder;
 use roaming::Roaming;
 use rules::{Action, Spot};
 pub use sight::Sight;
@@ -45,6 +46,21 @@ pub enum Move {
     Probe(Request),
     /// An action fell due when there was no connection, or nothing to act on.
     Unsent(Action),
+}
+
+impl Move {
+    /// Tells the recorder of it, and gives up what there is to send.
+    pub fn record(self, now: Time, recorder: &mut Recorder) -> Option<Request> {
+        match &self {
+            Self::Send { due, request } => recorder.sent(now, *due, request),
+            Self::Probe(request) => recorder.probe(now, request),
+            Self::Unsent(action) => recorder.unsent(now, action),
+        }
+        match self {
+            Self::Send { request, .. } | Self::Probe(request) => Some(request),
+            Self::Unsent(_) => None,
+        }
+    }
 }
 
 /// An action that has no final outcome yet, or whose event has not been seen.

@@ -101,6 +101,23 @@ pub enum Amount {
     Majority,
 }
 
+/// Borrows a kind's `who` in the way that the kind itself is borrowed.
+macro_rules! who_of {
+    ($kind:expr) => {
+        match $kind {
+            Kind::Login { .. } | Kind::Crowd { .. } => None,
+            Kind::Logoff { who, .. }
+            | Kind::Crash { who, .. }
+            | Kind::Pause { who }
+            | Kind::Partition { who, .. }
+            | Kind::Flaky { who, .. }
+            | Kind::Degrade { who, .. }
+            | Kind::DiskFull { who }
+            | Kind::Clock { who, .. } => Some(who),
+        }
+    };
+}
+
 impl Kind {
     /// As a file writes it.
     pub fn name(&self) -> &'static str {
@@ -119,30 +136,10 @@ impl Kind {
     }
 
     pub fn who(&self) -> Option<&Who> {
-        match self {
-            Self::Login { .. } | Self::Crowd { .. } => None,
-            Self::Logoff { who, .. }
-            | Self::Crash { who, .. }
-            | Self::Pause { who }
-            | Self::Partition { who, .. }
-            | Self::Flaky { who, .. }
-            | Self::Degrade { who, .. }
-            | Self::DiskFull { who }
-            | Self::Clock { who, .. } => Some(who),
-        }
+        who_of!(self)
     }
 
     pub fn who_mut(&mut self) -> Option<&mut Who> {
-        match self {
-            Self::Login { .. } | Self::Crowd { .. } => None,
-            Self::Logoff { who, .. }
-            | Self::Crash { who, .. }
-            | Self::Pause { who }
-            | Self::Partition { who, .. }
-            | Self::Flaky { who, .. }
-            | Self::Degrade { who, .. }
-            | Self::DiskFull { who }
-            | Self::Clock { who, .. } => Some(who),
-        }
+        who_of!(self)
     }
 }
