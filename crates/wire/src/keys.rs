@@ -1,11 +1,13 @@
 //! Who is who: a peer, and the player at it, are one Ed25519 key.
 
 use std::net::SocketAddr;
+use std::sync::{Mutex, PoisonError};
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
+use crate::Hash;
 use crate::codec::hex_bytes;
 
 /// A peer's public key.
@@ -20,11 +22,25 @@ pub type PlayerId = PeerId;
 impl PeerId {
     /// Whether this peer signed `message` for `purpose`.
     pub fn signed(&self, purpose: &str, message: &[u8], signature: &Signature) -> bool {
+        let bound = bind(purpose, message);
+        let claim = Hash::of([self.0, bound, signature.0, signature.1].as_flattened());
+        let place = || PROVEN[claim.short() as usize % PROVEN.len()].lock().unwrap_or_else(PoisonError::into_inner);
+        if *place() == Some(claim) {
+            return true;
+        }
         let signature = ed25519_dalek::Signature::from_components(signature.0, signature.1);
-        VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(&bind(purpose, message), &signature).is_ok())
+        let holds = VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(&bound, &signature).is_ok());
+        if holds {
+            *place() = Some(claim);
+        }
+        holds
     }
 }
+
+/// The hashes of claims that were lately found true: key, message and signature together. It changes no answer, only
+/// how long one takes. A peer checks a log's signatures again whenever it wakes the cell, and in a simulation all of a
+/// group or a crowd check the same one. There is room for the few seconds in which a large world does that.
+static PROVEN: [Mutex<Option<Hash>>; 4096] = [const { Mutex::new(None) }; _];
 
 /// A peer, and where it was last known to listen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, TS)]
@@ -76,6 +92,17 @@ mod tests {
         assert!(!bob.id().signed("trade", b"an axe", &signature));
         assert!(!ada.id().signed("trade", b"a boat", &signature));
         assert!(!ada.id().signed("drop", b"an axe", &signature));
+    }
+
+    #[test]
+    fn checking_again_changes_no_answer() {
+        let ada = Identity::from_secret([3; 32]);
+        let (true_one, other) = (ada.sign("trade", b"an axe"), ada.sign("trade", b"a boat"));
+        let forged = [other, Signature(true_one.0, other.1), Signature(other.0, true_one.1)];
+        for _ in 0..2 {
+            assert!(ada.id().signed("trade", b"an axe", &true_one));
+            assert!(forged.iter().all(|signature| !ada.id().signed("trade", b"an axe", signature)));
+        }
     }
 
     #[test]
