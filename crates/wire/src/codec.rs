@@ -8,8 +8,16 @@ use serde::{Serialize, de::DeserializeOwned};
 #[error("the bytes are malformed, or were written by another version")]
 pub struct Malformed;
 
+/// Nearly every message and record fits in this, and is then encoded in one pass, without being measured first.
+const SHORT: usize = 256;
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_extend(value, Vec::with_capacity(encoded_len(value))).expect("our types all serialise").into()
+    if let Ok(short) = postcard::to_slice(value, &mut [0; SHORT]) {
+        return Bytes::copy_from_slice(short);
+    }
+    let mut long = vec![0; encoded_len(value)];
+    postcard::to_slice(value, &mut long).expect("our types all serialise");
+    long.into()
 }
 
 pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
