@@ -241,6 +241,7 @@ impl Links {
         let peer = link.id();
         let firsthand = !matches!(&link.watch, Watch::Asking(inquiry) if inquiry.cause == Cause::Alarm);
         self.uplink.outputs.push_back(Output::Health { peer, health, firsthand });
+        self.table.restate(slot);
         if health == Health::Suspect {
             for rider in self.table.select(|link| matches!(link.route, Route::Via(via) if via == peer)) {
                 self.inquire(now, rider, Cause::Doubt);

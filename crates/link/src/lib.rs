@@ -116,7 +116,13 @@ impl Links {
 
     /// A peer that is not a partner is forgotten, and so up again, half a minute after it was last used or heard.
     pub fn health(&self, peer: PeerId) -> Health {
-        self.table.get(peer).map_or(Health::Up, |link| link.health)
+        self.table.state(peer).0
+    }
+
+    /// Its health, and the condition that it last told us of. It is much cheaper than [`Self::vitals`].
+    #[inline]
+    pub fn state(&self, peer: PeerId) -> (Health, Condition) {
+        self.table.state(peer)
     }
 
     /// Whether it has been heard at all since we began to keep track of it.

@@ -324,6 +324,7 @@ impl Links {
         let condition = card.vitals.condition;
         if link.card.replace(card).map_or(Condition::Well, |known| known.vitals.condition) != condition {
             self.uplink.outputs.push_back(Output::Condition { peer: link.id(), condition });
+            self.table.restate(slot);
         }
     }
 

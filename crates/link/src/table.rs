@@ -8,10 +8,13 @@ use std::ops::{Index, IndexMut};
 use wire::{Map, PeerId, Time};
 
 use crate::link::Link;
+use crate::{Condition, Health};
 
 /// A link's place in the table. It is good until the link's own timer removes it, so none is kept between calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
+
+const SOUND: (Health, Condition) = (Health::Up, Condition::Well);
 
 pub struct Table {
     slots: Map<PeerId, Slot>,
@@ -20,6 +23,9 @@ pub struct Table {
     vacant: Vec<Slot>,
     timers: BTreeSet<(Time, Slot)>,
     next_wake: Time,
+    /// The few that are not both up and well. A coordinator asks after all its members at every message, and this
+    /// answers without a visit to their links.
+    ailing: Map<PeerId, (Health, Condition)>,
 }
 
 impl Table {
@@ -31,6 +37,7 @@ impl Table {
             vacant: Vec::new(),
             timers: BTreeSet::new(),
             next_wake: Time::NEVER,
+            ailing: Map::default(),
         }
     }
 
@@ -44,6 +51,21 @@ impl Table {
 
     pub fn get(&self, peer: PeerId) -> Option<&Link> {
         self.find(peer).map(|slot| &self[slot])
+    }
+
+    pub fn state(&self, peer: PeerId) -> (Health, Condition) {
+        self.ailing.get(&peer).copied().unwrap_or(SOUND)
+    }
+
+    /// Must follow a change of a link's health or condition.
+    pub fn restate(&mut self, slot: Slot) {
+        let link = &self[slot];
+        let (peer, state) = (link.id(), (link.health, link.card.map_or(Condition::Well, |card| card.vitals.condition)));
+        if state == SOUND {
+            self.ailing.remove(&peer);
+        } else {
+            self.ailing.insert(peer, state);
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Slot, &Link)> {
@@ -68,6 +90,7 @@ impl Table {
     pub fn remove(&mut self, slot: Slot) {
         self.set_timer(slot, Time::NEVER);
         self.slots.remove(&self[slot].id());
+        self.ailing.remove(&self[slot].id());
         self.links[slot.0 as usize] = None;
         self.vacant.push(slot);
     }

@@ -144,8 +144,7 @@ impl Net {
     }
 
     pub fn standing(&self, peer: PeerId) -> Standing {
-        let health = if peer == self.me.id { Health::Up } else { self.links.health(peer) };
-        match (health, self.vitals(peer).condition) {
+        match if peer == self.me.id { (Health::Up, self.condition()) } else { self.links.state(peer) } {
             (Health::Down, _) | (_, Condition::Sick) => Standing::Down,
             (Health::Suspect, _) | (_, Condition::Leaving) => Standing::Doubtful,
             (Health::Up, Condition::Well) => Standing::Up,

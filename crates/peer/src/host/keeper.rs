@@ -396,7 +396,7 @@ fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     if peer == net.me.id {
         return None;
     }
-    if group.is_vacant(member.id) || net.vitals(peer).condition == Condition::Leaving {
+    if group.is_vacant(member.id) || net.links.state(peer).1 == Condition::Leaving {
         return Some(Loss::Certain);
     }
     let down = net.standing(peer) == Standing::Down && (net.now - net.booted >= STARTING_UP || net.links.heard(peer));
