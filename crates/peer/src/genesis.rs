@@ -7,7 +7,7 @@ use wire::{Bytes, CellId, Contact, Hash, MemberId, PlayerId, Rng, World, encode}
 pub use crate::cell::tree::home_of;
 use crate::cell::{Login, NOWHERE, Passport, State, Whereabouts, tree};
 use crate::env::{Record, Stamp};
-pub use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD};
+pub use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
 use crate::{Key, Mark};
 
 /// One cell of a world in which all cells have been born.

@@ -38,6 +38,9 @@ enum Command {
         /// Keep every fact in DIR, for `check` [default: true for up to 1,000 peers]
         #[arg(long, value_name = "BOOL")]
         record: Option<bool>,
+        /// At the end, ask a peer to find each cell through the overlay, and report `lab.cells_not_found`
+        #[arg(long)]
+        seek: bool,
     },
     /// Run a scenario with one real `driftmoor` process for each peer, behind emulated home links
     Live(live::Live),
@@ -63,9 +66,9 @@ fn main() -> ExitCode {
 /// Says whether everything held.
 fn run(command: Command) -> anyhow::Result<bool> {
     let report = match command {
-        Command::Sim { play, threads, record } => {
+        Command::Sim { play, threads, record, seek } => {
             rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build_global()?;
-            simulate(&play, record)?
+            simulate(&play, record, seek)?
         }
         Command::Live(live) => return live.run(),
         Command::Swarm(swarm) => return swarm.run(),
@@ -82,11 +85,11 @@ fn run(command: Command) -> anyhow::Result<bool> {
     Ok(report.passed())
 }
 
-fn simulate(play: &Play, record: Option<bool>) -> anyhow::Result<Report> {
+fn simulate(play: &Play, record: Option<bool>, seek: bool) -> anyhow::Result<Report> {
     let (scenario, setup) = play.prepare(Mode::Sim)?;
     let record = record.unwrap_or(scenario.peers.online <= RECORDED_PEERS).then(|| play.out.clone());
     let (progress, before) = (Progress::new(&scenario), ::live::Processors::read());
-    let mut sim = Sim::new(&scenario, setup, Options { record, ..Options::default() })?;
+    let mut sim = Sim::new(&scenario, setup, Options { record, seek, ..Options::default() })?;
     sim.play(|now| progress.reach(now));
     let report = sim.finish_on(Some(::live::Processors::read().busy_since(before)))?;
     play.publish(&report)?;

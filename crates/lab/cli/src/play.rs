@@ -1,6 +1,6 @@
 //! What `sim` and `live` have in common: a scenario file in, a report out.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -40,14 +40,30 @@ impl Play {
         let scenario = scenario.with_context(|| format!("cannot use the scenario {}", self.file.display()))?;
         std::fs::create_dir_all(&self.out).with_context(|| format!("cannot make the folder {}", self.out.display()))?;
         let name = self.file.file_stem().unwrap_or_default().to_string_lossy();
-        let replay: Vec<_> = ["driftmoor-lab".into()].into_iter().chain(std::env::args().skip(1)).collect();
-        let setup = judging::setup(&scenario, &name, mode, replay.join(" "));
+        let replay = replay(std::env::args().skip(1), &std::env::current_dir().unwrap_or_default());
+        let setup = judging::setup(&scenario, &name, mode, replay);
         Ok((scenario, Setup { commit: env!("DRIFTMOOR_COMMIT").into(), ..setup }))
     }
 
     pub fn publish(&self, report: &Report) -> anyhow::Result<()> {
         report.write(&self.out).with_context(|| format!("cannot write the report to {}", self.out.display()))
     }
+}
+
+/// The command line, without what is peculiar to this machine: a report is made to be passed on.
+fn replay(words: impl Iterator<Item = String>, here: &Path) -> String {
+    let portable = |word: &str| match Path::new(word) {
+        path if path.is_relative() => word.to_owned(),
+        path => {
+            let inside = path.strip_prefix(here).ok().filter(|_| here.parent().is_some());
+            inside.unwrap_or(Path::new(path.file_name().unwrap_or_default())).display().to_string()
+        }
+    };
+    let word = |word: String| match word.split_once('=').filter(|_| word.starts_with("--")) {
+        Some((option, value)) => format!(" {option}={}", portable(value)),
+        None => format!(" {}", portable(&word)),
+    };
+    ["driftmoor-lab".to_owned()].into_iter().chain(words.map(word)).collect()
 }
 
 /// A bar on a terminal, and elsewhere a line now and then.
@@ -87,5 +103,17 @@ impl Progress {
 impl Drop for Progress {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replay_names_no_path_of_this_machine() {
+        let words = "live /src/scenarios/calm.toml --out /big/disk/run --data-dir=/big/data --peers 9";
+        let replay = replay(words.split(' ').map(String::from), Path::new("/src"));
+        assert_eq!(replay, "driftmoor-lab live scenarios/calm.toml --out run --data-dir=data --peers 9");
     }
 }

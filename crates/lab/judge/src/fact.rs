@@ -44,6 +44,17 @@ pub struct Usage {
     pub cpu: Option<Duration>,
     /// Proportional set size.
     pub memory_mb: Option<f64>,
+    pub stock: Option<Stock>,
+}
+
+/// What one peer has piled up. None of it may grow with the age of the world.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stock {
+    pub chunk_bytes: u64,
+    /// All records that have not been erased: checkpoints and entries.
+    pub log_bytes: u64,
+    /// Peers in its routing table.
+    pub contacts: u32,
 }
 
 /// Something that concerns the world, not one peer.

@@ -18,6 +18,7 @@
 mod at;
 mod cell;
 mod census;
+mod exposure;
 mod fact;
 mod histogram;
 mod hosts;
@@ -32,7 +33,7 @@ mod share;
 mod tally;
 mod violation;
 
-pub use fact::{CutKind, Happening, Life, Replica, Tape, Usage, Voters};
+pub use fact::{CutKind, Happening, Life, Replica, Stock, Tape, Usage, Voters};
 pub use judge::{Judge, check};
 pub use record::Error;
 pub use recorder::Recorder;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Map};
 
 use crate::at::{At, Who};
+use crate::exposure::Exposure;
 use crate::histogram::Histogram;
 use crate::violation::{Violation, Violations};
 
@@ -33,12 +34,17 @@ pub(crate) enum Measure {
     Cross,
     Join,
     Failover,
+    Shed,
     Repair,
     Ticks,
     Uplink,
     Packets,
     Cpu,
     Memory,
+    Replicas,
+    Disk,
+    Log,
+    Contacts,
 }
 
 /// How many watchers an action had.
@@ -105,6 +111,7 @@ pub(crate) enum Slow {
     Crossings,
     Joins,
     Failovers,
+    Sheds,
     Repairs,
 }
 
@@ -127,6 +134,7 @@ pub(crate) struct Tally {
     /// Open-ended counts over the whole run, by heading and name.
     pub reasons: BTreeMap<(String, String), u64>,
     pub slowest: BTreeMap<Slow, Vec<Laggard>>,
+    pub exposure: Exposure,
     pub violations: Violations,
     /// The sum of a hash of every fact, which therefore depends on no order but that of their times.
     pub digest: u64,
@@ -134,8 +142,8 @@ pub(crate) struct Tally {
 
 impl Tally {
     pub fn new(timed: Range<At>) -> Self {
-        let (measures, counts, gauges, reasons, slowest, violations) = Default::default();
-        Self { timed, crowds: Vec::new(), measures, counts, gauges, reasons, slowest, violations, digest: 0 }
+        let (measures, counts, gauges, reasons, slowest, exposure, violations) = Default::default();
+        Self { timed, crowds: Vec::new(), measures, counts, gauges, reasons, slowest, exposure, violations, digest: 0 }
     }
 
     /// The step of the timeline in which `at` lies, if it is timed at all.
@@ -238,6 +246,7 @@ impl Tally {
         for (list, laggards) in other.slowest {
             laggards.into_iter().for_each(|laggard| self.slow(list, laggard));
         }
+        self.exposure.absorb(other.exposure);
         self.violations.absorb(other.violations);
         self.digest = self.digest.wrapping_add(other.digest);
     }

@@ -8,6 +8,7 @@ use peer::genesis::GROUP_SIZE;
 use wire::{Epoch, Index, MemberId};
 
 use super::State;
+use super::peril::Peril;
 use crate::at::{At, Who};
 use crate::fact::Voters;
 
@@ -51,6 +52,7 @@ pub(super) struct Group {
     pub reign: Option<Reign>,
     /// Who vanished when, since the group was last whole.
     pub repairs: Vec<(At, Who)>,
+    pub peril: Peril,
     /// A group cannot lose a majority before it has had one, as while the first peers are being started.
     has_begun: bool,
     pub frozen_since: Option<At>,
@@ -88,15 +90,24 @@ impl Group {
         self.seated().filter(|holder| matches!(holder.state, State::Running | State::Leaving))
     }
 
+    /// How many voters run with all their data.
+    pub fn alive(&self) -> usize {
+        self.working().filter(|holder| holder.whole).count()
+    }
+
+    /// How many of those are staying.
+    pub fn sound(&self) -> usize {
+        self.seated().filter(|holder| holder.whole && holder.state == State::Running).count()
+    }
+
     /// By how many the voters that run with all their data exceed a majority. `None` means frozen.
     pub fn spare_voters(&self) -> Option<usize> {
-        self.working().filter(|holder| holder.whole).count().checked_sub(self.majority())
+        self.alive().checked_sub(self.majority())
     }
 
     /// Whether it has all the voters that a world of `peers` can give it, each staying and with every byte.
     pub fn is_whole(&self, peers: usize) -> bool {
-        let sound = self.seated().filter(|holder| holder.whole && holder.state == State::Running);
-        sound.count() >= GROUP_SIZE.min(peers).max(self.majority())
+        self.sound() >= GROUP_SIZE.min(peers).max(self.majority())
     }
 
     /// Whether a majority ran during `span`, which lies within an outage, though never all at once. Some write an
@@ -110,18 +121,19 @@ impl Group {
         })
     }
 
-    pub fn track_majority(&mut self, at: At) {
+    /// If a real loss of majority ends now, says when it began.
+    pub fn track_majority(&mut self, at: At) -> Option<At> {
         let imagined = |since: At| self.changed == at && at < since + DISK_LAG;
         let (frozen, silenced) = (self.spare_voters().is_none(), self.working().count() < self.majority());
         self.has_begun |= !frozen;
         if !self.has_begun {
-            return;
+            return None;
         }
         if frozen {
             self.frozen_since.get_or_insert(at);
-        } else if let Some(since) = self.frozen_since.take() {
-            self.has_thawed |= !imagined(since);
         }
+        let thawed = self.frozen_since.take_if(|_| !frozen).filter(|since| !imagined(*since));
+        self.has_thawed |= thawed.is_some();
         if silenced {
             let (voters, majority) = (self.working().map(|holder| holder.who).collect(), self.majority());
             if self.shifts.last().is_none_or(|last| (&last.voters, last.majority) != (&voters, majority)) {
@@ -134,5 +146,6 @@ impl Group {
             (false, Some(outage)) => outage.end = at,
             _ => {}
         }
+        thawed
     }
 }

@@ -7,6 +7,7 @@ mod cuts;
 mod group;
 mod majority;
 mod pace;
+mod peril;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use cuts::Cuts;
 use group::{Group, Holder, Reign};
 pub(crate) use majority::{Ack, BLUR};
 use pace::Pace;
+use peril::Blows;
 use usage::Meters;
 use wire::{CellId, Map, MemberId, PeerId};
 
@@ -58,6 +60,9 @@ pub(crate) struct Hosts {
     groups: Map<CellId, Group>,
     cuts: Cuts,
     meters: Meters,
+    blows: Blows,
+    /// When the latest fact was.
+    last: At,
     running: usize,
     repairing: usize,
     frozen: usize,
@@ -89,6 +94,7 @@ impl Hosts {
     }
 
     pub fn record(&mut self, at: At, peer: PeerId, fact: &HostFact, reach: Reach, tally: &mut Tally) {
+        self.last = at;
         match *fact {
             HostFact::Life(life) => self.live(at, peer, life, tally),
             HostFact::Holds { member, ref group, bytes, whole } => {
@@ -116,7 +122,10 @@ impl Hosts {
             HostFact::ClockRate(rate) => self.host(peer).pace.set(at, rate),
             HostFact::Copied(bytes) => tally.count(at, Count::CopiedBytes, bytes),
             HostFact::Rare(path) => tally.reason("rare_paths", &path, 1),
-            HostFact::Used(ref usage) => self.meters.read(at, peer.into(), usage, tally),
+            HostFact::Used(ref usage) => {
+                let replicas = self.host(peer).cells.len();
+                self.meters.read(at, peer.into(), usage, replicas, tally);
+            }
         }
     }
 
@@ -132,6 +141,8 @@ impl Hosts {
         self.meters.finish(tally);
         for (&cell, group) in &mut self.groups {
             end_repairs(At::NEVER, cell, group, tally);
+            group.peril.finish(self.last, cell, tally);
+            count_freeze(group.frozen_since, tally);
         }
         let at_end: BTreeSet<_> = self.groups.keys().copied().filter(|cell| self.is_frozen(*cell)).collect();
         let thawed = self.groups.iter().filter(|(_, group)| group.has_thawed).map(|(cell, _)| cell);
@@ -218,6 +229,8 @@ impl Hosts {
             let lost: Vec<_> = self.coordinated_by(who).map(|cell| (at, cell, who)).collect();
             self.vanished.extend(lost);
         }
+        let departs = vanishes && !self.partial && !cells.is_empty() && tally.timed.contains(&at);
+        tally.exposure.departures += u64::from(departs);
         for cell in cells {
             let Some(group) = self.groups.get_mut(&cell) else { continue };
             group.holders.iter_mut().filter(|holder| holder.who == who).for_each(|holder| holder.state = state);
@@ -225,6 +238,7 @@ impl Hosts {
                 if vanishes && !self.partial {
                     self.repairing += usize::from(group.repairs.is_empty());
                     group.repairs.push((at, who));
+                    group.peril.lose(at, who);
                 }
                 if takes_its_disk {
                     tally.count(at, Count::LostBytes, group.bytes);
@@ -272,7 +286,10 @@ impl Hosts {
             end_repairs(at, cell, group, tally);
         }
         let was_frozen = group.frozen_since.is_some();
-        group.track_majority(at);
+        count_freeze(group.track_majority(at), tally);
+        let mut peril = std::mem::take(&mut group.peril);
+        peril.follow(at, cell, group, self.running, &mut self.blows, tally);
+        group.peril = peril;
         match (was_frozen, group.frozen_since.is_some()) {
             (false, true) => {
                 self.frozen += 1;
@@ -314,6 +331,10 @@ impl Hosts {
         let heard = group.working().filter(|holder| holder.who == who || hears(holder.who));
         heard.count() >= group.majority()
     }
+}
+
+fn count_freeze(began: Option<At>, tally: &mut Tally) {
+    tally.exposure.freezes += u64::from(began.is_some_and(|began| tally.timed.contains(&began)));
 }
 
 fn end_repairs(at: At, cell: CellId, group: &mut Group, tally: &mut Tally) {

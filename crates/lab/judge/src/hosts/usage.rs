@@ -3,7 +3,7 @@
 use wire::Map;
 
 use crate::at::{At, Who};
-use crate::fact::Usage;
+use crate::fact::{Stock, Usage};
 use crate::tally::{Measure, Span, Tally};
 
 /// One peer's sums over the timed window.
@@ -19,7 +19,7 @@ struct Meter {
 pub(super) struct Meters(Map<Who, Meter>);
 
 impl Meters {
-    pub fn read(&mut self, at: At, who: Who, usage: &Usage, tally: &mut Tally) {
+    pub fn read(&mut self, at: At, who: Who, usage: &Usage, replicas: usize, tally: &mut Tally) {
         let (middle, seconds) = (at - usage.span / 2, usage.span.as_secs_f64());
         if seconds == 0.0 || tally.step(middle).is_none() {
             return;
@@ -29,6 +29,12 @@ impl Meters {
         meter.packets += usage.packets;
         tally.measure(middle, Measure::Uplink, usage.bytes as f64 * 8.0 / (usage.uplink_mbit * 1e6 * seconds));
         tally.measure(middle, Measure::Packets, usage.packets as f64 / seconds);
+        tally.measure(middle, Measure::Replicas, replicas as f64);
+        if let Some(Stock { chunk_bytes, log_bytes, contacts }) = usage.stock {
+            tally.measure(middle, Measure::Disk, (chunk_bytes + log_bytes) as f64 / 1e6);
+            tally.measure(middle, Measure::Log, log_bytes as f64 / 1e3);
+            tally.measure(middle, Measure::Contacts, contacts.into());
+        }
         if let Some(cpu) = usage.cpu {
             *meter.cpu_seconds.get_or_insert(0.0) += cpu.as_secs_f64();
             tally.measure(middle, Measure::Cpu, 100.0 * cpu.as_secs_f64() / seconds);

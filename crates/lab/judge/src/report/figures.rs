@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use super::{Findings, name_of};
 use crate::at::At;
+use crate::exposure::{Exposure, Stays, Strength};
 use crate::histogram::Histogram;
 use crate::setup::{Machine, Mode, Setup};
 use crate::tally::{Company, Count, Gauge, Laggard, Measure, STEP, Span, Tally};
@@ -58,6 +59,7 @@ impl<'a> Sheet<'a> {
             "cross_ms": self.of_measure(Measure::Cross),
             "join_ms": self.of_measure(Measure::Join),
             "failover_ms": self.of_measure(Measure::Failover),
+            "shed_s": self.of_measure(Measure::Shed),
             "repair_s": self.of_measure(Measure::Repair),
             "saved_within_1s": ratio(self.count(Count::Prompt), judged),
             "stalled_players": ratio(self.count(Count::StalledPlayers), self.count(Count::Players)),
@@ -78,6 +80,10 @@ impl<'a> Sheet<'a> {
             "copied_per_lost_byte": ratio(self.count(Count::CopiedBytes), self.count(Count::LostBytes)),
             "cpu_percent": self.of_measure(Measure::Cpu),
             "memory_mb": self.of_measure(Measure::Memory),
+            "replicas": self.of_measure(Measure::Replicas),
+            "disk_mb": self.of_measure(Measure::Disk),
+            "log_kb": self.of_measure(Measure::Log),
+            "contacts": self.of_measure(Measure::Contacts),
         })
     }
 }
@@ -88,6 +94,7 @@ pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
     let since_start = |at: At| number(Some(at.seconds() - tally.timed.start.seconds()));
     let mut all = whole.figures();
     all["frozen"] = json!({ "cells_ever": frozen_ever.len(), "cells_at_end": frozen_at_end.len() });
+    all["exposure"] = exposure(&tally.exposure);
     let of_kind = |kind: Kind| (name_of(&kind), violations.iter().filter(|found| found.kind == kind).count());
     all["violations"] = Kind::ALL.map(of_kind).into_iter().chain([("total".to_owned(), violations.len())]).collect();
     all["run"] = run(findings);
@@ -113,6 +120,29 @@ pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
     let steps = tally.step(At(tally.timed.end.0.saturating_sub(1))).map_or(0, |last| last + 1);
     all["timeline"] = (0..steps).map(|step| timeline(tally, step)).collect();
     all
+}
+
+fn exposure(Exposure { stays, losses, unfilled, departures, freezes }: &Exposure) -> Value {
+    let seconds = |micros: u64| micros as f64 / 1e6;
+    let within = |failures: usize| {
+        let near = || stays.iter().filter(|(strength, _)| (1..=failures).contains(&strength.margin()));
+        // A group that falls further was already within so many.
+        let falls = near().filter(|(strength, _)| strength.margin() == failures).map(|(_, stays)| stays.falls);
+        json!({ "times": falls.sum::<u64>(), "cell_s": seconds(near().map(|(_, stays)| stays.micros).sum()) })
+    };
+    let stay = |(Strength { voters, alive }, &Stays { micros, falls, blows }): (&Strength, &Stays)| json!({ "voters": voters, "alive": alive, "cell_s": seconds(micros), "falls": falls, "blows": blows });
+    let losses = losses.iter().map(|((shed, filled), count)| {
+        json!([number(shed.map(|shed| shed.seconds())), number(Some(filled.seconds())), count])
+    });
+    json!({
+        "departures": departures,
+        "freezes": freezes,
+        "within_one": within(1),
+        "within_two": within(2),
+        "unfilled": unfilled,
+        "stays": Value::from_iter(stays.iter().rev().map(stay)),
+        "losses": Value::from_iter(losses),
+    })
 }
 
 fn timeline(tally: &Tally, step: u32) -> Value {

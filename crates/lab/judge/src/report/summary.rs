@@ -6,7 +6,7 @@ use super::{Line, Report, Verdict};
 
 /// More proofs than this scroll the first away, and the first is the one that matters.
 const PROOFS: usize = 5;
-const DISTRIBUTIONS: [&str; 14] = [
+const DISTRIBUTIONS: [&str; 19] = [
     "seen_ms",
     "seen_by_all_ms",
     "crowd_seen_ms",
@@ -16,11 +16,16 @@ const DISTRIBUTIONS: [&str; 14] = [
     "cross_ms",
     "join_ms",
     "failover_ms",
+    "shed_s",
     "repair_s",
     "uplink_share",
     "packets_per_s",
     "cpu_percent",
     "memory_mb",
+    "replicas",
+    "disk_mb",
+    "log_kb",
+    "contacts",
 ];
 
 impl Report {
@@ -72,6 +77,9 @@ impl Report {
             "{}",
             list("", &["saved_within_1s", "stalled_players", "ticks_per_s.p01", "copied_per_lost_byte"])
         )?;
+        if self.figure("lab.cells_sought").is_some() {
+            writeln!(out, "{}", list("lab.", &["cells_sought", "cells_not_found"]))?;
+        }
         writeln!(
             out,
             "{}\n",

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use api::{Outcome, Refusal, Request};
-use driftmoor_judge::{CutKind, Expect, Happening, Life, Report, Usage, Verdict, is_figure};
+use driftmoor_judge::{CutKind, Expect, Happening, Life, Report, Stock, Usage, Verdict, is_figure};
 use rules::Breach;
 use wire::{ActionId, Time};
 
@@ -197,12 +197,17 @@ fn ticks_are_counted_over_each_ten_seconds_of_a_stay() {
 fn uplinks_are_sampled_by_the_step_and_packets_by_the_peer() {
     let mut lab = Lab::new();
     for (second, bytes, packets) in [(10, 125_000, 100), (20, 1_125_000, 300)] {
-        let usage =
-            Usage { span: Duration::from_secs(10), bytes, packets, uplink_mbit: 1.0, cpu: None, memory_mb: None };
+        let (span, stock) = (Duration::from_secs(10), Stock { chunk_bytes: bytes, log_bytes: 75_000, contacts: 30 });
+        let usage = Usage { span, bytes, packets, uplink_mbit: 1.0, cpu: None, memory_mb: None, stock: Some(stock) };
         lab.recorder(0).usage(Time(second * 1_000_000), usage);
     }
     lab.wait(20_000);
-    expect(&lab.finish(), &[("uplink_share.p50", 0.1), ("uplink_share.max", 0.9), ("packets_per_s.max", 20.0)]);
+    let report = lab.finish();
+    expect(&report, &[("uplink_share.p50", 0.1), ("uplink_share.max", 0.9), ("packets_per_s.max", 20.0)]);
+    expect(
+        &report,
+        &[("replicas.max", CELLS.into()), ("disk_mb.max", 1.2), ("log_kb.p50", 75.0), ("contacts.max", 30.0)],
+    );
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Hand-made histories. Each that breaks a promise has a twin that differs in one step and breaks none.
 
+mod exposure;
 mod figures;
 mod history;
 mod items;

@@ -206,6 +206,7 @@ impl Seat {
             uplink_mbit: process.uplink_mbit,
             cpu: cpu.map(|cpu| cpu.saturating_sub(cpu_before)),
             memory_mb: load::memory_bytes(pid).map(|bytes| bytes as f64 / 1e6),
+            stock: None,
         };
         self.desk.record(|recorder, now| recorder.usage(now, usage));
     }

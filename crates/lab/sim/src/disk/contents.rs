@@ -55,6 +55,14 @@ impl Contents {
         stand_ins.chain(self.others.iter().map(|(&hash, blob)| ChunkRef { hash, len: blob.len() as u32 })).collect()
     }
 
+    pub fn chunk_bytes(&self) -> u64 {
+        self.stand_ins
+            .values()
+            .map(|&len| u64::from(len))
+            .chain(self.others.values().map(|blob| blob.len() as u64))
+            .sum()
+    }
+
     pub fn has_intact(&self, hash: Hash) -> bool {
         !self.damaged.contains(&hash) && self.get(hash).is_some()
     }

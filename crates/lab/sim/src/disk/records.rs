@@ -14,6 +14,10 @@ impl Records {
         self.0.is_empty()
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.0.values().flatten().map(|(_, value)| value.len() as u64).sum()
+    }
+
     pub fn get(&self, key: Key) -> Option<&Bytes> {
         let shelf = self.0.get(&key.shelf)?;
         Some(&shelf[shelf.binary_search_by_key(&key.slot, |(slot, _)| *slot).ok()?].1)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use judge::{Life, Usage};
+use judge::{Life, Stock, Usage};
 use peer::{Boot, Input, Origin, Peer};
 use stage::scenario::DiskFate;
 use stage::{Conditions, Population};
@@ -90,10 +90,13 @@ impl Host {
     /// Reports what the uplink has carried, if the peer has been there for all of this `span`.
     pub fn read_meter(&mut self, now: Time, span: Duration) {
         let meter = std::mem::take(&mut self.line.meter);
-        if self.process.as_ref().is_some_and(|process| process.clock.started() + span <= now) {
+        if let Some(process) = self.process.as_ref().filter(|process| process.clock.started() + span <= now) {
             let uplink_mbit = self.line.link.conditions().uplink_mbit;
             let (bytes, packets) = (meter.bytes, meter.packets);
-            self.recorder.usage(now, Usage { span, bytes, packets, uplink_mbit, cpu: None, memory_mb: None });
+            let (contents, contacts) = (&self.disk.contents, process.peer.status().contacts);
+            let stock =
+                Some(Stock { chunk_bytes: contents.chunk_bytes(), log_bytes: contents.records.bytes(), contacts });
+            self.recorder.usage(now, Usage { span, bytes, packets, uplink_mbit, cpu: None, memory_mb: None, stock });
         }
     }
 }

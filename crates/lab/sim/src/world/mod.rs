@@ -3,6 +3,7 @@
 mod audit;
 mod orders;
 mod script;
+mod seek;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -32,6 +33,8 @@ pub struct Options {
     pub record: Option<PathBuf>,
     /// Keep every reply and note, and a backup of every first disk, for a script to use.
     pub scripted: bool,
+    /// After the audit, look for every cell through the overlay.
+    pub seek: bool,
 }
 
 pub struct Sim {
@@ -126,6 +129,7 @@ impl Sim {
         let (now, played) = (self.now(), began.elapsed());
         self.audit();
         self.feed();
+        let sought = self.options.seek.then(|| self.seek());
         self.failure?;
         let pace = |spent: Duration| spent.as_secs_f64() * 1e6 / now.0.max(1) as f64;
         let lab = [
@@ -135,7 +139,9 @@ impl Sim {
             ("audit_wall_s", (began.elapsed() - played).as_secs_f64()),
             ("steps", self.engine.steps() as f64),
         ];
-        let lab = lab.map(|(name, value)| (name.to_owned(), value)).into();
+        let sought = sought.map(|(all, lost)| [("cells_sought", all as f64), ("cells_not_found", lost as f64)]);
+        let lab = lab.into_iter().chain(sought.into_iter().flatten());
+        let lab = lab.map(|(name, value)| (name.to_owned(), value)).collect();
         self.judge.finish(now, Machine { wall_s: began.elapsed().as_secs_f64(), machines: 1, busy, lab })
     }
 

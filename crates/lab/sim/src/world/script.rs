@@ -46,7 +46,7 @@ impl Sim {
         (base.churn.median_session, base.players.actions_per_s) = (Session::Endless, 0.0);
         let scenario = base.with(keys, Overrides::default()).expect("a story's keys are a scenario's");
         let setup = judging::setup(&scenario, "story", judge::Mode::Sim, String::new());
-        let options = Options { planted, record: None, scripted: true };
+        let options = Options { planted, scripted: true, ..Options::default() };
         let mut sim = Self::new(&scenario, setup, options).expect("nothing is recorded");
         let joined = sim.run_until(scenario.warmup.0 + PATIENCE, |sim| sim.peers().all(|peer| sim.is_in_play(peer)));
         assert!(joined, "not every player came into play");
