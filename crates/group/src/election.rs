@@ -73,9 +73,9 @@ impl Group {
     /// `peer` is back from a restart or from out of reach, and may have missed or lost something.
     pub fn greet(&mut self, peer: PeerId) {
         let Some(member) = self.roster().on_peer(peer).map(|member| member.id) else { return };
-        if self.node.raft.state == StateRole::Leader {
+        if self.node.is_leader() {
             self.heartbeat(member);
-        } else if self.node.raft.leader_id == member.0 {
+        } else if self.node.leader() == member.0 {
             self.tell(member, Body::Hail { committed: self.committed() });
         } else if let Phase::Unconfirmed(confirmation) = &mut self.phase {
             confirmation.hurry();
@@ -84,7 +84,7 @@ impl Group {
 
     /// Keeps the phase in step with Raft.
     pub(crate) fn track_role(&mut self, now: Time) {
-        let (leading, epoch) = (self.node.raft.state == StateRole::Leader, self.epoch());
+        let (leading, epoch) = (self.node.is_leader(), self.epoch());
         match &self.phase {
             Phase::Member(candidacy) if leading => {
                 let handover = candidacy.invited.is_some_and(|invited| invited.next() == epoch);
@@ -105,7 +105,7 @@ impl Group {
         if self.coordinator().is_none_or(|coordinator| peers.standing(coordinator.id) == Standing::Down) {
             self.node.raft.leader_id = INVALID_ID;
         }
-        let following = self.node.raft.leader_id != INVALID_ID;
+        let following = self.node.leader() != INVALID_ID;
         let in_reach = !following && self.can_stand(peers);
         let turn = if in_reach { TURN * self.place_in_line(peers) } else { Duration::ZERO };
         let Phase::Member(candidacy) = &mut self.phase else { return };
@@ -203,7 +203,8 @@ impl Group {
     /// Stops coordinating or campaigning, within the same epoch.
     pub(crate) fn step_down(&mut self) {
         if self.node.raft.state != StateRole::Follower {
-            self.node.raft.become_follower(self.node.raft.term, INVALID_ID);
+            let term = self.node.term();
+            self.node.raft.become_follower(term, INVALID_ID);
         }
     }
 

@@ -1,25 +1,21 @@
 //! One member's replica, and the calls that drive it.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, LazyLock};
 
-use raft::eraftpb::{ConfChange, HardState};
-use raft::{Config, RawNode, StateRole};
-use wire::{Bug, Bytes, ChunkRef, Contact, Epoch, Index, MemberId, Planted, Rng, Time, encode};
+use raft::StateRole;
+use raft::eraftpb::ConfChange;
+use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, Planted, Rng, Time, encode};
 
 use crate::election::Candidacy;
-use crate::log::{Log, Tip};
+use crate::log::Tip;
 use crate::message::Body;
+use crate::node::Node;
 use crate::ready::Held;
 use crate::records::{self, Pledges, Stored};
 use crate::replication::Reign;
 use crate::restart::{Confirmation, Lives};
-use crate::{Change, Checkpoint, Entry, Image, Liveness, Message, Notable, Output, Payload, Roster};
+use crate::{Change, Checkpoint, ChunkList, Entry, Image, Liveness, Message, Notable, Output, Payload, Roster};
 
-/// Appends in flight to one member: a crowd's fifty entries a second, over a bad round trip.
-const MAX_IN_FLIGHT: usize = 32;
-/// An append for a member that is catching up stays within a short burst on a slow uplink.
-const MAX_APPEND_BYTES: u64 = 8 << 10;
 /// Entries kept for a member that is catching up, lest it need image after image: a minute of a crowd's.
 const MAX_KEPT: u64 = 2400;
 /// Members outside our roster whose addresses we keep in order to answer them.
@@ -35,7 +31,7 @@ pub enum Role {
 
 pub struct Group {
     pub(crate) me: MemberId,
-    pub(crate) node: RawNode<Log>,
+    pub(crate) node: Node,
     pub(crate) lives: Lives,
     pub(crate) phase: Phase,
     /// As last put on disk.
@@ -65,7 +61,7 @@ impl Group {
         let Stored { me, image, pledges, roster_written } = stored;
         let mut group = Self {
             me,
-            node: raft_node(me, image, pledges.epoch, pledges.vote),
+            node: Node::new(me, image, pledges.epoch, pledges.vote),
             lives: pledges.lives.clone(),
             phase: Phase::Member(Candidacy::default()),
             pledged: pledges,
@@ -92,7 +88,7 @@ impl Group {
         if !image.is_sound() || image.roster.get(me).is_none() {
             return None;
         }
-        let stored = Stored::fresh(me, image);
+        let mut stored = Stored::fresh(me, image);
         let puts: Vec<_> = stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)).collect();
         let mut group = Self::resume(now, stored, proven, rng, planted);
         group.outputs.splice(..0, puts);
@@ -193,7 +189,7 @@ impl Group {
 
     /// Records the owner's state as of [`applied`](Self::applied), and frees all but `keep` entries before that. The
     /// chunks must be on disk.
-    pub fn save_checkpoint(&mut self, state: Bytes, chunks: Arc<[ChunkRef]>, keep: u64) {
+    pub fn save_checkpoint(&mut self, state: Bytes, chunks: ChunkList, keep: u64) {
         let index = self.applied();
         let epoch = Epoch(self.node.raft.raft_log.term(index.0).expect("the applied entry is in the log"));
         let behind = self.needed_after().map_or(0, |needed| index.0.saturating_sub(needed.0));
@@ -201,8 +197,17 @@ impl Group {
         let log = self.node.mut_store();
         log.checkpoint = Checkpoint { index, epoch, state, chunks };
         log.forget_through(Index(index.0.saturating_sub(keep)));
-        self.outputs.push(Output::Put(records::CHECKPOINT, encode(&log.checkpoint)));
+        self.outputs.push(Output::Put(records::CHECKPOINT, log.checkpoint.record()));
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..records::entry_slot(index.next())));
+    }
+
+    /// Frees the memory that only a busy replica needs. It changes nothing else, but the next message costs more.
+    pub fn park(&mut self) {
+        // A write that is under way is known by a number that only this node can take back.
+        if self.held.is_empty() {
+            self.held = VecDeque::new();
+            self.node.park();
+        }
     }
 
     pub fn me(&self) -> MemberId {
@@ -212,18 +217,18 @@ impl Group {
     pub fn role(&self) -> Role {
         match self.phase {
             Phase::Unconfirmed(_) => Role::Unconfirmed,
-            _ if self.node.raft.state == StateRole::Leader => Role::Coordinator,
-            _ if self.node.raft.promotable() => Role::Follower,
+            _ if self.node.is_leader() => Role::Coordinator,
+            _ if self.node.is_voter() => Role::Follower,
             _ => Role::Learner,
         }
     }
 
     pub fn epoch(&self) -> Epoch {
-        Epoch(self.node.raft.term)
+        Epoch(self.node.term())
     }
 
     pub fn coordinator(&self) -> Option<Contact> {
-        self.contact(MemberId(self.node.raft.leader_id))
+        self.contact(MemberId(self.node.leader()))
     }
 
     pub fn roster(&self) -> &Roster {
@@ -291,18 +296,18 @@ impl Group {
             self.lives.forget(gone);
         }
         let committed = image.committed;
-        let stored =
+        let mut stored =
             Stored { pledges: Pledges { epoch, vote, committed, ..self.pledges() }, ..Stored::fresh(self.me, image) };
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..u64::MAX));
         self.outputs.extend(stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)));
         self.outputs.extend([Output::Reset, Output::RosterChanged]);
         self.pledged = stored.pledges;
-        self.node = raft_node(self.me, stored.image, epoch, vote);
+        self.node = Node::new(self.me, stored.image, epoch, vote);
         self.held.iter_mut().for_each(|held| held.ready = None);
     }
 
     pub(crate) fn vote(&self) -> Option<MemberId> {
-        Some(MemberId(self.node.raft.vote)).filter(|vote| vote.0 != raft::INVALID_ID)
+        Some(MemberId(self.node.vote())).filter(|vote| vote.0 != raft::INVALID_ID)
     }
 
     pub(crate) fn contact(&self, id: MemberId) -> Option<Contact> {
@@ -390,26 +395,4 @@ impl Group {
         }
         self.track_role(now);
     }
-}
-
-fn raft_node(me: MemberId, image: Image, epoch: Epoch, vote: Option<MemberId>) -> RawNode<Log> {
-    static SILENT: LazyLock<slog::Logger> = LazyLock::new(|| slog::Logger::root(slog::Discard, slog::o!()));
-    let config = Config {
-        id: me.0,
-        applied: image.committed.0,
-        max_inflight_msgs: MAX_IN_FLIGHT,
-        max_size_per_msg: MAX_APPEND_BYTES,
-        // The news that an entry is committed rides on the next one.
-        skip_bcast_commit: true,
-        pre_vote: true,
-        // Raft is never ticked. These only leave its own random generator nothing to choose from.
-        heartbeat_tick: 1,
-        election_tick: 2,
-        min_election_tick: 2,
-        max_election_tick: 3,
-        ..Config::default()
-    };
-    let vote = vote.map_or(raft::INVALID_ID, |vote| vote.0);
-    let start = HardState { term: epoch.0, vote, commit: image.committed.0, ..Default::default() };
-    RawNode::new(&config, Log::new(image, start), &SILENT).expect("the image was checked, and the settings are fixed")
 }

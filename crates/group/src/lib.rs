@@ -20,18 +20,21 @@
 //! carry out the [`Output`]s. Tell [`Group::written`] when a write is durable: until then the group holds back
 //! whatever vouches for it.
 
+mod checkpoint;
 mod election;
 mod group;
 mod log;
 mod message;
+mod node;
 mod ready;
 pub mod records;
 mod replication;
 mod restart;
 mod roster;
 
+pub use checkpoint::{Checkpoint, ChunkList};
 pub use group::{Group, Role};
-pub use log::{Checkpoint, Entry, Image, Payload};
+pub use log::{Entry, Image, Payload};
 pub use message::Message;
 pub use roster::{Change, Member, Roster};
 #[cfg(doc)]

@@ -1,14 +1,14 @@
 //! A replica's log in memory, and its face to the `raft` crate.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use raft::eraftpb::{self, ConfState, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode};
+use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
 
-use crate::{Change, Roster};
+use crate::checkpoint::borrow_tail;
+use crate::{Change, Checkpoint, ChunkList, Roster};
 
 /// No message may name an index or an epoch this high, so counting on from one cannot overflow.
 pub(crate) const NUMBER_LIMIT: u64 = u64::MAX / 4;
@@ -25,16 +25,6 @@ pub enum Payload {
     Data(Bytes),
     /// Boxed, since it is rare and would double the size of every entry.
     Change(Box<Change>),
-}
-
-/// The owner's state after the entry at `index`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub index: Index,
-    pub epoch: Epoch,
-    pub state: Bytes,
-    /// The bulk contents that the state refers to.
-    pub chunks: Arc<[ChunkRef]>,
 }
 
 /// A whole replica but for its chunks.
@@ -57,7 +47,7 @@ pub(crate) struct Tip {
 
 impl Image {
     /// The first state of a new group. Every founding voter must start from the same one.
-    pub fn first(roster: Roster, state: Bytes, chunks: Arc<[ChunkRef]>) -> Self {
+    pub fn first(roster: Roster, state: Bytes, chunks: ChunkList) -> Self {
         let checkpoint = Checkpoint { index: Index(1), epoch: Epoch(1), state, chunks };
         Self { checkpoint, entries: Vec::new(), committed: Index(1), roster }
     }
@@ -112,6 +102,15 @@ impl Entry {
         Self { epoch: Epoch(entry.term), payload }
     }
 
+    /// Encodes it for the disk, and keeps its data as a slice of that.
+    pub(crate) fn record(&mut self) -> Bytes {
+        let record = encode(self);
+        if let Payload::Data(data) = &mut self.payload {
+            borrow_tail(data, &record);
+        }
+        record
+    }
+
     pub fn size(&self) -> usize {
         match &self.payload {
             Payload::Data(data) => data.len(),
@@ -120,6 +119,7 @@ impl Entry {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Log {
     pub checkpoint: Checkpoint,
     /// The entry just before `entries`. It may lie before the checkpoint: see [`Log::forget_through`].
@@ -129,15 +129,17 @@ pub(crate) struct Log {
     pub roster: Roster,
     /// The last entry handed to the owner.
     pub applied: Index,
-    /// What Raft starts from. It keeps its own copy from then on.
-    start: HardState,
+    /// What Raft starts from. It keeps its own copies from then on.
+    pub epoch: u64,
+    pub vote: u64,
 }
 
 impl Log {
-    pub fn new(image: Image, start: HardState) -> Self {
+    pub fn new(image: Image, epoch: Epoch, vote: Option<MemberId>) -> Self {
+        let vote = vote.map_or(raft::INVALID_ID, |vote| vote.0);
         let Image { checkpoint, entries, committed, roster } = image;
         let base = Tip { epoch: checkpoint.epoch, index: checkpoint.index };
-        Self { checkpoint, base, entries: entries.into(), roster, applied: committed, start }
+        Self { checkpoint, base, entries: entries.into(), roster, applied: committed, epoch: epoch.0, vote }
     }
 
     pub fn last(&self) -> Index {
@@ -153,6 +155,10 @@ impl Log {
     pub fn put(&mut self, index: Index, entry: Entry) {
         assert!(index > self.applied, "a committed entry is never replaced");
         self.entries.truncate((index.0 - self.base.index.0 - 1) as usize);
+        if self.entries.len() == self.entries.capacity() {
+            // Doubling would waste a third of the logs' memory.
+            self.entries.reserve_exact(self.entries.len() / 4 + 4);
+        }
         self.entries.push_back(entry);
     }
 
@@ -178,7 +184,8 @@ impl Log {
 impl Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let ids = |voter| self.roster.members.iter().filter(move |m| m.voter == voter).map(|m| m.id.0);
-        Ok(RaftState::new(self.start.clone(), ConfState::from((ids(true), ids(false)))))
+        let start = HardState { term: self.epoch, vote: self.vote, commit: self.applied.0, ..Default::default() };
+        Ok(RaftState::new(start, ConfState::from((ids(true), ids(false)))))
     }
 
     fn entries(

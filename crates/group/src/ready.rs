@@ -118,8 +118,8 @@ impl Group {
             self.outputs.push(Output::Erase(records::entry_slot(first)..u64::MAX));
         }
         for entry in entries {
-            let (index, entry) = (Index(entry.index), Entry::from_raft(entry));
-            self.outputs.push(Output::Put(records::entry_slot(index), encode(&entry)));
+            let (index, mut entry) = (Index(entry.index), Entry::from_raft(entry));
+            self.outputs.push(Output::Put(records::entry_slot(index), entry.record()));
             self.node.mut_store().put(index, entry);
         }
     }

@@ -55,7 +55,7 @@ impl Stored {
         let pledges: Pledges = decode(take(PLEDGES)?).ok()?;
         let (me, mut roster) = read_roster(take(ROSTER)?)?;
         let roster_written = roster.index;
-        let checkpoint: Checkpoint = decode(take(CHECKPOINT)?).ok()?;
+        let checkpoint = Checkpoint::read(take(CHECKPOINT)?)?;
 
         let mut entries = Vec::new();
         for (offset, (slot, value)) in (1..).zip(slots) {
@@ -73,10 +73,10 @@ impl Stored {
     }
 
     /// The slots that [`read`](Self::read) would make this of.
-    pub fn slots(&self) -> Vec<(u64, Bytes)> {
-        let Image { checkpoint, entries, roster, .. } = &self.image;
+    pub fn slots(&mut self) -> Vec<(u64, Bytes)> {
+        let Image { checkpoint, entries, roster, .. } = &mut self.image;
         let fixed =
-            [(PLEDGES, encode(&self.pledges)), (ROSTER, encode(&(self.me, roster))), (CHECKPOINT, encode(checkpoint))];
+            [(PLEDGES, encode(&self.pledges)), (ROSTER, encode(&(self.me, roster))), (CHECKPOINT, checkpoint.record())];
         fixed.into_iter().chain((entry_slot(checkpoint.index.next())..).zip(entries.iter().map(encode))).collect()
     }
 

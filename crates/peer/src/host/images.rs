@@ -2,7 +2,6 @@
 //! means dropping the log and acknowledging.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use group::Message;
@@ -20,7 +19,7 @@ pub(super) struct Images(BTreeMap<CellId, Waiting>);
 struct Waiting {
     from: Contact,
     message: Message,
-    chunks: Arc<[ChunkRef]>,
+    chunks: Vec<ChunkRef>,
     until: Time,
 }
 
@@ -29,7 +28,7 @@ impl Images {
     pub fn admit(&mut self, env: &mut Env, cell: CellId, from: Contact, message: Message) -> Option<Message> {
         let Some(image) = message.image() else { return Some(message) };
         env.net.note(Note::Copied { cell, bytes: image.checkpoint.state.len() as u64 });
-        let chunks = image.checkpoint.chunks.clone();
+        let chunks = image.checkpoint.chunks.to_vec();
         if env.chunks.has_all(&chunks) {
             return Some(message);
         }

@@ -197,7 +197,7 @@ impl Keeper {
         // The neighbourhood widens if nobody in it will serve.
         let width = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD };
         let candidates: Vec<_> = closest.iter().take(width).filter(outsider).collect();
-        let sample = group.checkpoint().chunks.first().map(|chunk| chunk.hash);
+        let sample = group.checkpoint().chunks.to_vec().first().map(|chunk| chunk.hash);
         for candidate in &candidates {
             net.send(candidate, Message::Seat(self.cell, SeatTalk::Canvass { sample }));
         }

@@ -54,7 +54,7 @@ pub(crate) struct Host {
 /// A cell as it is when born.
 fn newborn(net: &Net, cell: CellId, founders: &[(MemberId, Contact)]) -> Image {
     let state = State::new(rules::Cell::new(&net.world, cell));
-    Image::first(Roster::of_voters(founders), encode(&state), [].into())
+    Image::first(Roster::of_voters(founders), encode(&state), Default::default())
 }
 
 impl Host {
@@ -359,7 +359,7 @@ impl Host {
 
     fn scrub(&mut self, env: &mut Env) {
         let (cell, at) = self.scrubbed;
-        if let Some(chunk) = self.replicas.get(&cell).and_then(|replica| replica.chunks().get(at)) {
+        if let Some(chunk) = self.replicas.get(&cell).and_then(|replica| replica.chunks().get(at).copied()) {
             env.chunks.read(&mut env.net, chunk.hash, Reader::Nobody);
             self.scrubbed.1 += 1;
         } else {

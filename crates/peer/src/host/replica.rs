@@ -1,10 +1,9 @@
 //! One cell on one peer: its group, its state while it is awake, and, on the coordinator, those who tend it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use api::{Hosted, Scene, Staleness};
-use group::{Group, Notable, Output, Payload, Role};
+use group::{ChunkList, Group, Notable, Output, Payload, Role};
 use link::Condition;
 use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, encode};
 
@@ -41,7 +40,7 @@ pub(super) struct Replica {
     pub keeper: Option<Box<Keeper>>,
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
-    pinned: Arc<[ChunkRef]>,
+    pinned: ChunkList,
     hail_at: Time,
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
@@ -77,7 +76,7 @@ impl Replica {
             awake: None,
             keeper: None,
             partners: Vec::new(),
-            pinned: Arc::new([]),
+            pinned: ChunkList::default(),
             hail_at: now + HAIL_EVERY + HAIL_EVERY * env.net.rng.u32(..100) / 100,
             wake: Time::NEVER,
             dirty: false,
@@ -92,7 +91,7 @@ impl Replica {
         self.unload(env);
         self.drop_keeper(env);
         self.partners.iter().for_each(|&partner| env.net.release(partner));
-        env.chunks.unpin(env.net.now, &self.pinned);
+        env.chunks.unpin(env.net.now, &self.chunks());
         env.disk.edit(Edit::Erase { shelf: self.cell.0, slots: 0..u64::MAX });
     }
 
@@ -100,8 +99,8 @@ impl Replica {
         self.awake.is_some()
     }
 
-    pub fn chunks(&self) -> &[ChunkRef] {
-        &self.pinned
+    pub fn chunks(&self) -> Vec<ChunkRef> {
+        self.pinned.to_vec()
     }
 
     pub fn crowd(&self) -> usize {
@@ -146,12 +145,12 @@ impl Replica {
                 env.chunks.store(&mut env.net, name, wire::Blob::Bytes(contents));
             }
         }
-        if !env.chunks.has_all(&self.pinned) {
+        if !env.chunks.has_all(&self.chunks()) {
             env.net.rare(self.cell, Rare::ChunkMended);
             env.chunks.fetch(
                 &mut env.net,
                 self.cell,
-                &self.pinned,
+                &self.chunks(),
                 self.group.roster().voters().map(|m| m.contact).collect(),
             );
         }
@@ -159,7 +158,7 @@ impl Replica {
 
     pub fn needs(&self, hash: Hash) -> bool {
         let sealed = self.awake.iter().flat_map(|awake| &awake.sealed);
-        self.pinned.iter().chain(sealed).any(|chunk| chunk.hash == hash)
+        self.chunks().iter().chain(sealed).any(|chunk| chunk.hash == hash)
     }
 
     /// The slow round that every replica gets, asleep or not.
@@ -275,6 +274,9 @@ impl Replica {
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
             let wake = self.tend(env).min(self.group.next_wake());
             if !self.group.has_news() {
+                if !self.is_awake() {
+                    self.group.park();
+                }
                 return Fate::WakeAt(wake);
             }
         }
@@ -303,8 +305,7 @@ impl Replica {
         let long = awake.log_bytes >= MIN_LOG_BYTES.max(self.group.checkpoint().state.len());
         if (idle || long) && env.chunks.has_all(&awake.sealed) && env.net.condition() != Condition::Sick {
             if awake.log_bytes > 0 {
-                let same = awake.state.game.chunks().eq(self.pinned.iter().copied());
-                let chunks = if same { self.pinned.clone() } else { awake.state.game.chunks().collect() };
+                let chunks = awake.state.game.chunks().collect();
                 self.group.save_checkpoint(encode(&awake.state), chunks, if idle { 0 } else { ENTRIES_KEPT });
                 awake.log_bytes = 0;
                 let sealed = std::mem::take(&mut awake.sealed);
@@ -391,10 +392,11 @@ impl Replica {
     }
 
     fn pin_checkpoint(&mut self, env: &mut Env) {
-        let chunks = self.group.checkpoint().chunks.clone();
-        if !Arc::ptr_eq(&chunks, &self.pinned) {
-            env.chunks.pin(&chunks);
-            env.chunks.unpin(env.net.now, &std::mem::replace(&mut self.pinned, chunks));
+        // Even an equal list is replaced, for the old one would keep the whole of its checkpoint in memory.
+        let former = std::mem::replace(&mut self.pinned, self.group.checkpoint().chunks.clone());
+        if former != self.pinned {
+            env.chunks.pin(&self.chunks());
+            env.chunks.unpin(env.net.now, &former.to_vec());
         }
     }
 }

@@ -84,7 +84,7 @@ impl Crew {
             cuts: Vec::new(),
         };
         let founders: Vec<_> = voters.chars().map(|name| (seat(name), contact(name))).collect();
-        let image = Image::first(Roster::of_voters(&founders), Bytes::new(), [].into());
+        let image = Image::first(Roster::of_voters(&founders), Bytes::new(), Default::default());
         for name in voters.chars() {
             let group = Group::fill(crew.now, seat(name), image.clone(), true, crew.rng.fork(), Planted::default());
             crew.homes.insert(name, Home { running: true, group, ..Home::default() });
@@ -188,7 +188,8 @@ impl Crew {
             if !group.has_news() {
                 group.review(now, peers);
                 if !group.has_news() {
-                    return;
+                    // Far more eagerly than a real owner, so that every story shows that parking loses nothing.
+                    return group.park();
                 }
             }
             let mut outputs = Vec::new();

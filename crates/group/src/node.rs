@@ -1,0 +1,143 @@
+//! The `raft` crate's node, which an idle follower does without.
+//!
+//! A node takes five kilobytes, mostly to track the other members, and nine replicas in ten are idle followers. All
+//! that such a one knows is its log, its epoch, its vote and whom it follows. So it can be *parked*: only those are
+//! kept, and a node is made of them again as it is after a restart. That happens by itself at any use of the node
+//! but the few questions that [`Node`] answers, so no caller needs to know.
+
+use std::cell::OnceCell;
+use std::ops::{Deref, DerefMut};
+use std::sync::LazyLock;
+
+use raft::{Config, INVALID_ID, RawNode, StateRole};
+use wire::{Epoch, MemberId};
+
+use crate::Image;
+use crate::log::Log;
+
+/// Appends in flight to one member: a crowd's fifty entries a second, over a bad round trip.
+const MAX_IN_FLIGHT: usize = 32;
+/// An append for a member that is catching up stays within a short burst on a slow uplink.
+const MAX_APPEND_BYTES: u64 = 8 << 10;
+
+pub(crate) enum Node {
+    Running(Box<RawNode<Log>>),
+    /// With the node that a reader has needed, if one has.
+    Parked(Box<Parked>, OnceCell<Box<RawNode<Log>>>),
+}
+
+pub(crate) struct Parked {
+    me: MemberId,
+    log: Log,
+    leader: u64,
+}
+
+impl Node {
+    pub fn new(me: MemberId, image: Image, epoch: Epoch, vote: Option<MemberId>) -> Self {
+        let log = Log::new(image, epoch, vote);
+        Self::Running(Parked { me, log, leader: INVALID_ID }.start())
+    }
+
+    /// Frees what an idle member does not need. Nothing is lost, whenever it is called.
+    pub fn park(&mut self) {
+        match self {
+            Self::Parked(_, lent) => drop(lent.take()),
+            Self::Running(node) => {
+                let (raft, log) = (&node.raft, &node.raft.raft_log);
+                let settled = [log.persisted, log.committed, raft.store().applied.0] == [log.last_index(); 3];
+                if raft.state == StateRole::Follower && settled && !node.has_ready() {
+                    let mut log = raft.store().clone();
+                    (log.epoch, log.vote) = (raft.term, raft.vote);
+                    let parked = Parked { me: MemberId(raft.id), log, leader: raft.leader_id };
+                    *self = Self::Parked(Box::new(parked), OnceCell::new());
+                } else {
+                    node.raft.maybe_free_inflight_buffers();
+                }
+            }
+        }
+    }
+
+    pub fn store(&self) -> &Log {
+        self.ask(|node| node.store(), |parked| &parked.log)
+    }
+
+    pub fn has_ready(&self) -> bool {
+        self.ask(RawNode::has_ready, |_| false)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.ask(|node| node.raft.state == StateRole::Leader, |_| false)
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.ask(|node| node.raft.promotable(), |parked| parked.log.roster.get(parked.me).is_some_and(|me| me.voter))
+    }
+
+    pub fn term(&self) -> u64 {
+        self.ask(|node| node.raft.term, |parked| parked.log.epoch)
+    }
+
+    pub fn vote(&self) -> u64 {
+        self.ask(|node| node.raft.vote, |parked| parked.log.vote)
+    }
+
+    pub fn leader(&self) -> u64 {
+        self.ask(|node| node.raft.leader_id, |parked| parked.leader)
+    }
+
+    fn ask<'a, T>(&'a self, running: impl FnOnce(&'a RawNode<Log>) -> T, parked: impl FnOnce(&'a Parked) -> T) -> T {
+        match self {
+            Self::Running(node) => running(node),
+            Self::Parked(kept, _) => parked(kept),
+        }
+    }
+}
+
+impl Deref for Node {
+    type Target = RawNode<Log>;
+
+    fn deref(&self) -> &RawNode<Log> {
+        match self {
+            Self::Running(node) => node,
+            Self::Parked(parked, lent) => lent.get_or_init(|| parked.start()),
+        }
+    }
+}
+
+impl DerefMut for Node {
+    fn deref_mut(&mut self) -> &mut RawNode<Log> {
+        if let Self::Parked(parked, lent) = self {
+            *self = Self::Running(lent.take().unwrap_or_else(|| parked.start()));
+        }
+        match self {
+            Self::Running(node) => node,
+            Self::Parked(..) => unreachable!("it has just been started"),
+        }
+    }
+}
+
+impl Parked {
+    #[cold]
+    fn start(&self) -> Box<RawNode<Log>> {
+        static SILENT: LazyLock<slog::Logger> = LazyLock::new(|| slog::Logger::root(slog::Discard, slog::o!()));
+        let config = Config {
+            id: self.me.0,
+            applied: self.log.applied.0,
+            max_inflight_msgs: MAX_IN_FLIGHT,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            // The news that an entry is committed rides on the next one.
+            skip_bcast_commit: true,
+            pre_vote: true,
+            // Raft is never ticked. These only leave its own random generator nothing to choose from.
+            heartbeat_tick: 1,
+            election_tick: 2,
+            min_election_tick: 2,
+            max_election_tick: 3,
+            ..Config::default()
+        };
+        let mut node =
+            RawNode::new(&config, self.log.clone(), &SILENT).expect("the log was checked, and the settings are fixed");
+        node.raft.leader_id = self.leader;
+        Box::new(node)
+    }
+}
