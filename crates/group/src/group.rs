@@ -151,7 +151,15 @@ impl Group {
 
     /// Whether a proposal would be taken now.
     pub fn is_open(&self) -> bool {
-        self.node.raft.state == StateRole::Leader && self.node.raft.lead_transferee.is_none()
+        let raft = &self.node.raft;
+        raft.state == StateRole::Leader && raft.lead_transferee.is_none() && !self.inherits_change()
+    }
+
+    /// An earlier coordinator's change may be in force already. Until it is applied here too, Raft would commit by a
+    /// majority of the roster before, which need not be one of the cell's group.
+    fn inherits_change(&self) -> bool {
+        let is_change = |(_, entry): (_, &Entry)| matches!(entry.payload, Payload::Change(_));
+        !self.is_established() && self.node.store().after(self.applied()).any(is_change)
     }
 
     /// Appends `data`. It is committed at the returned index unless this member's epoch ends first.

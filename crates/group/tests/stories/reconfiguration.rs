@@ -193,3 +193,29 @@ fn a_removed_member_keeps_its_replica_until_another_has_its_removal_on_disk() {
     crew.assert_agreed("A");
     crew.until("B is gone", |crew| crew.group_of('B').is_none());
 }
+
+#[test]
+fn a_coordinator_that_inherits_a_change_saves_nothing_under_the_roster_before_it() {
+    let mut crew = Crew::of("ABCDE");
+    crew.save("ABCDE", "before");
+    // All have E's removal, but only A and B learn that it is committed. C and D are no majority of those who remain.
+    crew.hold(|letter| letter.to == 'A');
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('E')))));
+    crew.run_for(Duration::from_millis(100));
+    let acknowledgments = crew.release();
+    crew.hold(|letter| letter.from == 'A' && letter.to >= 'C');
+    acknowledgments.into_iter().for_each(|letter| crew.deliver(letter));
+    assert_eq!((crew.voters('A'), crew.voters('C')), ("ABCD".into(), "ABCDE".into()));
+    crew.split("AB");
+
+    let heir = |crew: &Crew| "CDE".chars().find(|name| crew.role(*name) == Role::Coordinator);
+    // The heir's first appends are lost, so the next would carry a proposal along with the entry that opens its epoch.
+    crew.hold(|letter| letter.is("Append"));
+    crew.until("the roster before elects", |crew| heir(crew).is_some());
+    crew.propose(heir(&crew).unwrap(), "on two disks of four");
+    crew.release();
+    crew.run_for(Duration::from_secs(10));
+    assert!(!crew.is_saved("on two disks of four"));
+    crew.heal();
+    crew.assert_agreed("ABCD");
+}
