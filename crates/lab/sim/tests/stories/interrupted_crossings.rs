@@ -125,6 +125,21 @@ fn by_the_destination_losing_its_majority() {
 }
 
 #[test]
+fn by_the_death_of_both_coordinators() {
+    interrupt_each_step(secs(5), |sim, journey| {
+        [journey.from, journey.to].map(|cell| sim.coordinator(cell).unwrap()).into()
+    });
+}
+
+#[test]
+fn by_both_cells_losing_their_majority_while_the_player_stays() {
+    interrupt_each_step(secs(6), |sim, journey| {
+        let majorities = [journey.from, journey.to].map(|cell| sim.majority_of(cell, &[journey.traveller]));
+        majorities.into_iter().flatten().collect::<BTreeSet<_>>().into_iter().collect()
+    });
+}
+
+#[test]
 fn by_the_death_of_every_peer() {
     interrupt_each_step(secs(1), |sim, _| sim.peers().collect());
 }
