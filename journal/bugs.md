@@ -97,8 +97,11 @@ traced them to a cause.
 | Making room for a watcher could make that watcher a relay, above the place that it was then hung in. | A circle in the relay tree, and **a crowd's coordinator in an endless loop**. | `peak` at 1,200 peers, which hung; `whatever_happens_to_it_it_stays_a_tree`. | Nothing is hung beneath itself. |
 | A crowd whose coordinator had died could keep a weak successor busy with knocks for ever. | A cell refusing actions for many minutes, with a majority up. | `evening` at 40,000 peers, and `peak`. | Eased, not cured: see `crowds.md`. |
 
-## Open
+## Found by the swarm on the way to 100,000 runs
 
-Swarm seed 500869, at `c69a692`, the one failure in 6,000: after a power cut of the whole world one newcomer never gets into
-play. It keeps asking a single peer for the way, so its invite may have named nobody who came back. No answer was wrong.
-`driftmoor-lab swarm --runs 1 --seed 500869` shows it.
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| A new coordinator took proposals before it had applied a change of roster that it inherited, so Raft committed them by a majority of the roster before. | No second history, but **actions saved on half of the group, not a majority**, and a view shown as current behind a partition. | Seed 610563; `a_coordinator_that_inherits_a_change_saves_nothing_under_the_roster_before_it`. | It waits for the change. Other failovers cost no more. |
+
+Seed 500869 was the lab's fault. A newcomer arrived while every peer was down, so the lab wrote it an invite, which named one
+peer. That peer then left for good, and nobody else had heard of the newcomer: see `changed-tests.md`.

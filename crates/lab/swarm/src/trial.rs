@@ -111,6 +111,9 @@ fn was_reached(report: &Report, path: Rare) -> bool {
 
 fn recover(sim: &mut Sim) -> Result<(), String> {
     let running: Vec<_> = sim.peers().filter(|peer| sim.is_running(*peer)).collect();
+    if let Some(&inviter) = running.iter().find(|peer| is_inside(sim, **peer)) {
+        marooned(sim, &running).into_iter().for_each(|peer| sim.rejoin(peer, inviter));
+    }
     for _ in 0..RECOVERY_S {
         if is_mended(sim, &running).is_err() {
             sim.run_for(SECOND);
@@ -127,6 +130,21 @@ fn recover(sim: &mut Sim) -> Result<(), String> {
         Some((peer, id)) => Err(format!("{peer}'s last action ended as {:?}", sim.outcome(*peer, *id))),
         None => Ok(()),
     }
+}
+
+/// Newcomers whose invites name only peers that have left for good, or each other. They have no address to turn to, so
+/// their players ask for new invites, and they must then recover like everybody else.
+fn marooned(sim: &mut Sim, running: &[PeerNo]) -> Vec<PeerNo> {
+    let (mut inside, outside): (Vec<_>, Vec<_>) = running.iter().copied().partition(|peer| is_inside(sim, *peer));
+    let mut outside: Vec<_> = outside.into_iter().map(|peer| (peer, sim.acquaintances(peer))).collect();
+    while let Some(led) = outside.iter().position(|(_, known)| known.iter().any(|peer| inside.contains(peer))) {
+        inside.push(outside.remove(led).0);
+    }
+    outside.into_iter().map(|(peer, _)| peer).collect()
+}
+
+fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
+    sim.is_in_play(peer) || cells(sim).any(|cell| !sim.shelf(peer, cell).is_empty())
 }
 
 fn is_mended(sim: &Sim, running: &[PeerNo]) -> Result<(), String> {
@@ -169,4 +187,32 @@ fn is_unconfirmed(sim: &mut Sim, peer: PeerNo, cell: CellId) -> bool {
     sim.listen_to(peer);
     let Reply::Status { status, .. } = sim.ask(peer, |tag| Request::Status { tag }) else { return false };
     status.hosted.iter().any(|hosted| hosted.cell == cell && hosted.role == Role::Unconfirmed)
+}
+
+#[cfg(test)]
+mod tests {
+    use stage::scenario::DiskFate;
+
+    use super::*;
+
+    #[test]
+    fn only_a_newcomer_whose_invite_leads_to_nobody_gets_another() {
+        let mut sim = Sim::story("world.cells_per_peer = 0.25");
+        sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        // While all are down, an invite names only its maker.
+        let [unlucky, _lucky] = [PeerNo(0), PeerNo(1)].map(|inviter| {
+            let newcomer = sim.join(inviter);
+            sim.run_for(SECOND);
+            sim.crash(newcomer, DiskFate::Kept);
+            newcomer
+        });
+        let running: Vec<_> = sim.peers().skip(1).collect();
+        running.iter().rev().for_each(|peer| {
+            sim.obey(stage::Order::Start { peer: *peer, arrival: stage::Arrival::Restarted, inviter: *peer });
+        });
+        assert_eq!(marooned(&mut sim, &running), [unlucky]);
+        sim.run_for(30 * SECOND);
+        assert!(!sim.is_in_play(unlucky));
+        assert_eq!(recover(&mut sim), Ok(()));
+    }
 }

@@ -102,6 +102,14 @@ impl Sim {
         self.obey(Order::Start { peer, arrival: Arrival::Restarted, inviter });
     }
 
+    /// Starts the peer again with a new invite, as its player is told to when nobody in the old one answers.
+    pub fn rejoin(&mut self, peer: PeerNo, inviter: PeerNo) {
+        let invite = self.invite_from(inviter);
+        self.crash(peer, DiskFate::Kept);
+        self.engine.with(peer, |host, _| host.invite = Some(invite));
+        self.obey(Order::Start { peer, arrival: Arrival::Restarted, inviter });
+    }
+
     /// Lets the peer say goodbye, for as long as it may.
     pub fn leave(&mut self, peer: PeerNo) {
         self.obey(Order::Terminate(peer));
@@ -224,6 +232,12 @@ impl Sim {
         Contact { id: self.id(peer), addr: address::main(peer) }
     }
 
+    /// Those named by the invite that this peer came with, and by one that it would give now.
+    pub fn acquaintances(&mut self, peer: PeerNo) -> Vec<PeerNo> {
+        let invites = self.engine.with(peer, |host, context| [host.invite.clone(), host.make_invite(context)]);
+        invites.into_iter().flatten().flat_map(|invite| invite.contacts).map(|it| self.number(it.id)).collect()
+    }
+
     pub fn is_running(&self, peer: PeerNo) -> bool {
         self.engine.host(peer).is_running()
     }
@@ -294,6 +308,7 @@ fn tag_of(reply: &Reply) -> Option<Tag> {
         | Reply::Audit { tag, .. }
         | Reply::Read { tag, .. }
         | Reply::Status { tag, .. }
+        | Reply::Vouched { tag, .. }
         | Reply::Invite { tag, .. } => Some(*tag),
         Reply::Error { tag, .. } => *tag,
         _ => None,
