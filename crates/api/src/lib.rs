@@ -62,6 +62,11 @@ pub enum Request {
     Invite {
         tag: Tag,
     },
+    /// The owner's word that the data folder is no old copy, and that no copy of it has run elsewhere. A false word can
+    /// lose saved actions, so a client sends this only when a person has said so.
+    Vouch {
+        tag: Tag,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
@@ -121,6 +126,11 @@ pub enum Reply {
     Invite {
         tag: Tag,
         invite: String,
+    },
+    /// The unconfirmed replicas that took the owner's word. A bare majority will do for them now.
+    Vouched {
+        tag: Tag,
+        cells: Vec<CellId>,
     },
     /// A request could not be understood (no tag), or could not be answered.
     Error {

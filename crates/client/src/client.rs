@@ -171,6 +171,14 @@ impl Client {
         Ok(invite)
     }
 
+    /// Gives the owner's word that the peer's folder is no old copy, and returns the cells that were in doubt of it. A
+    /// false word can lose saved actions: see `docs/GUARANTEES.md`.
+    pub async fn vouch(&self) -> Result<Vec<CellId>, Error> {
+        let reply = self.question(|tag| Request::Vouch { tag }).await?;
+        let Reply::Vouched { cells, .. } = reply else { return Err(amiss()) };
+        Ok(cells)
+    }
+
     async fn question(&self, request: impl FnOnce(Tag) -> Request) -> Result<Reply, Error> {
         let tag = self.last_tag.fetch_add(1, Relaxed);
         match timeout(PATIENCE, self.ask(Ticket::Question(tag), request(tag))).await.map_err(|_| Error::TimedOut)?? {

@@ -52,6 +52,7 @@ impl Ticket {
             | Reply::Read { tag, .. }
             | Reply::Status { tag, .. }
             | Reply::Invite { tag, .. }
+            | Reply::Vouched { tag, .. }
             | Reply::Error { tag: Some(tag), .. } => Some(Self::Question(tag)),
             _ => None,
         }

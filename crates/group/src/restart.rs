@@ -9,6 +9,9 @@
 //! carries the lives that its sender knows. That majority would include an answerer, so the coordinator hears of the
 //! new life in time, and discards what the old one said. The same fences off a twin that runs under the same key.
 //!
+//! A bare majority has too few others for that. There the disk's owner may give their word that it is no old copy, and the
+//! member then counts itself among those who have answered. A true word is as good as a mark, and nothing can check it.
+//!
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
 use std::time::Duration;
@@ -67,6 +70,17 @@ pub(crate) struct Confirmation {
     answers: Vec<Answer>,
     /// Whose log we have asked for, and until when.
     fetching: Option<(MemberId, Time)>,
+    doubt: Doubt,
+}
+
+/// What is known of an unconfirmed member's disk. It is not written down, so a word lasts only until the next start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Doubt {
+    Open,
+    /// Its owner says that it is current.
+    Waived,
+    /// The others know a later life of this member, so the disk is old or has a twin, whatever its owner says.
+    Founded,
 }
 
 #[derive(Clone, Copy)]
@@ -93,8 +107,20 @@ impl Group {
         self.track_role(now);
         self.lives.set(self.me, self.lives.of(self.me).next(&mut self.rng));
         let since = self.adrift_since().unwrap_or(now);
-        self.phase =
-            Phase::Unconfirmed(Box::new(Confirmation { since, wake: now, answers: Vec::new(), fetching: None }));
+        let confirmation = Confirmation { since, wake: now, answers: Vec::new(), fetching: None, doubt: Doubt::Open };
+        self.phase = Phase::Unconfirmed(Box::new(confirmation));
+    }
+
+    /// Takes the owner's word that this disk is the one that was last written. Returns whether this member has use for it.
+    pub fn take_owners_word(&mut self) -> bool {
+        match &mut self.phase {
+            Phase::Unconfirmed(confirmation) if confirmation.doubt != Doubt::Founded => {
+                confirmation.doubt = Doubt::Waived;
+                confirmation.hurry();
+                true
+            }
+            _ => false,
+        }
     }
 
     /// Learns the lives that a message carries, and says whether it passed between the current lives of both ends.
@@ -123,8 +149,9 @@ impl Group {
         if member == self.me {
             let superseded = !matches!(self.phase, Phase::Unconfirmed(_));
             self.unconfirm(now);
-            if let (true, Phase::Unconfirmed(confirmation)) = (superseded, &mut self.phase) {
-                confirmation.wake = now + TWIN_TRUCE;
+            if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+                confirmation.doubt = Doubt::Founded;
+                confirmation.wake = if superseded { now + TWIN_TRUCE } else { now };
             }
         } else if self.node.raft.state == StateRole::Leader {
             let last = self.tip().index;
@@ -220,12 +247,13 @@ impl Group {
             return;
         }
         let vouched = |(place, roster): (usize, &Roster)| {
-            let others = roster.voters().filter(|voter| voter.id != me);
-            let answered = others.clone().filter(|voter| confirmation.answers.iter().any(|a| a.member == voter.id));
+            let witnesses = roster.voters().filter(|voter| voter.id != me || confirmation.doubt == Doubt::Waived);
+            let has_answered = |id| id == me || confirmation.answers.iter().any(|answer| answer.member == id);
+            let answered = witnesses.clone().filter(|voter| has_answered(voter.id));
             // Half of the voters meet every majority. The applied roster needs a whole one, which also meets those of
             // the roster before it, whom we no longer know.
             let needed = if place == 0 { roster.majority() } else { roster.voters().count().div_ceil(2) };
-            answered.count() >= needed.min(others.count())
+            answered.count() >= needed.min(witnesses.count())
         };
         if rosters.iter().enumerate().all(vouched) {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch.0).fold(self.node.raft.term, u64::max);

@@ -29,6 +29,10 @@ impl Peer {
             Request::Read { tag, cell, hash } => self.inquiries.begin(&mut env.net, client, tag, cell, Some(hash)),
             Request::Status { tag } => self.reply(client, Reply::Status { tag, status: Box::new(self.status()) }),
             Request::Invite { tag } => self.reply(client, Reply::Invite { tag, invite: self.invite().to_string() }),
+            Request::Vouch { tag } => {
+                let cells = self.host.take_owners_word();
+                self.reply(client, Reply::Vouched { tag, cells });
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Change, Notable, Role};
+use driftmoor_group::{Change, Group, Notable, Role};
 
 use crate::crew::{Crew, Disk, seat};
 
@@ -183,6 +183,43 @@ fn a_bare_majority_resumes_at_once_on_proven_disks_and_otherwise_waits_for_one_m
     assert_eq!(crew.role('C'), Role::Unconfirmed);
     crew.reboot("D");
     crew.assert_agreed("ABCD");
+}
+
+#[test]
+fn a_bare_majority_resumes_once_each_rebooted_member_has_its_owners_word() {
+    let mut crew = Crew::of("ABCDE");
+    crew.save("ABCDE", "saved");
+    crew.crash("ABCDE");
+    crew.restart("A");
+    crew.reboot("B");
+    assert!(!crew.with_group('A', Group::take_owners_word), "it has no need of it");
+    assert!(crew.with_group('B', Group::take_owners_word));
+    crew.run_for(A_WHILE);
+    assert_eq!(crew.role('B'), Role::Unconfirmed, "a word does not stand in for the rest of a majority");
+
+    crew.reboot("C");
+    crew.run_for(A_WHILE);
+    assert_eq!((crew.role('B'), crew.role('C')), (Role::Follower, Role::Unconfirmed));
+    assert!(crew.with_group('C', Group::take_owners_word));
+    crew.assert_agreed("ABC");
+}
+
+#[test]
+fn an_owners_word_is_not_taken_for_a_disk_that_the_others_know_to_be_old() {
+    let mut crew = Crew::of("ABCDE");
+    let yesterday = crew.backup('C');
+    for _ in 0..2 {
+        crew.crash("C");
+        crew.reboot("C");
+        crew.assert_agreed("ABCDE");
+    }
+    crew.crash("CAB");
+    crew.restore('C', yesterday);
+    // The word comes before the others have told it of the lives that it has forgotten, and again after.
+    assert!(crew.with_group('C', Group::take_owners_word));
+    crew.run_for(A_WHILE);
+    assert!(!crew.with_group('C', Group::take_owners_word));
+    assert_eq!(crew.role('C'), Role::Unconfirmed);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod key;
 mod look;
 mod status;
 mod text;
+mod vouch;
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -74,6 +75,12 @@ enum Command {
     },
     /// Say what is wrong with this peer's disk, clock, reachability or uplink, and what to do. Exits 1 on a problem
     Doctor,
+    /// After a reboot, give your word that this folder is no old copy, so that its cells need not wait for one more voter
+    Vouch {
+        /// Give the word. Without this, it only says what you would be promising
+        #[arg(long)]
+        not_a_copy: bool,
+    },
     /// Take your key, and with it your avatar, to another machine
     #[command(subcommand)]
     Key(key::Command),
@@ -111,6 +118,7 @@ async fn run(Cli { dir, command }: Cli) -> Result<ExitCode> {
         }
         Command::Act { json, verb } => return Ok(act::act(&dir, verb, json).await),
         Command::Doctor => return Ok(doctor::doctor(&dir).await),
+        Command::Vouch { not_a_copy } => print(&vouch::vouch(&dir, not_a_copy).await?),
         Command::Key(command) => print(&command.run(&dir)?),
         Command::Completions { shell } => {
             let mut script = Vec::new();

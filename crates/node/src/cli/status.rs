@@ -43,6 +43,7 @@ pub fn describe(status: &Status) -> String {
         sheet.line(
             "once a majority of the other voters has answered, so after a reboot a cell may need one more voter.",
         );
+        sheet.line("If none will come, see `driftmoor vouch`.");
     }
     sheet.0
 }

@@ -141,6 +141,24 @@ async fn an_old_backup_does_not_help_a_minority_to_a_second_history() {
 }
 
 #[tokio::test]
+async fn two_of_three_come_back_from_a_power_cut_on_their_owners_word() {
+    let (mut world, mut belongings, cell) = small_world(3).await;
+    world.kill(&[0, 1, 2]).await;
+    world.forget_marks();
+    (0..2).for_each(|peer| world.start(peer, &["run"]));
+    for peer in 0..2 {
+        let waits = |hosted: &api::Hosted| (hosted.cell, hosted.role, hosted.voters_up) == (cell, Role::Unconfirmed, 2);
+        eventually("the two to meet", async || world.client(peer).status().await.ok()?.hosted.into_iter().find(waits))
+            .await;
+        assert!(world.cli(peer, &["status"]).await.out.contains("driftmoor vouch"));
+        crate::command_line::assert_fails(world.cli(peer, &["vouch"]).await, 1, "nothing was done");
+        assert!(world.cli(peer, &["vouch", "--not-a-copy"]).await.out.contains("cells took your word"));
+    }
+    belongings.say(world.client(0), "without the third".into()).await;
+    belongings.check(world.client(1)).await;
+}
+
+#[tokio::test]
 async fn a_copied_folder_that_runs_beside_its_original_duplicates_nothing() {
     let (mut world, belongings, cell) = small_world(6).await;
     let original = world.number_of(fresh(world.client(0)).await.coordinator.unwrap());

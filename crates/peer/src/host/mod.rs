@@ -308,6 +308,13 @@ impl Host {
         );
     }
 
+    /// The owner says that this folder is no old copy. Returns the cells that were in doubt of it.
+    pub fn take_owners_word(&mut self) -> Vec<CellId> {
+        let mut cells = Vec::new();
+        self.touch_where(|_| true, |replica| cells.extend(replica.group.take_owners_word().then_some(replica.cell)));
+        cells
+    }
+
     pub fn on_routed(&mut self, env: &mut Env, cell: CellId) {
         self.touch_where(Replica::is_coordinating_awake, |replica| {
             replica.coordinate(env, |coordinator, desk| coordinator.on_routed(desk, cell));

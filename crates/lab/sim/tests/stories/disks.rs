@@ -1,6 +1,6 @@
 //! Disks that stall, fill up, or come back wrong.
 
-use api::Staleness;
+use api::{Reply, Request, Staleness};
 use driftmoor_sim::Sim;
 use peer::{Rare, stored};
 use stage::Conditions;
@@ -109,5 +109,23 @@ fn an_old_disk_does_not_give_the_small_side_of_a_partition_a_second_history() {
     assert!(sim.status(defector).hosted.iter().all(|hosted| hosted.role == api::Role::Unconfirmed));
     sim.mend(cut);
     [exile, saver, defector].into_iter().for_each(|player| sim.gets_through(20, player));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_bare_majority_with_a_rebooted_member_resumes_on_its_owners_word() {
+    let mut sim = busy_world("peers.online = 9");
+    let (player, cell, rebooted) = sim.guest();
+    let absent = sim.all_but(&[player, rebooted])[..4].to_vec();
+    absent.iter().chain([&rebooted]).for_each(|peer| sim.crash(*peer, DiskFate::UnsyncedLost));
+    sim.restart(rebooted);
+    sim.run_for(secs(20));
+    assert!(!is_saved(sim.say(player, "five voters, and one of them in doubt")));
+
+    let reply = sim.ask(rebooted, |tag| Request::Vouch { tag });
+    assert!(matches!(&reply, Reply::Vouched { cells, .. } if cells.contains(&cell)), "{reply:?}");
+    sim.gets_through(6, player);
+    absent.iter().for_each(|peer| sim.restart(*peer));
+    absent.iter().for_each(|peer| sim.gets_through(10, *peer));
     sim.assert_promises_kept();
 }

@@ -149,7 +149,7 @@ pub fn hosting(status: &Status) -> Finding {
         let words = "Keep this peer running: they resume when their other hosts return.";
         (Notable, format!("{} cells cannot reach a majority, among them {cells}. {words}", frozen.len()))
     } else if unconfirmed > 0 {
-        let words = "That needs no help, only a majority of their other voters.";
+        let words = "That takes a majority of their other voters. If one is lacking for good, see `driftmoor vouch`.";
         (Notable, format!("After a reboot or a restored backup, {unconfirmed} cells wait to be confirmed. {words}"))
     } else {
         (Fine, format!("{} cells, each with a majority in reach.", status.hosted.len()))
