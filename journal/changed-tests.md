@@ -15,6 +15,7 @@ who did not make the change checks it against the promises. These are those chec
 | The page's failover tests restart the player's own peer, if it was the coordinator that they killed (8102efb). | The trade never showed on a page whose peer stayed dead. | Yes. Nothing is promised to a player whose own peer is down. | **Sound.** The restart comes only after another peer has been elected, and both satchels and the ledger must still be exact. |
 | In the group's stories, a disk is proven only after a write since its machine booted (cdabe34). | Two coordinators in one epoch. | Yes. The harness gave a proof that no real peer can have. | **Sound.** `Peer::boot` starts a new lineage for an unproven disk and puts every doubt in the first batch, and the store keeps the mark only once that is synced. |
 | The swarm gives a new invite to a newcomer whose own leads to nobody. | Swarm seed 500869. | Yes. The newcomer had one address, whose peer had left for good, and nobody had its own. A real peer tells its player to ask for a new invite. | **Not checked yet.** It applies only to a peer that hosts nothing, is not in play, and knows no running peer that does, even by way of others. Recovery is still demanded of it, in the same time. |
+| The swarm demands no recovery of two rebooted voters whose logs hold the promotion of a third that has gone for good. | `failed/pair.toml`, from a harsher draw. | Yes. Both have the promotion, so it may be committed: they are two of three, a bare majority, which is promised to wait. | **Not checked yet.** It reads the promotion from their disks, and still wants one of them unconfirmed. |
 
 ## Still looser than the promises
 

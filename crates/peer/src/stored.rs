@@ -1,7 +1,7 @@
 //! Reading a peer's records from outside, without taking the peer's word for anything.
 
-use group::Roster;
 use group::records::{ROSTER, Stored, read_roster};
+use group::{Change, Payload, Roster};
 use wire::{Bytes, CellId, ChunkRef, Index, MemberId, PeerId, Planted, World};
 
 use crate::Key;
@@ -31,6 +31,15 @@ pub fn group(key: Key, value: &[u8]) -> Option<(MemberId, Group)> {
 
 pub(crate) fn roster(key: Key, value: &[u8]) -> Option<(MemberId, Roster)> {
     (key.slot == ROSTER && key.shelf != PEER_SHELF).then(|| read_roster(value))?
+}
+
+/// The learner whose promotion is in a replica's log, and is not known there to be committed.
+pub fn promotion(shelf: &[(Key, Bytes)]) -> Option<PeerId> {
+    let image = read(shelf)?.image;
+    image.entries.iter().skip(image.history().count()).find_map(|entry| match &entry.payload {
+        Payload::Change(change) if let Change::Promote(member) = **change => Some(image.roster.get(member)?.contact.id),
+        _ => None,
+    })
 }
 
 /// The chunks that a replica needs, given the records on its shelf.

@@ -179,7 +179,12 @@ fn serving(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
 /// unconfirmed.
 fn is_beyond_help(sim: &mut Sim, cell: CellId) -> bool {
     let (majority, serving) = (sim.voters(cell).len() / 2 + 1, serving(sim, cell));
-    let bare = serving.len() == majority && majority < sim.voters(cell).len();
+    // Two of two need nobody else, unless they had agreed on a third who has gone: then they may be two of three.
+    let lacks_third = |voter: &PeerNo| {
+        let third = stored::promotion(&sim.shelf(*voter, cell)).map(|third| sim.number(third));
+        third.is_some_and(|third| !sim.is_running(third) || sim.shelf(third, cell).is_empty())
+    };
+    let bare = serving.len() == majority && (majority < sim.voters(cell).len() || serving.iter().any(lacks_third));
     serving.len() < majority || bare && serving.iter().any(|voter| is_unconfirmed(sim, *voter, cell))
 }
 
