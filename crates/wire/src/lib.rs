@@ -7,6 +7,7 @@ mod blob;
 mod codec;
 mod ids;
 mod keys;
+mod packed;
 mod packet;
 mod planted;
 mod time;
@@ -19,6 +20,7 @@ pub use codec::{Malformed, decode, encode, encoded_len};
 pub use fastrand::Rng;
 pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};
 pub use keys::{Contact, Identity, PeerId, PlayerId, Signature};
+pub use packed::PackedMap;
 pub use packet::{Lane, Packet};
 pub use planted::{Bug, Planted};
 /// Hash tables without a random seed, so that iterating one repeats from run to run.

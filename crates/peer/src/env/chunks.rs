@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use group::Standing;
 use link::{Class, Condition};
-use wire::{Blob, CellId, ChunkRef, Contact, Hash, Map, PeerId, Time};
+use wire::{Blob, CellId, ChunkRef, Contact, Hash, Map, PackedMap, PeerId, Time};
 
 use super::{Net, Signal};
 use crate::message::{ChunkTalk, Message};
@@ -30,7 +30,7 @@ const MAX_SPARE_BYTES: u64 = 128 << 20;
 
 #[derive(Default)]
 pub(crate) struct Chunks {
-    known: Map<Hash, Chunk>,
+    known: PackedMap<Hash, Chunk>,
     /// Stored and unpinned since the given time, oldest first. One that has been pinned again is skipped.
     spare: VecDeque<(Time, Hash)>,
     spare_bytes: u64,
@@ -111,7 +111,7 @@ impl Chunks {
     /// Keeps these chunks, present or not, until as many calls of `unpin`.
     pub fn pin(&mut self, chunks: &[ChunkRef]) {
         for &ChunkRef { hash, len } in chunks {
-            let chunk = self.known.entry(hash).or_insert(Chunk { len, pins: 0, presence: Presence::Absent, spared: 0 });
+            let chunk = self.known.get_or_insert(hash, Chunk { len, pins: 0, presence: Presence::Absent, spared: 0 });
             if chunk.pins == 0 && chunk.spared > 0 && chunk.presence == Presence::Stored {
                 self.spare_bytes = self.spare_bytes.saturating_sub(chunk.len.into());
             }

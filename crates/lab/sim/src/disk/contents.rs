@@ -2,7 +2,7 @@
 
 use peer::{Edit, Key};
 use stage::Page;
-use wire::{Blob, Bytes, ChunkRef, Hash, Map, Set};
+use wire::{Blob, Bytes, ChunkRef, Hash, Map, PackedMap, Set};
 
 use super::records::Records;
 
@@ -13,7 +13,7 @@ pub type Undo = Vec<(Key, Option<Bytes>)>;
 pub struct Contents {
     pub records: Records,
     /// The lengths of the starting world's pages, by their short names. A large world has 60 million.
-    stand_ins: Map<[u8; 8], u32>,
+    stand_ins: PackedMap<[u8; 8], u32>,
     /// Chunks that were made during the run.
     others: Map<Hash, Blob>,
     /// Still listed, until they are read.
@@ -22,9 +22,9 @@ pub struct Contents {
 
 impl Contents {
     pub fn new(records: Vec<(Key, Bytes)>, stand_ins: impl Iterator<Item = ChunkRef>) -> Self {
-        let mut contents = Self::default();
+        let short = |chunk: ChunkRef| (Page::short_name(chunk.hash).expect("it is a stand-in"), chunk.len);
+        let mut contents = Self { stand_ins: stand_ins.map(short).collect(), ..Self::default() };
         records.into_iter().for_each(|(key, value)| drop(contents.records.put(key, value)));
-        stand_ins.for_each(|chunk| contents.store(chunk, Blob::StandIn(chunk)));
         contents
     }
 
@@ -73,7 +73,7 @@ impl Contents {
             self.damage(chunk.hash);
         }
         match Page::short_name(chunk.hash) {
-            Some(short) => _ = self.stand_ins.insert(short, chunk.len),
+            Some(short) => *self.stand_ins.get_or_insert(short, 0) = chunk.len,
             None => _ = self.others.insert(chunk.hash, blob),
         }
     }

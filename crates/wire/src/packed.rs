@@ -1,0 +1,101 @@
+//! A map that wastes no memory.
+
+/// A sorted list that grows by an eighth. A hash table of the same entries is up to twice the size, but does not move
+/// half of them to make room for one. So this suits tables of thousands that seldom change.
+#[derive(Clone, Debug)]
+pub struct PackedMap<K, V>(Vec<(K, V)>);
+
+impl<K: Ord, V> PackedMap<K, V> {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.find(key).ok().map(|at| &self.0[at].1)
+    }
+
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.find(key).ok().map(|at| &mut self.0[at].1)
+    }
+
+    pub fn get_or_insert(&mut self, key: K, value: V) -> &mut V {
+        let at = self.find(&key).unwrap_or_else(|at| {
+            if self.0.len() == self.0.capacity() {
+                self.0.reserve_exact(self.slack());
+            }
+            self.0.insert(at, (key, value));
+            at
+        });
+        &mut self.0[at].1
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let (_, value) = self.0.remove(self.find(key).ok()?);
+        if self.0.capacity() > self.0.len() + 3 * self.slack() {
+            self.0.shrink_to(self.0.len() + self.slack());
+        }
+        Some(value)
+    }
+
+    /// In the order of the keys.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.0.iter().map(|(key, value)| (key, value))
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.0.iter().map(|(_, value)| value)
+    }
+
+    fn find(&self, key: &K) -> Result<usize, usize> {
+        self.0.binary_search_by(|(other, _)| other.cmp(key))
+    }
+
+    fn slack(&self) -> usize {
+        self.0.len() / 8 + 4
+    }
+}
+
+impl<K, V> Default for PackedMap<K, V> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+/// Of entries with the same key, the first is kept.
+impl<K: Ord, V> FromIterator<(K, V)> for PackedMap<K, V> {
+    fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_by(|(a, _), (b, _)| a.cmp(b));
+        entries.dedup_by(|(a, _), (b, _)| a == b);
+        entries.shrink_to_fit();
+        Self(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_tree_and_gives_memory_back() {
+        let mut packed = PackedMap::from_iter([(7, 0), (3, 1), (7, 2)]);
+        let (mut tree, mut rng) = (BTreeMap::from([(3, 1), (7, 0)]), crate::Rng::with_seed(1));
+        for step in 0..8000 {
+            let key = rng.u16(..1000);
+            if step < 2000 {
+                assert_eq!(packed.get_or_insert(key, step), tree.entry(key).or_insert(step));
+            } else {
+                assert_eq!(packed.remove(&key), tree.remove(&key));
+            }
+            assert!(packed.iter().eq(&tree));
+            assert_eq!(packed.get(&(key / 2)), tree.get(&(key / 2)));
+            assert!(packed.0.capacity() <= tree.len() * 3 / 2 + 12);
+        }
+    }
+}
