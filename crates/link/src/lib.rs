@@ -114,6 +114,11 @@ impl Links {
         self.uplink.outputs.pop_front()
     }
 
+    /// Gives back the memory of a burst, but for `room` outputs.
+    pub fn shrink_to(&mut self, room: usize) {
+        self.uplink.outputs.shrink_to(room);
+    }
+
     /// A peer that is not a partner is forgotten, and so up again, half a minute after it was last used or heard.
     pub fn health(&self, peer: PeerId) -> Health {
         self.table.state(peer).0

@@ -15,6 +15,8 @@ use crate::{Batch, Boot, Effect, Input, Key, Origin};
 
 /// The one periodic timer of an idle peer.
 const CHORES: Duration = Duration::from_secs(1);
+/// The room that an idle queue keeps: enough for one entry to every member, and its events.
+const QUEUE_ROOM: usize = 16;
 /// Woken this much too late, the peer knows that it was paused.
 const PAUSED: Duration = Duration::from_secs(1);
 /// Rounds of chores between savings of the routing table, once it has more than a few contacts.
@@ -235,6 +237,9 @@ impl Peer {
         if disk.is_idle() {
             chunks.collect(net);
         }
+        // A burst, such as the elections after a start, leaves the queues far longer than they need to be.
+        net.effects.shrink_to(QUEUE_ROOM);
+        net.links.shrink_to(QUEUE_ROOM);
         self.rounds += 1;
         let contacts = net.overlay.len();
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE)

@@ -39,7 +39,12 @@ impl Calendar {
     /// Fills `flights`, which is empty, with the first window's if any of them is due before `end`.
     pub fn take(&mut self, end: Time, flights: &mut Vec<Flight>) {
         if let Some(page) = self.pages.first_entry().filter(|page| page.get().earliest < end) {
-            self.spare.push(std::mem::replace(flights, page.remove().flights));
+            let mut blank = std::mem::replace(flights, page.remove().flights);
+            // Or else every page would keep the size of the greatest burst.
+            if blank.capacity() > 8 * flights.len() + 64 {
+                blank = Vec::new();
+            }
+            self.spare.push(blank);
         }
     }
 }

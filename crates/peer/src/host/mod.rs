@@ -340,6 +340,7 @@ impl Host {
         let now = env.net.now;
         self.seats.expire(env);
         self.images.expire(env);
+        self.outputs = Vec::new();
         if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
             let short =
                 |replica: &Replica| replica.keeper.is_some() && replica.group.roster().members.len() < GROUP_SIZE;
