@@ -7,6 +7,7 @@
 mod border;
 mod clock;
 mod passport;
+mod skim;
 pub(crate) mod tree;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ pub(crate) use clock::Clock;
 pub(crate) use passport::{Badge, Login, Passport, RECORDED_ACTIONS, Recall, SIGNED_ACTION, signed_form};
 use rules::{Action, Avatar, Effects};
 use serde::{Deserialize, Serialize};
+pub(crate) use skim::Skim;
 use wire::{
     ActionId, Bug, Bytes, CellId, ChunkRef, Contact, MemberId, Planted, PlayerId, Signature, Tick, Version, World,
     decode,

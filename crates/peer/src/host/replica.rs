@@ -8,7 +8,7 @@ use link::Condition;
 use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, encode};
 
 use super::keeper::Keeper;
-use crate::cell::{Applied, Clock, State};
+use crate::cell::{Applied, Clock, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
 use crate::env::{Env, Peers, Waiter};
 use crate::message::{Answer, Message};
@@ -27,6 +27,9 @@ const ENTRIES_KEPT: u64 = 24;
 const MAX_ASLEEP_ENTRIES: u64 = 32;
 /// A member measures its uplink again when the crowd reaches this, and each time that it has grown fourfold.
 const FIRST_GAUGE: usize = 6;
+/// With no more players than this a follower only skims the log, until there may be [`FIRST_GAUGE`]. The gap keeps it
+/// from loading the state at every arrival.
+const FEW: usize = 3;
 /// How often an idle member checks that its group still has it.
 const HAIL_EVERY: Duration = Duration::from_secs(180);
 
@@ -34,9 +37,11 @@ pub(super) struct Replica {
     pub cell: CellId,
     pub group: Group,
     pub clock: Clock,
-    /// When the replica was loaded or made, which its stored tick is no later than.
-    loaded: Time,
+    /// When the replica was loaded or made, which its stored tick is no later than. The clock is set by that once.
+    loaded: Option<Time>,
+    /// At most one of these two. With neither, the cell sleeps.
     awake: Option<Box<Awake>>,
+    skimming: Option<Box<Skimming>>,
     pub keeper: Option<Box<Keeper>>,
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
@@ -60,6 +65,14 @@ struct Awake {
     coordinator: Option<Coordinator>,
 }
 
+/// What is left of [`Awake`] on a follower that has put the state aside.
+struct Skimming {
+    skim: Skim,
+    active: Time,
+    log_bytes: usize,
+    gauge_at: usize,
+}
+
 pub(super) enum Fate {
     WakeAt(Time),
     Removed,
@@ -72,8 +85,9 @@ impl Replica {
             cell,
             group,
             clock,
-            loaded: now,
+            loaded: Some(now),
             awake: None,
+            skimming: None,
             keeper: None,
             partners: Vec::new(),
             pinned: ChunkList::default(),
@@ -96,7 +110,7 @@ impl Replica {
     }
 
     pub fn is_awake(&self) -> bool {
-        self.awake.is_some()
+        self.awake.is_some() || self.skimming.is_some()
     }
 
     pub fn chunks(&self) -> Vec<ChunkRef> {
@@ -104,7 +118,8 @@ impl Replica {
     }
 
     pub fn crowd(&self) -> usize {
-        self.awake.as_ref().map_or(0, |awake| awake.state.game.present_count())
+        let skimmed = self.skimming.as_ref().map_or(0, |skimming| skimming.skim.crowd);
+        self.awake.as_ref().map_or(skimmed, |awake| awake.state.game.present_count())
     }
 
     pub fn members(&self) -> impl Iterator<Item = Contact> {
@@ -230,17 +245,11 @@ impl Replica {
             let (checkpoint, mut applied) = (self.group.checkpoint(), Applied::default());
             let entries = self.group.history().take((index.0 - checkpoint.index.0) as usize);
             let state = State::replay(&env.net.world, env.planted, checkpoint, entries, &mut applied)?;
-            self.clock.observe(state.game.tick(), self.loaded);
+            self.loaded.take().inspect(|&loaded| self.clock.observe(state.game.tick(), loaded));
+            let (active, gauge_at) =
+                self.skimming.take().map_or((env.net.now, FIRST_GAUGE), |it| (it.active, it.gauge_at));
             let log_bytes = self.group.history().map(log_bytes).sum();
-            let mut awake = Awake {
-                state,
-                index,
-                active: env.net.now,
-                log_bytes,
-                gauge_at: FIRST_GAUGE,
-                sealed: Vec::new(),
-                coordinator: None,
-            };
+            let mut awake = Awake { state, index, active, log_bytes, gauge_at, sealed: Vec::new(), coordinator: None };
             awake.store_sealed(env, &mut applied);
             self.awake = Some(Box::new(awake));
         }
@@ -248,6 +257,7 @@ impl Replica {
     }
 
     fn unload(&mut self, env: &mut Env) {
+        self.skimming = None;
         self.awake.take().inspect(|awake| env.chunks.unpin(env.net.now, &awake.sealed));
     }
 
@@ -296,13 +306,19 @@ impl Replica {
 
     /// Writes a checkpoint when one is due, and puts an idle cell to sleep. Returns when to look again.
     fn rest(&mut self, env: &mut Env) -> Time {
+        let (now, most) = (env.net.now, MIN_LOG_BYTES.max(self.group.checkpoint().state.len()));
+        if let Some(skimming) = &self.skimming {
+            if now < skimming.active + DOZE && skimming.log_bytes < most {
+                return skimming.active + DOZE;
+            }
+            self.rouse(env, self.group.applied());
+        }
         let Some(awake) = &mut self.awake else { return Time::NEVER };
-        let now = env.net.now;
         if awake.coordinator.as_ref().is_some_and(|coordinator| !coordinator.is_idle()) {
             awake.active = now;
         }
         let idle = now >= awake.active + DOZE;
-        let long = awake.log_bytes >= MIN_LOG_BYTES.max(self.group.checkpoint().state.len());
+        let long = awake.log_bytes >= most;
         if (idle || long) && env.chunks.has_all(&awake.sealed) && env.net.condition() != Condition::Sick {
             if awake.log_bytes > 0 {
                 let chunks = awake.state.game.chunks().collect();
@@ -316,7 +332,17 @@ impl Replica {
                 self.unload(env);
             }
         }
-        self.awake.as_ref().map_or(Time::NEVER, |awake| if idle { now + DOZE } else { awake.active + DOZE })
+        let wake = self.awake.as_ref().map_or(Time::NEVER, |awake| if idle { now + DOZE } else { awake.active + DOZE });
+        let quiet = |awake: &mut Box<Awake>| {
+            !idle && awake.log_bytes < most && awake.sealed.is_empty() && awake.state.game.present_count() <= FEW
+        };
+        if self.group.role() != Role::Coordinator
+            && let Some(awake) = self.awake.take_if(quiet)
+        {
+            let Awake { active, log_bytes, gauge_at, .. } = *awake;
+            self.skimming = Some(Box::new(Skimming { skim: Skim::of(&awake.state), active, log_bytes, gauge_at }));
+        }
+        wake
     }
 
     /// Returns false if the member has been removed.
@@ -331,7 +357,7 @@ impl Replica {
                 Output::Reset => {
                     self.pin_checkpoint(env);
                     self.unload(env);
-                    self.loaded = env.net.now;
+                    self.loaded = Some(env.net.now);
                 }
                 Output::RosterChanged => self.hold_partners(env),
                 Output::Elected { epoch, handover } => {
@@ -361,6 +387,19 @@ impl Replica {
     fn apply(&mut self, env: &mut Env, before: Index, elected: bool, entries: &[(Index, group::Entry)]) {
         let stirring =
             entries.iter().any(|(_, entry)| matches!(&entry.payload, Payload::Data(data) if !data.is_empty()));
+        if let Some(skimming) = self.skimming.as_mut().filter(|_| self.group.role() != Role::Coordinator) {
+            for (_, entry) in entries {
+                skimming.skim.take(entry);
+                skimming.log_bytes += log_bytes(entry);
+            }
+            if skimming.skim.crowd < FIRST_GAUGE && !skimming.skim.may_have_sealed() {
+                if stirring {
+                    skimming.active = env.net.now;
+                    self.clock.observe(skimming.skim.tick, env.net.now);
+                }
+                return;
+            }
+        }
         if !(stirring || elected || self.is_awake()) || self.rouse(env, before).is_none() {
             return;
         }

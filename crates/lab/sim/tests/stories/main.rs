@@ -6,6 +6,7 @@ mod connectivity;
 mod disks;
 mod interrupted_crossings;
 mod outages;
+mod quiet_cells;
 mod small_worlds;
 mod telling;
 mod transfers;
