@@ -115,9 +115,10 @@ fn recover(sim: &mut Sim) -> Result<(), String> {
         marooned(sim, &running).into_iter().for_each(|peer| sim.rejoin(peer, inviter));
     }
     for _ in 0..RECOVERY_S {
-        if is_mended(sim, &running).is_err() {
-            sim.run_for(SECOND);
+        if is_mended(sim, &running).is_ok() {
+            break;
         }
+        sim.run_for(SECOND);
     }
     is_mended(sim, &running)?;
     running.iter().for_each(|peer| sim.listen_to(*peer));
