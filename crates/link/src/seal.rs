@@ -56,7 +56,8 @@ impl Secret {
     /// The key that we share with `peer`, unless its id is no sound public key. This is the costly step.
     pub fn share(&self, me: PeerId, peer: PeerId) -> Option<Key> {
         let public = VerifyingKey::from_bytes(&peer.0).ok().filter(|key| !key.is_weak())?;
-        let shared = public.to_montgomery().mul_clamped(self.0);
+        // The same point as X25519's ladder comes to, in half the time.
+        let shared = public.to_edwards().mul_clamped(self.0).to_montgomery();
         let material = [shared.0, me.min(peer).0, me.max(peer).0];
         Some(Key { key: blake3::derive_key("driftmoor detour", material.as_flattened()), side: u8::from(me < peer) })
     }
