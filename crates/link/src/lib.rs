@@ -111,7 +111,12 @@ impl Links {
     }
 
     pub fn poll(&mut self) -> Option<Output> {
-        self.uplink.outputs.pop_front()
+        let output = self.uplink.outputs.pop_front();
+        if output.is_none() {
+            // Back to the start of the ring, which would otherwise go round through memory that is never in the cache.
+            self.uplink.outputs.clear();
+        }
+        output
     }
 
     /// Gives back the memory of a burst, but for `room` outputs.
@@ -128,6 +133,12 @@ impl Links {
     #[inline]
     pub fn state(&self, peer: PeerId) -> (Health, Condition) {
         self.table.state(peer)
+    }
+
+    /// Prefetches what a packet from or to `peer` will need.
+    #[inline]
+    pub fn anticipate(&self, peer: PeerId) {
+        self.table.get(peer).map(wire::prefetch);
     }
 
     /// Whether it has been heard at all since we began to keep track of it.

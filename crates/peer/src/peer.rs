@@ -149,6 +149,12 @@ impl Peer {
         }
     }
 
+    /// A hint that the peer is about to be woken, with packets from `senders`. It only makes that cheaper.
+    pub fn anticipate(&self, senders: impl Iterator<Item = wire::PeerId>) {
+        wire::prefetch_spare(&self.env.net.effects);
+        senders.for_each(|sender| self.env.net.links.anticipate(sender));
+    }
+
     /// Does what is due by `now`, and appends all effects so far to `effects`.
     pub fn flush(&mut self, now: Time, effects: &mut Vec<Effect>) {
         self.set_time(now);

@@ -10,6 +10,7 @@ mod keys;
 mod packed;
 mod packet;
 mod planted;
+mod prefetch;
 mod time;
 mod world;
 
@@ -23,6 +24,7 @@ pub use keys::{Contact, Identity, PeerId, PlayerId, Signature};
 pub use packed::PackedMap;
 pub use packet::{Lane, Packet};
 pub use planted::{Bug, Planted};
+pub use prefetch::{prefetch, prefetch_spare};
 /// Hash tables without a random seed, so that iterating one repeats from run to run.
 pub use rustc_hash::{FxHashMap as Map, FxHashSet as Set};
 pub use time::Time;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::Time;
+use wire::{Time, prefetch_spare};
 
 use crate::host::Flight;
 
@@ -30,6 +30,7 @@ impl Calendar {
         let page = self.pages.entry(flight.at.0 / self.window_us).or_insert_with(blank);
         page.earliest = page.earliest.min(flight.at);
         page.flights.push(flight);
+        prefetch_spare(&page.flights);
     }
 
     pub fn next_at(&self) -> Time {

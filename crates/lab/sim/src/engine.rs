@@ -2,87 +2,29 @@
 //!
 //! A window is no longer than the least delay between two homes, so nothing sent within it can arrive within it, and
 //! the hosts can run in any order or all at once. Each runs all its events of a window together, while its memory is
-//! in the cache. Hosts are dealt into many more shards than there are threads, and idle threads steal shards, so one
-//! busy coordinator does not hold the others up. Stretches in which nothing happens are skipped.
+//! in the cache. Hosts are dealt into many more shards than there are threads. Each thread has the same shards every
+//! time, so that memory is mostly freed by the thread that allocated it, but one that has done its own takes the
+//! others', so one busy coordinator holds nobody up. Stretches in which nothing happens are skipped.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::sync::Mutex;
 
-use peer::Effect;
 use rayon::prelude::*;
 use stage::{Path, PeerNo, Population};
 use wire::Time;
 
-use crate::calendar::Calendar;
-use crate::host::{Context, Flight, Host, Mailbox, Network};
+use crate::host::{Context, Host, Network};
+use crate::shard::{Mailbox, Progress, Shard, Window};
 
 /// Fewer steps than this in a window are done sooner than other threads could be woken.
 const WORTH_SHARING: usize = 200;
 const SHARDS_PER_THREAD: usize = 8;
 const LEAST_SHARD: usize = 32;
 
-/// The hosts whose numbers leave one remainder.
-#[repr(align(128))]
-struct Shard {
-    hosts: Vec<Host>,
-    /// Each host's next timer, kept apart so that a quiet host is never touched.
-    due: Vec<Time>,
-    calendar: Calendar,
-    /// The rest is scratch space.
-    mail: Vec<Flight>,
-    flights: BinaryHeap<Flight>,
-    effects: Vec<Effect>,
-}
-
-/// What came of a window: how many steps it took, and when the next one is.
-#[derive(Clone, Copy)]
-struct Progress {
-    steps: usize,
-    next: Time,
-}
-
-impl Progress {
-    const NONE: Self = Self { steps: 0, next: Time::NEVER };
-
-    fn and(self, other: Self) -> Self {
-        Self { steps: self.steps + other.steps, next: self.next.min(other.next) }
-    }
-}
-
-impl Shard {
-    fn new(window_us: u64) -> Self {
-        let (calendar, flights) = (Calendar::new(window_us), BinaryHeap::new());
-        Self { hosts: Vec::new(), due: Vec::new(), calendar, mail: Vec::new(), flights, effects: Vec::new() }
-    }
-
-    fn run(&mut self, index: usize, network: &Network, start: Time, end: Time) -> Progress {
-        let Self { hosts, due, calendar, mail, flights, effects } = self;
-        // Other shards may be adding to the mailbox already. What they add is for a later window either way.
-        std::mem::swap(mail, &mut network.mailboxes[index].0.lock().expect("no panic"));
-        mail.drain(..).for_each(|flight| calendar.file(flight));
-        calendar.take(end, mail);
-        mail.sort_unstable_by_key(|flight| Reverse(flight.to.peer));
-
-        let mut context = Context { now: start, network, first_arrival: Time::NEVER, effects };
-        let mut progress = Progress::NONE;
-        let numbers = (index..).step_by(network.mailboxes.len());
-        for ((host, due), number) in hosts.iter_mut().zip(due).zip(numbers) {
-            flights.extend(std::iter::from_fn(|| mail.pop_if(|flight| flight.to.peer.index() == number)));
-            let mut steps = 0;
-            if *due < end || !flights.is_empty() {
-                context.now = start;
-                (steps, *due) = host.run(&mut context, flights, end);
-                flights.drain().for_each(|flight| calendar.file(flight));
-            }
-            progress = progress.and(Progress { steps, next: *due });
-        }
-        progress.and(Progress { steps: 0, next: context.first_arrival.min(calendar.next_at()) })
-    }
-}
-
 pub struct Engine {
     pub network: Network,
     shards: Vec<Shard>,
+    /// One for each shard.
+    mailboxes: Vec<Mailbox>,
     window_us: u64,
     now: Time,
     last: Progress,
@@ -99,11 +41,13 @@ impl Drop for Engine {
 impl Engine {
     pub fn new(population: &Population) -> Self {
         let peers = population.scenario().peers.online as usize;
-        let shards = (peers / LEAST_SHARD).clamp(1, rayon::current_num_threads() * SHARDS_PER_THREAD);
+        let threads = rayon::current_num_threads();
+        let shards = (peers / LEAST_SHARD).clamp(1, if threads == 1 { 1 } else { threads * SHARDS_PER_THREAD });
         let window_us = Path::least_delay(population).as_micros() as u64;
         Self {
-            network: Network { mailboxes: (0..shards).map(|_| Mailbox::default()).collect(), ..Network::default() },
-            shards: (0..shards).map(|_| Shard::new(window_us)).collect(),
+            network: Network::default(),
+            mailboxes: (0..shards).map(|_| Mailbox::default()).collect(),
+            shards: (0..shards).map(|index| Shard::new(index, window_us)).collect(),
             window_us,
             now: Time(0),
             last: Progress::NONE,
@@ -147,27 +91,29 @@ impl Engine {
     /// Does something to one host, now.
     pub fn with<T>(&mut self, peer: PeerNo, deed: impl FnOnce(&mut Host, &mut Context) -> T) -> T {
         let (shard, place) = self.place_of(peer);
-        let Shard { hosts, due, effects, .. } = &mut self.shards[shard];
-        let mut context = Context { now: self.now, network: &self.network, first_arrival: Time::NEVER, effects };
-        let result = deed(&mut hosts[place], &mut context);
-        due[place] = hosts[place].next_timer();
-        self.last.next = self.last.next.min(due[place]).min(context.first_arrival);
+        let shard = &mut self.shards[shard];
+        let mut context = Context { now: self.now, network: &self.network, scratch: &mut shard.scratch };
+        let result = deed(&mut shard.hosts[place], &mut context);
+        shard.due[place] = shard.hosts[place].next_timer();
+        self.last.next = self.last.next.min(shard.due[place]).min(shard.post(&self.mailboxes));
         result
     }
 
     /// Does something to every host, now. The results come in no particular order.
     pub fn with_all<T: Send>(&mut self, deed: impl Fn(&mut Host, &mut Context) -> Option<T> + Sync) -> Vec<T> {
-        let (now, network) = (self.now, &self.network);
+        let (now, network, mailboxes) = (self.now, &self.network, &self.mailboxes);
         self.last.next = now;
-        let each = self.shards.par_iter_mut().with_max_len(1).flat_map_iter(|Shard { hosts, due, effects, .. }| {
-            let (deed, mut context) = (&deed, Context { now, network, first_arrival: Time::NEVER, effects });
-            hosts.iter_mut().zip(due).filter_map(move |(host, due)| {
-                let result = deed(host, &mut context);
-                *due = host.next_timer();
-                result
-            })
+        let results = share_out(&mut self.shards, |shard| {
+            let mut results = Vec::new();
+            for place in 0..shard.hosts.len() {
+                let host = &mut shard.hosts[place];
+                results.extend(deed(host, &mut Context { now, network, scratch: &mut shard.scratch }));
+                shard.due[place] = host.next_timer();
+                shard.post(mailboxes);
+            }
+            results
         });
-        each.collect()
+        results.into_iter().flatten().collect()
     }
 
     pub fn run_to(&mut self, end: Time) {
@@ -183,12 +129,11 @@ impl Engine {
         while self.last.next.max(self.now) < end {
             let start = self.last.next.max(self.now);
             self.now = end.min(Time((start.0 / self.window_us + 1) * self.window_us));
-            let run = |(index, shard): (usize, &mut Shard)| shard.run(index, &self.network, start, self.now);
+            let window = Window { network: &self.network, mailboxes: &self.mailboxes, start, end: self.now };
             self.last = if self.shards.len() == 1 || self.last.steps < WORTH_SHARING {
-                self.shards.iter_mut().enumerate().map(run).fold(Progress::NONE, Progress::and)
+                self.shards.iter_mut().map(|shard| shard.run(&window)).fold(Progress::NONE, Progress::and)
             } else {
-                let shards = self.shards.par_iter_mut().enumerate().with_max_len(1);
-                shards.map(run).reduce(|| Progress::NONE, Progress::and)
+                share_out(&mut self.shards, |shard| shard.run(&window)).into_iter().fold(Progress::NONE, Progress::and)
             };
             self.steps += self.last.steps as u64;
         }
@@ -198,4 +143,18 @@ impl Engine {
     fn place_of(&self, peer: PeerNo) -> (usize, usize) {
         (peer.index() % self.shards.len(), peer.index() / self.shards.len())
     }
+}
+
+/// Works on every shard. Each thread begins with its own, and then helps the others from the far end of theirs.
+fn share_out<T: Send>(shards: &mut [Shard], work: impl Fn(&mut Shard) -> T + Sync) -> Vec<T> {
+    let each = shards.len().div_ceil(rayon::current_num_threads());
+    let shares: Vec<_> = shards.chunks_mut(each).map(|share| Mutex::new(share.iter_mut())).collect();
+    let take_part = |_| {
+        let (before, from_own) = shares.split_at(rayon::current_thread_index().unwrap_or(0) % shares.len());
+        let own = std::iter::from_fn(|| from_own[0].lock().expect("no panic").next());
+        let others = from_own[1..].iter().chain(before);
+        let others = others.flat_map(|share| std::iter::from_fn(|| share.lock().expect("no panic").next_back()));
+        own.chain(others).map(&work).collect::<Vec<_>>()
+    };
+    (0..shares.len()).into_par_iter().with_max_len(1).flat_map_iter(take_part).collect()
 }

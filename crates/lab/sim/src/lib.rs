@@ -21,6 +21,7 @@ mod disk;
 mod engine;
 mod host;
 mod quic;
+mod shard;
 pub mod trace;
 mod world;
 

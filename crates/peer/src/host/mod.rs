@@ -99,6 +99,7 @@ impl Host {
     /// The replica, which will be driven before the next flush ends.
     fn touch(&mut self, cell: CellId) -> Option<&mut Replica> {
         let replica = self.replicas.get_mut(&cell)?;
+        wire::prefetch::<Replica>(replica);
         if !std::mem::replace(&mut replica.dirty, true) {
             self.dirty.push(cell);
         }
@@ -140,7 +141,7 @@ impl Host {
     pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
         let member = message.addressee();
         let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
-        let ours = match self.replicas.get(&cell) {
+        let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
             _ if env.net.condition() == Condition::Sick => return,
             Some(replica) => replica.group.me() == member,
             None => message.image().is_some() && (self.seats.keeps(cell, member) || amnesiac),

@@ -348,6 +348,11 @@ impl Replica {
     /// Returns false if the member has been removed.
     fn carry_out(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> bool {
         let (cell, mut committed, mut elected, mut removed) = (self.cell, Vec::new(), false, false);
+        for output in outputs.iter() {
+            if let Output::Send(to, _) = output {
+                env.net.links.anticipate(to.id);
+            }
+        }
         for output in outputs.drain(..) {
             match output {
                 Output::Send(to, message) => env.net.send(&to, Message::Group(cell, message)),

@@ -75,7 +75,7 @@ impl Host {
         let Some(held) = self.socket.take() else { return };
         self.recorder.life(context.now, Life::Resumed);
         self.wake(context);
-        held.into_iter().for_each(|flight| self.deliver(context, flight));
+        held.iter().for_each(|flight| self.deliver(context, flight));
     }
 
     pub fn set_conditions(&mut self, context: &mut Context, conditions: Conditions) {

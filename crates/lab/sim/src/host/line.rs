@@ -1,8 +1,5 @@
 //! A host's way onto the network.
 
-use std::cmp::Ordering;
-use std::sync::Mutex;
-
 use stage::{Cuts, Endpoint, HomeLink, Path, PeerNo, Place, Router};
 use wire::{Map, Packet, PeerId, Time};
 
@@ -19,7 +16,7 @@ pub enum Verdict {
 /// Sees every packet as its core hands it over: the time, from whom, and to whom.
 pub type Intercept = Box<dyn Fn(Time, PeerNo, PeerNo, &Packet) -> Verdict + Send + Sync>;
 
-/// What all hosts share. Within a window only the mailboxes change.
+/// What all hosts share. It does not change within a window.
 #[derive(Default)]
 pub struct Network {
     /// By peer number.
@@ -28,14 +25,7 @@ pub struct Network {
     pub numbers: Map<PeerId, PeerNo>,
     pub cuts: Cuts,
     pub intercept: Option<Intercept>,
-    /// One for each shard.
-    pub mailboxes: Vec<Mailbox>,
 }
-
-/// On cache lines of its own, since all threads write to all of them.
-#[derive(Default)]
-#[repr(align(128))]
-pub struct Mailbox(pub Mutex<Vec<Flight>>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Leg {
@@ -56,27 +46,28 @@ pub struct Flight {
     pub datagram: Datagram,
 }
 
-/// The earliest is the greatest, for a heap. Nothing in this order depends on which thread was first.
-impl Ord for Flight {
-    fn cmp(&self, other: &Self) -> Ordering {
-        let key = |flight: &Self| (flight.at, flight.from.peer, flight.serial, flight.leg);
-        key(other).cmp(&key(self))
-    }
+/// When one of a window's flights is due. Arrivals are taken in the order of these fields, none of which, up to the
+/// last, depends on which thread was first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Arrival {
+    pub at: Time,
+    from: PeerNo,
+    serial: u32,
+    pub leg: Leg,
+    /// Its place among the window's flights, which are too big to be moved about.
+    pub flight: u32,
 }
 
-impl PartialOrd for Flight {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
+impl Arrival {
+    pub fn of(flight: &Flight, place: u32) -> Self {
+        Self { at: flight.at, from: flight.from.peer, serial: flight.serial, leg: flight.leg, flight: place }
+    }
+
+    /// Its next leg, which ends at `at`.
+    pub fn let_in(self, at: Time) -> Self {
+        Self { at, leg: Leg::ToProcess, ..self }
     }
 }
-
-impl PartialEq for Flight {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Flight {}
 
 /// What an uplink has carried since it was last asked.
 #[derive(Clone, Copy, Debug, Default)]
@@ -97,8 +88,7 @@ pub struct Line {
 pub struct Plugged<'a> {
     pub line: &'a mut Line,
     pub network: &'a Network,
-    /// The earliest arrival of all that this thread has sent.
-    pub first_arrival: &'a mut Time,
+    pub sent: &'a mut Vec<Flight>,
 }
 
 impl Wire for Plugged<'_> {
@@ -107,7 +97,7 @@ impl Wire for Plugged<'_> {
     }
 
     fn transmit(&mut self, now: Time, to: Endpoint, path: &mut Path, datagram: Datagram) {
-        let Self { line, network, first_arrival } = self;
+        let Self { line, network, sent } = self;
         let from = Endpoint { peer: line.me, port: line.router.outbound(now, to) };
         let Some(copies) = line.link.send(now, path, datagram.bytes.into()) else { return };
         line.meter.bytes += u64::from(datagram.bytes);
@@ -115,9 +105,7 @@ impl Wire for Plugged<'_> {
         line.serial = line.serial.wrapping_add(1);
         let Some(at) = copies.first.filter(|_| !network.cuts.sever(from.peer, to.peer)) else { return };
         let flight = Flight { at, from, to, serial: line.serial, leg: Leg::ToHome, datagram };
-        **first_arrival = at.min(copies.duplicate.unwrap_or(at)).min(**first_arrival);
-        let mut mailbox = network.mailboxes[to.peer.index() % network.mailboxes.len()].0.lock().expect("no panic");
-        mailbox.extend(copies.duplicate.map(|at| Flight { at, ..flight.clone() }));
-        mailbox.push(flight);
+        sent.extend(copies.duplicate.map(|at| Flight { at, ..flight.clone() }));
+        sent.push(flight);
     }
 }

@@ -1,13 +1,16 @@
 //! One home: the shell around one peer, with its player, disk and line. It outlasts the peer's processes.
 
+mod ahead;
 mod life;
 mod line;
 
+use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+pub use ahead::{Turn, anticipate};
 use api::{Reply, Request};
 use judge::Recorder;
-pub use line::{Flight, Intercept, Mailbox, Network, Verdict};
+pub use line::{Arrival, Flight, Intercept, Network, Verdict};
 use line::{Leg, Line, Meter, Plugged};
 use peer::{ClientId, Effect, Input, Note, Peer};
 use stage::scenario::DiskFate;
@@ -35,9 +38,17 @@ pub struct Transcript {
 pub struct Context<'a> {
     pub now: Time,
     pub network: &'a Network,
-    pub first_arrival: Time,
-    /// Scratch space, shared so that it stays in the cache.
-    pub effects: &'a mut Vec<Effect>,
+    pub scratch: &'a mut Scratch,
+}
+
+/// Shared by many hosts, so that it stays in the cache.
+#[derive(Default)]
+pub struct Scratch {
+    /// What has been sent, and not posted yet.
+    pub sent: Vec<Flight>,
+    /// Those of the host that is running.
+    pub arrivals: BinaryHeap<Reverse<Arrival>>,
+    effects: Vec<Effect>,
 }
 
 struct Process {
@@ -109,19 +120,21 @@ impl Host {
     }
 
     /// Does all that falls between `context.now` and `end`. Says how many things that was, and when its next timer is.
-    pub fn run(&mut self, context: &mut Context, flights: &mut BinaryHeap<Flight>, end: Time) -> (usize, Time) {
+    pub fn run(&mut self, context: &mut Context, flights: &[Flight], end: Time) -> (usize, Time) {
         let mut steps = 0;
         loop {
-            let (timer, flight) = (self.next_timer(), flights.peek().map_or(Time::NEVER, |flight| flight.at));
-            if timer.min(flight) >= end {
+            let arrivals = &mut context.scratch.arrivals;
+            let (timer, arrives) = (self.next_timer(), arrivals.peek().map_or(Time::NEVER, |first| first.0.at));
+            if timer.min(arrives) >= end {
                 return (steps, timer);
             }
             steps += 1;
-            context.now = context.now.max(timer.min(flight));
+            context.now = context.now.max(timer.min(arrives));
             trace::enter(context.now, self.no());
-            match (flight <= timer).then(|| flights.pop()).flatten() {
-                Some(flight) if flight.leg == Leg::ToHome => self.let_in(flight, flights),
-                Some(flight) => self.deliver(context, flight),
+            let arrival = (arrives <= timer).then(|| arrivals.pop()).flatten();
+            match arrival.map(|Reverse(arrival)| (arrival, &flights[arrival.flight as usize])) {
+                Some((arrival, flight)) if arrival.leg == Leg::ToHome => self.let_in(arrival, flight, arrivals),
+                Some((_, flight)) => self.deliver(context, flight),
                 None => self.wake(context),
             }
         }
@@ -150,21 +163,20 @@ impl Host {
         self.made_invite.take()?.parse().ok()
     }
 
-    fn let_in(&mut self, flight: Flight, flights: &mut BinaryHeap<Flight>) {
+    fn let_in(&mut self, arrival: Arrival, flight: &Flight, arrivals: &mut BinaryHeap<Reverse<Arrival>>) {
         if self.process.is_some() && self.line.router.inbound(flight.at, flight.from, flight.to.port) {
             let copies = self.line.link.receive(flight.at, flight.datagram.bytes.into());
-            flights.extend(copies.duplicate.map(|at| Flight { at, leg: Leg::ToProcess, ..flight.clone() }));
-            flights.extend(copies.first.map(|at| Flight { at, leg: Leg::ToProcess, ..flight }));
+            copies.into_iter().for_each(|at| arrivals.push(Reverse(arrival.let_in(at))));
         }
     }
 
-    fn deliver(&mut self, context: &mut Context, flight: Flight) {
+    fn deliver(&mut self, context: &mut Context, flight: &Flight) {
         let Some(process) = &mut self.process else { return };
         if let Some(socket) = &mut self.socket {
-            return socket.extend((socket.len() < SOCKET_BUFFER).then_some(flight));
+            return socket.extend((socket.len() < SOCKET_BUFFER).then(|| flight.clone()));
         }
         let network = context.network;
-        let wire = &mut Plugged { line: &mut self.line, network, first_arrival: &mut context.first_arrival };
+        let wire = &mut Plugged { line: &mut self.line, network, sent: &mut context.scratch.sent };
         process.transport.receive(context.now, flight.from, &flight.datagram, wire, &mut |packet| {
             let from = Contact { id: network.ids[flight.from.peer.index()], addr: address::of(flight.from) };
             self.inputs.push(Input::Packet { from, packet });
@@ -194,17 +206,18 @@ impl Host {
             self.make_moves(now);
             let Some(process) = self.process.as_mut().filter(|_| self.socket.is_none()) else { return };
             if self.inputs.is_empty() && process.wake > now {
-                let (network, first_arrival) = (context.network, &mut context.first_arrival);
-                return process.transport.flush(now, &mut Plugged { line: &mut self.line, network, first_arrival });
+                let (network, sent) = (context.network, &mut context.scratch.sent);
+                return process.transport.flush(now, &mut Plugged { line: &mut self.line, network, sent });
             }
             trace::enter(now, self.line.me);
             let reading = process.clock.read(now);
             self.inputs.drain(..).for_each(|input| process.peer.handle(reading, input));
-            let mut effects = std::mem::take(context.effects);
+            let mut effects = std::mem::take(&mut context.scratch.effects);
             process.peer.flush(reading, &mut effects);
             process.wake = process.clock.alarm(now, process.peer.next_wake());
+            ahead::anticipate_sends(&process.transport, &effects);
             effects.drain(..).for_each(|effect| self.carry_out(context, effect));
-            *context.effects = effects;
+            context.scratch.effects = effects;
             self.disk.start(now, self.line.link.conditions());
         }
     }
@@ -219,7 +232,7 @@ impl Host {
     fn carry_out(&mut self, context: &mut Context, effect: Effect) {
         let (now, network) = (context.now, context.network);
         let Some(process) = &mut self.process else { return };
-        let wire = &mut Plugged { line: &mut self.line, network, first_arrival: &mut context.first_arrival };
+        let wire = &mut Plugged { line: &mut self.line, network, sent: &mut context.scratch.sent };
         match effect {
             Effect::Send { to, packet } => {
                 // Whoever is at another key's address cannot finish a handshake.

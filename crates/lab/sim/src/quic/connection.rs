@@ -3,7 +3,7 @@
 use stage::{Endpoint, Path};
 use wire::{Packet, Time};
 
-use super::datagram::{ACK_FRAME, Ack, Body, ConnectionId, Datagram, FLIGHT, HEADER, Load, MTU, Piece, Received};
+use super::datagram::{ACK_FRAME, Ack, Body, ConnectionId, Datagram, FLIGHT, HEADER, Load, MTU, Received};
 use super::lanes::{Inbox, Outbox};
 use super::recovery::Recovery;
 use super::{DIAL_TIMEOUT, IDLE_TIMEOUT, MAX_ACK_DELAY, STALE_AFTER, Wire};
@@ -104,7 +104,7 @@ impl Connection {
             if load.number == self.received.largest {
                 self.largest_received_at = now;
             }
-            load.pieces.iter().for_each(|piece| self.inbox.accept(piece, deliver));
+            load.pieces.as_slice().iter().for_each(|piece| self.inbox.accept(piece, deliver));
         }
     }
 
@@ -122,8 +122,8 @@ impl Connection {
         Some(again.min(self.ack_due)).filter(|at| *at != Time::NEVER).map(|at| at.min(self.ends_at()))
     }
 
-    /// Sends all that is due. `pieces` is scratch space.
-    pub fn flush(&mut self, now: Time, wire: &mut impl Wire, pieces: &mut Vec<Piece>) {
+    /// Sends all that is due.
+    pub fn flush(&mut self, now: Time, wire: &mut impl Wire) {
         if self.phase != Phase::Open && self.owed == Owed::Nothing && self.recovery.flight_deadline() <= now {
             self.recovery.back_off();
             self.owed = Owed::Flight;
@@ -135,10 +135,10 @@ impl Connection {
             return;
         }
         if self.recovery.deadline() <= now && self.recovery.expire(now, &mut self.outbox) {
-            (0..PROBES).for_each(|_| self.send_load(now, wire, pieces));
+            (0..PROBES).for_each(|_| self.send_load(now, wire));
         }
         while self.owed != Owed::Nothing || (!self.outbox.is_empty() && self.recovery.has_room()) {
-            self.send_load(now, wire, pieces);
+            self.send_load(now, wire);
         }
         if self.ack_due <= now {
             let ack = self.take_ack(now);
@@ -159,7 +159,7 @@ impl Connection {
         }
     }
 
-    fn send_load(&mut self, now: Time, wire: &mut impl Wire, pieces: &mut Vec<Piece>) {
+    fn send_load(&mut self, now: Time, wire: &mut impl Wire) {
         let ack = self.take_ack(now);
         let (handshake, sizes) = match std::mem::replace(&mut self.owed, Owed::Nothing) {
             Owed::LastFlight => (PROOF_OF_KEY, FLIGHT - HEADER..FLIGHT - HEADER),
@@ -167,8 +167,9 @@ impl Connection {
             Owed::Nothing | Owed::Flight => (0, PING..MTU - HEADER),
         };
         let before = handshake + ack.map_or(0, |_| ACK_FRAME);
-        let frames = (before + self.outbox.fill(sizes.end - before, pieces)).max(sizes.start);
-        let load = Load { number: self.recovery.next_number(), pieces: pieces.drain(..).collect() };
+        let (pieces, filled) = self.outbox.fill(sizes.end - before);
+        let frames = (before + filled).max(sizes.start);
+        let load = Load { number: self.recovery.next_number(), pieces };
         let bytes = self.transmit(now, wire, Body::Data { ack, load: Some(load.clone()) }, frames);
         self.recovery.sent(now, load, bytes);
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stage::UDP_OVERHEAD;
-use wire::{Lane, Packet};
+use wire::{Blob, Bytes, Lane, Packet};
 
 /// The most that a datagram carries above UDP.
 pub const MTU: usize = 1400;
@@ -49,7 +49,34 @@ pub enum Body {
 #[derive(Clone, Debug)]
 pub struct Load {
     pub number: u32,
-    pub pieces: Arc<[Piece]>,
+    pub pieces: Pieces,
+}
+
+/// Most datagrams have one piece. With no pointer in them they cost no allocation, and threads share no count.
+#[derive(Clone, Debug)]
+pub enum Pieces {
+    One(Piece),
+    Several(Arc<[Piece]>),
+}
+
+impl Pieces {
+    pub fn as_slice(&self) -> &[Piece] {
+        match self {
+            Self::One(piece) => std::slice::from_ref(piece),
+            Self::Several(pieces) => pieces,
+        }
+    }
+}
+
+impl FromIterator<Piece> for Pieces {
+    fn from_iter<I: IntoIterator<Item = Piece>>(pieces: I) -> Self {
+        let mut pieces = pieces.into_iter();
+        let Some(first) = pieces.next() else { return Self::Several(Arc::default()) };
+        match pieces.next() {
+            None => Self::One(first),
+            Some(second) => Self::Several([first, second].into_iter().chain(pieces).collect()),
+        }
+    }
 }
 
 impl Body {
@@ -64,6 +91,13 @@ impl Body {
 }
 
 impl Datagram {
+    pub fn pieces(&self) -> &[Piece] {
+        match &self.body {
+            Body::Data { load: Some(load), .. } => load.pieces.as_slice(),
+            _ => &[],
+        }
+    }
+
     /// `frames` is the size of what a [`Body::Data`] carries.
     pub fn new(from: ConnectionId, to: ConnectionId, body: Body, frames: usize) -> Self {
         Self { bytes: (UDP_OVERHEAD + body.fixed_size() + frames) as u16, from, to, body }
@@ -76,10 +110,43 @@ pub struct Piece {
     pub lane: Lane,
     pub offset: u64,
     pub len: u32,
-    pub packet: Option<Packet>,
+    pub cargo: Cargo,
+}
+
+#[derive(Clone, Debug)]
+pub enum Cargo {
+    Nothing,
+    /// The first so many bytes are the head of a packet that has no body.
+    Short(u8, [u8; Cargo::SHORT]),
+    Long(Arc<Packet>),
+}
+
+impl Cargo {
+    /// Enough for probes, acknowledgments, and most actions and entries. It makes a piece two cache lines long.
+    const SHORT: usize = 110;
+
+    pub fn of(packet: Packet) -> Self {
+        let mut bytes = [0; Self::SHORT];
+        let Some(head) = bytes.get_mut(..packet.head.len()).filter(|_| packet.body == Blob::default()) else {
+            return Self::Long(Arc::new(packet));
+        };
+        head.copy_from_slice(&packet.head);
+        Self::Short(packet.head.len() as u8, bytes)
+    }
 }
 
 impl Piece {
+    pub fn packet(&self) -> Option<Packet> {
+        match &self.cargo {
+            Cargo::Nothing => None,
+            Cargo::Short(len, bytes) => {
+                let head = Bytes::copy_from_slice(&bytes[..usize::from(*len)]);
+                Some(Packet { lane: self.lane, head, body: Blob::default() })
+            }
+            Cargo::Long(packet) => Some(Packet::clone(packet)),
+        }
+    }
+
     pub fn end(&self) -> u64 {
         self.offset + u64::from(self.len)
     }
@@ -89,7 +156,7 @@ impl Piece {
     }
 
     pub fn split_off_front(&mut self, len: u32) -> Self {
-        let front = Self { lane: self.lane, offset: self.offset, len, packet: None };
+        let front = Self { lane: self.lane, offset: self.offset, len, cargo: Cargo::Nothing };
         (self.offset, self.len) = (front.end(), self.len - len);
         front
     }

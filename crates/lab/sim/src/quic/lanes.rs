@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use wire::{Lane, Packet};
 
-use super::datagram::{FRAMING, Piece};
+use super::datagram::{Cargo, FRAMING, Piece, Pieces};
 
 /// Less room than this is not worth starting a piece in.
 const LEAST_PIECE: usize = 32;
@@ -32,7 +32,7 @@ impl Outbox {
             lane,
             offset: self.written[lane as usize],
             len: (packet.size() + framing) as u32,
-            packet: Some(packet),
+            cargo: Cargo::of(packet),
         };
         self.written[lane as usize] = piece.end();
         self.insert(piece);
@@ -43,27 +43,29 @@ impl Outbox {
         pieces.iter().filter(|piece| piece.lane != Lane::Probe).for_each(|piece| self.insert(piece.clone()));
     }
 
-    /// Moves as much as fits in `room` bytes, and says how many it took.
-    pub fn fill(&mut self, room: usize, pieces: &mut Vec<Piece>) -> usize {
+    /// Takes as much as fits in `room` bytes, and says how many that is.
+    pub fn fill(&mut self, room: usize) -> (Pieces, usize) {
         let mut used = 0;
-        while let Some(next) = self.pieces.front_mut() {
+        let take = || {
+            let next = self.pieces.front_mut()?;
             let fits = (room - used).saturating_sub(next.frame_header());
             let piece = if next.len as usize <= fits {
-                self.pieces.pop_front().expect("it has a front")
+                self.pieces.pop_front()?
             } else if next.lane != Lane::Probe && fits >= LEAST_PIECE {
                 next.split_off_front(fits as u32)
             } else {
-                break;
+                return None;
             };
             used += piece.frame_header() + piece.len as usize;
             self.bytes -= piece.len as usize;
-            pieces.push(piece);
-        }
+            Some(piece)
+        };
+        let pieces = std::iter::from_fn(take).collect();
         if self.pieces.is_empty() {
             // The allocator hands this block, still in the cache, to the next outbox that needs one.
             self.pieces = VecDeque::new();
         }
-        used
+        (pieces, used)
     }
 
     fn insert(&mut self, piece: Piece) {
@@ -84,19 +86,24 @@ impl Inbox {
     pub fn accept(&mut self, piece: &Piece, deliver: &mut impl FnMut(Packet)) {
         let (lane, read) = (piece.lane, &mut self.read[piece.lane as usize]);
         if lane == Lane::Probe {
-            return piece.packet.iter().cloned().for_each(deliver);
+            return piece.packet().into_iter().for_each(deliver);
         }
         if piece.offset > *read {
             self.early.insert((lane, piece.offset, piece.len), piece.clone());
             return;
         }
-        let mut next = Some(piece.clone());
-        while let Some(piece) = next {
+        let mut read_on = |piece: &Piece| {
             if piece.end() > *read {
                 *read = piece.end();
-                piece.packet.into_iter().for_each(&mut *deliver);
+                piece.packet().into_iter().for_each(&mut *deliver);
             }
-            next = self.early.extract_if((lane, 0, 0)..=(lane, *read, u32::MAX), |_, _| true).next().map(|(_, p)| p);
+            (lane, 0, 0)..=(lane, *read, u32::MAX)
+        };
+        let mut reached = read_on(piece);
+        while !self.early.is_empty()
+            && let Some((_, piece)) = self.early.extract_if(reached, |_, _| true).next()
+        {
+            reached = read_on(&piece);
         }
     }
 }

@@ -11,14 +11,17 @@ mod lanes;
 mod recovery;
 #[cfg(test)]
 mod tests;
+mod timers;
 
 use std::time::Duration;
 
 use connection::{Connection, Phase};
 pub use datagram::Datagram;
-use datagram::{Body, ConnectionId, Piece};
+use datagram::{Body, ConnectionId};
+use smallvec::SmallVec;
 use stage::{Endpoint, Path, PeerNo};
-use wire::{Lane, Map, Packet, Time};
+use timers::Timers;
+use wire::{Lane, Map, Packet, Time, prefetch};
 
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -39,12 +42,10 @@ pub struct Transport {
     connections: Map<PeerNo, Box<Connection>>,
     last_id: ConnectionId,
     /// Connections that may have something to send.
-    touched: Vec<PeerNo>,
-    /// Only the few connections that await or owe something have one. The rest are found dead when next used.
-    timers: Vec<(PeerNo, Time)>,
-    next_wake: Time,
+    touched: SmallVec<[PeerNo; 14]>,
+    /// A connection that has none is found dead when it is next used.
+    timers: Timers,
     next_sweep: Time,
-    pieces: Vec<Piece>,
 }
 
 impl Transport {
@@ -53,11 +54,9 @@ impl Transport {
         Self {
             connections: Map::default(),
             last_id: ConnectionId(boots << 20),
-            touched: Vec::new(),
-            timers: Vec::new(),
-            next_wake: Time::NEVER,
+            touched: SmallVec::new(),
+            timers: Timers::new(),
             next_sweep: Time(0),
-            pieces: Vec::new(),
         }
     }
 
@@ -119,31 +118,42 @@ impl Transport {
 
     /// Sends whatever is waiting or has fallen due.
     pub fn flush(&mut self, now: Time, wire: &mut impl Wire) {
-        if self.next_wake <= now {
-            self.touched.extend(self.timers.iter().filter(|(_, at)| *at <= now).map(|(peer, _)| *peer));
-        }
-        if self.touched.is_empty() && self.next_wake > now {
+        self.timers.due(now).for_each(|peer| self.touched.push(peer));
+        if self.touched.is_empty() {
             return;
         }
         if self.next_sweep <= now {
             self.next_sweep = now + IDLE_TIMEOUT;
             self.connections.retain(|_, connection| now < connection.ends_at());
         }
-        for peer in self.touched.drain(..) {
-            self.timers.retain(|(other, _)| *other != peer);
-            match self.connections.get_mut(&peer) {
+        for &peer in &self.touched {
+            let deadline = match self.connections.get_mut(&peer) {
                 Some(connection) if now < connection.ends_at() => {
-                    connection.flush(now, wire, &mut self.pieces);
-                    self.timers.extend(connection.deadline().map(|at| (peer, at.max(Time(now.0 + 1)))));
+                    connection.flush(now, wire);
+                    connection.deadline()
                 }
-                _ => drop(self.connections.remove(&peer)),
-            }
+                _ => {
+                    self.connections.remove(&peer);
+                    None
+                }
+            };
+            self.timers.set(peer, deadline.map(|at| at.max(Time(now.0 + 1))));
         }
-        self.next_wake = self.timers.iter().map(|(_, at)| *at).min().unwrap_or(Time::NEVER);
+        self.touched.clear();
     }
 
     pub fn next_wake(&self) -> Time {
-        self.next_wake
+        self.timers.first()
+    }
+
+    /// Prefetches the connection to this peer.
+    pub fn anticipate(&self, peer: PeerNo) {
+        self.connections.get(&peer).inspect(|connection| prefetch::<Connection>(connection));
+    }
+
+    /// Prefetches the connections that have something to do before `end`.
+    pub fn anticipate_timers(&self, end: Time) {
+        self.timers.due(end).for_each(|peer| self.anticipate(peer));
     }
 
     fn connection(&mut self, now: Time, remote: Endpoint, wire: &impl Wire) -> &mut Connection {

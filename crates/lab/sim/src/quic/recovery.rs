@@ -122,7 +122,7 @@ impl Recovery {
             && let passed_by @ 1.. = self.largest_acked.saturating_sub(oldest.load.number)
             && (passed_by >= PACKET_THRESHOLD || self.lost_at(oldest) <= now)
         {
-            outbox.resend(&oldest.load.pieces);
+            outbox.resend(oldest.load.pieces.as_slice());
             self.in_flight -= usize::from(oldest.bytes);
             self.sent.remove(0);
         }
