@@ -24,6 +24,12 @@ enum Task {
     Build,
     /// Generate the TypeScript types, catalog and limits from the Rust ones
     Types,
+    /// Fuzz every decoder, and a running peer. It needs a C++ compiler
+    #[command(disable_help_flag = true)]
+    Fuzz {
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -33,6 +39,7 @@ fn main() -> ExitCode {
         Task::TestWeb => web::test(),
         Task::Build => web::build().and_then(|()| build_peer()).map(|program| println!("{}", program.display())),
         Task::Types => typescript::write(),
+        Task::Fuzz { arguments } => run(cargo("run --package driftmoor-fuzz --").args(arguments)),
     };
     done.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }

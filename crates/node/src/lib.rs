@@ -19,6 +19,8 @@ mod sockets;
 mod throttle;
 pub mod transport;
 
+pub use options::Options;
+
 /// Bytes from the operating system's generator.
 fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];

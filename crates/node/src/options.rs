@@ -51,9 +51,14 @@ impl Options {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        toml::from_str(&text).map_err(|error| {
+        Self::from_config(&text).map_err(|(line, why)| anyhow!("correct line {line} of {}: {why}", path.display()))
+    }
+
+    /// Or the line that is wrong, and why.
+    pub fn from_config(text: &str) -> Result<Self, (usize, String)> {
+        toml::from_str(text).map_err(|error| {
             let line = 1 + text.bytes().take(error.span().map_or(0, |span| span.start)).filter(|b| *b == b'\n').count();
-            anyhow!("correct line {line} of {}: {}", path.display(), error.message())
+            (line, error.message().to_owned())
         })
     }
 

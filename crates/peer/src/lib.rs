@@ -34,4 +34,5 @@ mod sizes;
 pub mod stored;
 
 pub use io::{Batch, Boot, ClientId, Edit, Effect, Input, Key, Mark, Note, Origin, Rare};
+pub use message::respell;
 pub use peer::{Peer, Unreadable};

@@ -30,6 +30,11 @@ pub(crate) enum Message {
     Chunk(Hash, ChunkTalk),
 }
 
+/// Reads a message and writes it again, for tests of the format from outside.
+pub fn respell(message: &[u8]) -> Result<Bytes, wire::Malformed> {
+    wire::decode::<Message>(message).map(|message| wire::encode(&message))
+}
+
 /// What somebody believes about a cell's group. Nothing but speed depends on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Hint {

@@ -55,12 +55,12 @@ fn import(dir: &Path, identity: &Identity) -> Result<String> {
     Ok(format!("Player {:.8} is ready. Carry on with: driftmoor join INVITE --dir {}", identity.id(), dir.display()))
 }
 
-fn spell(identity: &Identity) -> String {
+pub fn spell(identity: &Identity) -> String {
     let secret = identity.secret();
     format!("{PREFIX}{}", BASE32_NOPAD.encode(&[&secret, &Hash::of(&secret).0[..CHECKSUM]].concat()))
 }
 
-fn parse(text: &str) -> Result<Identity> {
+pub fn parse(text: &str) -> Result<Identity> {
     let text = text.trim();
     let digits = text.strip_prefix(PREFIX).context("this is not a key. Get one with `driftmoor key export`")?;
     let secret = BASE32_NOPAD.decode(digits.as_bytes()).ok().and_then(|bytes| bytes.first_chunk().copied());

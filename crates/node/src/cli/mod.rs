@@ -2,7 +2,7 @@
 
 mod act;
 mod doctor;
-mod key;
+pub mod key;
 mod look;
 mod status;
 mod text;

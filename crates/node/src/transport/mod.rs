@@ -6,7 +6,7 @@
 //! simultaneous diallers would each pick the other's connection for good, and no acknowledgment could ride on a reply.
 
 mod connection;
-mod frame;
+pub mod frame;
 mod handshake;
 #[cfg(test)]
 mod tests;

@@ -1,0 +1,11 @@
+#!/bin/sh
+# Stands in for rustc, and adds libFuzzer's counters to our own crates and to the parsers that they trust. The ciphers
+# and hashes are left alone: they would be slow, and their branches say nothing about an input.
+case $CARGO_CRATE_NAME in
+driftmoor* | engine | raft | serde_json | toml | toml_parser | data_encoding)
+    exec "$@" -Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-level=3 \
+        -Cllvm-args=-sanitizer-coverage-inline-8bit-counters -Cllvm-args=-sanitizer-coverage-pc-table \
+        -Cllvm-args=-sanitizer-coverage-trace-compares
+    ;;
+esac
+exec "$@"

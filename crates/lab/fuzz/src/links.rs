@@ -1,0 +1,68 @@
+//! A tape for the links alone: probes, trains, detours and their seals, pieces and receipts.
+
+use link::{Class, Links, Output};
+use wire::{Blob, Contact, Packet, Rng, Time};
+
+use crate::tape::{self, CAST, Company, Core, IDENTITIES, contact};
+
+struct Lone {
+    links: Links,
+    now: Time,
+}
+
+impl Lone {
+    fn new(me: usize) -> Self {
+        let now = Time::default();
+        let mut links = Links::new(IDENTITIES[me].clone(), Rng::with_seed(me as u64), now);
+        (0..CAST).filter(|peer| *peer != me).for_each(|peer| links.hold(now, contact(peer)));
+        Self { links, now }
+    }
+}
+
+impl Core for Lone {
+    fn run_until(&mut self, time: Time) {
+        while self.links.next_wake() <= time {
+            self.now = self.links.next_wake().max(Time(self.now.0 + 1000)).min(time);
+            self.links.tick(self.now);
+            if self.now == time {
+                break;
+            }
+        }
+        self.now = time;
+    }
+
+    fn receive(&mut self, from: Contact, packet: Packet) {
+        self.links.receive(self.now, from, packet);
+    }
+
+    /// To whom to send, in which class, and how many tens of bytes.
+    fn obey(&mut self, order: &[u8]) {
+        let &[to, class, tens] = order else { return };
+        let (to, class) = (contact(usize::from(to) % CAST), Class::ALL[usize::from(class) % Class::ALL.len()]);
+        self.links.send(self.now, &to, class, "head".into(), Blob::Bytes(vec![7; 10 * usize::from(tens)].into()));
+    }
+
+    fn take_sent(&mut self) -> Vec<(Contact, Packet)> {
+        let transmitted = |output| if let Output::Transmit { to, packet } = output { Some((to, packet)) } else { None };
+        std::iter::from_fn(|| self.links.poll()).filter_map(transmitted).collect()
+    }
+}
+
+pub fn run(input: &[u8]) {
+    let mut parts = tape::parts(input);
+    let Some(&[me]) = parts.next() else { return };
+    let me = usize::from(me) % CAST;
+    tape::play(&mut Lone::new(me), me, parts);
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let mut company = Company::new(std::array::from_fn(|peer| Some(Lone::new(peer))));
+    company.estranged = Some([0, 1]);
+    for (class, tens) in [(Class::Commit, 1), (Class::View, 3), (Class::Repair, 120), (Class::Event, 0)] {
+        for (from, to) in [(0, 1), (1, 0), (2, 3)] {
+            company.order(from, &[to, class as u8, tens]);
+        }
+        company.run_for(2500);
+    }
+    (0..).zip(&company.tapes).flat_map(|(me, steps)| tape::beginnings(me, steps, 4096)).collect()
+}

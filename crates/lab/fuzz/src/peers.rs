@@ -1,0 +1,274 @@
+//! Tapes for a whole running peer, and records for one to start from.
+//!
+//! The seeds come from a few scenes in the life of a small world. Everybody starts afresh from their disk for each
+//! scene, so a tape names its scene and need not repeat those before it.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use api::Request;
+use peer::{Boot, ClientId, Effect, Input, Key, Mark, Origin, Peer, stored};
+use rules::{Action, Direction};
+use store::Records;
+use wire::{ActionId, Blob, Bytes, CellId, Contact, Data, Hash, Invite, Map, Packet, Planted, Time, World};
+
+use crate::tape::{self, CAST, Company, Core, IDENTITIES, NEXT, contact};
+
+const CLIENT: ClientId = ClientId(0);
+/// Long enough that a message can find a write under way.
+const DISK_TIME: Duration = Duration::from_millis(2);
+/// The order to say goodbye. Every other order is a request in JSON.
+const LEAVE: &[u8] = b"leave";
+
+pub fn world() -> World {
+    World::new([1; 32], 2, 2)
+}
+
+pub fn invite() -> Invite {
+    Invite { world: world(), inviter: contact(0).id, cell: CellId(0), contacts: vec![contact(0)] }
+}
+
+#[derive(Clone, Default)]
+struct Disk {
+    records: Records,
+    chunks: Map<Hash, Blob>,
+    mark: Option<Mark>,
+}
+
+/// The least shell round a peer.
+struct Home {
+    peer: Peer,
+    now: Time,
+    disk: Disk,
+    completions: Vec<Input>,
+    completed_at: Time,
+    sent: Vec<(Contact, Packet)>,
+}
+
+impl Home {
+    /// `entropy` must be the same whenever a tape is played.
+    fn boot(me: usize, entropy: usize, disk: Disk) -> Option<Self> {
+        let boot = Boot {
+            identity: IDENTITIES[me].clone(),
+            world: world(),
+            addr: contact(me).addr,
+            name: "Ada".into(),
+            origin: if me == 0 { Origin::Found } else { Origin::Invited(invite()) },
+            entropy: entropy as u64,
+            records: Vec::from_iter(disk.records.0.clone()),
+            chunks: disk.chunks.values().map(Blob::name).collect(),
+            mark: disk.mark,
+            planted: Planted::default(),
+        };
+        let (now, completions, sent) = Default::default();
+        let peer = Peer::boot(now, boot).ok()?;
+        let mut home = Self { peer, now, disk, completions, completed_at: Time::NEVER, sent };
+        home.give(Input::ClientCame(CLIENT));
+        Some(home)
+    }
+
+    fn give(&mut self, input: Input) {
+        self.peer.handle(self.now, input);
+        self.flush();
+    }
+
+    fn flush(&mut self) {
+        let mut effects = Vec::new();
+        self.peer.flush(self.now, &mut effects);
+        let Disk { records, chunks, mark } = &mut self.disk;
+        for effect in effects {
+            match effect {
+                Effect::Send { to, packet } => self.sent.push((to, packet)),
+                Effect::Write(batch) => {
+                    records.extend(batch.edits);
+                    *mark = Some(batch.mark);
+                    self.completions.push(Input::Written { seq: batch.seq });
+                }
+                Effect::StoreChunk(chunk, contents) => {
+                    chunks.insert(chunk.hash, contents);
+                    self.completions.push(Input::ChunkStored(chunk.hash));
+                }
+                Effect::ReadChunk(hash) => self.completions.push(Input::ChunkRead(hash, chunks.get(&hash).cloned())),
+                Effect::EraseChunk(hash) => _ = chunks.remove(&hash),
+                _ => {}
+            }
+        }
+        if !self.completions.is_empty() {
+            self.completed_at = self.completed_at.min(self.now + DISK_TIME);
+        }
+    }
+}
+
+impl Core for Home {
+    fn run_until(&mut self, time: Time) {
+        // As in a real shell, time passes even if the peer asks to be woken at once.
+        while let wake = self.peer.next_wake().min(self.completed_at).max(self.now + Duration::from_millis(1))
+            && wake <= time
+        {
+            self.now = wake;
+            if wake >= self.completed_at {
+                self.completed_at = Time::NEVER;
+                self.completions.drain(..).for_each(|completion| self.peer.handle(wake, completion));
+            }
+            self.flush();
+        }
+    }
+
+    fn receive(&mut self, from: Contact, packet: Packet) {
+        self.give(Input::Packet { from, packet });
+    }
+
+    fn obey(&mut self, order: &[u8]) {
+        match serde_json::from_slice(order) {
+            Ok(request) => self.give(Input::Request(CLIENT, request)),
+            Err(_) if order == LEAVE => self.give(Input::Leave),
+            Err(_) => {}
+        }
+    }
+
+    fn take_sent(&mut self) -> Vec<(Contact, Packet)> {
+        std::mem::take(&mut self.sent)
+    }
+}
+
+/// The scenes so far. A scene has `CAST` places in `starts` and in `tapes`.
+#[derive(Default)]
+struct Story {
+    disks: [Disk; CAST],
+    starts: Vec<Disk>,
+    tapes: Vec<Vec<Vec<u8>>>,
+    packets: Vec<Packet>,
+}
+
+impl Story {
+    fn scene(&mut self, running: &[usize], plot: impl FnOnce(&mut Company<Home>)) {
+        let first = self.starts.len();
+        self.starts.extend(self.disks.clone());
+        let boot = |me| running.contains(&me).then(|| Home::boot(me, first + me, self.disks[me].clone()))?;
+        let mut company = Company::new(std::array::from_fn(boot));
+        plot(&mut company);
+        for (disk, home) in self.disks.iter_mut().zip(company.cores) {
+            home.into_iter().for_each(|home| *disk = home.disk);
+        }
+        self.tapes.extend(company.tapes);
+        self.packets.extend(company.packets);
+    }
+}
+
+fn ask(company: &mut Company<Home>, peer: usize, request: &Request) {
+    company.order(peer, &serde_json::to_vec(request).expect("a request is JSON"));
+    company.run_for(200);
+}
+
+static STORY: LazyLock<Story> = LazyLock::new(|| {
+    let (mut story, mut ids) = (Story::default(), (1..).map(ActionId));
+    let mut act = |company: &mut Company<Home>, peer, action| {
+        ask(company, peer, &Request::Act { id: ids.next().expect("they never end"), action, retry: false })
+    };
+    let data = Data("a few bytes".into());
+
+    // A world is founded, and two join it.
+    story.scene(&[0, 1, 2], |company| company.run_for(9000));
+    // They play.
+    story.scene(&[0, 1, 2], |company| {
+        ask(company, 1, &Request::Subscribe { resume: None, seen: Vec::new() });
+        company.run_for(1400);
+        act(company, 1, Action::Gather { node: None });
+        act(company, 2, Action::Paint { data: data.clone() });
+        act(company, 0, Action::Write { data: data.clone() });
+        act(company, 1, Action::Say { text: "hello".into() });
+        ask(company, 2, &Request::Look { tag: 1 });
+        ask(company, 1, &Request::Audit { tag: 2, cell: CellId(0) });
+    });
+    // They travel.
+    story.scene(&[0, 1, 2], |company| {
+        company.run_for(1400);
+        for (peer, direction) in [(1, Direction::East), (1, Direction::West), (2, Direction::West)] {
+            act(company, peer, Action::Cross { direction });
+            company.run_for(600);
+        }
+        company.run_for(6000);
+    });
+    // A fourth joins, and copies the cells.
+    story.scene(&[0, 1, 2, 3], |company| company.run_for(6000));
+    // One comes back with an old disk.
+    story.disks[2] = Disk { mark: None, ..story.starts[CAST + 2].clone() };
+    story.scene(&[0, 1, 2, 3], |company| company.run_for(4000));
+    // One says goodbye.
+    story.scene(&[0, 1, 2, 3], |company| {
+        company.run_for(1400);
+        company.order(0, LEAVE);
+        company.run_for(1600);
+    });
+    // Most are away.
+    story.scene(&[1], |company| {
+        company.run_for(4000);
+        ask(company, 1, &Request::Look { tag: 1 });
+        company.run_for(4000);
+    });
+    // The founder is alone again, and its client asks for all that the protocol's document does.
+    for requests in crate::decoders::documented("    > ").chunks(4) {
+        story.disks = Default::default();
+        story.scene(&[0], |company| {
+            for request in requests {
+                company.run_for(200);
+                company.order(0, request);
+            }
+        });
+    }
+    story
+});
+
+pub fn run(input: &[u8]) {
+    let mut parts = tape::parts(input);
+    let Some(&[start]) = parts.next() else { return };
+    let start = usize::from(start) % STORY.starts.len();
+    let mut home = Home::boot(start % CAST, start, STORY.starts[start].clone()).expect("it wrote this disk itself");
+    tape::play(&mut home, start % CAST, parts);
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    (0..).zip(&STORY.tapes).flat_map(|(start, steps)| tape::beginnings(start, steps, 16 << 10)).collect()
+}
+
+pub fn packets() -> &'static [Packet] {
+    &STORY.packets
+}
+
+/// Every message of the story that travelled bare, behind the one byte of its frame.
+pub fn messages() -> Vec<Vec<u8>> {
+    let bare = packets().iter().filter_map(|packet| packet.head.strip_prefix(&[0]));
+    let mut messages: Vec<_> = bare.map(<[u8]>::to_vec).collect();
+    messages.sort();
+    messages.dedup();
+    messages
+}
+
+/// Each part is a record: its key, and then its value. Checksums keep a disk's own damage from getting this far, but
+/// not a mistake of another release's.
+pub fn run_records(input: &[u8]) {
+    let record = |part| postcard::take_from_bytes(part).ok().map(|(key, value)| (key, Bytes::copy_from_slice(value)));
+    let records = Records(tape::parts(input).filter_map(record).collect());
+    stored::audit(&world(), &records.shelf(0));
+    if let Some(mut home) = Home::boot(0, 0, Disk { records, ..Disk::default() }) {
+        home.run_until(Time::default() + Duration::from_millis(30));
+    }
+}
+
+pub fn record_seeds() -> Vec<Vec<u8>> {
+    let mut alone = Story::default();
+    let mut seeds = Vec::new();
+    let requests = crate::decoders::documented("    > ");
+    for (requests, rest) in requests.chunks(3).zip([200, 12_000].into_iter().cycle()) {
+        alone.scene(&[0], |company| {
+            company.run_for(1000);
+            requests.iter().for_each(|request| company.order(0, request));
+            company.run_for(rest);
+        });
+        seeds.push(alone.disks[0].clone());
+    }
+    let spell = |(key, value): &(Key, Bytes)| [wire::encode(key), value.clone()].concat();
+    let shelves = |disk: &Disk| [0, 1, u32::MAX].map(|shelf| disk.records.shelf(shelf));
+    let shelves = STORY.starts.iter().chain(&seeds).flat_map(shelves);
+    shelves.map(|shelf| shelf.iter().map(spell).collect::<Vec<_>>().join(NEXT)).collect()
+}
