@@ -10,7 +10,7 @@ use std::sync::Arc;
 pub use outcome::{Outcome, Refusal};
 use rules::{Action, Event, Ledger, Satchel, View};
 use serde::{Deserialize, Serialize};
-pub use status::{Hosted, Role, Status, Uplink};
+pub use status::{Hosted, Limit, Role, Status, Uplink};
 use ts_rs::TS;
 use wire::{ActionId, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
 

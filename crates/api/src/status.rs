@@ -22,6 +22,8 @@ pub struct Status {
     pub round_trip_ms: Option<u32>,
     /// Writes have stopped completing, so this peer counts as down.
     pub disk_stalled: bool,
+    /// The owner's limit that keeps this peer from hosting more.
+    pub at_limit: Option<Limit>,
     #[ts(type = "number")]
     pub chunk_bytes: u64,
     pub uplink: Uplink,
@@ -30,6 +32,13 @@ pub struct Status {
     pub copying: Vec<CellId>,
     /// Watchers that this peer passes events on to.
     pub feeding: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    Disk,
+    Upload,
 }
 
 /// One cell of which this peer holds a replica.

@@ -4,8 +4,7 @@
 case $CARGO_CRATE_NAME in
 driftmoor* | engine | raft | serde_json | toml | toml_parser | data_encoding)
     exec "$@" -Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-level=3 \
-        -Cllvm-args=-sanitizer-coverage-inline-8bit-counters -Cllvm-args=-sanitizer-coverage-pc-table \
-        -Cllvm-args=-sanitizer-coverage-trace-compares
+        -Cllvm-args=-sanitizer-coverage-inline-8bit-counters -Cllvm-args=-sanitizer-coverage-pc-table
     ;;
 esac
 exec "$@"

@@ -70,7 +70,7 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
         folder.save(URL_FILE, format!("{address}\n").as_bytes())?;
         let mail = mail.clone();
         let done = move |input| mail.blocking_send(Mail::Input(input)).unwrap_or(());
-        Disk::open(&folder, identity.id(), marks.as_deref(), done)
+        Disk::open(&folder, identity.id(), marks.as_deref(), options.max_disk.map(|size| size.0), done)
     })?;
 
     let transport = Transport::new(&identity, &profile.world)?;
@@ -87,7 +87,8 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
         mark: contents.mark,
         planted: Planted::default(),
     };
-    let peer = Peer::boot(clock.at(Instant::now()), boot).context("use the release that wrote this folder")?;
+    let mut peer = Peer::boot(clock.at(Instant::now()), boot).context("use the release that wrote this folder")?;
+    peer.set_limits(peer::Limits { disk: contents.room, upload: options.max_upload.is_some() });
 
     let out_of_time = tokio::spawn(event_loop::leave_on_signal(mail.clone())?);
     greet(dir, &identity, &profile.world, addr, &address);

@@ -14,6 +14,8 @@ use crate::logging::LogFormat;
 const CONFIG_FILE: &str = "config.toml";
 /// Repair alone takes about 200 kbit/s on an ordinary evening, and a peer gives it only half of its uplink.
 const LEAST_UPLOAD_KBIT: f64 = 400.0;
+/// The log alone may take 5 MB, and a peer should have room for a few cells.
+const LEAST_DISK_MB: f64 = 16.0;
 
 /// Addresses and the name are remembered, and need be given only to change them.
 #[derive(Default, clap::Args, Deserialize)]
@@ -36,6 +38,9 @@ pub struct Options {
     /// The most to send, headers included, such as 2mbit or 800kbit (a second) [default: what the line allows]
     #[arg(long, value_name = "RATE")]
     pub max_upload: Option<Upload>,
+    /// The most that the data folder may take, such as 500MB or 2GB [default: what the world needs]
+    #[arg(long, value_name = "SIZE")]
+    pub max_disk: Option<Size>,
     /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: /dev/shm]
     #[arg(long, value_name = "DIR", env = "DRIFTMOOR_MARKS")]
     pub marks: Option<PathBuf>,
@@ -70,6 +75,7 @@ impl Options {
             http: self.http.or(others.http),
             name: self.name.or(others.name),
             max_upload: self.max_upload.or(others.max_upload),
+            max_disk: self.max_disk.or(others.max_disk),
             marks: self.marks.or(others.marks),
             log_format: self.log_format.or(others.log_format),
         }
@@ -91,9 +97,7 @@ impl FromStr for Upload {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let in_unit = |(unit, kbit)| Some(text.to_lowercase().strip_suffix(unit)?.trim().parse::<f64>().ok()? * kbit);
-        let kbit =
-            [("kbit", 1.0), ("mbit", 1e3)].into_iter().find_map(in_unit).ok_or("a rate looks like 2mbit or 800kbit")?;
+        let kbit = quantity(text, [("kbit", 1.0), ("mbit", 1e3)]).ok_or("a rate looks like 2mbit or 800kbit")?;
         let enough = NonZeroU32::new(kbit as u32).filter(|_| kbit >= LEAST_UPLOAD_KBIT);
         enough.map(Self).ok_or(format!("a peer needs at least {LEAST_UPLOAD_KBIT}kbit to do its share"))
     }
@@ -105,6 +109,34 @@ impl TryFrom<String> for Upload {
     fn try_from(text: String) -> Result<Self, String> {
         text.parse()
     }
+}
+
+/// A number of bytes, in the units that disks are sold in.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Size(pub u64);
+
+impl FromStr for Size {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mb = quantity(text, [("mb", 1.0), ("gb", 1e3)]).ok_or("a size looks like 500MB or 2GB")?;
+        let enough = (mb >= LEAST_DISK_MB).then_some(Self((mb * 1e6) as u64));
+        enough.ok_or(format!("a peer needs at least {LEAST_DISK_MB}MB to do its share"))
+    }
+}
+
+impl TryFrom<String> for Size {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+fn quantity(text: &str, units: [(&str, f64); 2]) -> Option<f64> {
+    let in_unit = |(unit, worth)| Some(text.to_lowercase().strip_suffix(unit)?.trim().parse::<f64>().ok()? * worth);
+    units.into_iter().find_map(in_unit)
 }
 
 fn loopback(text: &str) -> Result<SocketAddr, &'static str> {

@@ -1,8 +1,8 @@
 //! `--max-upload`: a slow uplink of our own making, in front of the socket.
 //!
-//! Every datagram passes through it, so the limit holds whatever the peer does. The peer is not told. It measures this
-//! link as it would a real one, paces itself to fit, and reports the capacity to those who choose coordinators and
-//! relays.
+//! Every datagram passes through it, so the limit holds whatever the peer does. The peer is not told the rate. It
+//! measures this link as it would a real one, paces itself to fit, reports the capacity to those who choose coordinators
+//! and relays, and hands on seats if the link stays full.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

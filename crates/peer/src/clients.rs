@@ -67,6 +67,7 @@ impl Peer {
             partners_down: partners.iter().filter(|partner| net.standing(partner.id) == Standing::Down).count() as u32,
             round_trip_ms: Some(net.links.own_vitals().remoteness_ms).filter(|&ms| ms != u16::MAX).map(u32::from),
             disk_stalled: net.condition() == Condition::Sick,
+            at_limit: self.host.at_limit(&self.env.chunks),
             chunk_bytes: self.env.chunks.stored_bytes(),
             uplink: Uplink { kbit: Some(usage.uplink_kbit).filter(|&kbit| kbit > 0), sent },
             hosted,

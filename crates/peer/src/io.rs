@@ -38,6 +38,22 @@ pub enum Origin {
     Return,
 }
 
+/// What the owner allows. The shell enforces it, and tells the peer so that it takes on no more than fits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Limits {
+    /// Bytes for chunks and records.
+    pub disk: Option<u64>,
+    /// Whether the uplink is narrowed. The peer measures by how much, as it would any line.
+    pub upload: bool,
+}
+
+impl Limits {
+    /// What a file of this length is taken to cost: whole blocks, and its name.
+    pub const fn on_disk(len: u64) -> u64 {
+        len.next_multiple_of(4096) + 256
+    }
+}
+
 /// One connection to the client API.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);

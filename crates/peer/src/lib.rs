@@ -33,6 +33,6 @@ mod player;
 mod sizes;
 pub mod stored;
 
-pub use io::{Batch, Boot, ClientId, Edit, Effect, Input, Key, Mark, Note, Origin, Rare};
+pub use io::{Batch, Boot, ClientId, Edit, Effect, Input, Key, Limits, Mark, Note, Origin, Rare};
 pub use message::respell;
 pub use peer::{Peer, Unreadable};

@@ -221,6 +221,8 @@ pub(crate) enum OfferTalk {
     Woken {
         child: CellId,
     },
+    /// Unasked, from a member at its owner's limit: put somebody else in my place. Repeated for as long as it stands.
+    Retiring,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -119,6 +119,10 @@ impl Peer {
         })
     }
 
+    pub fn set_limits(&mut self, limits: crate::Limits) {
+        self.host.set_limits(limits);
+    }
+
     pub fn handle(&mut self, now: Time, input: Input) {
         self.set_time(now);
         let Env { net, disk, chunks, feeds, planted, .. } = &mut self.env;
@@ -241,7 +245,7 @@ impl Peer {
             return;
         }
         if disk.is_idle() {
-            chunks.collect(net);
+            chunks.collect(net, self.host.room_for_spares(chunks));
         }
         // A burst, such as the elections after a start, leaves the queues far longer than they need to be.
         net.effects.shrink_to(QUEUE_ROOM);

@@ -10,11 +10,12 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use peer::{Batch, Input, Key, Mark};
+use peer::{Batch, Input, Key, Limits, Mark};
 use wire::{Blob, Bytes, ChunkRef, Hash, PeerId, Set};
 
 use crate::error::{At, Error};
-use crate::{Chunks, Folder, Log, MarkFile};
+use crate::quota::{Quota, taken_by};
+use crate::{CHUNKS_DIR, Chunks, Folder, LOG_FILE, Log, MarkFile, log};
 
 /// Soon enough that a disk with room again is back before its seats are missed for long.
 const RETRY: Duration = Duration::from_millis(200);
@@ -25,6 +26,8 @@ pub struct Contents {
     pub records: Vec<(Key, Bytes)>,
     pub chunks: Vec<ChunkRef>,
     pub mark: Option<Mark>,
+    /// What the limit leaves for cells, if there is one.
+    pub room: Option<u64>,
 }
 
 /// Carries out a peer's effects on its folder. The threads end when this is dropped.
@@ -40,27 +43,37 @@ enum Job {
 }
 
 impl Disk {
-    /// `marks` is memory-backed storage, if there is any. `done` is called, from other threads, with each completion.
+    /// `marks` is memory-backed storage, if there is any, and `limit` is in bytes, for all files in the folder. `done` is
+    /// called, from other threads, with each completion.
     pub fn open(
         folder: &Folder,
         peer: PeerId,
         marks: Option<&Path>,
+        limit: Option<u64>,
         done: impl Fn(Input) + Clone + Send + 'static,
     ) -> Result<(Self, Contents), Error> {
         let folder = folder.path();
         let mark_file = marks.map(|marks| MarkFile::open(marks, peer, folder).at(marks)).transpose()?;
-        let (log, records) = Log::open(folder)?;
+        let (mut log, records) = Log::open(folder)?;
         let chunks = Chunks::of(folder);
-        let contents = Contents {
+        let mut contents = Contents {
             records: records.0.into_iter().collect(),
             chunks: chunks.recover().and_then(|()| chunks.list()).at(folder)?,
             mark: mark_file.as_ref().and_then(MarkFile::read),
+            room: None,
         };
+        let mut quota = Quota::default();
+        if let Some(limit) = limit {
+            let [of_chunks, of_log] = [CHUNKS_DIR, LOG_FILE].map(|name| taken_by(&folder.join(name)));
+            let of_the_rest = taken_by(folder).saturating_sub(of_chunks + of_log);
+            quota = log.limit(limit, of_chunks + of_the_rest);
+            contents.room = Some(limit.saturating_sub(of_the_rest + log::OVERHEAD));
+        }
         let ((batches, waiting), (chunk_jobs, jobs)) = (channel(), channel());
         let written = done.clone();
         let named = |name: &str| thread::Builder::new().name(name.into());
         named("log").spawn(move || keep_log(log, mark_file, &waiting, written)).at(folder)?;
-        named("chunks").spawn(move || keep_chunks(&chunks, &jobs, done)).at(folder)?;
+        named("chunks").spawn(move || keep_chunks(&chunks, &quota, &jobs, done)).at(folder)?;
         Ok((Self { batches, chunk_jobs }, contents))
     }
 
@@ -105,7 +118,7 @@ fn insist(what: &str, mut write: impl FnMut() -> io::Result<()>) {
 }
 
 /// A job that fails holds up only later jobs on its own chunk: on a full disk, erasing is the way out.
-fn keep_chunks(chunks: &Chunks, jobs: &Receiver<(Hash, Job)>, done: impl Fn(Input)) {
+fn keep_chunks(chunks: &Chunks, quota: &Quota, jobs: &Receiver<(Hash, Job)>, done: impl Fn(Input)) {
     let mut queue = VecDeque::new();
     let mut failed = Set::default();
     let mut complained = false;
@@ -121,7 +134,7 @@ fn keep_chunks(chunks: &Chunks, jobs: &Receiver<(Hash, Job)>, done: impl Fn(Inpu
             failed.clear();
             continue;
         };
-        match run(chunks, hash, &job) {
+        match run_within(quota, chunks, hash, &job) {
             Ok(completion) => completion.into_iter().for_each(&done),
             Err(error) => {
                 if !std::mem::replace(&mut complained, true) {
@@ -139,6 +152,17 @@ fn next_job(queue: &VecDeque<(Hash, Job)>, failed: &Set<Hash>) -> Option<usize> 
     let mut busy = failed.clone();
     let read = queue.iter().position(|(hash, job)| busy.insert(*hash) && matches!(job, Job::Read));
     read.or_else(|| queue.iter().position(|(hash, _)| !failed.contains(hash)))
+}
+
+fn run_within(quota: &Quota, chunks: &Chunks, hash: Hash, job: &Job) -> io::Result<Option<Input>> {
+    if !quota.is_limited() {
+        return run(chunks, hash, job);
+    }
+    let before = taken_by(&chunks.path(hash));
+    let draft = if let Job::Store(bytes) = job { Limits::on_disk(bytes.len() as u64) } else { 0 };
+    quota.resize(0, draft)?;
+    let done = run(chunks, hash, job);
+    quota.resize(before + draft, taken_by(&chunks.path(hash))).and(done)
 }
 
 fn run(chunks: &Chunks, hash: Hash, job: &Job) -> io::Result<Option<Input>> {

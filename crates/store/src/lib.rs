@@ -20,6 +20,7 @@ mod files;
 mod folder;
 mod log;
 mod mark;
+mod quota;
 mod records;
 mod seed;
 

@@ -25,7 +25,7 @@ fn open(dir: &Path, marks: &Path) -> (Disk, Contents, Receiver<Input>) {
     let folder = Folder::lock(dir).unwrap();
     let (sender, done) = channel();
     let peer = driftmoor_store::read_identity(dir).unwrap().unwrap().id();
-    let (disk, contents) = Disk::open(&folder, peer, Some(marks), move |input| drop(sender.send(input))).unwrap();
+    let (disk, contents) = Disk::open(&folder, peer, Some(marks), None, move |input| drop(sender.send(input))).unwrap();
     (disk, contents, done)
 }
 
@@ -102,4 +102,32 @@ fn a_chunk_write_that_stalls_and_then_fails_its_fsync_holds_up_no_batch_and_is_m
     assert_eq!(io::copy(&mut pipe, &mut io::sink()).unwrap(), bytes.len() as u64);
     assert!(matches!(done.recv(), Ok(Input::ChunkStored(_))));
     assert!(chunks.read(hash).unwrap() == Some(bytes));
+}
+
+/// Here nothing heeds the limit, so it is the wall that is tested.
+#[test]
+fn writes_wait_at_the_limit_until_erasing_or_compacting_has_made_room() {
+    const LIMIT: u64 = 3_000_000;
+    let dir = tempdir().unwrap();
+    let (sender, done) = channel();
+    let (folder, peer) = (Folder::lock(dir.path()).unwrap(), Identity::from_secret([5; 32]).id());
+    let (disk, _) = Disk::open(&folder, peer, None, Some(LIMIT), move |input| drop(sender.send(input))).unwrap();
+    let lengths =
+        |dir: &Path| fs::read_dir(dir).unwrap().flatten().flat_map(|it| it.metadata()).map(|it| it.len()).sum();
+    let taken = || -> u64 { [lengths(dir.path()), lengths(&dir.path().join("chunks"))].iter().sum::<u64>() };
+
+    let chunks = [1, 2, 3].map(|number| Bytes::from(vec![number; 1_000_000]));
+    chunks.iter().for_each(|chunk| disk.store_chunk(Hash::of(chunk), chunk.clone()));
+    // The third has been tried by the time that a later job is done.
+    disk.store_chunk(Hash::of(b"small"), "small".into());
+    let stored = |count| done.iter().take(count).map(|input| format!("{input:?}")).collect::<Vec<_>>();
+    let name = |bytes: &[u8]| format!("{:?}", Input::ChunkStored(Hash::of(bytes)));
+    assert_eq!(stored(3), [name(&chunks[0]), name(&chunks[1]), name(b"small")]);
+    disk.erase_chunk(Hash::of(&chunks[0]));
+    assert_eq!(stored(1), [name(&chunks[2])]);
+
+    for seq in 1..30 {
+        disk.write(vec![Batch { seq, edits: vec![Edit::Put(KEY, vec![0; 50_000].into())], mark: Mark([0; 16]) }]);
+        assert!(matches!(done.recv(), Ok(Input::Written { .. })) && taken() <= LIMIT);
+    }
 }

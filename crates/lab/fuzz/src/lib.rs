@@ -14,7 +14,7 @@ mod files;
 mod links;
 pub mod mutate;
 mod peers;
-mod tape;
+pub mod tape;
 
 use std::alloc::System;
 

@@ -4,18 +4,33 @@ use wire::Rng;
 
 use crate::tape::{self, NEXT};
 
+const LONG_TAPE: usize = 12;
+/// Damaged copies of one step that are given in a row.
+const VOLLEY: usize = 16;
+
 /// Changes one part of an input, most often the last. `plain` is libFuzzer's own way with bytes.
 pub fn mutate(input: &[u8], seed: u64, plain: impl Fn(&mut Vec<u8>)) -> Vec<u8> {
     let rng = &mut Rng::with_seed(seed);
     let mut parts: Vec<_> = tape::parts(input).map(<[u8]>::to_vec).collect();
     let any = rng.usize(..parts.len());
     let at = if rng.bool() { parts.len() - 1 } else { any };
+    let damage = |part: &mut Vec<u8>, rng: &mut Rng| {
+        if !part.is_empty() && rng.bool() { renumber(part, rng) } else { plain(part) }
+    };
     match rng.u8(..16) {
         0 if parts.len() > 1 => drop(parts.remove(any)),
         1 if parts.len() > 1 => parts.push(parts[any].clone()),
         2 if parts.len() > 1 => parts.truncate(any + 1),
-        3..9 if !parts[at].is_empty() => renumber(&mut parts[at], rng),
-        _ => plain(&mut parts[at]),
+        // It takes far longer to bring a peer to this point of a tape than to give it one more step.
+        3..8 if parts.len() > LONG_TAPE && !parts[at].is_empty() => {
+            parts.truncate(at + 1);
+            for _ in 0..VOLLEY {
+                let mut copy = [&[0], &parts[parts.len() - 1][1..]].concat();
+                damage(&mut copy, rng);
+                parts.insert(parts.len() - 1, copy);
+            }
+        }
+        _ => damage(&mut parts[at], rng),
     }
     parts.join(NEXT)
 }

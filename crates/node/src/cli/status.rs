@@ -1,8 +1,8 @@
 //! `driftmoor status`.
 
-use api::{Hosted, Role, Status};
+use api::{Hosted, Limit, Role, Status};
 
-use super::text::{Sheet, bytes, list};
+use super::text::{Sheet, bytes, list, wrap};
 
 /// Cells listed by name. A peer may host hundreds, and `--json` has them all.
 const MAX_LISTED: usize = 12;
@@ -25,6 +25,7 @@ pub fn describe(status: &Status) -> String {
     let stalled = "STALLED: this peer saves nothing. Make room on the disk, or replace it";
     let disk = [format!("{} of chunks", bytes(status.chunk_bytes))];
     sheet.section("Disk", disk.into_iter().chain(status.disk_stalled.then(|| stalled.into())));
+    sheet.section("Limit", status.at_limit.into_iter().flat_map(|limit| wrap(&at_limit(limit))));
     sheet.section("Copying", (!status.copying.is_empty()).then(|| format!("cells {}", list(&status.copying))));
     sheet.section("Relaying", (status.feeding > 0).then(|| format!("events to {} watchers", status.feeding)));
 
@@ -46,6 +47,14 @@ pub fn describe(status: &Status) -> String {
         sheet.line("If none will come, see `driftmoor vouch`.");
     }
     sheet.0
+}
+
+pub fn at_limit(limit: Limit) -> String {
+    let flag = match limit {
+        Limit::Disk => "--max-disk",
+        Limit::Upload => "--max-upload",
+    };
+    format!("This peer is near its {flag}, so it takes no more cells and may hand some on. Raise it if you can")
 }
 
 fn row(hosted: &Hosted) -> String {

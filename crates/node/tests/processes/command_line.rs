@@ -152,6 +152,7 @@ async fn a_config_file_is_obeyed_unless_a_flag_says_otherwise_and_its_mistakes_a
         ("lisen = 1", "expected one of `listen`"),
         ("http = '0.0.0.0:80'", "loopback"),
         ("=", "line 1"),
+        ("max-disk = '1MB'", "at least 16MB"),
         ("\nmax-upload = '9'", "looks like 2mbit"),
     ] {
         fs::write(&config, text).unwrap();
@@ -182,4 +183,19 @@ async fn the_doctor_passes_a_healthy_peer_and_names_what_is_wrong_with_a_sick_on
 
     fs::set_permissions(world.folder(1).join(store::KEY_FILE), Permissions::from_mode(0o644)).unwrap();
     finds(&world, 1, "chmod 600").await;
+}
+
+#[tokio::test]
+async fn the_doctor_notes_a_slow_uplink_and_a_clock_that_was_set_back() {
+    let mut world = World::empty();
+    world.add(&["new", "--max-upload", "500kbit"]).await;
+    world.join(0).await;
+    let says = async |world: &World, words| world.cli(0, &["doctor"]).await.out.contains(words).then_some(());
+    eventually("the uplink to be measured", async || says(&world, "It carries only").await).await;
+    assert!(says(&world, "It has not been set back").await.is_some());
+
+    world.kill(&[0]).await;
+    let log = fs::File::open(world.folder(0).join(store::LOG_FILE)).unwrap();
+    log.set_modified(std::time::SystemTime::now() + std::time::Duration::from_secs(7200)).unwrap();
+    assert!(says(&world, "set back by 119 minutes").await.is_some());
 }

@@ -1,14 +1,21 @@
 //! A peer keeps to the limits that its owner sets.
 
-use std::time::Instant;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
 
-use client::Address;
+use api::{Limit, Outcome, Refusal};
+use client::{Action, Address, Client};
+use rules::limits::MAX_DATA;
 use tokio::io::AsyncReadExt;
+use wire::Data;
 
 use crate::client_api::get;
 use crate::disks::{fill_logbook, pages, until_it_holds};
-use crate::scribe::Scribe;
-use crate::world::{World, fresh, within};
+use crate::scribe::{Scribe, logbook};
+use crate::world::{PATIENCE, World, eventually, fresh, save, within};
 
 async fn bytes_received(world: &World, peer: usize) -> f64 {
     let (address, mut text) = (Address::in_folder(&world.folder(peer)).unwrap(), String::new());
@@ -35,4 +42,83 @@ async fn a_host_copies_a_cell_and_plays_on_within_its_upload_limit() {
 
     scribe.progress().await;
     scribe.check(world.client(guest), cell).await;
+}
+
+const MAX_DISK: u64 = 16_000_000;
+
+/// As `du` counts.
+fn taken_by(path: &Path) -> u64 {
+    let inside = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| taken_by(&entry.path()));
+    path.metadata().map_or(0, |found| 512 * found.blocks()) + inside.sum::<u64>()
+}
+
+/// Measures the folder again and again, until it is asked for the most that it saw.
+fn watch(folder: PathBuf) -> impl FnOnce() -> u64 {
+    let (stop, stopped) = channel::<()>();
+    let running = move |_: &u64| stopped.recv_timeout(Duration::from_millis(5)) == Err(RecvTimeoutError::Timeout);
+    let watcher = std::thread::spawn(move || std::iter::repeat_with(|| taken_by(&folder)).take_while(running).max());
+    move || {
+        drop(stop);
+        watcher.join().unwrap().unwrap()
+    }
+}
+
+fn writing(number: u16) -> Data {
+    Data(number.to_le_bytes().repeat(MAX_DATA / 2).into())
+}
+
+async fn assert_logbook_has(reader: &Client, writings: u16) {
+    let entries = rules::read_page(&logbook(reader, fresh(reader).await.cell).await).unwrap();
+    assert!(entries.into_iter().map(|entry| entry.data).eq((0..writings).map(writing)));
+}
+
+#[tokio::test]
+async fn a_host_whose_cell_outgrows_its_disk_limit_hands_it_on_and_plays_on() {
+    let mut world = World::empty();
+    world.add(&["new", "--max-disk", "16MB"]).await;
+    let most = watch(world.folder(0));
+    for _ in 0..8 {
+        world.join(0).await;
+    }
+    let cell = world.settled(0).await.cell;
+    world.join(0).await;
+
+    let writings = (MAX_DISK / MAX_DATA as u64) as u16 + 20;
+    for number in 0..writings {
+        save(world.client(1), Action::Write { data: writing(number) }).await;
+    }
+    eventually("the cell to be whole without it, and its chunks gone", async || {
+        let (voters, status) = (fresh(world.client(1)).await.voters, world.client(0).status().await.ok()?);
+        let gone = status.hosted.iter().all(|hosted| hosted.cell != cell) && status.chunk_bytes < MAX_DISK / 4;
+        (gone && !status.disk_stalled && voters.len() == 9 && !voters.contains(&status.peer)).then_some(())
+    })
+    .await;
+    assert_logbook_has(world.client(0), writings).await;
+    let most = most();
+    assert!((MAX_DISK / 3..=MAX_DISK).contains(&most), "{most}");
+}
+
+#[tokio::test]
+async fn a_lone_host_at_its_disk_limit_refuses_to_write_more_says_why_and_goes_on_when_it_is_raised() {
+    let mut world = World::empty();
+    fs::create_dir(world.folder(0)).unwrap();
+    fs::write(world.folder(0).join("config.toml"), "max-disk = '16MB'").unwrap();
+    world.add(&["new"]).await;
+    let (most, client, mut saved) = (watch(world.folder(0)), world.client(0).clone(), 0);
+    loop {
+        match client.act_within(PATIENCE, Action::Write { data: writing(saved) }).await {
+            Outcome::Saved { .. } => saved += 1,
+            Outcome::Refused { why: Refusal::Overloaded } if taken_by(&world.folder(0)) > MAX_DISK / 2 => break,
+            outcome => assert!(matches!(outcome, Outcome::Refused { .. }), "{outcome:?}"),
+        }
+    }
+    save(&client, Action::Say { text: "words still fit".into() }).await;
+    assert_eq!(client.status().await.unwrap().at_limit, Some(Limit::Disk));
+    assert!(world.cli(0, &["doctor"]).await.out.contains("--max-disk"));
+    assert!(most() <= MAX_DISK);
+
+    world.kill(&[0]).await;
+    world.start(0, &["run", "--max-disk", "1GB"]);
+    save(&client, Action::Write { data: writing(saved) }).await;
+    assert_logbook_has(&client, saved + 1).await;
 }

@@ -12,7 +12,7 @@ use wire::{Blob, CellId, ChunkRef, Contact, Hash, Map, PackedMap, PeerId, Time};
 
 use super::{Net, Signal};
 use crate::message::{ChunkTalk, Message};
-use crate::{Effect, Note};
+use crate::{Effect, Limits, Note};
 
 /// Chunks asked for at once. With 64 KB pages this fills about half of a 50 Mbit/s downlink.
 const MAX_ASKED: usize = 8;
@@ -108,6 +108,21 @@ impl Chunks {
         self.stored_bytes
     }
 
+    /// The room on disk for those that are pinned, here yet or not, and for the spare ones. It looks at every chunk.
+    pub fn footprint(&self) -> (u64, u64) {
+        self.known.values().fold((0, 0), |(pinned, spare), chunk| match Limits::on_disk(chunk.len.into()) {
+            room if chunk.pins > 0 => (pinned + room, spare),
+            _ if chunk.presence == Presence::Absent => (pinned, spare),
+            room => (pinned, spare + room),
+        })
+    }
+
+    /// What pinning these would add to the pinned footprint.
+    pub fn room_to_pin(&self, chunks: &[ChunkRef]) -> u64 {
+        let unpinned = chunks.iter().filter(|chunk| self.known.get(&chunk.hash).is_none_or(|known| known.pins == 0));
+        unpinned.map(|chunk| Limits::on_disk(chunk.len.into())).sum()
+    }
+
     /// Keeps these chunks, present or not, until as many calls of `unpin`.
     pub fn pin(&mut self, chunks: &[ChunkRef]) {
         for &ChunkRef { hash, len } in chunks {
@@ -142,10 +157,11 @@ impl Chunks {
         }
     }
 
-    /// Erases spare chunks that are too old or too many. No write may be under way.
-    pub fn collect(&mut self, net: &mut Net) {
+    /// Erases spare chunks that are too old, too many, or more than there is `room` for. No write may be under way.
+    pub fn collect(&mut self, net: &mut Net, room: Option<u64>) {
+        let most = room.map_or(MAX_SPARE_BYTES, |room| room.min(MAX_SPARE_BYTES));
         while let Some(&(since, hash)) = self.spare.front() {
-            if net.now - since < if self.spare_bytes > MAX_SPARE_BYTES { SPARE_AT_LEAST } else { SPARE_AT_MOST } {
+            if net.now - since < if self.spare_bytes > most { SPARE_AT_LEAST } else { SPARE_AT_MOST } {
                 return;
             }
             self.spare.pop_front();

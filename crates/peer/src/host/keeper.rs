@@ -52,6 +52,8 @@ pub(super) struct Keeper {
     recruits: Vec<Recruit>,
     /// Whether to take a recruit beyond a whole group, because too few members are near the key.
     drifted: bool,
+    /// The last member to ask to be replaced, and when it did.
+    retiring: Option<(PeerId, Time)>,
     /// How far a lookup reached, by our own neighbourhood, when we last suspected that the world had outgrown the group.
     reach_checked: u64,
     rounds: u32,
@@ -86,6 +88,7 @@ impl Keeper {
             fruitless: 0,
             recruits,
             drifted: false,
+            retiring: None,
             reach_checked: u64::MAX,
             rounds: 0,
             compare: false,
@@ -207,6 +210,9 @@ impl Keeper {
 
     pub fn on_offer(&mut self, env: &mut Env, from: Contact, offer: OfferTalk) {
         let now = env.net.now;
+        if matches!(offer, OfferTalk::Retiring) {
+            self.retiring = Some((from.id, now));
+        }
         if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
             && let Some(at) = unanswered.iter().position(|&candidate| candidate == from.id)
         {
@@ -257,7 +263,7 @@ impl Keeper {
         self.recruits.is_empty() && group.roster().members.iter().all(|member| member.voter)
     }
 
-    fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
+    pub fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
         let peers = Peers { net, crowd };
         let fit = |voter: &&Member| {
             voter.id != group.me()
@@ -296,6 +302,9 @@ impl Keeper {
             self.drifted = false;
             return recruit.seat.map(|seat| Change::Admit(seat, recruit.contact));
         }
+        if let Some(retiring) = self.retiring(net, group).filter(|_| serving > GROUP_SIZE) {
+            return Some(Change::Remove(retiring));
+        }
         if voters > GROUP_SIZE {
             let peers = Peers { net, crowd };
             let best = roster.voters().min_by_key(|voter| peers.cost(voter.contact.id)).filter(|_| crowd >= CROWD);
@@ -311,10 +320,16 @@ impl Keeper {
         Some(Change::Readdress(moved.id, net.freshen(moved.contact).addr))
     }
 
+    fn retiring(&self, net: &Net, group: &Group) -> Option<MemberId> {
+        let (peer, _) = self.retiring.filter(|&(_, asked)| net.now - asked < RECRUIT_SILENCE)?;
+        group.roster().on_peer(peer).map(|member| member.id)
+    }
+
     fn vacancies(&self, net: &Net, group: &Group) -> usize {
         let serving = group.roster().members.iter().filter(|member| loss(net, group, member).is_none()).count();
         let admitted = usize::from(!group.can_change() && group.is_admitting());
-        (GROUP_SIZE + usize::from(self.drifted)).saturating_sub(serving + admitted + self.recruits.len())
+        (GROUP_SIZE + usize::from(self.drifted || self.retiring(net, group).is_some()))
+            .saturating_sub(serving + admitted + self.recruits.len())
     }
 
     fn search(&mut self, net: &mut Net, group: &Group) -> Time {

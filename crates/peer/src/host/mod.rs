@@ -2,6 +2,7 @@
 
 mod images;
 mod keeper;
+mod limits;
 mod replica;
 mod seats;
 
@@ -16,11 +17,12 @@ use overlay::LookupId;
 use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode, encode};
 
 use self::images::Images;
+use self::limits::Allowance;
 use self::replica::{Fate, Replica};
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, State, tree};
 use crate::env::{Env, Net, Quest, Reader, Waiter};
-use crate::message::{Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk};
+use crate::message::{Answer, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk};
 use crate::sizes::GROUP_SIZE;
 use crate::{Key, Unreadable};
 
@@ -41,6 +43,7 @@ pub(crate) struct Host {
     replicas: BTreeMap<CellId, Box<Replica>>,
     seats: Seats,
     images: Images,
+    allowance: Allowance,
     dirty: Vec<CellId>,
     timers: BinaryHeap<Reverse<(Time, CellId)>>,
     outputs: Vec<group::Output>,
@@ -142,7 +145,7 @@ impl Host {
         let member = message.addressee();
         let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
-            _ if env.net.condition() == Condition::Sick => return,
+            _ if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, &message) => return,
             Some(replica) => replica.group.me() == member,
             None => message.image().is_some() && (self.seats.keeps(cell, member) || amnesiac),
         };
@@ -174,6 +177,11 @@ impl Host {
     }
 
     pub fn on_petition(&mut self, env: &mut Env, from: Contact, cell: CellId, petition: Petition) {
+        if let Petition::Act { id, .. } = petition
+            && self.has_no_room_for_petition(env, cell, &petition)
+        {
+            return env.net.answer(&from, cell, Answer::Overloaded(id));
+        }
         let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
         if replica
             .and_then(|replica| {
@@ -207,7 +215,9 @@ impl Host {
             && !self.replicas.contains_key(&cell)
             && env.net.world.contains(cell);
         match talk {
-            SeatTalk::Canvass { sample } if willing && self.seats.has_room_for(cell) => {
+            SeatTalk::Canvass { sample }
+                if willing && self.seats.has_room_for(cell) && self.may_consider(env, cell) =>
+            {
                 let lacking = sample.is_some_and(|hash| !env.chunks.has(hash))
                     && self.seats.copying().all(|copying| copying != cell);
                 let load = self.replicas.len() as u32 + COPYING_WEIGHT * self.seats.copying().count() as u32;
@@ -216,7 +226,9 @@ impl Host {
                     Message::Offer(cell, OfferTalk::Willing { burden: load + WITHOUT_CHUNKS * u32::from(lacking) }),
                 );
             }
-            SeatTalk::Invite { chunks, mut voters, tick } if willing && self.seats.has_room_for(cell) => {
+            SeatTalk::Invite { chunks, mut voters, tick }
+                if willing && self.seats.has_room_for(cell) && self.may_copy(env, cell, &chunks) =>
+            {
                 voters.truncate(Roster::MAX);
                 self.seats.on_invite(env, cell, from, chunks, voters, tick);
             }
@@ -342,6 +354,7 @@ impl Host {
         self.seats.expire(env);
         self.images.expire(env);
         self.outputs = Vec::new();
+        self.mind_limits(env);
         if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
             let short =
                 |replica: &Replica| replica.keeper.is_some() && replica.group.roster().members.len() < GROUP_SIZE;

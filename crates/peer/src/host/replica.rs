@@ -117,6 +117,11 @@ impl Replica {
         self.pinned.to_vec()
     }
 
+    /// Of the entries since the checkpoint.
+    pub fn log_bytes(&self) -> usize {
+        self.awake.as_ref().map_or_else(|| self.group.history().map(log_bytes).sum(), |awake| awake.log_bytes)
+    }
+
     pub fn crowd(&self) -> usize {
         let skimmed = self.skimming.as_ref().map_or(0, |skimming| skimming.skim.crowd);
         self.awake.as_ref().map_or(skimmed, |awake| awake.state.game.present_count())

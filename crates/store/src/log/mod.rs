@@ -10,7 +10,8 @@
 //! records is safe, and one with a hole in them is not.
 //!
 //! **Compaction.** A thread of its own turns the frames so far into the snapshot of a new file. The next commit copies
-//! the few frames that came meanwhile, and renames the new file over the old.
+//! the few frames that came meanwhile, and renames the new file over the old. Under a limit on the disk the log pays for
+//! that second file in advance, since compacting is its way out when there is no room.
 
 mod format;
 mod read;
@@ -24,12 +25,13 @@ use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
 use format::{HEAD, Header, START, Salt};
-use peer::{Edit, Key};
+use peer::{Edit, Key, Limits};
 use read::Cursor;
 pub use read::{News, Tail, read_records};
 use wire::Bytes;
 
 use crate::error::{At, Error};
+use crate::quota::Quota;
 use crate::{DAMAGED_LOG_FILE, LOG_FILE, Records, files};
 
 /// Zeros are written this far ahead, so that most fsyncs change no metadata and skip the file system's own journal.
@@ -37,6 +39,8 @@ const ROOM_AHEAD: usize = 128 << 10;
 /// A log is compacted when it has twice its snapshot and this much more: rarely enough to cost little, and often
 /// enough that a start reads it in milliseconds.
 const SLACK: u64 = 2 << 20;
+/// What a log may take of a limit on the disk, beside four times its records.
+pub(crate) const OVERHEAD: u64 = share(SLACK + ROOM_AHEAD as u64);
 
 pub struct Log {
     folder: PathBuf,
@@ -45,6 +49,11 @@ pub struct Log {
     compaction: Option<JoinHandle<io::Result<Compacted>>>,
     /// False from a rename until the folder has been synced.
     name_is_durable: bool,
+    quota: Quota,
+    /// What it has taken of the quota.
+    share: u64,
+    /// Whether a compaction could make it any smaller.
+    has_waste: bool,
 }
 
 /// One log file, open for writing.
@@ -67,6 +76,7 @@ impl Log {
     /// Reads the log, or begins one. The records returned are durable.
     pub fn open(folder: &Path) -> Result<(Self, Records), Error> {
         let path = folder.join(LOG_FILE);
+        files::if_found(fs::remove_file(draft_path(folder))).at(folder)?;
         let mut found = None;
         if let Some(file) = files::if_found(File::options().read(true).write(true).open(&path)).at(&path)? {
             found = match Header::read(&file).at(&path)? {
@@ -90,7 +100,23 @@ impl Log {
         };
         files::sync_dir(folder).at(folder)?;
         let compact_at = 2 * records.0.values().map(|value| value.len() as u64).sum::<u64>() + SLACK;
-        Ok((Self { folder: folder.to_owned(), segment, compact_at, compaction: None, name_is_durable: true }, records))
+        let log = Self {
+            folder: folder.to_owned(),
+            share: share(segment.file.metadata().at(&path)?.len()),
+            segment,
+            compact_at,
+            compaction: None,
+            name_is_durable: true,
+            quota: Quota::default(),
+            has_waste: true,
+        };
+        Ok((log, records))
+    }
+
+    /// Makes the quota of a folder in which all else takes `others`, and keeps to it.
+    pub(crate) fn limit(&mut self, limit: u64, others: u64) -> Quota {
+        self.quota = Quota::new(limit, others + self.share);
+        self.quota.clone()
     }
 
     /// Makes the edits durable, all or none. After an error, call it again with the same edits.
@@ -103,7 +129,24 @@ impl Log {
             files::sync_dir(&self.folder)?;
             self.name_is_durable = true;
         }
-        self.segment.append(&wire::encode(edits))
+        let body = wire::encode(edits);
+        self.take_room(body.len())?;
+        self.has_waste = true;
+        self.segment.append(&body)
+    }
+
+    fn take_room(&mut self, body_len: usize) -> io::Result<()> {
+        if !self.quota.is_limited() {
+            return Ok(());
+        }
+        let len = self.segment.file.metadata()?.len().max(self.segment.end + (HEAD + body_len + ROOM_AHEAD) as u64);
+        let taken = self.quota.resize(self.share, share(len));
+        match taken {
+            Ok(()) => self.share = share(len),
+            Err(_) if self.has_waste && self.compaction.is_none() => (self.compact_at, self.has_waste) = (0, false),
+            Err(_) => {}
+        }
+        taken
     }
 
     /// Begins a compaction that is due, or finishes one that is ready.
@@ -181,6 +224,11 @@ impl Segment {
         let _ = self.file.write_all_at(&self.salt.frame(end, &[])?, end);
         Ok(())
     }
+}
+
+/// A log of this length, and the longest file that compacting it could make.
+const fn share(len: u64) -> u64 {
+    Limits::on_disk(len) + Limits::on_disk(len + ROOM_AHEAD as u64)
 }
 
 /// The bytes of a log that holds these records.

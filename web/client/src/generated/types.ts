@@ -174,6 +174,8 @@ avatars: Array<PeerId>,
  */
 items: Array<[Item, Place]>, pages: Array<ChunkRef>, open_page: Data, mural: ChunkRef | null, };
 
+export type Limit = "disk" | "upload";
+
 /**
  * A line of chat.
  */
@@ -326,7 +328,11 @@ round_trip_ms: number | null,
 /**
  * Writes have stopped completing, so this peer counts as down.
  */
-disk_stalled: boolean, chunk_bytes: number, uplink: Uplink, hosted: Array<Hosted>,
+disk_stalled: boolean,
+/**
+ * The owner's limit that keeps this peer from hosting more.
+ */
+at_limit: Limit | null, chunk_bytes: number, uplink: Uplink, hosted: Array<Hosted>,
 /**
  * Cells that this peer is copying in order to host them.
  */

@@ -5,6 +5,7 @@
 #![no_main]
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, panic};
 
 use driftmoor_fuzz::{Target, within_heap};
@@ -12,6 +13,7 @@ use libfuzzer_sys::{Corpus, fuzz_mutator, fuzz_target, fuzzer_mutate};
 
 /// Chosen when this is built, so that the linker drops the others' code. libFuzzer reads every counter after each input.
 const RUN: fn(&[u8]) = Target::named(env!("DRIFTMOOR_FUZZ_TARGET")).run;
+static PARTS: AtomicUsize = AtomicUsize::new(0);
 static LAST_PANIC: Mutex<String> = Mutex::new(String::new());
 
 fuzz_target!(
@@ -25,6 +27,11 @@ fuzz_target!(
         }));
     },
     |input: &[u8]| -> Corpus {
+        let parts = driftmoor_fuzz::tape::parts(input).count();
+        let before = PARTS.fetch_add(parts, Ordering::Relaxed);
+        if (before + parts) / 1_000_000 > before / 1_000_000 {
+            eprintln!("{} million steps or records", (before + parts) / 1_000_000);
+        }
         if panic::catch_unwind(|| within_heap(RUN, input)).is_ok() {
             return Corpus::Keep;
         }

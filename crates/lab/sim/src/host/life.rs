@@ -78,6 +78,10 @@ impl Host {
         held.iter().for_each(|flight| self.deliver(context, flight));
     }
 
+    pub fn set_limits(&mut self, limits: peer::Limits) {
+        self.process.iter_mut().for_each(|process| process.peer.set_limits(limits));
+    }
+
     pub fn set_conditions(&mut self, context: &mut Context, conditions: Conditions) {
         self.line.link.set_conditions(conditions);
         self.recorder.clock_rate(context.now, conditions.clock_rate);

@@ -137,6 +137,11 @@ impl Sim {
         self.obey(Order::Condition { peer, conditions });
     }
 
+    /// Tells a running peer of its owner's limits. Nothing enforces them.
+    pub fn limit(&mut self, peer: PeerNo, limits: peer::Limits) {
+        self.engine.with(peer, |host, _| host.set_limits(limits));
+    }
+
     /// Cuts these peers off from all others.
     pub fn partition(&mut self, who: &[PeerNo], direction: Direction) -> CutId {
         self.cut(who, Shape::Partition(direction))

@@ -5,6 +5,7 @@ mod clients;
 mod connectivity;
 mod disks;
 mod interrupted_crossings;
+mod limits;
 mod outages;
 mod quiet_cells;
 mod small_worlds;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use api::{Role, Status};
 
+use crate::cli::status::at_limit;
 use crate::cli::text::{bytes, list};
 
 /// A peer's share of a world at its busiest, when there are most peers to share it, is about 90 MB.
@@ -143,11 +144,17 @@ pub fn hosting(status: &Status) -> Finding {
     let frozen: Vec<_> = frozen.map(|hosted| hosted.cell).collect();
     let unconfirmed = status.hosted.iter().filter(|hosted| hosted.role == Role::Unconfirmed).count();
     let said = if status.disk_stalled {
-        (Problem, "Writes have stopped completing, so this peer saves nothing. Make room, or replace the disk.".into())
+        (
+            Problem,
+            "Writes have stopped completing, so this peer saves nothing. Make room on the disk, or raise --max-disk."
+                .into(),
+        )
     } else if !frozen.is_empty() {
         let cells = list(frozen.iter().take(8));
         let words = "Keep this peer running: they resume when their other hosts return.";
         (Notable, format!("{} cells cannot reach a majority, among them {cells}. {words}", frozen.len()))
+    } else if let Some(limit) = status.at_limit {
+        (Notable, format!("{} cells. {}.", status.hosted.len(), at_limit(limit)))
     } else if unconfirmed > 0 {
         let words = "That takes a majority of their other voters. If one is lacking for good, see `driftmoor vouch`.";
         (Notable, format!("After a reboot or a restored backup, {unconfirmed} cells wait to be confirmed. {words}"))
@@ -172,6 +179,7 @@ mod tests {
             partners_down: 1,
             round_trip_ms: Some(40),
             disk_stalled: false,
+            at_limit: None,
             chunk_bytes: 0,
             uplink: api::Uplink { kbit: Some(10_000), sent: Default::default() },
             hosted: Vec::new(),

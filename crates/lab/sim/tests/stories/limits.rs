@@ -1,0 +1,114 @@
+//! Peers whose owners allow them only so much.
+
+use api::{Limit, Outcome, Refusal};
+use driftmoor_sim::Sim;
+use peer::Limits;
+use rules::Action;
+use rules::limits::MAX_DATA;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::{CellId, Data};
+
+use crate::telling::{Telling, busy_world, is_saved, secs};
+
+const MB: u64 = 1 << 20;
+
+fn disk(bytes: u64) -> Limits {
+    Limits { disk: Some(bytes), upload: false }
+}
+
+fn group_sizes(sim: &Sim) -> impl Iterator<Item = usize> {
+    (0..sim.population().world().cells).map(|cell| sim.voters(CellId(cell)).len())
+}
+
+fn seats(sim: &Sim, peer: PeerNo) -> usize {
+    (0..sim.population().world().cells).filter(|cell| sim.voters(CellId(*cell)).contains(&peer)).count()
+}
+
+fn mural(number: u8) -> Action {
+    Action::Paint { data: Data(vec![number; MAX_DATA].into()) }
+}
+
+#[test]
+fn a_peer_over_its_disk_limit_hands_on_seats_with_no_group_ever_short_and_then_erases_their_chunks() {
+    let mut sim = busy_world("peers.online = 14\nworld.cell_kb = 1000");
+    let (_, _, frugal) = sim.guest();
+    let before = sim.status(frugal).chunk_bytes;
+    let room = before / 2;
+    sim.limit(frugal, disk(room));
+    sim.within(120, "it has come down to its limit", |sim| {
+        assert!(group_sizes(sim).all(|voters| voters >= 9));
+        sim.status(frugal).chunk_bytes < room
+    });
+    assert_eq!(sim.status(frugal).at_limit, Some(Limit::Disk));
+
+    // It has the fewest seats, so it would be everybody's first choice.
+    let (kept, victim) = (seats(&sim, frugal), sim.all_but(&[frugal])[0]);
+    sim.crash(victim, DiskFate::UnsyncedLost);
+    sim.within(30, "the others have mended every group", |sim| {
+        seats(sim, victim) == 0 && group_sizes(sim).all(|voters| voters == 9)
+    });
+    assert!(kept > 0 && seats(&sim, frugal) <= kept);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_cell_that_is_too_big_for_the_most_willing_peer_is_mended_by_another() {
+    let mut sim = Sim::story("world.cells_per_peer = 0.1\nworld.cell_kb = 6000");
+    let (cell, voters) = (CellId(0), sim.voters(CellId(0)));
+    let outsiders = sim.all_but(&voters);
+    // Among equals, the lowest id is recruited.
+    let last_choice = outsiders.iter().copied().max_by_key(|peer| sim.id(*peer)).unwrap();
+    outsiders.iter().filter(|peer| **peer != last_choice).for_each(|peer| sim.limit(*peer, disk(3 * MB)));
+    sim.crash(voters[0], DiskFate::UnsyncedLost);
+    sim.within(40, "the one with room has the seat", |sim| sim.voters(cell).contains(&last_choice));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_peer_that_nobody_can_replace_refuses_bulk_at_its_limit_but_nothing_else_and_collects_old_murals() {
+    let (mut sim, peer) = (Sim::story("peers.online = 1\nworld.cells_per_peer = 1"), PeerNo(0));
+    let room = sim.status(peer).chunk_bytes + 2 * MB;
+    sim.limit(peer, disk(room));
+    let refusal = (0..100).map(|number| sim.act(peer, mural(number))).find(|outcome| !is_saved(*outcome));
+    assert_eq!(refusal, Some(Outcome::Refused { why: Refusal::Overloaded }));
+    assert!(sim.status(peer).chunk_bytes < room);
+    assert!(is_saved(sim.say(peer, "words still fit")));
+
+    sim.run_for(secs(40));
+    assert!(sim.status(peer).chunk_bytes < room - MB);
+    sim.saves(peer, mural(255));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn with_no_limit_an_old_mural_is_kept_for_an_hour_and_then_collected() {
+    let keys = "peers.online = 1\nworld.cells_per_peer = 1\nduration = '2h'";
+    let (mut sim, peer) = (Sim::story(keys), PeerNo(0));
+    sim.saves(peer, mural(0));
+    sim.run_for(secs(10));
+    let with_one = sim.status(peer).chunk_bytes;
+    sim.saves(peer, mural(1));
+    sim.run_for(secs(3500));
+    assert!(sim.status(peer).chunk_bytes >= with_one + MAX_DATA as u64);
+    sim.run_for(secs(200));
+    assert!(sim.status(peer).chunk_bytes <= with_one);
+}
+
+#[test]
+fn a_peer_whose_limited_uplink_stays_full_hands_on_its_busy_seats_and_takes_no_more() {
+    let mut sim = Sim::story(
+        "peers.online = 20\nworld.cells_per_peer = 0.5\nplayers.actions_per_s = 30\nplayers.mix = { walk = 0.5, say = 0.5 }",
+    );
+    let frugal = sim.peers().max_by_key(|peer| seats(&sim, *peer)).unwrap();
+    let before = seats(&sim, frugal);
+    sim.condition(frugal, |line| line.uplink_mbit = 0.4);
+    sim.limit(frugal, Limits { disk: None, upload: true });
+    sim.within(60, "it says so", |sim| sim.status(frugal).at_limit == Some(Limit::Upload));
+    sim.within(90, "it has room to breathe", |sim| {
+        assert!(group_sizes(sim).all(|voters| voters >= 9));
+        seats(sim, frugal) < before && sim.status(frugal).at_limit.is_none()
+    });
+    sim.gets_through(5, frugal);
+    sim.assert_promises_kept();
+}

@@ -1,0 +1,183 @@
+//! Keeping within the limits that the owner has set, without endangering a group.
+//!
+//! As its room fills, a peer first *declines* new seats. Then it *retires* from some: their coordinators add a tenth
+//! voter and only then remove this one, so no group is ever short for its sake. Where nobody can take its place it stays,
+//! and at the *brim* it takes no more bulk: it ignores long entries, as if they were lost, and refuses long actions.
+//! Nothing that it has acknowledged is given up until the group has removed it.
+//!
+//! `journal/limits.md` says why. Without a limit, nothing here does anything.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use api::Limit;
+use wire::{CellId, ChunkRef, Time};
+
+use super::Host;
+use super::replica::Replica;
+use crate::Limits;
+use crate::env::{Chunks, Env, Net};
+use crate::message::{Message, OfferTalk, Petition};
+use crate::sizes::GROUP_SIZE;
+
+/// Percentages of the room. The gaps let cells grow while others are handed on, and keep seats from going to and fro.
+const DECLINE: u64 = 70;
+const RETIRE: u64 = 80;
+const BRIM: u64 = 95;
+/// A log grows to twice its records, and compacting it takes a second file.
+const LOG_COPIES: u64 = 4;
+/// A canvass does not say how big its cell is.
+const USUAL_CELL: u64 = 2 << 20;
+/// Cells that proved too big. A peer with few seats wins every canvass, and would keep those from being repaired.
+const MAX_TOO_BIG: usize = 32;
+/// Longer than a line of chat or a crossing, and shorter than what fills a disk.
+const BULK: usize = 2 << 10;
+/// Each costs the world a copy.
+const MAX_RETIRING: usize = 3;
+/// An uplink is strained once less than one part in so many has been spare for so many rounds of chores.
+const STRAINED: (u32, u32) = (3, 10);
+/// A handover holds up the cell for a moment, and may be undone if nobody can take the seat.
+const HAND_OVER_AGAIN: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Allowance {
+    limits: Limits,
+    too_big: VecDeque<CellId>,
+    strained_rounds: u32,
+    hand_over_at: Time,
+}
+
+fn records(replica: &Replica) -> u64 {
+    let checkpoint = replica.group.checkpoint();
+    LOG_COPIES * (checkpoint.state.len() + size_of_val(&replica.chunks()[..]) + replica.log_bytes()) as u64
+}
+
+fn weight(replica: &Replica) -> u64 {
+    records(replica) + replica.chunks().iter().map(|chunk| Limits::on_disk(chunk.len.into())).sum::<u64>()
+}
+
+impl Host {
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.allowance.limits = limits;
+    }
+
+    /// The limit that keeps this peer from taking more seats.
+    pub fn at_limit(&self, chunks: &Chunks) -> Option<Limit> {
+        if self.is_over(chunks, DECLINE, USUAL_CELL) {
+            return Some(Limit::Disk);
+        }
+        (self.allowance.strained_rounds >= STRAINED.1).then_some(Limit::Upload)
+    }
+
+    /// Half of what is free, since a spare chunk must not stand in the way of a new seat.
+    pub fn room_for_spares(&self, chunks: &Chunks) -> Option<u64> {
+        Some(self.share(DECLINE)?.saturating_sub(self.needed(chunks)) / 2)
+    }
+
+    pub(super) fn may_consider(&self, env: &Env, cell: CellId) -> bool {
+        self.at_limit(&env.chunks).is_none() && !self.allowance.too_big.contains(&cell)
+    }
+
+    pub(super) fn may_copy(&mut self, env: &Env, cell: CellId, chunks: &[ChunkRef]) -> bool {
+        let Some(_) = self.allowance.limits.disk else { return true };
+        let more = env.chunks.room_to_pin(chunks);
+        // A cell that grows while it is copied is not given up lightly.
+        let percent = if self.seats.copying().any(|copying| copying == cell) { RETIRE } else { DECLINE };
+        let fits = !self.is_over(&env.chunks, percent, more) && !self.is_brimful(&env.chunks, more);
+        if !fits && !self.allowance.too_big.contains(&cell) {
+            self.allowance.too_big.truncate(MAX_TOO_BIG - 1);
+            self.allowance.too_big.push_front(cell);
+        }
+        fits
+    }
+
+    pub(super) fn has_no_room_for_message(&self, env: &Env, message: &group::Message) -> bool {
+        let Some(_) = self.allowance.limits.disk else { return false };
+        let chunks = message.image().map_or(0, |image| env.chunks.room_to_pin(&image.checkpoint.chunks.to_vec()));
+        let more = wire::encoded_len(message) as u64 + chunks;
+        more > BULK as u64 && self.is_brimful(&env.chunks, more)
+    }
+
+    /// If so, somebody with more room had better coordinate.
+    pub(super) fn has_no_room_for_petition(&mut self, env: &mut Env, cell: CellId, petition: &Petition) -> bool {
+        let (Some(_), Petition::Act { action, .. }) = (self.allowance.limits.disk, petition) else { return false };
+        let coordinating = self.replicas.get(&cell).is_some_and(|replica| replica.keeper.is_some());
+        let refused = coordinating && wire::encoded_len(action) > BULK && self.is_brimful(&env.chunks, 0);
+        if refused {
+            self.hand_over(&env.net, cell);
+        }
+        refused
+    }
+
+    /// Once in each round of chores.
+    pub(super) fn mind_limits(&mut self, env: &mut Env) {
+        let Allowance { limits, strained_rounds, .. } = &mut self.allowance;
+        if limits.upload {
+            let vitals = env.net.links.own_vitals();
+            let strained = vitals.spare_kbit < vitals.uplink_kbit / STRAINED.0;
+            *strained_rounds = if strained { strained_rounds.saturating_add(1) } else { 0 };
+        }
+        for cell in self.too_heavy(&env.chunks).into_iter().chain(self.too_busy()) {
+            match self.replicas[&cell].group.coordinator() {
+                Some(coordinator) if coordinator.id == env.net.me.id => self.hand_over(&env.net, cell),
+                Some(coordinator) => env.net.send(&coordinator, Message::Offer(cell, OfferTalk::Retiring)),
+                None => {}
+            }
+        }
+    }
+
+    /// The fewest seats whose going would make enough room.
+    fn too_heavy(&self, chunks: &Chunks) -> Vec<CellId> {
+        let excess = self.share(RETIRE).map_or(0, |share| self.needed(chunks).saturating_sub(share));
+        if excess == 0 {
+            return Vec::new();
+        }
+        let mut seats: Vec<_> = self.replaceable().map(|replica| (weight(replica), replica.cell)).collect();
+        seats.sort();
+        let freed =
+            |freed: &mut u64, (weight, cell)| (std::mem::replace(freed, *freed + weight) < excess).then_some(cell);
+        seats.into_iter().rev().scan(0, freed).take(MAX_RETIRING).collect()
+    }
+
+    /// Coordinating costs more than following, and is cheaper to hand on, so that goes first.
+    fn too_busy(&self) -> Option<CellId> {
+        if self.allowance.strained_rounds < STRAINED.1 {
+            return None;
+        }
+        let busy = self.replaceable().filter(|replica| replica.crowd() > 0);
+        busy.max_by_key(|replica| (replica.keeper.is_some(), replica.crowd())).map(|replica| replica.cell)
+    }
+
+    /// A group that is short has found nobody to recruit, or has better things to do.
+    fn replaceable(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.values().map(Box::as_ref).filter(|replica| replica.group.roster().members.len() >= GROUP_SIZE)
+    }
+
+    fn hand_over(&mut self, net: &Net, cell: CellId) {
+        if net.now < self.allowance.hand_over_at {
+            return;
+        }
+        self.allowance.hand_over_at = net.now + HAND_OVER_AGAIN;
+        if let Some(Replica { keeper: Some(keeper), group, .. }) = self.touch(cell) {
+            keeper.hand_over(net, group, 0, |_| true);
+        }
+    }
+
+    fn share(&self, percent: u64) -> Option<u64> {
+        self.allowance.limits.disk.map(|room| room / 100 * percent)
+    }
+
+    /// All but the spare chunks. It looks at every chunk and every entry.
+    fn needed(&self, chunks: &Chunks) -> u64 {
+        chunks.footprint().0 + self.replicas.values().map(|replica| records(replica)).sum::<u64>()
+    }
+
+    fn is_over(&self, chunks: &Chunks, percent: u64, more: u64) -> bool {
+        self.share(percent).is_some_and(|share| self.needed(chunks) + more > share)
+    }
+
+    /// Spare chunks count here, since they cannot be erased at once.
+    fn is_brimful(&self, chunks: &Chunks, more: u64) -> bool {
+        self.is_over(chunks, BRIM, chunks.footprint().1 + more)
+    }
+}
