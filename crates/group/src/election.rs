@@ -144,11 +144,16 @@ impl Group {
         self.roster().get(self.me).is_some_and(fit) && self.voters_up(peers) >= self.roster().majority()
     }
 
+    /// Whether this member would be the first to stand if the coordinator went.
+    pub fn is_next_in_line(&self, peers: &impl Liveness) -> bool {
+        self.can_stand(peers) && self.place_in_line(peers) == 0
+    }
+
     fn place_in_line(&self, peers: &impl Liveness) -> u32 {
         let order = |member: &Member| (peers.cost(member.contact.id), member.id);
         let mine = self.roster().get(self.me).map(order);
         let ahead = |voter: &&Member| peers.standing(voter.contact.id) == Standing::Up && Some(order(voter)) < mine;
-        self.roster().voters().filter(ahead).count() as u32
+        self.roster().voters().filter(|voter| voter.id.0 != self.node.raft.leader_id).filter(ahead).count() as u32
     }
 
     /// Lets somebody else's campaign run its course.

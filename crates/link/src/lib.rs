@@ -146,6 +146,11 @@ impl Links {
         self.table.get(peer).is_some_and(|link| link.heard_at.is_some())
     }
 
+    /// Whether a message to it would need no handshake.
+    pub fn is_warm(&self, now: Time, peer: PeerId) -> bool {
+        self.table.get(peer).is_some_and(|link| !link.is_cold(now))
+    }
+
     /// The smoothed round trip by the present route.
     pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
         self.table.get(peer)?.rtt.mean()

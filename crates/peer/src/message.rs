@@ -47,16 +47,21 @@ pub(crate) struct Hint {
     pub stranded: bool,
 }
 
+impl Hint {
+    /// Without the voters, if they are those of the `known` roster.
+    pub fn beyond(mut self, known: Index) -> Self {
+        if self.roster == known {
+            self.voters.clear();
+        }
+        self
+    }
+}
+
 /// To a cell's coordinator. Any other peer answers with what it knows of the group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Petition {
     /// Log in, or show that a view is current. `asked` comes back in the welcome.
-    Enter {
-        login: Login,
-        asked: u32,
-        vitals: Vitals,
-        start: Option<Box<(Start, Hint)>>,
-    },
+    Enter(Box<Entrance>),
     Act {
         login: u32,
         id: ActionId,
@@ -79,6 +84,18 @@ pub(crate) enum Petition {
         epoch: Epoch,
         word: Word,
     },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Entrance {
+    pub login: Login,
+    pub asked: u32,
+    pub vitals: Vitals,
+    /// The parent that feeds this player already. A new coordinator leaves it there.
+    pub perch: Option<PeerId>,
+    /// The voters of this roster need not be repeated.
+    pub roster: Index,
+    pub start: Option<Box<(Start, Hint)>>,
 }
 
 /// Between cells. Each but `Offer` reports something committed, and each may be repeated at any time.

@@ -16,6 +16,7 @@ use std::net::SocketAddr;
 use api::{Committed, Outcome, Refusal};
 pub(crate) use border::{Border, Delivery, TransferNumber, Traveller, Whereabouts};
 pub(crate) use clock::Clock;
+use link::Vitals;
 pub(crate) use passport::{Badge, Login, Passport, RECORDED_ACTIONS, Recall, SIGNED_ACTION, signed_form};
 use rules::{Action, Avatar, Effects};
 use serde::{Deserialize, Serialize};
@@ -85,6 +86,18 @@ pub(crate) enum Command {
     Beget(CellId, Vec<(MemberId, Contact)>),
     /// The child's founders have woken.
     Settle(CellId),
+
+    /// These are the relays now.
+    Crew(Vec<Post>),
+}
+
+/// A relay's place in the tree that carries the cell's events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Post {
+    pub relay: Contact,
+    pub vitals: Vitals,
+    /// Which of the posts before it is its parent, if not the coordinator.
+    pub under: Option<u16>,
 }
 
 /// How a new avatar begins.
@@ -158,6 +171,8 @@ pub(crate) struct State {
     pub homed: BTreeMap<PlayerId, Whereabouts>,
     /// The children that have been born, with their founders until those have woken.
     pub children: BTreeMap<CellId, Vec<(MemberId, Contact)>>,
+    /// The relays, so that their tree outlives its root. Nothing but speed depends on it.
+    pub crew: Vec<Post>,
 }
 
 /// The unchanging circumstances of one application.
@@ -178,6 +193,7 @@ impl State {
             border: Border::default(),
             homed: BTreeMap::new(),
             children: BTreeMap::new(),
+            crew: Vec::new(),
         }
     }
 
@@ -204,6 +220,11 @@ impl State {
 
     pub fn contact(&self, player: PlayerId) -> Option<Contact> {
         self.passport(player).map(|(_, passport)| Contact { id: player, addr: passport.addr })
+    }
+
+    /// The players who are in sight.
+    pub fn present(&self) -> impl Iterator<Item = Contact> {
+        self.game.as_view().figures().filter_map(|(_, figure)| self.contact(figure.player))
     }
 
     /// Where to look next for an avatar that is not here.
@@ -301,6 +322,7 @@ impl State {
             Command::Settle(child) => {
                 self.children.entry(child).and_modify(Vec::clear);
             }
+            Command::Crew(crew) => self.crew = crew,
         }
     }
 

@@ -1,14 +1,19 @@
 //! A cell's watchers: who is still there, and telling each where to get its events.
+//!
+//! A new coordinator *calls the roll*: the relays at once, so that events flow again, and then the players, as fast as
+//! its uplink can shake their hands. In a crowd they wait to be called, since nobody could answer them all at once.
 
 use std::time::Duration;
 
+use group::Roster;
 use link::Vitals;
 use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 
-use super::budget::PACKET_OVERHEAD;
-use super::tree::Tree;
+use super::budget::{Budget, PACKET_OVERHEAD};
+use super::tree::{Parent, Tree};
+use crate::cell::{Post, State};
 use crate::env::Net;
-use crate::message::{FeedTalk, Message, WATCH_LEASE};
+use crate::message::{Answer, FeedTalk, Message, WATCH_LEASE};
 
 const REVIEW: Duration = Duration::from_secs(1);
 /// Relays are reminded of their duty every so many reviews, which keeps their feeds alive.
@@ -26,6 +31,8 @@ const FORESIGHT: usize = 60;
 const SWAMPED_BACKLOG: Duration = Duration::from_millis(600);
 /// Complaints within one review that end a relay's duty.
 const STRIKES: usize = 3;
+/// The relays that are written down for a successor: those of about 3,000 players, in about one entry.
+const MAX_CREW: usize = 160;
 
 pub(super) struct Audience {
     cell: CellId,
@@ -34,6 +41,8 @@ pub(super) struct Audience {
     /// Of relays, whose players may have left.
     relays: Map<PeerId, Contact>,
     tree: Tree,
+    /// The players who have yet to be told that we coordinate, the next last.
+    roll: Vec<PeerId>,
     complaints: Vec<PeerId>,
     reviewed: Time,
     reviews: u32,
@@ -53,16 +62,17 @@ struct Watcher {
 }
 
 impl Audience {
-    /// `expected` players are present, and about to knock.
-    pub fn new(net: &Net, cell: CellId, epoch: Epoch, expected: usize) -> Self {
-        let (now, mut tree) = (net.now, Tree::new());
-        tree.rebalance(now, net.links.own_vitals().uplink_kbit, least_stream_kbit(expected));
-        Self {
-            cell,
+    /// Takes over the players and the relays that the last coordinator left.
+    pub fn inherit(net: &mut Net, state: &State, epoch: Epoch) -> Self {
+        let now = net.now;
+        let uncalled = |contact: Contact| (contact.id, Watcher { contact, until: Time::NEVER, vitals: None });
+        let mut audience = Self {
+            cell: state.id(),
             epoch,
-            watchers: Map::default(),
+            watchers: state.present().map(uncalled).collect(),
             relays: Map::default(),
-            tree,
+            tree: Tree::new(),
+            roll: state.present().map(|player| player.id).collect(),
             growth: (0, 0),
             complaints: Vec::new(),
             reviewed: now,
@@ -70,7 +80,39 @@ impl Audience {
             published: now,
             streamed: 0,
             stream_kbit: 0,
+        };
+        audience.roll.sort_by_key(|&player| net.links.is_warm(now, player));
+        audience.tree.rebalance(now, net.links.own_vitals().uplink_kbit, least_stream_kbit(audience.len()));
+        for post in state.crew.iter().filter(|post| post.relay.id != net.me.id && !audience.roll.is_empty()) {
+            let parent = post.under.and_then(|at| state.crew.get(usize::from(at))).map(|above| above.relay.id);
+            audience.tree.inherit(post.relay.id, post.vitals, parent);
+            audience.relays.insert(post.relay.id, post.relay);
         }
+        audience.announce(net);
+        audience
+    }
+
+    /// Calls as many players as the budget allows, and returns when it will allow more.
+    pub fn call_roll(&mut self, net: &mut Net, budget: &mut Budget) -> Time {
+        while budget.next_call() <= net.now {
+            let Some(player) = self.roll.pop() else { break };
+            if let Some(watcher) = self.watchers.get_mut(&player).filter(|watcher| watcher.vitals.is_none()) {
+                watcher.until = net.now + WATCH_LEASE;
+                budget.charge_call(net, player);
+                net.answer(&watcher.contact, self.cell, Answer::Lead(self.epoch));
+            }
+        }
+        if self.roll.is_empty() { Time::NEVER } else { budget.next_call() }
+    }
+
+    /// The relays, as the next coordinator should find them.
+    pub fn crew(&self) -> Vec<Post> {
+        let crew = self.tree.crew();
+        let post = |&(relay, vitals, parent): &(PeerId, Vitals, Parent)| {
+            let under = crew.iter().position(|&(above, ..)| Some(above) == parent).map(|at| at as u16);
+            Some(Post { relay: *self.relays.get(&relay)?, vitals, under })
+        };
+        crew.iter().take(MAX_CREW).map_while(post).collect()
     }
 
     pub fn len(&self) -> usize {
@@ -118,11 +160,11 @@ impl Audience {
         watcher.vitals.is_some()
     }
 
-    pub fn enrol(&mut self, net: &mut Net, contact: Contact, vitals: Vitals, welcome_bytes: usize) {
+    pub fn enrol(&mut self, net: &mut Net, contact: Contact, vitals: Vitals, welcome_bytes: usize, perch: Parent) {
         self.watchers.insert(contact.id, Watcher { contact, until: net.now + WATCH_LEASE, vitals: Some(vitals) });
         // Our own player reads the root's mirror.
         if contact.id != net.me.id {
-            self.tree.join(net.now, contact.id, vitals, welcome_bytes);
+            self.tree.join(net.now, contact.id, vitals, welcome_bytes, perch);
             self.tree.changed.push(contact.id);
             self.announce(net);
         }
@@ -165,11 +207,11 @@ impl Audience {
         if self.is_empty() { Time::NEVER } else { self.reviewed + REVIEW }
     }
 
-    /// Returns the watchers whose leases have run out.
-    pub fn review(&mut self, net: &mut Net) -> Vec<PeerId> {
+    /// If it is time to, returns the watchers whose leases have run out.
+    pub fn review(&mut self, net: &mut Net, roster: &Roster) -> Option<Vec<PeerId>> {
         let span = net.now - self.reviewed;
         if span < REVIEW {
-            return Vec::new();
+            return None;
         }
         let lapsed: Vec<_> =
             self.watchers.values().filter(|watcher| watcher.until <= net.now).map(|w| w.contact.id).collect();
@@ -184,17 +226,17 @@ impl Audience {
         // Those whom a new coordinator inherits are no growth.
         let grown = if self.reviews > 1 { self.len() as isize - self.growth.0 as isize } else { 0 };
         self.growth = (self.len(), self.growth.1 + 2 * grown - self.growth.1 / 8);
-        // A cell that has been slowed down looks cheap.
-        self.tree.rebalance(
-            net.now,
-            net.links.own_vitals().uplink_kbit,
-            self.stream_kbit.max(least_stream_kbit(self.len())),
-        );
+        // Until the roll has been called, the relays look idle. And a cell that has been slowed down looks cheap.
+        if self.roll.is_empty() {
+            roster.members.iter().for_each(|member| self.tree.excuse(member.contact.id));
+            let stream_kbit = self.stream_kbit.max(least_stream_kbit(self.len()));
+            self.tree.rebalance(net.now, net.links.own_vitals().uplink_kbit, stream_kbit);
+        }
         if self.reviews.is_multiple_of(REMIND_RELAYS) {
             self.tree.changed.extend(self.tree.relays().to_vec());
         }
         self.announce(net);
-        lapsed
+        Some(lapsed)
     }
 
     fn announce(&mut self, net: &mut Net) {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use link::Class;
-use wire::Time;
+use wire::{PeerId, Time};
 
 use crate::env::Net;
 
@@ -20,8 +20,13 @@ const HEADER_SHARE: u64 = 25;
 pub(super) const PACKET_OVERHEAD: usize = 90;
 /// What a newcomer costs beside its view: lookups, handshakes, the transfer and the welcome.
 pub(super) const ARRIVAL_BYTES: usize = 6 << 10;
-/// What a knock costs beside its entry: the assignment and the welcome.
-pub(super) const KNOCK_BYTES: usize = 900;
+/// What a knock costs: the assignment and the welcome.
+pub(super) const KNOCK_BYTES: usize = 400;
+/// What it costs to call a player with whom there is no connection. The links do not count it, as it is the transport's.
+const HANDSHAKE_BYTES: usize = 1900;
+/// The share of the uplink that calling the roll may take, in percent, and how much of that may go at once.
+const ROLL_SHARE: u64 = 45;
+const ROLL_BURST: Duration = Duration::from_millis(100);
 /// How far the cell may run ahead of its share before it lets nobody in, and before it slows down.
 const SWAMPED: Duration = Duration::from_millis(60);
 const BURST: Duration = Duration::from_millis(150);
@@ -35,11 +40,13 @@ pub(super) struct Budget {
     spaced_until: Time,
     /// When the cell's share will have carried all that it has sent.
     sent_by: Time,
+    /// The same for calling the roll.
+    called_by: Time,
 }
 
 impl Budget {
     pub fn new(now: Time) -> Self {
-        Self { proposed: now, spaced_until: now, sent_by: now }
+        Self { proposed: now, spaced_until: now, sent_by: now, called_by: now }
     }
 
     pub fn last_proposal(&self) -> Time {
@@ -48,6 +55,17 @@ impl Budget {
 
     pub fn charge(&mut self, net: &Net, bytes: usize) {
         self.sent_by = self.sent_by.max(net.now) + time_to_send(net, bytes, SHARE);
+    }
+
+    pub fn next_call(&self) -> Time {
+        Time(self.called_by.0.saturating_sub(ROLL_BURST.as_micros() as u64))
+    }
+
+    /// The call brings a knock, and the actions that have piled up.
+    pub fn charge_call(&mut self, net: &Net, player: PeerId) {
+        let handshake = if net.links.is_warm(net.now, player) { 0 } else { HANDSHAKE_BYTES };
+        self.called_by = self.called_by.max(net.now) + time_to_send(net, handshake + KNOCK_BYTES, ROLL_SHARE);
+        self.charge(net, handshake + PACKET_OVERHEAD);
     }
 
     /// An entry of `bytes` goes to `members`, and its events will go to `children` of the `watchers`.
@@ -66,17 +84,13 @@ impl Budget {
         self.spaced_until.max(net.now + wait)
     }
 
-    pub fn is_slowed(&self, net: &Net) -> bool {
-        self.sent_by - net.now > BURST
-    }
-
     pub fn is_swamped(&self, net: &Net) -> bool {
         self.sent_by - net.now > SWAMPED || is_congested(net)
     }
 }
 
 /// Whether what is sent now would wait long, in our own queue or in the router's.
-pub(super) fn is_congested(net: &Net) -> bool {
+fn is_congested(net: &Net) -> bool {
     time_to_send(net, backlog(net), 100).max(net.links.usage().queue_delay) > SWAMPED
 }
 

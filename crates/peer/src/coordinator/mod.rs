@@ -19,7 +19,9 @@ use api::{Outcome, Tag};
 use group::Group;
 use link::Vitals;
 use rules::Action;
-use wire::{ActionId, Bug, CellId, Contact, Epoch, Index, Map, PlayerId, Set, Signature, Tick, Time, Version, encode};
+use wire::{
+    ActionId, Bug, CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Signature, Tick, Time, Version, encode,
+};
 
 use self::audience::Audience;
 use self::births::Birth;
@@ -28,11 +30,11 @@ use self::errands::{Errand, Errands};
 use self::transfers::Crossing;
 use crate::Rare;
 use crate::cell::{
-    Applied, Badge, Clock, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, Start, State, TransferNumber,
+    Applied, Badge, Clock, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, State, TransferNumber,
     tree as family,
 };
 use crate::env::{Batch, Env};
-use crate::message::{Answer, Hint, Message, Petition, Welcome, Word};
+use crate::message::{Answer, Entrance, Petition, Welcome, Word};
 
 /// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
 const QUIET: Duration = Duration::from_secs(1);
@@ -44,8 +46,6 @@ const CROWDED_QUEUE: usize = 512;
 const FULL_QUEUE: usize = 4096;
 /// About how big a view is: in itself, and for each avatar in it.
 const VIEW_BYTES: (usize, usize) = (4_000, 75);
-/// Fewer watchers than this cannot fill an uplink by knocking.
-const SIEGE: usize = 32;
 const MAX_AUDITS: usize = 16;
 /// Routes to the neighbours are checked this often, which is also often enough to keep their connections open.
 const WARM_NEIGHBOURS: Duration = Duration::from_secs(12);
@@ -65,6 +65,13 @@ enum Repeatable {
     Arrival(CellId, TransferNumber),
 }
 
+/// A question that changes nothing, and so needs no command. But its answer must be current, so it waits until an entry
+/// that was proposed after it has been applied.
+enum Question {
+    Audit(Tag),
+    Knock { login: Login, asked: u32, roster: Index },
+}
+
 pub(crate) struct Coordinator {
     cell: CellId,
     epoch: Epoch,
@@ -82,18 +89,19 @@ pub(crate) struct Coordinator {
     crossings: Map<PlayerId, Crossing>,
     errands: Errands,
     births: Map<CellId, Birth>,
-    /// Each is answered once an entry proposed after it is applied.
-    audits: Vec<(Contact, Tag, Option<Index>)>,
+    /// Each with its entry, once there is one.
+    questions: Vec<(Contact, Question, Option<Index>)>,
     warm_at: Time,
 }
 
 impl Coordinator {
-    pub fn new(desk: &mut Desk) -> Self {
+    /// `recent` are the last batches that this member applied, oldest first, which some watchers may have missed.
+    pub fn new(desk: &mut Desk, recent: VecDeque<Batch>) -> Self {
         let (now, cell, epoch) = (desk.env.net.now, desk.state.id(), desk.group.epoch());
-        let mut coordinator = Self {
+        let coordinator = Self {
             cell,
             epoch,
-            audience: Audience::new(&desk.env.net, cell, epoch, desk.state.game.present_count()),
+            audience: Audience::inherit(&mut desk.env.net, desk.state, epoch),
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
             budget: Budget::new(now),
@@ -103,13 +111,12 @@ impl Coordinator {
             crossings: Map::default(),
             errands: Errands::left_in(now, desk.state),
             births: Map::default(),
-            audits: Vec::new(),
+            questions: Vec::new(),
             warm_at: now,
         };
-        let present = desk.state.game.as_view().figures().filter_map(|(_, figure)| desk.state.contact(figure.player));
-        for player in present {
-            coordinator.audience.touch(now, player);
-            desk.env.net.answer(&player, cell, Answer::Lead(epoch));
+        if !recent.is_empty() {
+            coordinator.root_feed(desk);
+            desk.env.feeds.recall(&desk.env.net, cell, epoch, recent);
         }
         coordinator
     }
@@ -136,7 +143,7 @@ impl Coordinator {
             && self.queue.is_empty()
             && self.errands.is_empty()
             && self.births.is_empty()
-            && self.audits.is_empty()
+            && self.questions.is_empty()
     }
 
     pub fn on_petition(&mut self, desk: &mut Desk, from: Contact, petition: Petition) {
@@ -159,21 +166,15 @@ impl Coordinator {
                     desk.env.net.answer(&from, self.cell, Answer::Lead(self.epoch));
                 }
             }
-            // A crowd that hears nothing knocks and complains, and answering it all would leave no room for its events.
-            Petition::Enter { .. } | Petition::Starved(_) if self.is_besieged(desk) => {
-                if desk.state.game.is_present(from.id) {
-                    self.audience.touch(now, from);
-                }
-            }
             Petition::Starved(relay) => self.audience.on_starved(&mut desk.env.net, from.id, relay),
             // All the rest are repeated by those who need them.
-            _ if self.queue.len() >= 2 * FULL_QUEUE => {}
-            Petition::Enter { login, asked, vitals, start } => self.on_enter(desk, from, login, asked, vitals, start),
-            Petition::Audit(tag) if self.audits.len() < MAX_AUDITS => {
-                self.audits.push((from, tag, None));
-                self.propose_by = now;
+            _ if self.queue.len() + self.questions.len() >= 2 * FULL_QUEUE => {}
+            Petition::Enter(entrance) => self.on_enter(desk, from, *entrance),
+            Petition::Audit(tag) => {
+                if self.questions.iter().filter(|(_, it, _)| matches!(it, Question::Audit(_))).count() < MAX_AUDITS {
+                    self.ask(now, from, Question::Audit(tag));
+                }
             }
-            Petition::Audit(_) => {}
             Petition::Beget(child) => self.on_beget(desk, from, child),
             Petition::Word { from: cell, epoch, word } if desk.env.net.world.contains(cell) => {
                 desk.env.routes.learn_coordinator(&mut desk.env.net, cell, epoch, from);
@@ -183,30 +184,26 @@ impl Coordinator {
         }
     }
 
-    fn is_besieged(&self, desk: &Desk) -> bool {
-        let net = &desk.env.net;
-        self.audience.len() >= SIEGE && (budget::is_congested(net) || self.budget.is_slowed(net))
-    }
-
-    fn on_enter(
-        &mut self,
-        desk: &mut Desk,
-        player: Contact,
-        login: Login,
-        asked: u32,
-        vitals: Vitals,
-        start: Option<Box<(Start, Hint)>>,
-    ) {
-        let now = desk.env.net.now;
+    fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
+        let (now, Entrance { login, asked, vitals, perch, roster, start }) = (desk.env.net.now, entrance);
         if let Some((_, passport)) = desk.state.passport(player.id) {
             if passport.login.fences(login) {
                 return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
             }
-            self.enrol(desk, player, vitals);
-            if desk.env.planted.has(Bug::ServeLaggingView) && passport.login == login {
-                return self.welcome(desk, player, login, asked);
+            if !self.under_way.insert(Repeatable::Knock(player.id, asked)) {
+                self.audience.touch(now, player);
+                return;
             }
-            return self.submit_once(now, Repeatable::Knock(player.id, asked), Command::Login { player, login, asked });
+            self.enrol(desk, player, vitals, perch);
+            if desk.env.planted.has(Bug::ServeLaggingView) && passport.login == login {
+                return self.welcome(desk, player, login, asked, roster);
+            }
+            let is_in =
+                passport.login == login && passport.addr == player.addr && desk.state.game.is_present(player.id);
+            return match is_in {
+                true => self.ask(now, player, Question::Knock { login, asked, roster }),
+                false => self.submit(now, Command::Login { player, login, asked }),
+            };
         }
         let unborn =
             family::home_of(&desk.env.net.world, player.id) == self.cell && desk.state.lead_to(player.id).is_none();
@@ -262,13 +259,13 @@ impl Coordinator {
         self.submit(net.now, Command::Act { badge, id, action, signature });
     }
 
-    fn enrol(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals) {
+    fn enrol(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals, perch: Option<PeerId>) {
         self.root_feed(desk);
         let view = desk.state.game.as_view();
         let welcome_bytes =
             VIEW_BYTES.0 + VIEW_BYTES.1 * view.present as usize + view.mural.map_or(0, |mural| mural.len as usize);
         let newcomer = !desk.state.game.is_present(player.id);
-        self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { welcome_bytes } else { 0 });
+        self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { welcome_bytes } else { 0 }, perch);
         if newcomer && self.audience.len() > 1 {
             self.budget.charge(&desk.env.net, ARRIVAL_BYTES);
         } else {
@@ -289,7 +286,9 @@ impl Coordinator {
         desk.env.net.answer(&player, self.cell, Answer::Elsewhere(lead));
     }
 
-    fn welcome(&mut self, desk: &mut Desk, player: Contact, login: Login, asked: u32) {
+    /// The player knows the voters of `roster`.
+    fn welcome(&mut self, desk: &mut Desk, player: Contact, login: Login, asked: u32, roster: Index) {
+        self.under_way.remove(&Repeatable::Knock(player.id, asked));
         let state = desk.state;
         let Some(((_, passport), satchel)) = state.passport(player.id).zip(state.game.satchel(player.id)) else {
             return self.redirect(desk, player);
@@ -298,7 +297,7 @@ impl Coordinator {
             return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
         }
         if !self.audience.touch(desk.env.net.now, player) {
-            self.enrol(desk, player, Vitals::default());
+            self.enrol(desk, player, Vitals::default(), None);
         }
         let welcome = Welcome {
             login,
@@ -308,7 +307,7 @@ impl Coordinator {
             slot: state.game.slot_of(player.id),
             satchel,
             last_action: passport.last_action(),
-            hint: desk.env.net.hint_of(desk.group),
+            hint: desk.env.net.hint_of(desk.group).beyond(roster),
         };
         desk.env.net.answer(&player, self.cell, Answer::Welcome(Box::new(welcome)));
     }
@@ -321,6 +320,11 @@ impl Coordinator {
 
     fn submit(&mut self, now: Time, command: Command) {
         self.queue.push_back(command);
+        self.propose_by = now;
+    }
+
+    fn ask(&mut self, now: Time, asker: Contact, question: Question) {
+        self.questions.push((asker, question, None));
         self.propose_by = now;
     }
 
@@ -356,8 +360,14 @@ impl Coordinator {
             self.on_fact(desk, fact);
         }
         let applied = Some(desk.group.applied());
-        for (asker, tag, _) in self.audits.extract_if(.., |(.., index)| index.is_some() && *index <= applied) {
-            desk.env.net.send(&asker, Message::Answer(self.cell, Answer::Audit(tag, Box::new(desk.state.audit()))));
+        let ripe = self.questions.partition_point(|(.., index)| index.is_some() && *index <= applied);
+        for (asker, question, _) in self.questions.drain(..ripe).collect::<Vec<_>>() {
+            match question {
+                Question::Audit(tag) => {
+                    desk.env.net.answer(&asker, self.cell, Answer::Audit(tag, Box::new(desk.state.audit())))
+                }
+                Question::Knock { login, asked, roster } => self.welcome(desk, asker, login, asked, roster),
+            }
         }
     }
 
@@ -387,13 +397,10 @@ impl Coordinator {
                     desk.env.net.answer(&player, self.cell, Answer::Outcome(id, outcome));
                 }
             }
-            Fact::Knocked { player, login, asked } => {
-                self.under_way.remove(&Repeatable::Knock(player.id, asked));
-                self.welcome(desk, player, login, asked);
-            }
+            Fact::Knocked { player, login, asked } => self.welcome(desk, player, login, asked, Index(0)),
             Fact::Arrived(player) => {
                 if let Some((contact, (_, passport))) = desk.state.contact(player).zip(desk.state.passport(player)) {
-                    self.welcome(desk, contact, passport.login, 0);
+                    self.welcome(desk, contact, passport.login, 0, Index(0));
                 }
             }
             Fact::Reserved { player, from, id, room } => {
@@ -418,9 +425,14 @@ impl Coordinator {
 
     /// Does what is due, and returns when more will be.
     pub fn tend(&mut self, desk: &mut Desk) -> Time {
-        for player in self.audience.review(&mut desk.env.net) {
-            self.log_out(desk, player);
+        if let Some(lapsed) = self.audience.review(&mut desk.env.net, desk.group.roster()) {
+            lapsed.into_iter().for_each(|player| self.log_out(desk, player));
+            let crew = self.audience.crew();
+            if crew != desk.state.crew && self.queue.len() < CROWDED_QUEUE {
+                self.submit_casually(desk.env.net.now, Command::Crew(crew));
+            }
         }
+        let roll = self.audience.call_roll(&mut desk.env.net, &mut self.budget);
         let crossings = self.tend_crossings(desk);
         let errands = self.run_errands(desk);
         let births = self.tend_births(desk);
@@ -433,7 +445,7 @@ impl Coordinator {
                 desk.env.routes.warm(&mut desk.env.net, neighbour);
             }
         }
-        self.propose(desk).min(self.audience.wake()).min(crossings).min(errands).min(births)
+        self.propose(desk).min(self.audience.wake()).min(roll).min(crossings).min(errands).min(births)
     }
 
     fn next_proposal(&self, desk: &Desk) -> Time {
@@ -470,7 +482,7 @@ impl Coordinator {
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
         let index = desk.group.propose(data);
-        self.audits.iter_mut().for_each(|(.., barrier)| *barrier = barrier.or(index));
+        self.questions.iter_mut().for_each(|(.., entry)| *entry = entry.or(index));
         self.next_proposal(desk)
     }
 }

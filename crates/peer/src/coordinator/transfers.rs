@@ -113,7 +113,7 @@ impl Coordinator {
             Word::Offer { player, id, vitals } => {
                 // The view, the mural and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
-                    self.enrol(desk, player, vitals);
+                    self.enrol(desk, player, vitals, None);
                 }
                 self.submit_once(
                     now,

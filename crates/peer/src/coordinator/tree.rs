@@ -3,6 +3,11 @@
 //! Every watcher hangs from the root while the root has room. Beyond that, central watchers with strong uplinks become
 //! relays. A relay stays one after its player has moved on: in a crowd somebody leaves every few milliseconds, and the
 //! tree would never rest.
+//!
+//! The tree outlives its root. The relays' places are in the cell's state, from which a new coordinator [inherits]
+//! them, and each leaf says where it hangs.
+//!
+//! [inherits]: Tree::inherit
 
 use std::time::Duration;
 
@@ -61,8 +66,15 @@ struct Node {
 enum Duty {
     Leaf,
     Relay,
-    /// It failed as a relay, and is not tried again.
+    /// It failed as a relay, or has other work, and is not tried again.
     Barred,
+}
+
+impl Node {
+    fn leaf(now: Time, vitals: Vitals) -> Self {
+        let duty = Duty::Leaf;
+        Self { vitals, parent: None, children: 0, duty, watching: true, joined: now, settled: now, busy_until: now }
+    }
 }
 
 impl Tree {
@@ -97,8 +109,25 @@ impl Tree {
         self.nodes.get(&peer).map(|node| (node.parent, node.duty == Duty::Relay))
     }
 
-    /// Its parent will have to send it `welcome_bytes` of view and mural.
-    pub fn join(&mut self, now: Time, peer: PeerId, vitals: Vitals, welcome_bytes: usize) {
+    /// The relays with their vitals and parents, each after its parent.
+    pub fn crew(&self) -> Vec<(PeerId, Vitals, Parent)> {
+        let mut relays = self.relays.clone();
+        relays.sort_by_key(|&relay| self.depth(Some(relay)));
+        relays.into_iter().map(|relay| (relay, self.nodes[&relay].vitals, self.nodes[&relay].parent)).collect()
+    }
+
+    /// Takes over a relay of the last coordinator's.
+    pub fn inherit(&mut self, relay: PeerId, vitals: Vitals, parent: Parent) {
+        if !self.nodes.contains_key(&relay) {
+            let parent = parent.filter(|parent| self.relays.contains(parent));
+            self.insert(relay, Node { duty: Duty::Relay, watching: false, ..Node::leaf(self.now, vitals) });
+            self.relays.push(relay);
+            self.hang(relay, parent);
+        }
+    }
+
+    /// Its parent will have to send it `welcome_bytes` of view and mural. If `perch` is a relay, that is its parent.
+    pub fn join(&mut self, now: Time, peer: PeerId, vitals: Vitals, welcome_bytes: usize, perch: Parent) {
         self.now = now;
         if let Some(node) = self.nodes.get_mut(&peer) {
             node.watching = true;
@@ -106,21 +135,12 @@ impl Tree {
             node.vitals = if node.duty == Duty::Relay || vitals.uplink_kbit == 0 { node.vitals } else { vitals };
             return;
         }
-        self.nodes.insert(
-            peer,
-            Node {
-                vitals,
-                parent: None,
-                children: 0,
-                duty: Duty::Leaf,
-                watching: true,
-                joined: now,
-                settled: if welcome_bytes == 0 { now } else { now + SETTLED },
-                busy_until: now,
-            },
-        );
-        self.root_children += 1;
-        self.place(peer, None);
+        let settled = if welcome_bytes == 0 { now } else { now + SETTLED };
+        self.insert(peer, Node { settled, ..Node::leaf(now, vitals) });
+        match perch.filter(|perch| self.relays.contains(perch)) {
+            Some(relay) => self.hang(peer, Some(relay)),
+            None => self.place(peer, None),
+        }
 
         let (kbit, busy_until) = match self.nodes[&peer].parent.and_then(|relay| self.nodes.get_mut(&relay)) {
             Some(relay) => (relay.vitals.uplink_kbit, &mut relay.busy_until),
@@ -155,6 +175,12 @@ impl Tree {
         if !self.nodes[&peer].watching {
             self.remove(peer);
         }
+    }
+
+    /// It is a member of the group, and must keep its uplink for the day when it coordinates.
+    pub fn excuse(&mut self, peer: PeerId) {
+        self.dismiss(peer);
+        self.nodes.entry(peer).and_modify(|node| node.duty = Duty::Barred);
     }
 
     /// Moves a node that does not hear its parent.
@@ -195,6 +221,11 @@ impl Tree {
     fn retire(&mut self, relay: PeerId) {
         self.dismiss(relay);
         self.nodes.entry(relay).and_modify(|node| node.duty = Duty::Leaf);
+    }
+
+    fn insert(&mut self, peer: PeerId, node: Node) {
+        self.nodes.insert(peer, node);
+        self.root_children += 1;
     }
 
     fn remove(&mut self, peer: PeerId) {
@@ -356,6 +387,7 @@ mod tests {
                 peer(n),
                 Vitals { remoteness_ms: rng.u16(45..100), uplink_kbit, spare_kbit: uplink_kbit, ..Vitals::default() },
                 20_000,
+                None,
             );
         }
         tree
@@ -401,6 +433,16 @@ mod tests {
     }
 
     #[test]
+    fn a_new_root_inherits_the_relays_and_leaves_their_children_where_they_hang() {
+        let (old, mut new) = (crowd(2000), Tree::new());
+        new.rebalance(old.now, old.root_kbit, old.stream_kbit);
+        old.crew().into_iter().for_each(|(relay, vitals, parent)| new.inherit(relay, vitals, parent));
+        let relayed = || old.nodes.iter().filter(|(_, node)| node.parent.is_some());
+        relayed().for_each(|(&peer, node)| new.join(old.now, peer, node.vitals, 0, node.parent));
+        assert!(relayed().all(|(&peer, _)| new.place_of(peer) == old.place_of(peer)));
+    }
+
+    #[test]
     fn whatever_happens_to_it_it_stays_a_tree() {
         for seed in 0..200 {
             let (mut tree, mut rng) = (Tree::new(), Rng::with_seed(seed));
@@ -413,12 +455,14 @@ mod tests {
                     spare_kbit: kbit,
                     ..Vitals::default()
                 };
-                match rng.u8(..10) {
+                match rng.u8(..12) {
                     0 => tree.rebalance(now, kbit, rng.u32(20..1500)),
                     1 => tree.dismiss(someone),
                     2 => tree.rehang(someone),
                     3 => tree.leave(someone),
-                    _ => tree.join(now, someone, vitals, 20_000 * rng.usize(..2)),
+                    4 => tree.inherit(someone, vitals, Some(peer(rng.u32(..150)))),
+                    5 => tree.excuse(someone),
+                    _ => tree.join(now, someone, vitals, 20_000 * rng.usize(..2), Some(peer(rng.u32(..150)))),
                 }
                 for (&node, Node { parent, .. }) in &tree.nodes {
                     assert!(parent.is_none_or(|parent| tree.relays.contains(&parent)), "seed {seed}, step {step}");

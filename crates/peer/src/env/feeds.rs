@@ -69,6 +69,8 @@ struct Feed {
     /// Relays first, since their children wait on them.
     children: Vec<Child>,
     early: Vec<(Batch, Sealed)>,
+    /// Batches of a coordinator that has yet to call us, and who passed each on.
+    unvouched: Vec<(Contact, Sealed)>,
     tapped: Time,
     /// When a changed mural may next be sent to the children.
     repaint_at: Time,
@@ -152,15 +154,42 @@ impl Feeds {
         view: Option<&View>,
     ) -> usize {
         batch.digest = view.map(|view| Batch::digest_of(&encode(view)));
-        let bytes = encode(&batch);
-        let signature = view.map(|_| net.identity.sign(SIGNED_BATCH, &signed_form(net, cell, &bytes)));
-        let size = bytes.len() + signature.map_or(0, |signature| size_of_val(&signature));
+        let sealed = seal(net, cell, &batch, view.is_some());
+        let size = wire::encoded_len(&sealed);
         if let Some(feed) = self.feeds.get_mut(&cell) {
-            feed.take(net, batch, Sealed { batch: bytes, signature });
+            feed.take(net, batch, sealed);
             self.stirred = true;
             self.mind_mural(net, chunks, cell);
         }
         size
+    }
+
+    /// Gives a new root the batches that led up to its view, oldest first, for children that have missed some.
+    pub fn recall(&mut self, net: &Net, cell: CellId, epoch: Epoch, recent: VecDeque<Batch>) {
+        let Some(mirror) = self.feeds.get_mut(&cell).and_then(|feed| feed.mirror.as_mut()) else { return };
+        for mut batch in recent.into_iter().rev() {
+            batch.epoch = epoch;
+            let sealed = seal(net, cell, &batch, true);
+            mirror.recall(batch, sealed);
+        }
+    }
+
+    /// The parent that has been feeding us this cell.
+    pub fn perch(&self, cell: CellId) -> Option<PeerId> {
+        self.feeds.get(&cell).filter(|feed| feed.mirror.is_some())?.parent.map(|parent| parent.id)
+    }
+
+    /// `coordinator` has called us. Its batches may have come already, by way of our parent.
+    pub fn recognise(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, coordinator: PeerId) {
+        let kept = self.kept_mural(cell);
+        if let Some(feed) = self.feeds.get_mut(&cell) {
+            feed.recognise(net, epoch, coordinator, kept);
+            self.stirred = true;
+        }
+    }
+
+    fn kept_mural(&self, cell: CellId) -> Option<Hash> {
+        self.murals.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash)
     }
 
     /// `expected` says whether the player may be on the way into a cell that has no feed yet.
@@ -169,7 +198,7 @@ impl Feeds {
         if matches!(talk, FeedTalk::Assign { .. }) && (self.followed == Some(cell) || expected && has_room()) {
             self.feeds.entry(cell).or_insert_with(|| Feed::new(net.now, cell));
         }
-        let kept = self.murals.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash);
+        let kept = self.kept_mural(cell);
         let Some(feed) = self.feeds.get_mut(&cell) else {
             if matches!(talk, FeedTalk::Batch(_)) {
                 net.send(&from, Message::Feed(cell, FeedTalk::Untap));
@@ -274,6 +303,11 @@ impl Feeds {
     }
 }
 
+fn seal(net: &Net, cell: CellId, batch: &Batch, signed: bool) -> Sealed {
+    let batch = encode(batch);
+    Sealed { signature: signed.then(|| net.identity.sign(SIGNED_BATCH, &signed_form(net, cell, &batch))), batch }
+}
+
 fn signed_form(net: &Net, cell: CellId, batch: &Bytes) -> Bytes {
     encode(&(&net.world, cell, batch))
 }
@@ -290,6 +324,7 @@ impl Feed {
             signers: VecDeque::new(),
             children: Vec::new(),
             early: Vec::new(),
+            unvouched: Vec::new(),
             tapped: now,
             repaint_at: now,
             heard: now,
@@ -319,6 +354,18 @@ impl Feed {
         self.parent.iter().chain(&self.outgoing).any(|parent| parent.id == peer)
     }
 
+    fn recognise(&mut self, net: &mut Net, epoch: Epoch, coordinator: PeerId, mural: Option<Hash>) {
+        if self.signers.front().is_none_or(|&(latest, _)| latest < epoch) {
+            self.signers.truncate(2);
+            self.signers.push_front((epoch, coordinator));
+            // The silence was not our parent's fault.
+            self.heard = net.now;
+            for (from, sealed) in std::mem::take(&mut self.unvouched) {
+                self.on_batch(net, from, sealed, mural);
+            }
+        }
+    }
+
     fn on_assign(
         &mut self,
         net: &mut Net,
@@ -328,13 +375,9 @@ impl Feed {
         relay: bool,
         mural: Option<Hash>,
     ) {
-        match self.signers.front() {
-            Some(&latest) if latest == (epoch, from.id) => {}
-            Some(&(latest, _)) if latest >= epoch => return,
-            _ => {
-                self.signers.truncate(2);
-                self.signers.push_front((epoch, from.id));
-            }
+        self.recognise(net, epoch, from.id, mural);
+        if self.signers.front() != Some(&(epoch, from.id)) {
+            return;
         }
         (self.relay, self.until) = (relay, net.now + LEASE);
         let former = std::mem::replace(&mut self.parent, Some(parent).filter(|parent| parent.id != net.me.id));
@@ -426,7 +469,12 @@ impl Feed {
             return net.send(&from, Message::Feed(self.cell, FeedTalk::Untap));
         }
         let overdue = net.now >= self.tapped + TAP_AGAIN;
-        let Some(batch) = self.open(net, from.id, &sealed) else { return };
+        let Some(batch) = self.open(net, from.id, &sealed) else {
+            if self.unvouched.len() < MAX_EARLY && sealed.signature.is_some() {
+                self.unvouched.push((from, sealed));
+            }
+            return;
+        };
         if self.mirror.as_ref().is_none_or(|mirror| batch.after > mirror.version) {
             if self.early.len() == MAX_EARLY {
                 self.early.remove(0);

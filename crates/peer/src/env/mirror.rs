@@ -38,6 +38,16 @@ impl Batch {
         Version(self.after.0.saturating_add(self.events.len() as u64))
     }
 
+    fn into_events(self) -> impl Iterator<Item = Committed> {
+        let (after, tick) = (self.after, self.tick);
+        (1..).zip(self.events).map(move |(n, (ago, action, event))| Committed {
+            version: Version(after.0 + n),
+            tick: Tick(tick.0.saturating_sub(ago)),
+            action,
+            event,
+        })
+    }
+
     pub fn digest_of(encoded_view: &[u8]) -> [u8; 16] {
         *Hash::of(encoded_view).0.first_chunk().expect("32 bytes hold 16")
     }
@@ -73,23 +83,14 @@ impl Mirror {
     /// Applies the events of a batch that the view does not have yet, and remembers those that no earlier one had.
     pub fn take(&mut self, batch: Batch, sealed: Sealed) {
         let after = if self.recent.is_empty() { batch.after } else { self.version };
-        let numbered =
-            (1..).map(|n| Version(batch.after.0 + n)).zip(batch.events).filter(|(version, _)| *version > after);
-        let events: Arc<[_]> = numbered
-            .map(|(version, (ago, action, event))| Committed {
-                version,
-                tick: Tick(batch.tick.0.saturating_sub(ago)),
-                action,
-                event,
-            })
-            .collect();
+        (self.tick, self.epoch) = (self.tick.max(batch.tick), self.epoch.max(batch.epoch));
+        let events: Arc<[_]> = batch.into_events().filter(|committed| committed.version > after).collect();
         for committed in events.iter() {
             if committed.version > self.version {
                 self.view.apply(committed.tick, &committed.event);
                 self.version = committed.version;
             }
         }
-        (self.tick, self.epoch) = (self.tick.max(batch.tick), self.epoch.max(batch.epoch));
 
         self.recent.pop_back_if(|last| last.events.is_empty());
         self.recent.push_back(Recent { after, tick: self.tick, events, sealed });
@@ -98,11 +99,22 @@ impl Mirror {
         }
     }
 
+    /// Remembers a batch that ends where the oldest remembered one begins.
+    pub fn recall(&mut self, batch: Batch, sealed: Sealed) {
+        if batch.version() == self.oldest() {
+            let (after, tick) = (batch.after, batch.tick);
+            self.recent.push_front(Recent { after, tick, events: batch.into_events().collect(), sealed });
+        }
+    }
+
+    fn oldest(&self) -> Version {
+        self.recent.front().map_or(self.version, |recent| recent.after)
+    }
+
     /// The batches with all events after `version`, the first perhaps with earlier ones too. `None` if some are gone.
     pub fn since(&self, version: Version) -> Option<impl Iterator<Item = &Recent> + Clone> {
-        let oldest = self.recent.front().map_or(self.version, |recent| recent.after);
         let start = self.recent.partition_point(|recent| recent.after.0 + recent.events.len() as u64 <= version.0);
-        (oldest <= version).then(|| self.recent.range(start..))
+        (self.oldest() <= version).then(|| self.recent.range(start..))
     }
 
     /// The signed batch that ends where the view stands.

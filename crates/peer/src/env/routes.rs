@@ -26,6 +26,13 @@ const LOOK_AGAIN: Duration = Duration::from_secs(3);
 const UNBORN: Duration = Duration::from_secs(120);
 /// A coordinator that has answered a doubt is not doubted again for this long.
 const TRUST: Duration = Duration::from_millis(1500);
+/// From this size on, a crowd waits to be called by a new coordinator: for a while, and a while more for each player,
+/// which differs from peer to peer within these bounds, in microseconds.
+const PATIENT_CROWD: u32 = 40;
+const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE_EACH: (u64, u64) = (3_000, 8_000);
+/// A doubt that is not repeated for this long has been dispelled.
+const DISPELLED: Duration = Duration::from_millis(2500);
 const MAX_ROUTES: usize = 256;
 
 #[derive(Default)]
@@ -33,6 +40,25 @@ pub(crate) struct Routes {
     routes: Map<CellId, Route>,
     searching: Vec<CellId>,
     wake: Option<Time>,
+    crowd: Option<Crowd>,
+}
+
+/// The player's cell, if it has so many players that their asking after its coordinator would swamp its members.
+struct Crowd {
+    cell: CellId,
+    size: u32,
+    /// The first and the last of a run of doubts.
+    doubts: Option<(Time, Time)>,
+}
+
+impl Crowd {
+    /// Takes another doubt, and says whether we have waited long enough to be called.
+    fn has_waited(&mut self, net: &Net) -> bool {
+        let first = self.doubts.filter(|&(_, last)| net.now - last < DISPELLED).map_or(net.now, |(first, _)| first);
+        self.doubts = Some((first, net.now));
+        let each = PATIENCE_EACH.0 + (PATIENCE_EACH.1 - PATIENCE_EACH.0) * u64::from(net.me.id.0[31]) / 256;
+        net.now - first >= PATIENCE + Duration::from_micros(each) * self.size
+    }
 }
 
 #[derive(Default)]
@@ -70,6 +96,13 @@ impl Routes {
         self.hint(cell)?.coordinator
     }
 
+    /// Takes the cell in which the player is in sight, and how many are.
+    pub fn stand_among(&mut self, company: Option<(CellId, u32)>) {
+        let crowd = company.filter(|&(_, size)| size >= PATIENT_CROWD);
+        let doubts = |cell| self.crowd.as_ref().filter(|crowd| crowd.cell == cell)?.doubts;
+        self.crowd = crowd.map(|(cell, size)| Crowd { cell, size, doubts: doubts(cell) });
+    }
+
     pub fn petition(&mut self, net: &mut Net, cell: CellId, petition: Petition) -> bool {
         let coordinator = self.route(net, cell).hint.coordinator;
         match coordinator.filter(|coordinator| net.standing(coordinator.id) != Standing::Down) {
@@ -104,10 +137,13 @@ impl Routes {
 
     /// Takes in what `teller` says of a cell.
     pub fn learn(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: Hint) {
+        let firsthand = hint.coordinator.is_some_and(|coordinator| coordinator.id == teller);
+        let mut crowd = self.crowd.as_mut().filter(|crowd| crowd.cell == cell);
+        crowd.iter_mut().filter(|_| firsthand).for_each(|crowd| crowd.doubts = None);
+        let awaits_call = crowd.is_some() && !firsthand && !self.searching.contains(&cell);
         let route = self.route(net, cell);
         let known = &mut route.hint;
         let before = (known.epoch, known.coordinator.map(|coordinator| coordinator.id));
-        let firsthand = hint.coordinator.is_some_and(|coordinator| coordinator.id == teller);
 
         if hint.roster >= known.roster && (hint.roster > Index(0) || !hint.voters.is_empty()) {
             if !hint.voters.is_empty() {
@@ -123,6 +159,7 @@ impl Routes {
         }
         // An epoch without a coordinator may be a failed candidate's, which the group never hears of.
         if hint.coordinator.is_some()
+            && !awaits_call
             && (hint.epoch > known.epoch || hint.epoch == known.epoch && known.coordinator.is_none())
         {
             (known.epoch, known.coordinator) = (hint.epoch, hint.coordinator);
@@ -206,7 +243,8 @@ impl Routes {
 
     fn search(&mut self, net: &mut Net, cell: CellId, needed: bool) {
         let now = net.now;
-        if !net.world.contains(cell) || self.searching.len() >= MAX_ROUTES {
+        let awaits_call = self.crowd.as_mut().is_some_and(|crowd| crowd.cell == cell && !crowd.has_waited(net));
+        if awaits_call || !net.world.contains(cell) || self.searching.len() >= MAX_ROUTES {
             return;
         }
         let route = self.route(net, cell);

@@ -11,6 +11,7 @@ use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
+use super::heir::NEEDS_AN_HEIR;
 use crate::coordinator::Coordinator;
 use crate::env::{Env, Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
@@ -79,7 +80,10 @@ struct Recruit {
 }
 
 impl Keeper {
-    pub fn new(now: Time, cell: CellId, epoch: Epoch) -> Self {
+    /// `orphans` players have lost their coordinator. If they are a crowd, the members have long measured themselves,
+    /// and whoever happened to win the election makes way for a better one at once.
+    pub fn new(now: Time, cell: CellId, epoch: Epoch, orphans: usize) -> Self {
+        let (handover_at, crowd_round) = if orphans >= CROWD { (now, now) } else { (now + SETTLE_IN, Time(0)) };
         let (search, recruits) = (Search::NotBefore(now), Vec::new());
         Self {
             cell,
@@ -92,8 +96,8 @@ impl Keeper {
             reach_checked: u64::MAX,
             rounds: 0,
             compare: false,
-            handover_at: now + SETTLE_IN,
-            crowd_round: Time(0),
+            handover_at,
+            crowd_round,
         }
     }
 
@@ -132,7 +136,7 @@ impl Keeper {
         }
     }
 
-    /// Recruits the best of a crowd, if it would make a better coordinator than any voter.
+    /// Recruits the best of a crowd, if it would make a better coordinator than any voter, or a better heir than any other.
     fn mind_crowd(&mut self, env: &mut Env, group: &Group, coordinator: &Coordinator) {
         let net = &mut env.net;
         if coordinator.forecast() < CROWD || net.now < self.crowd_round {
@@ -147,7 +151,12 @@ impl Keeper {
         }
         let peers = Peers { net, crowd: coordinator.forecast() };
         let rivals = group.roster().voters().filter(|voter| voter.id == group.me() || net.now >= self.handover_at);
-        let to_beat = rivals.map(|voter| peers.cost(voter.contact.id)).min().unwrap_or(0);
+        let mut rivals: Vec<_> = rivals.map(|voter| peers.cost(voter.contact.id)).collect();
+        rivals.sort_unstable();
+        // Finding an heir is for whoever will stay.
+        let stays = rivals.first().is_some_and(|best| peers.cost(net.me.id) <= best + margin(coordinator.crowd()));
+        rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
+        let to_beat = rivals.last().copied().unwrap_or(0);
         let outsiders = coordinator.candidates().filter(|(contact, _)| group.roster().on_peer(contact.id).is_none());
         let costed = outsiders.map(|(contact, vitals)| (peers.cost_of(vitals), contact));
         let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
@@ -243,9 +252,9 @@ impl Keeper {
             match self.next_change(net, group, crowd) {
                 Some(Change::Remove(member)) if member == group.me() => self.hand_over(net, group, crowd, |_| true),
                 Some(change) => _ = group.change(change),
-                None if self.compare && net.now >= self.handover_at && self.is_at_rest(group) => {
-                    let own = Peers { net, crowd }.cost(net.me.id);
-                    self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < own);
+                None if self.compare && net.now >= self.handover_at && (crowd >= CROWD || self.is_at_rest(group)) => {
+                    let to_beat = self.best_in_prospect(net, group, crowd);
+                    self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
                     self.compare = false;
                     if !group.is_open() {
                         self.handover_at = net.now + SETTLE_IN;
@@ -263,7 +272,15 @@ impl Keeper {
         self.recruits.is_empty() && group.roster().members.iter().all(|member| member.voter)
     }
 
-    pub fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
+    /// Our own cost, or that of a recruit if it is less. Handing over would only put off that recruit's coming.
+    fn best_in_prospect(&self, net: &Net, group: &Group, crowd: usize) -> u32 {
+        let learners = group.roster().members.iter().filter(|member| !member.voter).map(|member| member.contact.id);
+        let coming = self.recruits.iter().map(|recruit| recruit.contact.id).chain(learners);
+        let peers = Peers { net, crowd };
+        coming.map(|peer| peers.cost(peer)).fold(peers.cost(net.me.id), u32::min)
+    }
+
+    fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
         let peers = Peers { net, crowd };
         let fit = |voter: &&Member| {
             voter.id != group.me()
@@ -307,9 +324,10 @@ impl Keeper {
         }
         if voters > GROUP_SIZE {
             let peers = Peers { net, crowd };
-            let best = roster.voters().min_by_key(|voter| peers.cost(voter.contact.id)).filter(|_| crowd >= CROWD);
-            let spare = roster.voters().filter(|&voter| Some(voter) != best);
-            return spare
+            let mut voters: Vec<_> = roster.voters().collect();
+            voters.sort_by_key(|voter| peers.cost(voter.contact.id));
+            return voters[strong_seats(crowd)..]
+                .iter()
                 .max_by_key(|voter| self.distance(net, voter.contact.id))
                 .map(|voter| Change::Remove(voter.id));
         }
@@ -416,6 +434,11 @@ fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     }
     let down = net.standing(peer) == Standing::Down && (net.now - net.booted >= STARTING_UP || net.links.heard(peer));
     (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
+}
+
+/// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its heir's.
+fn strong_seats(crowd: usize) -> usize {
+    usize::from(crowd >= CROWD) + usize::from(crowd >= NEEDS_AN_HEIR)
 }
 
 /// What a handover must save, with so many players watching.

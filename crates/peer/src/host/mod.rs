@@ -1,5 +1,6 @@
 //! The cells that this peer hosts: making, waking, driving and erasing their replicas.
 
+mod heir;
 mod images;
 mod keeper;
 mod limits;
@@ -194,11 +195,8 @@ impl Host {
     }
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
-        let mut hint = self.hint(&env.net, cell);
+        let mut hint = self.hint(&env.net, cell).map(|hint| hint.beyond(known));
         if let Some(hint) = &mut hint {
-            if hint.roster == known {
-                hint.voters.clear();
-            }
             hint.coordinator
                 .take_if(|coordinator| coordinator.id == env.net.me.id && env.net.condition() == Condition::Sick);
             hint.coordinator.filter(|_| doubt).inspect(|&coordinator| env.net.check(coordinator));

@@ -7,6 +7,7 @@ use group::{ChunkList, Group, Notable, Output, Payload, Role};
 use link::Condition;
 use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, encode};
 
+use super::heir::Heir;
 use super::keeper::Keeper;
 use crate::cell::{Applied, Clock, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
@@ -63,6 +64,7 @@ struct Awake {
     /// Pinned, and not in the checkpoint yet.
     sealed: Vec<ChunkRef>,
     coordinator: Option<Coordinator>,
+    heir: Heir,
 }
 
 /// What is left of [`Awake`] on a follower that has put the state aside.
@@ -235,7 +237,7 @@ impl Replica {
         awake.coordinator.take_if(|coordinator| coordinator.epoch() != desk.group.epoch());
         let coordinator = match &mut awake.coordinator {
             Some(coordinator) => coordinator,
-            vacant => vacant.insert(Coordinator::new(desk)),
+            vacant => vacant.insert(Coordinator::new(desk, std::mem::take(&mut awake.heir).recent)),
         };
         Some(job(coordinator, desk))
     }
@@ -254,7 +256,16 @@ impl Replica {
             let (active, gauge_at) =
                 self.skimming.take().map_or((env.net.now, FIRST_GAUGE), |it| (it.active, it.gauge_at));
             let log_bytes = self.group.history().map(log_bytes).sum();
-            let mut awake = Awake { state, index, active, log_bytes, gauge_at, sealed: Vec::new(), coordinator: None };
+            let mut awake = Awake {
+                state,
+                index,
+                active,
+                log_bytes,
+                gauge_at,
+                sealed: Vec::new(),
+                coordinator: None,
+                heir: Heir::default(),
+            };
             awake.store_sealed(env, &mut applied);
             self.awake = Some(Box::new(awake));
         }
@@ -372,7 +383,8 @@ impl Replica {
                 Output::RosterChanged => self.hold_partners(env),
                 Output::Elected { epoch, handover } => {
                     self.drop_keeper(env);
-                    self.keeper = Some(Box::new(Keeper::new(env.net.now, cell, epoch)));
+                    self.keeper =
+                        Some(Box::new(Keeper::new(env.net.now, cell, epoch, if handover { 0 } else { self.crowd() })));
                     env.net.note(Note::Elected { cell, epoch, handover });
                     elected = true;
                 }
@@ -430,7 +442,11 @@ impl Replica {
         if stirring {
             awake.active = env.net.now;
             self.clock.observe(awake.state.game.tick(), env.net.now);
-            self.coordinate(env, |coordinator, desk| coordinator.on_applied(desk, version, applied));
+            if self.group.role() == Role::Coordinator {
+                self.coordinate(env, |coordinator, desk| coordinator.on_applied(desk, version, applied));
+            } else {
+                awake.heir.follow(&mut env.net, &self.group, &awake.state, version, applied.events);
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use api::{Position, Refusal, Scene, Staleness, Tag, Wait};
 use rules::Action;
-use wire::{ActionId, CellId, Contact, Invite, Time, encode};
+use wire::{ActionId, CellId, Contact, Index, Invite, Time, encode};
 
 use self::actions::Actions;
 use self::viewers::{Showing, Viewers};
@@ -19,7 +19,7 @@ use self::visit::{Progress, Visit, has_mural};
 use crate::ClientId;
 use crate::cell::{Login, Start, Whereabouts, tree};
 use crate::env::{Env, Record};
-use crate::message::{Answer, Hint, Message, Petition, RouteTalk, WATCH_LEASE, Welcome};
+use crate::message::{Answer, Entrance, Hint, Message, Petition, RouteTalk, WATCH_LEASE, Welcome};
 
 /// Longer than a handshake and a commit take. It grows while the knocks go unanswered.
 const KNOCK_AGAIN: Duration = Duration::from_millis(600);
@@ -180,6 +180,7 @@ impl Player {
             Answer::Overloaded(id) => self.actions.on_overloaded(&mut env.net, id),
             Answer::Lead(epoch) if self.cell() == Some(cell) => {
                 env.routes.learn_coordinator(&mut env.net, cell, epoch, from);
+                env.feeds.recognise(&mut env.net, cell, epoch, from.id);
                 if self.knock.as_ref().is_none_or(|knock| knock.at > now + KNOCK_AGAIN / 2 || knock.unanswered > 0) {
                     self.knock_at(now);
                 }
@@ -254,6 +255,12 @@ impl Player {
         let now = env.net.now;
         self.follow_events(env);
         let mut wake = self.take_welcome(env);
+        env.routes.stand_among(match &self.place {
+            Place::In(visit) if !visit.is_out_of_sight() => {
+                env.feeds.mirror(visit.cell).map(|mirror| (visit.cell, mirror.view.present as u32))
+            }
+            _ => None,
+        });
         let stranded = self.cell().and_then(|cell| env.routes.hint(cell)).is_some_and(|hint| hint.stranded);
         let lapse = if stranded { Staleness::NoMajority } else { Staleness::OutOfTouch };
 
@@ -410,7 +417,9 @@ impl Player {
     fn enter(&mut self, env: &mut Env, cell: CellId) {
         let start = (!self.logged_in && cell == self.home(env)).then(|| Box::new(self.start.clone()));
         let vitals = env.net.links.own_vitals();
-        env.petition(cell, Petition::Enter { login: self.login, asked: self.asked, vitals, start });
+        let (perch, roster) = (env.feeds.perch(cell), env.routes.hint(cell).map_or(Index(0), |hint| hint.roster));
+        let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, roster, start };
+        env.petition(cell, Petition::Enter(Box::new(entrance)));
         self.spoke = env.net.now;
     }
 

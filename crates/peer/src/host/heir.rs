@@ -1,0 +1,60 @@
+//! What a follower does against the day when it must take over a crowd.
+//!
+//! Two things would cost a successor more than its uplink has: a snapshot for every watcher that missed the old
+//! coordinator's last events, and a handshake with every player. So each follower of a crowd keeps the last few seconds
+//! of events, and the first in line keeps a connection open to every player, and its figure for its uplink fresh.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use api::Committed;
+use group::Group;
+use wire::{Epoch, PlayerId, Tick, Time, Version};
+
+use crate::cell::State;
+use crate::env::{Batch, Net, Peers};
+
+/// A smaller crowd can be greeted, and shown the cell afresh, within a fraction of a second.
+pub(super) const NEEDS_AN_HEIR: usize = 48;
+const RECENT_TICKS: u64 = 3 * Tick::PER_SECOND;
+/// Each player is probed once in this long, which is a little less than a connection lasts unused.
+const ROUND: Duration = Duration::from_secs(10);
+const STEP: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Heir {
+    /// Oldest first.
+    pub recent: VecDeque<Batch>,
+    /// The players that this round has yet to probe, and how many it probes at each step.
+    round: Vec<PlayerId>,
+    stride: usize,
+    step_at: Time,
+}
+
+impl Heir {
+    /// Takes the `events` that have just led from version `before` to `state`.
+    pub fn follow(&mut self, net: &mut Net, group: &Group, state: &State, before: Version, events: Vec<Committed>) {
+        let (crowd, tick) = (state.game.present_count(), state.game.tick());
+        if crowd < NEEDS_AN_HEIR {
+            *self = Self::default();
+            return;
+        }
+        while self.recent.pop_front_if(|oldest| oldest.tick.0 + RECENT_TICKS < tick.0).is_some() {}
+        self.recent.push_back(Batch::new(Epoch::default(), before, tick, events));
+
+        if net.now < self.step_at {
+            return;
+        }
+        self.step_at = (self.step_at + STEP).max(net.now);
+        if !group.is_next_in_line(&Peers { net, crowd }) {
+            return;
+        }
+        if self.round.is_empty() {
+            net.links.gauge_soon();
+            self.round = state.present().map(|player| player.id).collect();
+            self.stride = crowd.div_ceil(ROUND.div_duration_f32(STEP) as usize);
+        }
+        let due = self.round.split_off(self.round.len().saturating_sub(self.stride));
+        due.into_iter().filter_map(|player| state.contact(player)).for_each(|player| net.check(player));
+    }
+}
