@@ -153,7 +153,7 @@ impl Group {
         let order = |member: &Member| (peers.cost(member.contact.id), member.id);
         let mine = self.roster().get(self.me).map(order);
         let ahead = |voter: &&Member| peers.standing(voter.contact.id) == Standing::Up && Some(order(voter)) < mine;
-        self.roster().voters().filter(|voter| voter.id.0 != self.node.raft.leader_id).filter(ahead).count() as u32
+        self.roster().voters().filter(|voter| voter.id.0 != self.node.leader()).filter(ahead).count() as u32
     }
 
     /// Lets somebody else's campaign run its course.

@@ -16,7 +16,7 @@ use crate::Image;
 use crate::log::Log;
 
 /// Appends in flight to one member: a crowd's fifty entries a second, over a bad round trip.
-const MAX_IN_FLIGHT: usize = 32;
+pub(crate) const MAX_IN_FLIGHT: usize = 32;
 /// An append for a member that is catching up stays within a short burst on a slow uplink.
 const MAX_APPEND_BYTES: u64 = 8 << 10;
 

@@ -7,6 +7,7 @@ use wire::{Epoch, Index, MemberId, Time};
 
 use crate::group::Phase;
 use crate::message::Body;
+use crate::node::MAX_IN_FLIGHT;
 use crate::{Group, Image, Liveness, Output, Standing};
 
 /// A member that owes an acknowledgment for this long is probed. Well over a round trip and a slow fsync.
@@ -25,6 +26,10 @@ const STUCK: Duration = Duration::from_secs(30);
 const STALLED: Duration = Duration::from_secs(4);
 /// Proposals wait during a handover, so one that does not go through is soon called off.
 const HANDOVER: Duration = Duration::from_millis(600);
+/// A member that lacks more entries than this is sent full messages, and so only that many at a time. A whole window of
+/// them would hold up a crowd's events for a quarter of a second.
+const FAR_BEHIND: u64 = 2 * MAX_IN_FLIGHT as u64;
+const CATCHING_UP: usize = 2;
 
 pub(crate) struct Reign {
     pub epoch: Epoch,
@@ -45,6 +50,8 @@ struct Debt {
     since: Time,
     chased: Option<Time>,
     image_due: Time,
+    /// How many messages may be on their way to it. Zero until it has been set.
+    window: usize,
 }
 
 impl Reign {
@@ -55,7 +62,7 @@ impl Reign {
 
     fn debt(&mut self, now: Time, member: MemberId) -> &mut Debt {
         let at = self.debts.iter().position(|debt| debt.member == member).unwrap_or_else(|| {
-            self.debts.push(Debt { member, reached: (0, 0), since: now, chased: None, image_due: now });
+            self.debts.push(Debt { member, reached: (0, 0), since: now, chased: None, image_due: now, window: 0 });
             self.debts.len() - 1
         });
         &mut self.debts[at]
@@ -134,10 +141,11 @@ impl Group {
         let roster = &self.node.store().roster;
         reign.debts.retain(|debt| roster.get(debt.member).is_some());
         reign.vacant.retain(|&member| roster.get(member).is_some());
-        let mut chase = Vec::new();
+        let (mut chase, mut windows) = (Vec::new(), Vec::new());
         for member in roster.members.iter().filter(|member| member.id != self.me) {
             let progress = self.node.raft.prs().get(member.id.0).expect("Raft tracks every member");
             let reached = (progress.matched, progress.committed_index);
+            let window = if last - reached.0.min(last) > FAR_BEHIND { CATCHING_UP } else { MAX_IN_FLIGHT };
             let settled = reached.0 == last && reached.1 >= committed;
             // One that is down is greeted when it comes back.
             if settled || peers.standing(member.contact.id) == Standing::Down || reign.vacant.contains(&member.id) {
@@ -145,6 +153,9 @@ impl Group {
                 continue;
             }
             let debt = reign.debt(now, member.id);
+            if std::mem::replace(&mut debt.window, window) != window {
+                windows.push((member.id, window));
+            }
             // A member that had every entry starts its wait afresh when another is added.
             let owed = if reached.0 == last { (reached.0, u64::MAX) } else { reached };
             if debt.reached != owed {
@@ -164,6 +175,9 @@ impl Group {
             reign.debts = Vec::new();
         }
 
+        for (member, window) in windows {
+            self.node.raft.adjust_max_inflight_msgs(member.0, window);
+        }
         for (member, behind) in chase {
             self.node.report_snapshot(member.id.0, SnapshotStatus::Failure);
             self.heartbeat(member.id);

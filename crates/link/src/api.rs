@@ -8,6 +8,9 @@ use wire::{Blob, Bytes, Contact, Packet, PeerId};
 /// No message is longer, head and body together.
 pub const MAX_MESSAGE: usize = 16 << 20;
 
+/// What the transport sends, unseen by the links, to open a connection.
+pub const HANDSHAKE_BYTES: usize = 1500;
+
 /// What a message is for, most urgent first.
 ///
 /// The first four are *prompt*: they leave at once unless the uplink is overloaded. The others are *paced*: they take

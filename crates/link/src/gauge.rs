@@ -81,6 +81,8 @@ impl Arriving {
 pub struct Gauge {
     /// The newest last.
     readings: Vec<u32>,
+    /// They come from a cut, not from trains.
+    is_guessed: bool,
     kbit: u32,
     train_at: Time,
     train_gap: Duration,
@@ -106,6 +108,7 @@ impl Gauge {
     pub fn new(now: Time) -> Self {
         Self {
             readings: Vec::new(),
+            is_guessed: false,
             kbit: ASSUMED_KBIT,
             train_at: now,
             train_gap: Duration::ZERO,
@@ -162,7 +165,9 @@ impl Gauge {
 
     /// Returns whether the estimate was cut. The queue was met by a packet that left at `sent`.
     fn mind_overrun(&mut self, now: Time, sent: Time) -> bool {
-        let (since, _, kbit) = self.sending;
+        let (since, bytes, kbit) = self.sending;
+        // A burst that has only just begun is not in the last span's rate.
+        let kbit = kbit.max((bytes as u128 * 8 / SENDING_SPAN.as_millis()) as u32);
         let late = |pong: &Option<Opinion>| pong.is_some_and(|it| it.excess >= OVERRUN && now - it.at < OPINION_LASTS);
         let overrun = self.pongs.iter().all(late) && now - since < 2 * SENDING_SPAN && kbit >= HEAVY_KBIT;
         // A full router takes a while to drain.
@@ -170,7 +175,7 @@ impl Gauge {
             return false;
         }
         self.kbit = (self.kbit.min(kbit) / 4 * 3).max(self.kbit.min(LEAST_CUT_KBIT));
-        self.readings = vec![self.kbit; TRUSTED_READINGS];
+        (self.readings, self.is_guessed) = (vec![self.kbit; TRUSTED_READINGS], true);
         (self.cut_at, self.share, self.train_len, self.train_gap) = (now, MAX_SHARE / 2, TRAIN_LENS.0, EAGER_TRAINS);
         true
     }
@@ -191,6 +196,13 @@ impl Gauge {
 
         let bits = u64::from(packets) * on_the_wire(TRAIN_PADDING.len()) as u64 * 8;
         let kbit = (bits * 1000 / micros).clamp(MIN_KBIT.into(), MAX_KBIT.into()) as u32;
+        // One reading is better than a guess, and two that both show a collapse need no third.
+        let shows_collapse = |reading: &u32| *reading < self.kbit / 2;
+        if std::mem::take(&mut self.is_guessed)
+            || shows_collapse(&kbit) && self.readings.last().is_some_and(shows_collapse)
+        {
+            self.readings = vec![kbit; TRUSTED_READINGS - 1];
+        }
         if self.readings.len() == READINGS {
             self.readings.remove(0);
         }
@@ -232,6 +244,11 @@ impl Gauge {
         }
     }
 
+    /// If the link has become slower, a train of the old length overflows the router and is never reported.
+    fn shorten_train(&mut self) {
+        self.train_len = (self.train_len / 3).max(TRAIN_LENS.0);
+    }
+
     fn wants_train(&self, now: Time) -> bool {
         let gap = match self.awaited {
             Some(_) => 2 * EAGER_TRAINS,
@@ -247,6 +264,7 @@ impl Links {
     pub fn gauge_soon(&mut self) {
         let gauge = &mut self.uplink.gauge;
         gauge.train_gap = gauge.train_gap.min(EAGER_TRAINS);
+        gauge.shorten_train();
     }
 
     /// Learns from a direct round trip, which also shows that this peer could time a train.
@@ -287,9 +305,8 @@ impl Links {
     fn send_train(&mut self, now: Time, slot: Slot) {
         let (to, stamp) = (self.table[slot].contact, Stamp::of(now));
         let gauge = &mut self.uplink.gauge;
-        // If the link has become slower, a train of the old length overflows the router and is never reported.
         if gauge.awaited.is_some() || (gauge.queue_delay >= QUEUED && gauge.train_gap > QUEUED_TRAINS) {
-            gauge.train_len = (gauge.train_len / 3).max(TRAIN_LENS.0);
+            gauge.shorten_train();
         }
         (gauge.train_at, gauge.awaited) = (now, Some((to.id, stamp)));
         for left in (0..gauge.train_len).rev() {

@@ -38,7 +38,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub use api::{Class, Condition, Health, MAX_MESSAGE, Output, Tuning, Usage, Vitals};
+pub use api::{Class, Condition, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Tuning, Usage, Vitals};
 use wire::{Contact, Identity, Packet, PeerId, Rng, Time};
 
 use crate::bulk::Bulk;

@@ -284,6 +284,7 @@ impl Links {
         let link = &mut self.table[slot];
         if link.is_cold(now) {
             link.timed_from = now;
+            self.uplink.count_handshake(now);
         }
         link.heard_directly_at = Some(now);
         link.contact.addr = addr;

@@ -12,7 +12,7 @@ use wire::{Contact, Lane, Packet, Time};
 
 use crate::bucket::Bucket;
 use crate::gauge::Gauge;
-use crate::{Class, Output, Usage};
+use crate::{Class, HANDSHAKE_BYTES, Output, Usage};
 
 /// What fits in one datagram, and what IP, UDP and QUIC add to it.
 const DATAGRAM: usize = 1150;
@@ -163,6 +163,12 @@ impl Uplink {
             Cargo::Forwarded => &mut self.usage.forwarded,
         } += size as u64;
         self.outputs.push_back(Output::Transmit { to, packet });
+    }
+
+    /// A few handshakes are lost in the margin, but a crowd's would overflow the router.
+    pub fn count_handshake(&mut self, now: Time) {
+        self.router.pour(now, self.time_to_send(HANDSHAKE_BYTES), ROUTER_BRIM);
+        self.gauge.count_sent(now, HANDSHAKE_BYTES, self.router.level(now));
     }
 
     pub fn time_to_send(&self, size: usize) -> Duration {

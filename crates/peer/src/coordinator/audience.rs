@@ -22,8 +22,10 @@ const REMIND_RELAYS: u32 = 4;
 const SIGN_FROM: usize = 32;
 /// The least that is reckoned with: bits a second for each watcher's events, and for each of its first forty batches.
 const LEAST_STREAM: (usize, usize) = (180, 1000);
-/// A complaint says something of a relay only if there was something to relay.
-const FLOWING: Duration = Duration::from_millis(300);
+/// A complaint says something of a relay only if there was something to relay: if batches have gone out no further apart
+/// than this, for long enough to have reached the complainer.
+const FLOWING: Duration = Duration::from_millis(230);
+const RESUMING: Duration = Duration::from_millis(250);
 /// A coordinator is chosen for the crowd that there will be after this many reviews, since a handover costs more the
 /// later it comes.
 const FORESIGHT: usize = 60;
@@ -46,7 +48,9 @@ pub(super) struct Audience {
     complaints: Vec<PeerId>,
     reviewed: Time,
     reviews: u32,
+    /// When a batch last went out, and when one last did after a pause.
     published: Time,
+    resumed: Time,
     /// Since the last review, and as a smoothed rate.
     streamed: usize,
     stream_kbit: u32,
@@ -78,6 +82,7 @@ impl Audience {
             reviewed: now,
             reviews: 0,
             published: now,
+            resumed: now,
             streamed: 0,
             stream_kbit: 0,
         };
@@ -94,7 +99,7 @@ impl Audience {
 
     /// Calls as many players as the budget allows, and returns when it will allow more.
     pub fn call_roll(&mut self, net: &mut Net, budget: &mut Budget) -> Time {
-        while budget.next_call() <= net.now {
+        while !self.roll.is_empty() && budget.next_call(net) <= net.now {
             let Some(player) = self.roll.pop() else { break };
             if let Some(watcher) = self.watchers.get_mut(&player).filter(|watcher| watcher.vitals.is_none()) {
                 watcher.until = net.now + WATCH_LEASE;
@@ -102,7 +107,7 @@ impl Audience {
                 net.answer(&watcher.contact, self.cell, Answer::Lead(self.epoch));
             }
         }
-        if self.roll.is_empty() { Time::NEVER } else { budget.next_call() }
+        if self.roll.is_empty() { Time::NEVER } else { budget.next_call(net) }
     }
 
     /// The relays, as the next coordinator should find them.
@@ -141,8 +146,12 @@ impl Audience {
         self.tree.root_children() as usize
     }
 
+    pub fn has_relays(&self) -> bool {
+        !self.tree.relays().is_empty()
+    }
+
     pub fn needs_signatures(&self) -> bool {
-        self.len() >= SIGN_FROM || !self.tree.relays().is_empty()
+        self.len() >= SIGN_FROM || self.has_relays()
     }
 
     pub fn candidates(&self) -> impl Iterator<Item = (Contact, Vitals)> {
@@ -158,6 +167,13 @@ impl Audience {
         let watcher = self.watchers.entry(contact.id).or_insert(Watcher { contact, until: now, vitals: None });
         (watcher.contact, watcher.until) = (contact, now + WATCH_LEASE);
         watcher.vitals.is_some()
+    }
+
+    /// The same, and a watcher without a parent is told to enter.
+    pub fn hear(&mut self, net: &mut Net, contact: Contact) {
+        if !self.touch(net.now, contact) && !net.is_backed_up() {
+            net.answer(&contact, self.cell, Answer::Lead(self.epoch));
+        }
     }
 
     pub fn enrol(&mut self, net: &mut Net, contact: Contact, vitals: Vitals, welcome_bytes: usize, perch: Parent) {
@@ -184,7 +200,7 @@ impl Audience {
     pub fn on_starved(&mut self, net: &mut Net, peer: PeerId, relay: PeerId) {
         match self.tree.place_of(peer) {
             Some((parent, _)) if parent != Some(relay) => self.tree.changed.push(peer),
-            Some(_) if net.now - self.published <= FLOWING || self.stream_kbit < 10 => {
+            Some(_) if net.now - self.published <= FLOWING && net.now - self.resumed >= RESUMING => {
                 self.complaints.push(relay);
                 if self.complaints.iter().filter(|&&accused| accused == relay).count() >= STRIKES {
                     self.tree.dismiss(relay);
@@ -199,6 +215,9 @@ impl Audience {
 
     /// Returns what the batch costs on the wire.
     pub fn count_published(&mut self, now: Time, bytes: usize) -> usize {
+        if now - self.published > FLOWING {
+            self.resumed = now;
+        }
         (self.published, self.streamed) = (now, self.streamed + bytes + PACKET_OVERHEAD);
         bytes + PACKET_OVERHEAD
     }

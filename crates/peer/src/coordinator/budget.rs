@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use link::Class;
+use link::{Class, HANDSHAKE_BYTES};
 use wire::{PeerId, Time};
 
 use crate::env::Net;
@@ -22,14 +22,14 @@ pub(super) const PACKET_OVERHEAD: usize = 90;
 pub(super) const ARRIVAL_BYTES: usize = 6 << 10;
 /// What a knock costs: the assignment and the welcome.
 pub(super) const KNOCK_BYTES: usize = 400;
-/// What it costs to call a player with whom there is no connection. The links do not count it, as it is the transport's.
-const HANDSHAKE_BYTES: usize = 1900;
 /// The share of the uplink that calling the roll may take, in percent, and how much of that may go at once.
 const ROLL_SHARE: u64 = 45;
 const ROLL_BURST: Duration = Duration::from_millis(100);
 /// How far the cell may run ahead of its share before it lets nobody in, and before it slows down.
 const SWAMPED: Duration = Duration::from_millis(60);
 const BURST: Duration = Duration::from_millis(150);
+/// A debt that was run up while the uplink was underestimated must not silence the cell for seconds afterwards.
+const LONGEST_DEBT: Duration = Duration::from_millis(500);
 /// While earlier entries or events wait for the uplink, the next entry waits too, looking again this often, but not
 /// for longer than that.
 const CONGESTED: Duration = Duration::from_millis(5);
@@ -54,11 +54,13 @@ impl Budget {
     }
 
     pub fn charge(&mut self, net: &Net, bytes: usize) {
-        self.sent_by = self.sent_by.max(net.now) + time_to_send(net, bytes, SHARE);
+        self.sent_by = (self.sent_by.max(net.now) + time_to_send(net, bytes, SHARE)).min(net.now + LONGEST_DEBT);
     }
 
-    pub fn next_call(&self) -> Time {
-        Time(self.called_by.0.saturating_sub(ROLL_BURST.as_micros() as u64))
+    /// When the next player may be called.
+    pub fn next_call(&self, net: &Net) -> Time {
+        let wait = (self.called_by - net.now).saturating_sub(ROLL_BURST);
+        net.now + wait.max(if net.is_backed_up() { CONGESTED } else { Duration::ZERO })
     }
 
     /// The call brings a knock, and the actions that have piled up.

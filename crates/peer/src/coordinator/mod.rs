@@ -38,6 +38,8 @@ use crate::message::{Answer, Entrance, Petition, Welcome, Word};
 
 /// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
 const QUIET: Duration = Duration::from_secs(1);
+/// And with relays this often, so that their children can soon tell a dead relay from a quiet cell.
+const QUIET_RELAYED: Duration = Duration::from_millis(150);
 const MAX_ENTRY_BYTES: usize = 8 << 10;
 /// Proposed and not yet committed.
 const MAX_BACKLOG: u64 = 24;
@@ -161,9 +163,10 @@ impl Coordinator {
                 self.log_out(desk, from.id);
             }
             Petition::Stay if desk.state.passport(from.id).is_none() => self.redirect(desk, from),
-            Petition::Stay => {
-                if !self.audience.touch(now, from) {
-                    desk.env.net.answer(&from, self.cell, Answer::Lead(self.epoch));
+            Petition::Stay => self.audience.hear(&mut desk.env.net, from),
+            Petition::Enter(_) | Petition::Starved(_) if desk.env.net.is_backed_up() => {
+                if desk.state.game.is_present(from.id) {
+                    self.audience.touch(now, from);
                 }
             }
             Petition::Starved(relay) => self.audience.on_starved(&mut desk.env.net, from.id, relay),
@@ -235,12 +238,14 @@ impl Coordinator {
                 None => self.redirect(desk, player),
             };
         };
-        if !self.audience.touch(net.now, player) {
-            net.answer(&player, cell, Answer::Lead(self.epoch));
-        }
-        if let Recall::Known(outcome) = passport.recall(id, &action) {
-            net.rare(cell, Rare::RetryAnsweredFromRecord);
-            return net.answer(&player, cell, Answer::Outcome(id, outcome));
+        self.audience.hear(net, player);
+        match passport.recall(id, &action) {
+            Recall::Known(_) if net.is_backed_up() => return,
+            Recall::Known(outcome) => {
+                net.rare(cell, Rare::RetryAnsweredFromRecord);
+                return net.answer(&player, cell, Answer::Outcome(id, outcome));
+            }
+            Recall::New => {}
         }
 
         let allowance = [RECORDED_ACTIONS, 2, 0]
@@ -390,8 +395,8 @@ impl Coordinator {
                 }
                 let Some((player, outcome)) = player.zip(outcome) else { return };
                 let departed = matches!(outcome, Outcome::Saved { .. }) && desk.state.passport(player.id).is_none();
-                if !departed && !self.audience.touch(now, player) {
-                    desk.env.net.answer(&player, self.cell, Answer::Lead(self.epoch));
+                if !departed {
+                    self.audience.hear(&mut desk.env.net, player);
                 }
                 if !evident {
                     desk.env.net.answer(&player, self.cell, Answer::Outcome(id, outcome));
@@ -452,7 +457,8 @@ impl Coordinator {
         let (last, stamped) = (self.budget.last_proposal(), self.stamped);
         let due =
             desk.state.game.next_due().filter(|&due| due > stamped).map_or(Time::NEVER, |due| desk.clock.time_of(due));
-        let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + QUIET) };
+        let quiet = if self.audience.has_relays() { QUIET_RELAYED } else { QUIET };
+        let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + quiet) };
         self.propose_by.min(ticking).max(self.budget.opens_at(&desk.env.net))
     }
 

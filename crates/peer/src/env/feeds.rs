@@ -14,6 +14,7 @@ use link::Class;
 use rules::View;
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Tick, Time, Version, decode, encode};
 
+use super::mirror::Reach;
 use super::{Batch, Chunks, Mirror, Net, Reader, Routes};
 use crate::message::{FeedTalk, Message, Petition, Sealed};
 
@@ -22,10 +23,10 @@ const SIGNED_BATCH: &str = "driftmoor events";
 const LEASE: Duration = Duration::from_secs(12);
 /// Between taps that ask for the same thing.
 const TAP_AGAIN: Duration = Duration::from_millis(700);
-/// A relay is given up after eight times its usual gap, within these bounds. A relay gives up on its own parent
+/// A relay is given up after five times its usual gap, within these bounds. A relay gives up on its own parent
 /// sooner than its children do on it.
-const PATIENCE: (Duration, Duration) = (Duration::from_millis(300), Duration::from_millis(1200));
-const LEAF_PATIENCE: Duration = Duration::from_millis(200);
+const PATIENCE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(450));
+const LEAF_PATIENCE: Duration = Duration::from_millis(150);
 /// A snapshot or a mural is not sent to one child again within this long. If it is slow, another would be slower.
 const SERVE_AGAIN: Duration = Duration::from_secs(3);
 /// With fewer players than this, the next batch is too long in coming to show a loss, so events are sent twice.
@@ -35,6 +36,10 @@ const REPAINT_SHARE: u64 = 10;
 /// With more than this waiting for the uplink, a snapshot would be out of date when it came, and its child would only ask
 /// for another. So the child waits here, and each new batch is a chance to serve it.
 const MAX_VIEW_BACKLOG: usize = 64 << 10;
+/// With more than this of events waiting for the uplink, children that lack more wait here, and are looked at again
+/// this often. The links would drop what waits too long, and each gap would be asked for again, and again.
+const MAX_EVENT_BACKLOG: usize = 32 << 10;
+const POUR_AGAIN: Duration = Duration::from_millis(10);
 const MAX_CHILDREN: usize = 128;
 /// Batches that may overtake a paced snapshot.
 const MAX_EARLY: usize = 256;
@@ -72,6 +77,8 @@ struct Feed {
     /// Batches of a coordinator that has yet to call us, and who passed each on.
     unvouched: Vec<(Contact, Sealed)>,
     tapped: Time,
+    /// When to go on with children that are behind.
+    pour_at: Time,
     /// When a changed mural may next be sent to the children.
     repaint_at: Time,
     /// When the parent was last heard, and the usual gap.
@@ -85,8 +92,8 @@ struct Child {
     mural: Option<Hash>,
     /// It has not been sent a mural yet.
     newcomer: bool,
-    /// It waits for a snapshot that we cannot give yet.
-    waiting: bool,
+    /// How far it has been sent the stream. `None` while it waits for a snapshot that we cannot give yet.
+    sent: Option<Reach>,
     /// Until when a snapshot or a mural may still be on its way to it.
     served_until: Time,
 }
@@ -136,8 +143,8 @@ impl Feeds {
         }
         if feed.mirror.as_ref().is_none_or(|mirror| mirror.version < version) {
             feed.mirror = Some(Mirror::new(view.clone(), version, tick, epoch));
-            feed.children.iter_mut().for_each(|child| child.waiting = true);
-            feed.serve_waiting(net);
+            feed.pour_at = net.now;
+            self.wake = Some(net.now);
             self.stirred = true;
         }
         self.wake.get_or_insert(net.now + LEASE / 3);
@@ -158,6 +165,7 @@ impl Feeds {
         let size = wire::encoded_len(&sealed);
         if let Some(feed) = self.feeds.get_mut(&cell) {
             feed.take(net, batch, sealed);
+            self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.pour_at));
             self.stirred = true;
             self.mind_mural(net, chunks, cell);
         }
@@ -184,6 +192,7 @@ impl Feeds {
         let kept = self.kept_mural(cell);
         if let Some(feed) = self.feeds.get_mut(&cell) {
             feed.recognise(net, epoch, coordinator, kept);
+            self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.due()));
             self.stirred = true;
         }
     }
@@ -287,6 +296,9 @@ impl Feeds {
             kept
         });
         for feed in self.feeds.values_mut() {
+            if now >= feed.pour_at {
+                feed.pour(net, false);
+            }
             let Some(parent) = feed.parent else { continue };
             if now >= feed.starves_at() {
                 feed.heard = now;
@@ -326,6 +338,7 @@ impl Feed {
             early: Vec::new(),
             unvouched: Vec::new(),
             tapped: now,
+            pour_at: Time::NEVER,
             repaint_at: now,
             heard: now,
             gap: PATIENCE.1,
@@ -333,7 +346,8 @@ impl Feed {
     }
 
     fn due(&self) -> Time {
-        if self.parent.is_some() { self.starves_at().min(self.tapped + LEASE / 3) } else { Time::NEVER }
+        let renewal = if self.parent.is_some() { self.tapped + LEASE / 3 } else { Time::NEVER };
+        self.starves_at().min(renewal).min(self.pour_at)
     }
 
     /// When to complain of a silent relay. A silent coordinator is the player's concern, not the feed's.
@@ -342,7 +356,7 @@ impl Feed {
             return Time::NEVER;
         }
         self.heard
-            + (self.gap * 8).clamp(PATIENCE.0, PATIENCE.1)
+            + (self.gap * 5).clamp(PATIENCE.0, PATIENCE.1)
             + if self.relay { Duration::ZERO } else { LEAF_PATIENCE }
     }
 
@@ -388,7 +402,7 @@ impl Feed {
                 net.send(&dropped, Message::Feed(self.cell, FeedTalk::Untap));
             }
             // The new parent needs a handshake and a round trip before it can be heard.
-            self.heard = net.now + PATIENCE.0;
+            self.heard = net.now + PATIENCE.1;
         } else if relay && net.now - self.heard < PATIENCE.0 {
             return;
         }
@@ -413,12 +427,14 @@ impl Feed {
 
     fn on_tap(&mut self, net: &mut Net, from: Contact, have: Option<Version>, mural: Option<Hash>, relay: bool) {
         let root = self.parent.is_none();
-        let missed = self.mirror.as_ref().zip(have).and_then(|(mirror, have)| mirror.since(have));
-        let missed = missed.filter(|missed| root || missed.clone().all(|recent| recent.sealed.signature.is_some()));
+        let can_follow = |&(mirror, have): &(&Mirror, Version)| {
+            mirror.since(have).is_some_and(|mut missed| root || missed.all(|recent| recent.sealed.signature.is_some()))
+        };
+        let sent = self.mirror.as_ref().zip(have).filter(can_follow).map(|(mirror, have)| (have, mirror.tick));
         let known = self.children.iter().position(|child| child.contact.id == from.id);
         // One that waits for a snapshot, or has one on the way, keeps its turn.
-        if let Some(child) = known.map(|at| &mut self.children[at]).filter(|_| missed.is_none())
-            && (child.waiting || net.now < child.served_until)
+        if let Some(child) = known.map(|at| &mut self.children[at]).filter(|_| sent.is_none())
+            && (child.sent.is_none() || net.now < child.served_until)
         {
             child.until = net.now + LEASE;
             return;
@@ -430,25 +446,37 @@ impl Feed {
         let served_until = earlier.as_ref().map_or(net.now, |earlier| earlier.served_until);
         let newcomer = earlier.is_none();
         let mural = earlier.filter(|_| net.now < served_until).map_or(mural, |earlier| earlier.mural);
-        let child =
-            Child { contact: from, until: net.now + LEASE, mural, newcomer, waiting: missed.is_none(), served_until };
-        for recent in missed.into_iter().flatten() {
-            net.send(&from, Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone())));
-        }
+        let child = Child { contact: from, until: net.now + LEASE, mural, newcomer, sent, served_until };
         self.children.insert(if relay { 0 } else { self.children.len() }, child);
-        self.serve_waiting(net);
+        self.pour(net, false);
     }
 
-    fn serve_waiting(&mut self, net: &mut Net) {
-        let Some(mirror) = self.mirror.as_ref().filter(|mirror| self.parent.is_none() || mirror.proof().is_some())
-        else {
-            return;
-        };
-        for child in self.children.iter_mut().filter(|child| child.waiting) {
+    /// Sends the children what they lack, a batch each by turns, for as long as the uplink has room.
+    fn pour(&mut self, net: &mut Net, twice: bool) {
+        self.pour_at = Time::NEVER;
+        let Some(mirror) = &self.mirror else { return };
+        for child in &mut self.children {
+            child.sent.take_if(|(version, _)| *version < mirror.oldest());
+        }
+        let next = |child: &Child| mirror.beyond(child.sent?);
+        while self.children.iter().any(|child| next(child).is_some()) {
+            if net.links.backlog(Class::Event) > MAX_EVENT_BACKLOG {
+                self.pour_at = net.now + POUR_AGAIN;
+                break;
+            }
+            for level in self.children.chunk_by_mut(|one, other| one.sent == other.sent) {
+                let Some(recent) = next(&level[0]) else { continue };
+                let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone()));
+                net.spread(level.iter().map(|child| &child.contact), &batch, twice);
+                level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));
+            }
+        }
+        let can_show = self.parent.is_none() || mirror.proof().is_some();
+        for child in self.children.iter_mut().filter(|child| can_show && child.sent.is_none()) {
             if net.links.backlog(Class::View) > MAX_VIEW_BACKLOG {
                 return;
             }
-            (child.waiting, child.served_until) = (false, net.now + SERVE_AGAIN);
+            (child.sent, child.served_until) = (Some(mirror.reach()), net.now + SERVE_AGAIN);
             net.send(&child.contact, Message::Feed(self.cell, mirror.snapshot()));
         }
     }
@@ -505,13 +533,10 @@ impl Feed {
 
     fn take(&mut self, net: &mut Net, batch: Batch, sealed: Sealed) {
         let Some(mirror) = self.mirror.as_mut().filter(|mirror| mirror.is_next(&batch)) else { return };
-        if !self.children.is_empty() {
-            let fed = self.children.iter().filter(|child| !child.waiting).map(|child| &child.contact);
-            let twice = batch.version() > batch.after && (mirror.view.present as usize) < QUIET_CELL;
-            net.spread(fed, &Message::Feed(self.cell, FeedTalk::Batch(sealed.clone())), twice);
-        }
+        let twice = batch.version() > batch.after && (mirror.view.present as usize) < QUIET_CELL;
         mirror.take(batch, sealed);
-        self.serve_waiting(net);
+        mirror.forget_old(!self.children.is_empty());
+        self.pour(net, twice);
     }
 
     fn take_early(&mut self, net: &mut Net) {
@@ -549,7 +574,7 @@ impl Feed {
             mirror.take(batch, sealed);
         }
         self.hear(net, from.id);
-        self.serve_waiting(net);
+        self.pour(net, false);
         self.take_early(net);
     }
 }

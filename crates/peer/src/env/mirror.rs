@@ -11,9 +11,14 @@ use wire::{ActionId, Epoch, Hash, Tick, Version, encode};
 use crate::message::Sealed;
 
 /// Recent batches are kept for a child or a client that has missed some: this many at least, which is a long while
-/// in a quiet cell, and in a busy one those of the last few seconds.
+/// in a quiet cell, and in a busy one those of the last few seconds. A parent keeps more, since a relay that has to be
+/// sent a snapshot has to send one to each of its children.
 const RECENT_BATCHES: usize = 32;
-const RECENT_TICKS: u64 = 6 * Tick::PER_SECOND;
+const RECENT_TICKS: u64 = 4 * Tick::PER_SECOND;
+pub(crate) const PARENT_TICKS: u64 = 15 * Tick::PER_SECOND;
+
+/// How far into a cell's stream somebody has got. Batches without events move only the tick.
+pub(crate) type Reach = (Version, Tick);
 
 /// The events of one or more entries, as they go to the watchers.
 #[derive(Debug, Serialize, Deserialize)]
@@ -94,9 +99,22 @@ impl Mirror {
 
         self.recent.pop_back_if(|last| last.events.is_empty());
         self.recent.push_back(Recent { after, tick: self.tick, events, sealed });
-        while self.recent.len() > RECENT_BATCHES && self.recent[0].tick.0.saturating_add(RECENT_TICKS) < self.tick.0 {
+    }
+
+    pub fn forget_old(&mut self, is_parent: bool) {
+        let kept = if is_parent { PARENT_TICKS } else { RECENT_TICKS };
+        while self.recent.len() > RECENT_BATCHES && self.recent[0].tick.0.saturating_add(kept) < self.tick.0 {
             self.recent.pop_front();
         }
+    }
+
+    pub fn reach(&self) -> Reach {
+        (self.version, self.tick)
+    }
+
+    /// The first batch that goes beyond `reach`.
+    pub fn beyond(&self, reach: Reach) -> Option<&Recent> {
+        self.recent.get(self.recent.partition_point(|recent| recent.reach() <= reach))
     }
 
     /// Remembers a batch that ends where the oldest remembered one begins.
@@ -107,13 +125,13 @@ impl Mirror {
         }
     }
 
-    fn oldest(&self) -> Version {
+    pub fn oldest(&self) -> Version {
         self.recent.front().map_or(self.version, |recent| recent.after)
     }
 
     /// The batches with all events after `version`, the first perhaps with earlier ones too. `None` if some are gone.
     pub fn since(&self, version: Version) -> Option<impl Iterator<Item = &Recent> + Clone> {
-        let start = self.recent.partition_point(|recent| recent.after.0 + recent.events.len() as u64 <= version.0);
+        let start = self.recent.partition_point(|recent| recent.reach().0 <= version);
         (self.oldest() <= version).then(|| self.recent.range(start..))
     }
 
@@ -129,6 +147,10 @@ impl Mirror {
 }
 
 impl Recent {
+    pub fn reach(&self) -> Reach {
+        (Version(self.after.0 + self.events.len() as u64), self.tick)
+    }
+
     pub fn events_after(&self, version: Version) -> Arc<[Committed]> {
         match version.0.saturating_sub(self.after.0) as usize {
             0 => self.events.clone(),

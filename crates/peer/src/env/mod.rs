@@ -10,7 +10,7 @@ mod routes;
 pub(crate) use chunks::{Chunks, Reader};
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
 pub(crate) use feeds::Feeds;
-pub(crate) use mirror::{Batch, Mirror};
+pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{Net, Peers, Quest, Signal};
 pub(crate) use routes::Routes;
 use wire::{CellId, Planted};

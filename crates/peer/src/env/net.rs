@@ -15,6 +15,8 @@ const LONGEST_PROMPT: usize = 6 << 10;
 /// Any entry fits in this, and so does the image of a cell whose crowd is only forming. That image must not wait behind
 /// the crowd's views, for it is on its way to a better coordinator.
 const LONGEST_FOR_GROUP: usize = 48 << 10;
+/// Longer than one entry takes to reach a whole group.
+const BACKED_UP_MS: u64 = 80;
 
 /// News from one part of the peer for the others.
 #[derive(Debug)]
@@ -137,6 +139,13 @@ impl Net {
 
     pub fn vitals(&self, peer: PeerId) -> Vitals {
         if peer == self.me.id { self.links.own_vitals() } else { self.links.vitals(peer).unwrap_or_default() }
+    }
+
+    /// Whether so much waits for the uplink that an answer would be asked for again before it had left. Whatever its
+    /// asker will repeat is then better not answered: the repeats would soon leave room for nothing else.
+    pub fn is_backed_up(&self) -> bool {
+        let bits = 8 * (self.links.backlog(Class::Commit) + self.links.backlog(Class::Event)) as u64;
+        bits > 0 && bits > u64::from(self.links.own_vitals().uplink_kbit) * BACKED_UP_MS
     }
 
     pub fn condition(&self) -> Condition {

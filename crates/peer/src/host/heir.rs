@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use api::Committed;
 use group::Group;
-use wire::{Epoch, PlayerId, Tick, Time, Version};
+use wire::{Epoch, PlayerId, Time, Version};
 
 use crate::cell::State;
-use crate::env::{Batch, Net, Peers};
+use crate::env::{Batch, Net, PARENT_TICKS, Peers};
 
 /// A smaller crowd can be greeted, and shown the cell afresh, within a fraction of a second.
 pub(super) const NEEDS_AN_HEIR: usize = 48;
-const RECENT_TICKS: u64 = 3 * Tick::PER_SECOND;
 /// Each player is probed once in this long, which is a little less than a connection lasts unused.
 const ROUND: Duration = Duration::from_secs(10);
 const STEP: Duration = Duration::from_millis(100);
@@ -39,7 +38,7 @@ impl Heir {
             *self = Self::default();
             return;
         }
-        while self.recent.pop_front_if(|oldest| oldest.tick.0 + RECENT_TICKS < tick.0).is_some() {}
+        while self.recent.pop_front_if(|oldest| oldest.tick.0 + PARENT_TICKS < tick.0).is_some() {}
         self.recent.push_back(Batch::new(Epoch::default(), before, tick, events));
 
         if net.now < self.step_at {

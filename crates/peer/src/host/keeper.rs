@@ -146,18 +146,19 @@ impl Keeper {
             self.handover_at = net.now + REGAUGING;
         }
         (self.compare, self.crowd_round) = (true, net.now + CROWD_ROUND);
-        if !self.recruits.is_empty() || group.roster().members.len() > GROUP_SIZE || !group.can_change() {
+        if group.roster().members.len() + self.recruits.len() > GROUP_SIZE || !group.can_change() {
             return;
         }
         let peers = Peers { net, crowd: coordinator.forecast() };
-        let rivals = group.roster().voters().filter(|voter| voter.id == group.me() || net.now >= self.handover_at);
-        let mut rivals: Vec<_> = rivals.map(|voter| peers.cost(voter.contact.id)).collect();
+        let voters = group.roster().voters().map(|voter| voter.contact.id);
+        let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
+        let mut rivals: Vec<_> = trusted.chain(self.coming(group)).map(|peer| peers.cost(peer)).collect();
         rivals.sort_unstable();
         // Finding an heir is for whoever will stay.
         let stays = rivals.first().is_some_and(|best| peers.cost(net.me.id) <= best + margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let to_beat = rivals.last().copied().unwrap_or(0);
-        let outsiders = coordinator.candidates().filter(|(contact, _)| group.roster().on_peer(contact.id).is_none());
+        let outsiders = coordinator.candidates().filter(|(contact, _)| self.is_outsider(group, contact.id));
         let costed = outsiders.map(|(contact, vitals)| (peers.cost_of(vitals), contact));
         let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
         if let Some((_, contact)) = best.filter(|(cost, _)| cost + margin(coordinator.crowd()) + WORTH_A_SEAT < to_beat)
@@ -204,8 +205,7 @@ impl Keeper {
         if self.vacancies(net, group) == 0 {
             return;
         }
-        let outsider =
-            |contact: &&Contact| group.roster().on_peer(contact.id).is_none() && !self.has_recruit(contact.id);
+        let outsider = |contact: &&Contact| self.is_outsider(group, contact.id);
         // The neighbourhood widens if nobody in it will serve.
         let width = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD };
         let candidates: Vec<_> = closest.iter().take(width).filter(outsider).collect();
@@ -252,8 +252,13 @@ impl Keeper {
             match self.next_change(net, group, crowd) {
                 Some(Change::Remove(member)) if member == group.me() => self.hand_over(net, group, crowd, |_| true),
                 Some(change) => _ = group.change(change),
-                None if self.compare && net.now >= self.handover_at && (crowd >= CROWD || self.is_at_rest(group)) => {
-                    let to_beat = self.best_in_prospect(net, group, crowd);
+                None if self.compare
+                    && net.now >= self.handover_at
+                    && (crowd >= CROWD || self.coming(group).next().is_none()) =>
+                {
+                    // A handover would only put off the coming of a recruit that is better still.
+                    let in_prospect = self.coming(group).chain([net.me.id]);
+                    let to_beat = in_prospect.map(|peer| Peers { net, crowd }.cost(peer)).min().unwrap_or(0);
                     self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
                     self.compare = false;
                     if !group.is_open() {
@@ -267,17 +272,14 @@ impl Keeper {
         search.min(self.tend_recruits(net, group, tick))
     }
 
-    /// A successor would have to begin any recruiting afresh.
-    fn is_at_rest(&self, group: &Group) -> bool {
-        self.recruits.is_empty() && group.roster().members.iter().all(|member| member.voter)
+    /// Those on their way to a vote.
+    fn coming(&self, group: &Group) -> impl Iterator<Item = PeerId> {
+        let learners = group.roster().members.iter().filter(|member| !member.voter).map(|member| member.contact.id);
+        self.recruits.iter().map(|recruit| recruit.contact.id).chain(learners)
     }
 
-    /// Our own cost, or that of a recruit if it is less. Handing over would only put off that recruit's coming.
-    fn best_in_prospect(&self, net: &Net, group: &Group, crowd: usize) -> u32 {
-        let learners = group.roster().members.iter().filter(|member| !member.voter).map(|member| member.contact.id);
-        let coming = self.recruits.iter().map(|recruit| recruit.contact.id).chain(learners);
-        let peers = Peers { net, crowd };
-        coming.map(|peer| peers.cost(peer)).fold(peers.cost(net.me.id), u32::min)
+    fn is_outsider(&self, group: &Group, peer: PeerId) -> bool {
+        group.roster().on_peer(peer).is_none() && !self.has_recruit(peer)
     }
 
     fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
@@ -328,6 +330,7 @@ impl Keeper {
             voters.sort_by_key(|voter| peers.cost(voter.contact.id));
             return voters[strong_seats(crowd)..]
                 .iter()
+                .filter(|voter| crowd < CROWD || voter.id != group.me())
                 .max_by_key(|voter| self.distance(net, voter.contact.id))
                 .map(|voter| Change::Remove(voter.id));
         }
@@ -363,10 +366,7 @@ impl Keeper {
                 // In a world no bigger than the group there is nobody to look for, until somebody joins.
                 let known =
                     net.overlay.closest(net.key(self.cell), group.roster().members.len() + self.recruits.len() + 1);
-                if known
-                    .iter()
-                    .any(|contact| group.roster().on_peer(contact.id).is_none() && !self.has_recruit(contact.id))
-                {
+                if known.iter().any(|contact| self.is_outsider(group, contact.id)) {
                     self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
                     return Time::NEVER;
                 }
@@ -374,9 +374,7 @@ impl Keeper {
             Search::Canvassing { willing, .. } => {
                 let mut willing = std::mem::take(willing);
                 willing.sort_by_key(|&(burden, contact)| (burden, contact.id));
-                willing.retain(|(_, contact)| {
-                    group.roster().on_peer(contact.id).is_none() && !self.has_recruit(contact.id)
-                });
+                willing.retain(|(_, contact)| self.is_outsider(group, contact.id));
                 willing.iter().take(vacancies).for_each(|&(_, contact)| self.recruit(net, contact));
                 if willing.len() >= vacancies {
                     (self.search, self.fruitless) = (Search::NotBefore(net.now + SEARCH_AGAIN), 0);

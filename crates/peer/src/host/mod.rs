@@ -195,6 +195,9 @@ impl Host {
     }
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
+        if doubt && env.net.is_backed_up() {
+            return;
+        }
         let mut hint = self.hint(&env.net, cell).map(|hint| hint.beyond(known));
         if let Some(hint) = &mut hint {
             hint.coordinator

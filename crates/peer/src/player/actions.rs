@@ -20,6 +20,7 @@ use crate::{ClientId, Effect};
 const DEADLINE: Duration = Duration::from_secs(10);
 /// Past the slowest ordinary answer, the coordinator is doubted.
 const OVERDUE: Duration = Duration::from_millis(350);
+/// A coordinator that has not answered is more often slow than deaf, so this grows with each copy that it is sent.
 const SEND_AGAIN: Duration = Duration::from_secs(1);
 /// Fewer than a passport records, so that none is forgotten while it is open.
 const MAX_OPEN: usize = RECORDED_ACTIONS * 3 / 4;
@@ -39,6 +40,7 @@ struct Open {
     deadline: Time,
     /// When it was last sent, unless that is known to have come to nothing.
     sent: Option<Time>,
+    patience: Duration,
     doubted: bool,
     /// Copies that may have been proposed, counting one for any that an earlier request sent.
     at_large: u32,
@@ -64,7 +66,16 @@ impl Actions {
                 let (askers, deadline) = (vec![client], net.now + DEADLINE);
                 self.open.insert(
                     id,
-                    Open { action, signature, askers, deadline, sent: None, doubted: false, at_large: used.into() },
+                    Open {
+                        action,
+                        signature,
+                        askers,
+                        deadline,
+                        sent: None,
+                        patience: SEND_AGAIN,
+                        doubted: false,
+                        at_large: used.into(),
+                    },
                 );
                 self.last = self.last.max(id);
                 return;
@@ -120,11 +131,12 @@ impl Actions {
             if crossing && crossings > 1 {
                 continue;
             }
-            if open.sent.is_none_or(|sent| now >= sent + SEND_AGAIN) {
+            if open.sent.is_none_or(|sent| now >= sent + open.patience) {
                 let waited_ms = (DEADLINE - (open.deadline - now)).as_millis() as u16;
                 let act =
                     Petition::Act { login, id, action: open.action.clone(), signature: open.signature, waited_ms };
                 let left = env.petition(cell, act);
+                open.patience = if left && open.sent.is_some() && !crossing { open.patience * 2 } else { SEND_AGAIN };
                 (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));
                 spoke |= left;
             }
@@ -133,7 +145,7 @@ impl Actions {
                 open.doubted = true;
                 env.routes.coordinator(cell).inspect(|&coordinator| env.net.check(coordinator));
             }
-            wake = wake.min(sent + if open.doubted { SEND_AGAIN } else { OVERDUE });
+            wake = wake.min(sent + if open.doubted { open.patience } else { OVERDUE });
         }
         (wake, spoke)
     }

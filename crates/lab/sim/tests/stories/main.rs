@@ -3,6 +3,7 @@
 mod births;
 mod clients;
 mod connectivity;
+mod crowds;
 mod disks;
 mod interrupted_crossings;
 mod limits;

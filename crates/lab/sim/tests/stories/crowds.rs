@@ -1,0 +1,162 @@
+//! Seventy players in one cell, on uplinks so thin that they need relays as nine hundred would on ordinary ones.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use api::Reply;
+use driftmoor_sim::{Sim, Verdict};
+use peer::Note;
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::{Bytes, CellId, Lane, Packet, Time};
+
+use crate::telling::{Tape, Telling, busy_world, is_saved, secs};
+
+const SQUARE: CellId = CellId(0);
+
+fn crowd() -> Sim {
+    let mut sim = busy_world("peers.online = 70\npeers.uplink_mbit = [[0.9, 2], [0.1, 4]]");
+    for player in sim.peers() {
+        if sim.cell_of(player) != Some(SQUARE) {
+            sim.travel(player, SQUARE);
+        }
+    }
+    sim.run_for(secs(20));
+    sim
+}
+
+fn relays(sim: &mut Sim) -> Vec<PeerNo> {
+    let coordinator = sim.coordinator(SQUARE);
+    let running: Vec<_> = sim.peers().filter(|&peer| sim.is_running(peer) && Some(peer) != coordinator).collect();
+    let relays: Vec<_> = running.into_iter().filter(|&peer| sim.status(peer).feeding > 0).collect();
+    assert!(!relays.is_empty(), "this crowd needs no relay");
+    relays
+}
+
+/// The longest that any running player but `except` has gone without an event between `since` and now.
+fn longest_silence(sim: &Sim, since: Time, except: PeerNo) -> Duration {
+    let silence = |player| {
+        let replies = sim.transcript(player).replies.iter().filter(|(at, _)| *at >= since);
+        let heard = replies.filter(|(_, reply)| matches!(reply, Reply::Events { .. })).map(|(at, _)| *at);
+        let times: Vec<_> = [since].into_iter().chain(heard).chain([sim.now()]).collect();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
+    };
+    sim.peers().filter(|&player| player != except && sim.is_running(player)).map(silence).max().unwrap_or_default()
+}
+
+fn changes_of_coordinator(sim: &Sim, since: Time) -> usize {
+    sim.notes()
+        .iter()
+        .filter(|(at, _, note)| *at >= since && matches!(note, Note::Elected { cell: SQUARE, .. }))
+        .count()
+}
+
+/// From now on no message of the relay's arrives, though it still answers probes. Returns those that it sends.
+fn muffle(sim: &mut Sim, relay: PeerNo) -> Arc<Mutex<Tape>> {
+    let tape = Arc::new(Mutex::new(Tape::new()));
+    let caught = tape.clone();
+    sim.intercept(move |_, from, to, packet| {
+        if from != relay || packet.lane != Lane::Prompt {
+            return Verdict::Pass;
+        }
+        caught.lock().unwrap().push((from, to, packet.clone()));
+        Verdict::Drop
+    });
+    tape
+}
+
+#[test]
+fn the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view() {
+    let mut sim = crowd();
+    let (before, coordinator, since) = (relays(&mut sim), sim.coordinator(SQUARE).unwrap(), sim.now());
+    sim.crash(coordinator, DiskFate::Kept);
+    sim.run_for(secs(5));
+    assert!(longest_silence(&sim, since, coordinator) < secs(3));
+    let is_view = |reply: &Reply| matches!(reply, Reply::View { .. });
+    assert!(sim.peers().all(|player| !sim.was_told(player, since, is_view)));
+    // A relay that is recruited into the group is excused from relaying.
+    let (after, voters) = (relays(&mut sim), sim.voters(SQUARE));
+    assert!(before.iter().all(|relay| after.contains(relay) || voters.contains(relay)));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_crowd_plays_on_within_five_seconds_of_losing_its_coordinator_and_a_relay() {
+    let mut sim = crowd();
+    let (relay, coordinator) = (relays(&mut sim)[0], sim.coordinator(SQUARE).unwrap());
+    [relay, coordinator].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(5));
+    let since = sim.now();
+    sim.run_for(secs(10));
+    assert!(longest_silence(&sim, since, relay) < Duration::from_millis(500));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_relay_that_dies_stalls_or_drops_costs_its_children_under_a_second() {
+    let failures: [fn(&mut Sim, PeerNo); 3] =
+        [|sim, relay| sim.crash(relay, DiskFate::Kept), Sim::pause, |sim, relay| _ = muffle(sim, relay)];
+    for fail in failures {
+        let mut sim = crowd();
+        let (relay, since) = (relays(&mut sim)[0], sim.now());
+        fail(&mut sim, relay);
+        sim.run_for(secs(5));
+        let silence = longest_silence(&sim, since, relay);
+        assert!(silence < secs(1), "{silence:?}");
+        sim.intercept(|_, _, _, _| Verdict::Pass);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_relay_that_alters_batches_is_not_believed_and_is_replaced_within_a_second() {
+    let mut sim = crowd();
+    let (relay, since) = (relays(&mut sim)[0], sim.now());
+    let (tape, mut altered) = (muffle(&mut sim, relay), 0);
+    while sim.now() < since + secs(5) {
+        sim.run_for(Duration::from_millis(5));
+        let caught = std::mem::take(&mut *tape.lock().unwrap());
+        for (from, to, packet) in caught.into_iter().filter(|(.., packet)| packet.head.len() > 90) {
+            // Among the events, which the digest and the signature follow.
+            let mut head = packet.head.to_vec();
+            head[packet.head.len() - 84 - altered % 4] ^= 1;
+            sim.inject(from, to, Packet { head: Bytes::from(head), ..packet });
+            altered += 1;
+        }
+    }
+    assert!(altered > 100);
+    assert!(longest_silence(&sim, since, relay) < secs(1));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_player_who_floods_the_cell_does_not_starve_the_others() {
+    let mut sim = crowd();
+    let (flooder, others, since) = (PeerNo(0), sim.all_but(&[PeerNo(0)]), sim.now());
+    let mut asked = Vec::new();
+    for other in others {
+        (0..100).for_each(|_| _ = sim.send(flooder, Action::Say { text: "me ".repeat(30) }));
+        asked.push((other, sim.send(other, Action::Say { text: "and me".into() })));
+        sim.run_for(Duration::from_millis(100));
+    }
+    sim.run_for(secs(1));
+    assert!(asked.into_iter().all(|(other, id)| sim.outcome(other, id).is_some_and(is_saved)));
+    assert!(longest_silence(&sim, since, flooder) < secs(1));
+    assert_eq!(sim.elections(SQUARE, since), 0);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn when_the_crowd_has_gone_the_relays_are_let_go_and_the_group_comes_to_rest() {
+    let mut sim = crowd();
+    let (relays, since) = (relays(&mut sim), sim.now());
+    let cells = sim.population().world().cells;
+    sim.peers().skip(2).for_each(|player| sim.travel(player, CellId(1 + player.0 % (cells - 1))));
+    sim.run_for(secs(60));
+    assert!(changes_of_coordinator(&sim, since) <= 1);
+    assert_eq!(sim.voters(SQUARE).len(), 9);
+    assert!(relays.into_iter().all(|relay| sim.status(relay).feeding < 8));
+    sim.assert_promises_kept();
+}
