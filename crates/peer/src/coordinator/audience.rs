@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use group::Roster;
-use link::Vitals;
+use link::{Class, Vitals};
 use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 
 use super::budget::{Budget, PACKET_OVERHEAD};
@@ -180,6 +180,7 @@ impl Audience {
         self.watchers.insert(contact.id, Watcher { contact, until: net.now + WATCH_LEASE, vitals: Some(vitals) });
         // Our own player reads the root's mirror.
         if contact.id != net.me.id {
+            self.tree.note_root_backlog(net.now, net.links.backlog(Class::View));
             self.tree.join(net.now, contact.id, vitals, welcome_bytes, perch);
             self.tree.changed.push(contact.id);
             self.announce(net);

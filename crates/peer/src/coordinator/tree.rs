@@ -19,10 +19,11 @@ const RELAY_SHARE: u32 = 55;
 const ROOT_SHARE: u32 = 70;
 /// And the share that newcomers' views and murals may take.
 const WELCOME_SHARE: u64 = 25;
+const TRICKLE_SHARE: u64 = 8;
 /// A parent with this much of those still to send is passed over.
 const BUSY: Duration = Duration::from_millis(200);
-/// A watcher may relay once it has had this long to get a view of its own.
-const SETTLED: Duration = Duration::from_millis(600);
+/// A watcher may relay this long after its parent should have sent it its view.
+const SETTLED: Duration = Duration::from_millis(400);
 /// What the log, the players' acknowledgments and the transfers cost a coordinator, counted in children.
 const MEMBERS_AS_CHILDREN: u32 = 19;
 /// However cheap the events, each child costs a packet a batch and delays the next child.
@@ -101,7 +102,13 @@ impl Tree {
 
     /// How soon a newcomer could be sent its view.
     pub fn least_backlog(&self, now: Time) -> Duration {
-        self.parents().map(|parent| self.busy_until(parent) - now).min().unwrap_or_default()
+        let least = self.parents().map(|parent| self.busy_until(parent) - now).min().unwrap_or_default();
+        if least >= BUSY && self.best_leaf(now, None).is_some() { Duration::ZERO } else { least }
+    }
+
+    /// The root has `bytes` of views still to send. Beside the log and the events, they may get only a trickle.
+    pub fn note_root_backlog(&mut self, now: Time, bytes: usize) {
+        self.root_busy_until = self.root_busy_until.max(now + time_to_send(bytes, self.root_kbit, TRICKLE_SHARE));
     }
 
     /// A node's parent, and whether it relays.
@@ -135,8 +142,7 @@ impl Tree {
             node.vitals = if node.duty == Duty::Relay || vitals.uplink_kbit == 0 { node.vitals } else { vitals };
             return;
         }
-        let settled = if welcome_bytes == 0 { now } else { now + SETTLED };
-        self.insert(peer, Node { settled, ..Node::leaf(now, vitals) });
+        self.insert(peer, Node::leaf(now, vitals));
         match perch.filter(|perch| self.relays.contains(perch)) {
             Some(relay) => self.hang(peer, Some(relay)),
             None => self.place(peer, None),
@@ -146,8 +152,9 @@ impl Tree {
             Some(relay) => (relay.vitals.uplink_kbit, &mut relay.busy_until),
             None => (self.root_kbit, &mut self.root_busy_until),
         };
-        let micros = welcome_bytes as u64 * 8_000 * 100 / WELCOME_SHARE / u64::from(or_unknown(kbit));
-        *busy_until = now.max(*busy_until) + Duration::from_micros(micros);
+        *busy_until = now.max(*busy_until) + time_to_send(welcome_bytes, kbit, WELCOME_SHARE);
+        let settled = if welcome_bytes == 0 { now } else { *busy_until + SETTLED };
+        self.nodes.entry(peer).and_modify(|node| node.settled = settled);
     }
 
     /// Its player has gone. A relay carries on.
@@ -254,15 +261,20 @@ impl Tree {
         self.hang(peer, parent.flatten());
     }
 
-    /// Makes a relay of the best leaf but `except`.
-    fn promote(&mut self, except: PeerId) -> Option<PeerId> {
+    /// The leaf that would make the best relay.
+    fn best_leaf(&self, now: Time, except: Option<PeerId>) -> Option<PeerId> {
         // A relay is chosen for good, so for the strength that a bigger crowd would need: a megabit is worth 2 ms.
         let merit =
             |node: &Node| i64::from(node.vitals.remoteness_ms) - i64::from(node.vitals.spare_kbit.min(20_000)) / 500;
         let fit = |&(&peer, node): &(&PeerId, &Node)| {
-            peer != except && node.duty == Duty::Leaf && self.now >= node.settled && self.relay_slots(node) >= 3
+            Some(peer) != except && node.duty == Duty::Leaf && now >= node.settled && self.relay_slots(node) >= 3
         };
-        let (&relay, _) = self.nodes.iter().filter(fit).min_by_key(|&(peer, node)| (merit(node), *peer))?;
+        self.nodes.iter().filter(fit).min_by_key(|&(peer, node)| (merit(node), *peer)).map(|(&peer, _)| peer)
+    }
+
+    /// Makes a relay of the best leaf but `except`.
+    fn promote(&mut self, except: PeerId) -> Option<PeerId> {
+        let relay = self.best_leaf(self.now, Some(except))?;
         self.nodes.entry(relay).and_modify(|node| node.duty = Duty::Relay);
         self.relays.push(relay);
         self.raise(relay, None);
@@ -360,6 +372,10 @@ impl Tree {
     fn busy_until(&self, parent: Parent) -> Time {
         parent.map_or(self.root_busy_until, |relay| self.nodes[&relay].busy_until)
     }
+}
+
+fn time_to_send(bytes: usize, kbit: u32, percent: u64) -> Duration {
+    Duration::from_micros(bytes as u64 * 8_000 * 100 / percent / u64::from(or_unknown(kbit)))
 }
 
 fn or_unknown(kbit: u32) -> u32 {

@@ -282,7 +282,7 @@ impl Keeper {
         group.roster().on_peer(peer).is_none() && !self.has_recruit(peer)
     }
 
-    fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
+    pub fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
         let peers = Peers { net, crowd };
         let fit = |voter: &&Member| {
             voter.id != group.me()
