@@ -16,6 +16,8 @@ who did not make the change checks it against the promises. These are those chec
 | In the group's stories, a disk is proven only after a write since its machine booted (cdabe34). | Two coordinators in one epoch. | Yes. The harness gave a proof that no real peer can have. | **Sound.** `Peer::boot` starts a new lineage for an unproven disk and puts every doubt in the first batch, and the store keeps the mark only once that is synced. |
 | The swarm gives a new invite to a newcomer whose own leads to nobody. | Swarm seed 500869. | Yes. The newcomer had one address, whose peer had left for good, and nobody had its own. A real peer tells its player to ask for a new invite. | **Not checked yet.** It applies only to a peer that hosts nothing, is not in play, and knows no running peer that does, even by way of others. Recovery is still demanded of it, in the same time. |
 | The swarm demands no recovery of two rebooted voters whose logs hold the promotion of a third that has gone for good. | `failed/pair.toml`, from a harsher draw. | Yes. Both have the promotion, so it may be committed: they are two of three, a bare majority, which is promised to wait. | **Not checked yet.** It reads the promotion from their disks, and still wants one of them unconfirmed. |
+| An unmarked look is wrong only if the majority was still missing when it was answered. | A harsher draw: a look in transit was asked behind a partition, and answered after that had healed. | Yes. It was answered by a majority, and held all that was saved before it was asked for, which is still checked. | **Not checked yet.** |
+| The five seconds to the stale mark run from the last turn in which voters, running by turns, made up a majority. | A harsher draw: four voters wrote a knock down and were paused, three woke and did the same, and the view was shown as current. | Yes. The cell had committed, and promise 4 counts such voters together. | **Not checked yet.** Partitions get no such excuse. |
 
 ## Still looser than the promises
 

@@ -151,6 +151,7 @@ pub(crate) struct Welcome {
     pub asked: u32,
     pub crossings: u64,
     pub version: Version,
+    pub tick: Tick,
     pub slot: Option<Slot>,
     pub satchel: Satchel,
     pub last_action: ActionId,

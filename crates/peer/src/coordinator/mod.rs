@@ -309,6 +309,7 @@ impl Coordinator {
             asked,
             crossings: passport.crossings,
             version: state.version,
+            tick: state.game.tick(),
             slot: state.game.slot_of(player.id),
             satchel,
             last_action: passport.last_action(),

@@ -4,6 +4,7 @@
 //! its *welcome* is sent only once it has been committed. The player knocks whenever it is unsure of anything.
 
 mod actions;
+mod proof;
 mod viewers;
 mod visit;
 
@@ -14,6 +15,7 @@ use rules::Action;
 use wire::{ActionId, CellId, Contact, Index, Invite, Time, encode};
 
 use self::actions::Actions;
+use self::proof::Proof;
 use self::viewers::{Showing, Viewers};
 use self::visit::{Progress, Visit, has_mural};
 use crate::ClientId;
@@ -52,8 +54,7 @@ pub(crate) struct Player {
     /// Numbers the knocks. The next may be the same, unless somebody has since asked for a view.
     asked: u32,
     asked_at: Time,
-    /// The cell has committed at this time or later. A welcome shows that of its knock, and ticks carry it forward.
-    proven: Time,
+    proof: Proof,
     knock: Option<Knock>,
     spoke: Time,
     actions: Actions,
@@ -96,7 +97,7 @@ impl Player {
             welcome: None,
             asked: 1,
             asked_at: now,
-            proven: now,
+            proof: Proof::new(now),
             knock: Some(Knock { at: now, unanswered: 0 }),
             spoke: now,
             actions: Actions::default(),
@@ -190,7 +191,11 @@ impl Player {
             {
                 self.logged_in = true;
                 if welcome.asked == self.asked {
-                    self.proven = self.proven.max(self.asked_at);
+                    let seen = match &self.place {
+                        Place::In(visit) if visit.cell == cell => visit.counted(),
+                        _ => welcome.tick,
+                    };
+                    self.proof.on_welcome(self.asked_at, welcome.tick, seen);
                 }
                 self.actions.last = self.actions.last.max(welcome.last_action);
                 env.routes.learn(&mut env.net, cell, from.id, welcome.hint.clone());
@@ -212,7 +217,7 @@ impl Player {
             }
             Answer::Fenced(login) if login.fences(self.login) && self.logged_in => {
                 (self.place, self.knock) = (Place::Out(Refusal::PlayingElsewhere), None);
-                self.viewers.interrupt(now, true);
+                self.interrupt(now, true);
             }
             Answer::Fenced(login) if login.fences(self.login) => {
                 self.login.number = login.number.saturating_add(1);
@@ -237,11 +242,15 @@ impl Player {
         if matches!(self.place, Place::Out(_)) {
             return;
         }
-        self.viewers.interrupt(env.net.now, self.lead.is_some_and(|known| known.cell != lead.cell));
+        self.interrupt(env.net.now, self.lead.is_some_and(|known| known.cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, glimpse: None });
         self.welcome.take_if(|(_, welcome, _)| welcome.crossings < lead.crossings);
         env.feeds.follow(&mut env.net, lead.cell);
         self.knock_at(knock_at);
+    }
+
+    fn interrupt(&mut self, now: Time, departed: bool) {
+        self.viewers.interrupt(now, departed, self.proof.committed() + UNPROVEN);
     }
 
     pub fn say_goodbye(&mut self, env: &mut Env) {
@@ -265,16 +274,16 @@ impl Player {
         let lapse = if stranded { Staleness::NoMajority } else { Staleness::OutOfTouch };
 
         if let Place::In(visit) = &mut self.place {
-            let silence = now - visit.heard;
+            let (silence, proven) = (now - visit.heard, self.proof.committed());
             // Once stale, always stale until a knock made since has been welcomed.
-            let lapsed = silence >= STALE || now >= self.proven + UNPROVEN;
-            if lapsed && visit.stale.is_none() || now >= self.proven + STALE && visit.fresh >= self.asked {
+            let lapsed = silence >= STALE || now >= proven + UNPROVEN;
+            if lapsed && visit.stale.is_none() || now >= proven + STALE && visit.fresh >= self.asked {
                 (self.asked, self.asked_at) = (self.asked + 1, now);
             }
             visit.stale = (lapsed || visit.stale.is_some()).then_some(lapse);
             let unsure =
                 silence >= SILENCE || visit.stale.is_some() || visit.fresh < self.asked || visit.is_out_of_sight();
-            wake = [visit.heard + SILENCE, visit.heard + STALE, self.proven + STALE, self.proven + UNPROVEN]
+            wake = [visit.heard + SILENCE, visit.heard + STALE, proven + STALE, proven + UNPROVEN]
                 .into_iter()
                 .filter(|&time| time > now)
                 .fold(wake, Time::min);
@@ -311,17 +320,17 @@ impl Player {
         let now = env.net.now;
         let (Place::In(visit), Some(lead)) = (&mut self.place, self.lead) else { return };
         let mirror = env.feeds.mirror(visit.cell);
-        let before = visit.tick;
+        let before = visit.counted();
         let progress = mirror
             .map_or(Progress::Gap, |mirror| visit.follow(&mut env.net, mirror, &mut self.actions, &mut self.viewers));
-        self.proven += visit.time_since(before).min(now - self.proven);
+        self.proof.on_ticks(now, before, visit.counted());
         match progress {
             Progress::Stayed => {}
             Progress::Departed(cell) => {
                 self.follow_lead(env, Whereabouts { cell, crossings: lead.crossings + 1 }, now + KNOCK_AGAIN)
             }
             Progress::Gap => {
-                self.viewers.interrupt(now, false);
+                self.interrupt(now, false);
                 self.place = Place::Seeking { landed: true, glimpse: None };
                 self.ask(now);
             }

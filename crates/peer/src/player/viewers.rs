@@ -109,11 +109,14 @@ impl Viewers {
         }
     }
 
-    /// No more events follow what the subscribers have. They are still in that cell unless they `departed`.
-    pub fn interrupt(&mut self, now: Time, departed: bool) {
+    /// No more events follow what the subscribers have. They are still in that cell unless they `departed`. What they
+    /// have `lapses` at a time that this must not put off.
+    pub fn interrupt(&mut self, now: Time, departed: bool, lapses: Time) {
+        let hurry = GIVE_WARNING.saturating_sub(lapses - now);
+        let request = Request { asked: 0, since: Time(now.0.saturating_sub(hurry.as_micros() as u64)) };
         for subscriber in self.subscribers.values_mut() {
             if matches!(subscriber.feed, Feed::Following) {
-                subscriber.feed = Feed::Wanting { request: Request { asked: 0, since: now }, resume: None, told: None };
+                subscriber.feed = Feed::Wanting { request, resume: None, told: None };
             }
             subscriber.showing.take_if(|_| departed);
         }

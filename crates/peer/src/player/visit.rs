@@ -1,7 +1,6 @@
 //! The player's stay in one cell: the private part of the scene, kept in step with the cell's events.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use api::{Scene, Staleness};
 use rules::{Event, Satchel, Slot};
@@ -17,6 +16,7 @@ pub(super) struct Visit {
     pub version: Version,
     /// Zero until the mirror has been followed once.
     pub tick: Tick,
+    welcomed: Tick,
     slot: Option<Slot>,
     satchel: Satchel,
     /// The last knock whose welcome we have caught up with.
@@ -35,8 +35,8 @@ pub(super) enum Progress {
 
 impl Visit {
     pub fn begin(now: Time, cell: CellId, welcome: Welcome) -> Self {
-        let Welcome { version, slot, satchel, asked, .. } = welcome;
-        Self { cell, version, tick: Tick(0), slot, satchel, fresh: asked, heard: now, stale: None }
+        let Welcome { version, tick: welcomed, slot, satchel, asked, .. } = welcome;
+        Self { cell, version, tick: Tick(0), welcomed, slot, satchel, fresh: asked, heard: now, stale: None }
     }
 
     /// Takes in the mirror's events up to its end, or up to the player's own departure.
@@ -75,10 +75,9 @@ impl Visit {
         Progress::Stayed
     }
 
-    /// How long the cell has taken, by its own ticks, to get here from an `earlier` tick of this visit.
-    pub fn time_since(&self, earlier: Tick) -> Duration {
-        let ticks = if earlier == Tick(0) { 0 } else { self.tick.0.saturating_sub(earlier.0) };
-        Duration::from_millis(ticks.saturating_mul(1000 / Tick::PER_SECOND))
+    /// The latest tick that this visit is known to have reached, by its welcome or its events.
+    pub fn counted(&self) -> Tick {
+        self.tick.max(self.welcomed)
     }
 
     pub fn is_out_of_sight(&self) -> bool {

@@ -122,6 +122,12 @@ impl Group {
     }
 
     /// If a real loss of majority ends now, says when it began.
+    /// When an outage began, and each time in it that other voters came to be the ones running.
+    pub fn turns(&self, outage: Range<At>) -> impl Iterator<Item = At> {
+        let later = self.shifts[self.shifts.partition_point(|shift| shift.since <= outage.start)..].iter();
+        [outage.start].into_iter().chain(later.map(|shift| shift.since).take_while(move |since| *since < outage.end))
+    }
+
     pub fn track_majority(&mut self, at: At) -> Option<At> {
         let imagined = |since: At| self.changed == at && at < since + DISK_LAG;
         let (frozen, silenced) = (self.spare_voters().is_none(), self.working().count() < self.majority());

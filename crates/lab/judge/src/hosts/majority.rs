@@ -59,22 +59,32 @@ impl Hosts {
         }
     }
 
-    /// Checks a view that passed for current throughout `shown`, at a peer that has been running since `awake`.
-    pub fn check_unmarked(&self, who: Who, cell: CellId, shown: Range<At>, awake: At, tally: &mut Tally) {
+    /// Checks a view that passed for current throughout `shown`, at a peer that has been running since `awake`. It was
+    /// `answered` at some time, and a majority that was back by then may have vouched for it.
+    pub fn check_unmarked(&self, who: Who, cell: CellId, shown: Range<At>, answered: At, awake: At, tally: &mut Tally) {
         let Some(group) = self.groups.get(&cell) else { return };
-        // Across a one-way cut, a subscriber may well go on hearing the majority.
-        let cuts = self.cuts.total().filter(|cut| cut.kind == CutKind::Both);
-        for (lack, why) in outages(group).chain(cuts.filter_map(|cut| outnumbered(group, cut, who, true))) {
-            let since = lack.start.max(awake);
+        let overdue = |(lack, _): &Lack, since: At| {
+            let since = since.max(awake);
             let noticed = self.hosts.get(&who).map_or(since + NOTICE, |host| host.pace.after(since, NOTICE));
             let overdue = shown.start.max(noticed) + BLUR;
-            if overdue <= shown.end && overdue + BLUR < lack.end {
-                let violation =
-                    Violation::new(Kind::UnmarkedStale, cell, "a view with no majority behind it was not marked")
-                        .given(lack.start, why)
-                        .given(overdue, format!("{who} was still shown the cell as current"));
-                tally.violated(violation);
-            }
+            (overdue <= shown.end && overdue.max(answered) + BLUR < lack.end).then_some(overdue)
+        };
+        // Voters that ran by turns may have committed, and then the time runs from a later turn.
+        let silenced = outages(group).filter_map(|lack| {
+            let in_vain =
+                |since| overdue(&lack, since).filter(|until| !group.ran_by_turns(since..answered.max(*until)));
+            Some((group.turns(lack.0.clone()).find_map(in_vain)?, lack))
+        });
+        // Across a one-way cut, a subscriber may well go on hearing the majority.
+        let cuts = self.cuts.total().filter(|cut| cut.kind == CutKind::Both);
+        let lacks = cuts.filter_map(|cut| outnumbered(group, cut, who, true));
+        let cut_off = lacks.filter_map(|lack| Some((overdue(&lack, lack.0.start)?, lack)));
+        for (overdue, (lack, why)) in silenced.chain(cut_off) {
+            let violation =
+                Violation::new(Kind::UnmarkedStale, cell, "a view with no majority behind it was not marked")
+                    .given(lack.start, why)
+                    .given(overdue, format!("{who} was still shown the cell as current"));
+            tally.violated(violation);
         }
     }
 

@@ -113,7 +113,7 @@ impl Player {
         self.check_forward(before, at, position, "a look", desk);
         self.stream.looked = Some((position, at));
         if let Some(awake) = self.stream.awake_since.filter(|_| scene.stale.is_none()) {
-            desk.hosts.check_unmarked(self.who, scene.cell, asked - BLUR..asked, awake, desk.tally);
+            desk.hosts.check_unmarked(self.who, scene.cell, asked - BLUR..asked, at, awake, desk.tally);
         }
         desk.post.tell(scene.cell, self.who, at, CellNews::Scene { scene, asked, subscribed: false });
     }
@@ -190,7 +190,7 @@ impl Player {
     pub(super) fn check_marked(&self, now: At, desk: &mut Desk) {
         let Stream { unmarked_since, awake_since, .. } = self.stream;
         if let (Some(since), Some(awake), Some(cell)) = (unmarked_since, awake_since, self.stream.cell()) {
-            desk.hosts.check_unmarked(self.who, cell, since..now, awake, desk.tally);
+            desk.hosts.check_unmarked(self.who, cell, since..now, since, awake, desk.tally);
         }
     }
 

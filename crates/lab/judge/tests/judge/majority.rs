@@ -175,6 +175,36 @@ fn a_look_at_a_frozen_cell_is_marked() {
 }
 
 #[test]
+fn a_look_that_waited_for_the_majority_to_return_need_not_be_marked() {
+    twins(&[UnmarkedStale], |lab, wrong| {
+        lab.life(0..5, Life::Stopped);
+        mark_all(lab);
+        lab.wait(6000);
+        lab.ask(ADA, Request::Look { tag: 1 });
+        lab.wait(1000);
+        if !wrong {
+            lab.life(0..5, Life::Started);
+        }
+        lab.wait(1000);
+        let scene = lab.scene(ADA, HERE);
+        lab.reply(ADA, Reply::Look { tag: 1, scene });
+    });
+}
+
+#[test]
+fn voters_that_ran_by_turns_put_off_the_mark_by_one_turn() {
+    twins(&[UnmarkedStale], |lab, wrong| {
+        lab.life(0..5, Life::Paused);
+        lab.wait(2000);
+        lab.life(5..9, Life::Paused);
+        lab.wait(10);
+        lab.life(0..3, Life::Resumed);
+        lab.wait(if wrong { 5500 } else { 4500 });
+        mark_all(lab);
+    });
+}
+
+#[test]
 fn the_disks_of_a_bare_majority_are_excused_only_after_a_restart_and_until_it_has_a_coordinator() {
     fn lose_an_action(lab: &mut Lab, restarted: bool, elected: bool) {
         let before = lab.cell(HERE).clone();

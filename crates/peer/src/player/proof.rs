@@ -1,0 +1,72 @@
+//! When the player's cell is last known to have committed, by the player's own clock.
+//!
+//! That something has arrived shows nothing, for it may have been long on the way. A welcome shows a commit after its
+//! knock was made. Knocks cost an entry each, so between them the cell's ticks carry that time forward, for as long as
+//! they are believable.
+
+use std::time::Duration;
+
+use wire::{Tick, Time};
+
+/// Ticks that run this far into the future at one step come from a clock that does not keep our time.
+const LEAP: Duration = Duration::from_millis(300);
+
+pub(super) struct Proof {
+    knocked: Time,
+    /// No later than the commit of the last tick that the player has seen.
+    ticked: Time,
+}
+
+impl Proof {
+    pub fn new(now: Time) -> Self {
+        Self { knocked: now, ticked: now }
+    }
+
+    pub fn committed(&self) -> Time {
+        self.knocked.max(self.ticked)
+    }
+
+    /// A knock made at `knocked` was committed at tick `of`, while the player has only `seen` some tick.
+    pub fn on_welcome(&mut self, knocked: Time, of: Tick, seen: Tick) {
+        self.knocked = self.knocked.max(knocked);
+        // The ticks that lead up to the welcome are still to come, and must not be counted on top of it.
+        let unseen = u64::try_from(between(seen, of).as_micros()).unwrap_or(u64::MAX);
+        self.ticked = self.ticked.max(Time(knocked.0.saturating_sub(unseen)));
+    }
+
+    pub fn on_ticks(&mut self, now: Time, from: Tick, to: Tick) {
+        let carried = self.ticked + between(from, to);
+        self.ticked = if carried - now > LEAP { self.knocked } else { carried.min(now) };
+    }
+}
+
+fn between(from: Tick, to: Tick) -> Duration {
+    Duration::from_millis(to.0.saturating_sub(from.0).saturating_mul(1000 / Tick::PER_SECOND))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(seconds: u64) -> Time {
+        Time(0) + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn ticks_that_a_welcome_has_overtaken_are_not_counted_twice() {
+        let mut proof = Proof::new(at(0));
+        proof.on_welcome(at(10), Tick(130), Tick(100));
+        proof.on_ticks(at(14), Tick(100), Tick(140));
+        assert_eq!(proof.committed(), at(11));
+    }
+
+    #[test]
+    fn ticks_that_leap_prove_nothing() {
+        let mut proof = Proof::new(at(0));
+        proof.on_welcome(at(10), Tick(100), Tick(100));
+        proof.on_ticks(at(12), Tick(100), Tick(120));
+        assert_eq!(proof.committed(), at(12));
+        proof.on_ticks(at(14), Tick(120), Tick(900));
+        assert_eq!(proof.committed(), at(10));
+    }
+}
