@@ -98,6 +98,14 @@ impl Message {
             && self.image().is_none()
     }
 
+    /// Whether it is the everyday business of replication, which a majority can finish without any one member.
+    pub fn is_routine(&self) -> bool {
+        match &self.body {
+            Body::Append { entries, .. } => !entries.is_empty(),
+            body => matches!(body, Body::Appended { .. }),
+        }
+    }
+
     /// The answer of a peer that has no replica for the addressee, though it may keep a `seat` for it.
     pub fn bounce(&self, seat: bool) -> Option<Self> {
         let body = match (&self.body, seat) {

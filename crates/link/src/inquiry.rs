@@ -118,7 +118,7 @@ impl Links {
         if link.is_calm() {
             let route = link.route;
             let is_cold = link.is_direct() && link.is_cold(now);
-            let is_lossy = now < link.lossy_until || self.liveness.losses.level(now) > LOSS_COST;
+            let is_lossy = self.is_lossy(now, slot);
             self.table[slot].watch = Watch::Asking(Box::new(Inquiry {
                 next: now + self.patience(now, slot),
                 began: now,
@@ -136,6 +136,10 @@ impl Links {
             self.ping(now, slot, route, Errand::Route);
         }
         self.rearm(now, slot);
+    }
+
+    pub(crate) fn is_lossy(&self, now: Time, slot: Slot) -> bool {
+        now < self.table[slot].lossy_until || self.liveness.losses.level(now) > LOSS_COST
     }
 
     /// How long an answer may take.

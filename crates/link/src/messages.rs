@@ -17,8 +17,8 @@ const MAX_MONOLOGUE: Duration = Duration::from_secs(10);
 
 /// Long enough for an echo to get a datagram of its own.
 const ECHO_DELAY: Duration = Duration::from_millis(3);
-/// An uplink with this long a queue has no room for echoes.
-const ECHO_QUEUE: Duration = Duration::from_millis(12);
+/// An uplink with this long a queue has no room for echoes, and may soon drop packets.
+const CLEAR_QUEUE: Duration = Duration::from_millis(12);
 const MAX_ECHOES: usize = 64;
 
 impl Links {
@@ -61,14 +61,30 @@ impl Links {
     /// When the only packet on a connection is lost, nothing shows it until a timer fires, and the message takes three
     /// round trips longer. This is for messages that a player waits for and that nothing else would follow.
     pub fn send_twice(&mut self, now: Time, to: &Contact, class: Class, head: Bytes) {
-        let usual = |slot: &Slot| self.table[*slot].is_calm() && !self.table[*slot].is_silent_for(now, MAX_MONOLOGUE);
-        let has_room = head.len() + MAX_WRAPPING <= Packet::MAX_PROBE && self.echoes.len() < MAX_ECHOES;
-        let slot = self.table.find(to.id).filter(usual).filter(|_| has_room && self.uplink.wait(now) < ECHO_QUEUE);
+        let slot = self.clear_way(now, to, head.len()).filter(|_| self.echoes.len() < MAX_ECHOES);
         let Some(slot) = slot else { return self.send(now, to, class, head, Blob::default()) };
         self.table[slot].used_at = now;
         let packet = Frame::Numbered(self.next_serial()).carrying(Lane::Prompt, &head, Blob::default());
         self.echoes.push_back((now + ECHO_DELAY, to.id, Packet { lane: Lane::Probe, ..packet.clone() }));
         self.transmit(now, slot, Cargo::Prompt(class), packet);
+    }
+
+    /// Sends a short prompt message that can be spared. Unless the way is lossy it is sent only once, which saves the
+    /// packet that would acknowledge it. It keeps no order with other messages.
+    pub fn send_once(&mut self, now: Time, to: &Contact, class: Class, head: Bytes) {
+        let is_sound = |slot: &Slot| self.table[*slot].is_direct() && !self.is_lossy(now, *slot);
+        let Some(slot) = self.clear_way(now, to, head.len()).filter(is_sound) else {
+            return self.send(now, to, class, head, Blob::default());
+        };
+        self.table[slot].used_at = now;
+        self.transmit(now, slot, Cargo::Prompt(class), Frame::Message.carrying(Lane::Probe, &head, Blob::default()));
+    }
+
+    /// The link to `to`, if a datagram with `len` bytes may be expected to get through.
+    fn clear_way(&self, now: Time, to: &Contact, len: usize) -> Option<Slot> {
+        let usual = |slot: &Slot| self.table[*slot].is_calm() && !self.table[*slot].is_silent_for(now, MAX_MONOLOGUE);
+        let has_room = len + MAX_WRAPPING <= Packet::MAX_PROBE && self.uplink.wait(now) < CLEAR_QUEUE;
+        self.table.find(to.id).filter(usual).filter(|_| has_room)
     }
 
     pub(crate) fn send_echoes(&mut self, now: Time) {

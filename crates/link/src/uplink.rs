@@ -147,12 +147,13 @@ impl Uplink {
     fn emit(&mut self, now: Time, cargo: Cargo, to: Contact, packet: Packet) {
         let size = packet.size();
         let cost = self.time_to_send(size);
+        let lane = if let Cargo::Prompt(_) = cargo { Lane::Prompt } else { packet.lane };
         // Prompt packets may fill the link for long, and then an estimate that is 1% high would fill the router too.
-        let margin = if packet.lane == Lane::Prompt { cost / PROMPT_MARGIN_PARTS } else { Duration::ZERO };
+        let margin = if lane == Lane::Prompt { cost / PROMPT_MARGIN_PARTS } else { Duration::ZERO };
         self.router.pour(now, cost + margin, ROUTER_BRIM);
         self.gauge.count_sent(now, on_the_wire(size), self.router.level(now));
         self.budget.pour(now, self.gauge.at_share(cost), BUDGET_BRIM);
-        match packet.lane {
+        match lane {
             Lane::Bulk => self.trickle_at = now + cost * TRICKLE_PARTS,
             Lane::Prompt => self.metered_bytes += on_the_wire(size) as u64,
             Lane::Probe => {}

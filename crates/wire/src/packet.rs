@@ -11,7 +11,8 @@ use crate::Blob;
 /// so every protocol above has a retry of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
-    /// A QUIC datagram: never sent again, never stuck behind a loss. At most [`Packet::MAX_PROBE`] bytes.
+    /// A datagram: never sent again, never stuck behind a loss, and seldom acknowledged.
+    /// At most [`Packet::MAX_PROBE`] bytes.
     Probe,
     /// A QUIC stream for all that somebody is waiting for.
     Prompt,

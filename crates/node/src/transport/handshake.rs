@@ -53,6 +53,8 @@ impl Credentials {
         let mut config = EndpointConfig::new(Arc::new(ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &reset_key)));
         // All of a restarted peer's partners need a reset at once, and one is shorter than the packet that it answers.
         config.min_reset_interval(std::time::Duration::ZERO);
+        // The bit tells QUIC from postcards.
+        config.grease_quic_bit(false);
         config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(tuning::CONNECTION_ID_LEN)));
         config
     }

@@ -4,10 +4,13 @@
 //! have a few connections, after a restart or when both sides dial at once. All of them deliver, and one is used for
 //! sending: the newest, except that the peer with the higher key follows the other's choice. Without that exception two
 //! simultaneous diallers would each pick the other's connection for good, and no acknowledgment could ride on a reply.
+//!
+//! Probes mostly go beside QUIC, as [postcards](postcard).
 
 mod connection;
 pub mod frame;
 mod handshake;
+mod postcard;
 #[cfg(test)]
 mod tests;
 mod tuning;
@@ -17,8 +20,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use connection::{Connection, Due, Stage};
+use connection::{Broken, Connection, Due, Stage};
 use handshake::Credentials;
+use postcard::{BoxNumber, Postcards};
 use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionHandle as Handle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming,
     Transmit,
@@ -38,6 +42,7 @@ pub struct Transport {
     dial_config: ClientConfig,
     connections: Map<Handle, Box<Connection>>,
     routes: Map<PeerId, Route>,
+    boxes: Map<BoxNumber, Handle>,
     timers: BTreeSet<(Instant, Handle)>,
     /// The connections that are [`Due::Packets`], in the order in which the core sent to them.
     with_packets: Vec<Handle>,
@@ -91,6 +96,7 @@ impl Transport {
             dial_config,
             connections: Map::default(),
             routes: Map::default(),
+            boxes: Map::default(),
             timers: BTreeSet::new(),
             with_packets: Vec::new(),
             with_upkeep: Vec::new(),
@@ -122,6 +128,9 @@ impl Transport {
         self.counters.bytes_received += datagram.len() as u64;
         if datagram.len() > MTU.into() {
             return;
+        }
+        if let Some(number) = BoxNumber::on(datagram) {
+            return self.read_postcard(now, from, number, datagram);
         }
         self.buffer.clear();
         match self.endpoint.handle(now, from, None, None, datagram.into(), &mut self.buffer) {
@@ -189,6 +198,10 @@ impl Transport {
                 continue;
             };
             connection.due = Due::No;
+            connection.send_probes(now, &mut self.buffer, &mut transmit);
+            if std::mem::replace(&mut connection.quic_due, Due::No) == Due::No {
+                continue;
+            }
             self.buffer.clear();
             while let Some(Transmit { destination, .. }) = connection.quic.poll_transmit(now, 1, &mut self.buffer) {
                 transmit(destination, &self.buffer);
@@ -274,9 +287,14 @@ impl Transport {
 
     fn opened(&mut self, now: Instant, handle: Handle) {
         let Some(connection) = self.connections.get_mut(&handle) else { return };
-        let (Some(peer), Ok(())) = (handshake::peer_of(&connection.quic), connection.open_streams()) else {
+        let postcards = Postcards::beside(&connection.quic).filter(|new| !self.boxes.contains_key(&new.ours));
+        let peer = handshake::peer_of(&connection.quic);
+        let (Some(peer), Some(postcards), Ok(())) = (peer, postcards, connection.open_streams()) else {
             return self.close(now, handle);
         };
+        self.boxes.insert(postcards.ours, handle);
+        // The handshake's last flight is about to leave, and no postcard may pass it.
+        (connection.postcards, connection.quic_due) = (Some(postcards), Due::Packets);
         self.answering -= usize::from(connection.stage == Stage::Answering);
         (connection.stage, connection.heard) = (Stage::Open(peer), now);
         self.counters.handshakes += 1;
@@ -326,11 +344,27 @@ impl Transport {
         let Stage::Open(id) = connection.stage else { return };
         connection.heard = now;
         let (from, before) = (Contact { id, addr: connection.quic.remote_address() }, self.arrived.len());
-        if connection.read(|packet| self.arrived.push((from, packet))).is_err() {
-            self.close(now, handle);
-        } else if id < self.me
-            && self.arrived.len() > before
-            && let Some(route) = self.routes.get_mut(&id)
+        match connection.read(|packet| self.arrived.push((from, packet))) {
+            Ok(()) => self.follow(handle, before),
+            Err(Broken) => self.close(now, handle),
+        }
+    }
+
+    fn read_postcard(&mut self, now: Instant, addr: SocketAddr, number: BoxNumber, postcard: &[u8]) {
+        let Some(&handle) = self.boxes.get(&number) else { return };
+        let Some(connection) = self.connections.get_mut(&handle) else { return };
+        let Stage::Open(id) = connection.stage else { return };
+        let (from, before) = (Contact { id, addr: connection.quic.remote_address() }, self.arrived.len());
+        match connection.read_postcard(addr, postcard, &mut self.buffer, |packet| self.arrived.push((from, packet))) {
+            Ok(()) => self.follow(handle, before),
+            Err(Broken) => self.close(now, handle),
+        }
+    }
+
+    /// Takes the other side's choice of connection, if that has delivered the `nth` packet and it has the lower key.
+    fn follow(&mut self, handle: Handle, nth: usize) {
+        if let Some((from, _)) = self.arrived.get(nth).filter(|(from, _)| from.id < self.me)
+            && let Some(route) = self.routes.get_mut(&from.id)
         {
             route.sending = Some(handle);
         }
@@ -338,7 +372,7 @@ impl Transport {
 
     fn write(&mut self, now: Instant, handle: Handle, lane: Lane, frame: Bytes) {
         match self.connections.get_mut(&handle).map(|connection| connection.write(lane, frame)) {
-            Some(Ok(())) => self.mark(handle, Due::Packets),
+            Some(Ok(())) => self.enlist(handle, Due::Packets),
             _ => self.close(now, handle),
         }
     }
@@ -347,7 +381,14 @@ impl Transport {
         self.connections.get(&handle).map_or(Stage::Closed, |connection| connection.stage)
     }
 
+    /// Sees to it that the next flush polls the connection's QUIC.
     fn mark(&mut self, handle: Handle, due: Due) {
+        let Some(connection) = self.connections.get_mut(&handle) else { return };
+        connection.quic_due = connection.quic_due.max(due);
+        self.enlist(handle, due);
+    }
+
+    fn enlist(&mut self, handle: Handle, due: Due) {
         let Some(connection) = self.connections.get_mut(&handle).filter(|found| found.due < due) else { return };
         connection.due = due;
         if due == Due::Packets { &mut self.with_packets } else { &mut self.with_upkeep }.push(handle);
@@ -369,6 +410,7 @@ impl Transport {
         self.retire(handle);
         let Some(connection) = self.connections.remove(&handle) else { return };
         connection.timer.inspect(|timer| _ = self.timers.remove(&(*timer, handle)));
+        connection.postcards.inspect(|postcards| _ = self.boxes.remove(&postcards.ours));
         self.endpoint.handle_event(handle, EndpointEvent::drained());
     }
 

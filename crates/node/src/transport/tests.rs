@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use wire::{Blob, Rng};
 
-use super::tuning::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT};
+use super::tuning::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_UNANSWERED};
 use super::*;
 
 const ONE_WAY: Duration = Duration::from_millis(30);
@@ -57,6 +57,10 @@ impl Network {
 
     fn say(&mut self, from: usize, to: usize, number: u8) {
         self.send(from, contact(to), &packet(Lane::Prompt, number, 0));
+    }
+
+    fn probe(&mut self, from: usize, to: usize, number: u8) {
+        self.send(from, contact(to), &packet(Lane::Probe, number, 20));
     }
 
     /// The first byte of each packet that a peer has got since this was last asked.
@@ -147,7 +151,7 @@ fn simultaneous_diallers_lose_nothing_and_settle_on_one_connection() {
     for number in 0..40 {
         network.say(0, 1, number);
         network.say(1, 0, number);
-        network.run(SECOND / 2);
+        network.run(IDLE_TIMEOUT / 30);
     }
     for peer in 0..2 {
         assert_eq!(network.numbers(peer), Vec::from_iter(0..40));
@@ -251,6 +255,7 @@ fn nothing_is_kept_for_a_peer_that_never_answers_or_stops() {
     let is_bare = |peer: &Transport| {
         peer.connections.is_empty()
             && peer.routes.is_empty()
+            && peer.boxes.is_empty()
             && peer.timers.is_empty()
             && peer.endpoint.open_connections() == 0
     };
@@ -283,4 +288,57 @@ fn garbage_and_damaged_datagrams_change_nothing() {
     }
     network.run(SECOND);
     assert_eq!((network.numbers(1), network.peers[1].counters().connections), (vec![1], 1));
+}
+
+#[test]
+fn probes_alone_keep_a_connection_open_and_few_are_acknowledged() {
+    let mut network = Network::connected();
+    let before = network.datagrams();
+    for number in 0..100 {
+        network.probe(0, 1, number);
+        network.run(ONE_WAY);
+        network.probe(1, 0, number);
+        network.run(SECOND);
+    }
+    assert_eq!([network.numbers(0), network.numbers(1)], [(); 2].map(|()| Vec::from_iter(0..100)));
+    assert_eq!(network.peers[0].counters().handshakes, 1);
+    assert!(network.datagrams() - before < 220);
+}
+
+#[test]
+fn postcards_open_once_in_any_order_and_never_when_damaged_or_turned_back() {
+    let mut network = Network::connected();
+    (0..5).for_each(|number| network.send(0, contact(1), &packet(Lane::Probe, number, 900)));
+    network.run(Duration::ZERO);
+    let postcards: Vec<_> = network.in_flight.drain(..).map(|(.., datagram)| datagram).collect();
+    assert!(postcards.iter().all(|postcard| BoxNumber::on(postcard).is_some()));
+    let own_box = network.peers[0].connections.values().find_map(|it| it.postcards.as_ref()).unwrap().ours;
+    for postcard in postcards.iter().rev() {
+        for at in 0..postcard.len() {
+            let mut damaged = postcard.clone();
+            damaged[at] ^= 1;
+            network.peers[1].receive(network.now, contact(0).addr, &damaged);
+            network.peers[1].receive(network.now, contact(0).addr, &postcard[..at]);
+        }
+        network.peers[0].read_postcard(network.now, contact(1).addr, own_box, postcard);
+    }
+    network.run(SECOND);
+    assert_eq!((network.numbers(0), network.numbers(1)), (vec![], vec![]));
+
+    for postcard in postcards.iter().rev().chain(&postcards) {
+        network.peers[1].receive(network.now, contact(0).addr, postcard);
+    }
+    network.run(SECOND);
+    assert_eq!(network.numbers(1), [4, 3, 2, 1, 0]);
+}
+
+#[test]
+fn a_few_unanswered_probes_find_out_that_a_peer_has_restarted() {
+    let mut network = Network::connected();
+    network.peers[1] = Transport::new(&identity(1), &world()).unwrap();
+    for number in 0..=MAX_UNANSWERED + 1 {
+        network.probe(0, 1, number);
+        network.run(3 * ONE_WAY);
+    }
+    assert_eq!(network.numbers(1), [MAX_UNANSWERED + 1]);
 }

@@ -17,10 +17,15 @@ const INITIAL_RTT: Duration = Duration::from_millis(100);
 /// Time for four tries at a handshake. The layers above have given up by then.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// There are no keep-alives: the links probe whoever matters to them.
-pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(23);
 /// A connection that has been silent this long is not used again, since the other side may drop it while the packet
-/// is on its way.
-pub const TOO_IDLE: Duration = Duration::from_secs(13);
+/// is on its way. It is [`POSTCARDS_FOR`], and as long again as the links expect a connection to outlast their last word.
+pub const TOO_IDLE: Duration = Duration::from_secs(21);
+/// QUIC does not see postcards. When it has heard nothing for this long the next probe goes through it, and keeps it open.
+pub const POSTCARDS_FOR: Duration = Duration::from_secs(8);
+/// A pong, our own ping, and a second ping. If all meet silence, the peer may have restarted or we may have moved, and
+/// only QUIC can find that out.
+pub const MAX_UNANSWERED: u8 = 3;
 
 /// Bytes that a connection may hold unacknowledged. The core paces itself far below this, so more means a dead peer.
 const BUFFER: u32 = 4 << 20;

@@ -82,6 +82,16 @@ impl Net {
         }
     }
 
+    /// Sends a message that can be spared to another peer.
+    pub fn send_once(&mut self, to: &Contact, message: Message) {
+        let head = encode(&message);
+        if to.id == self.me.id || head.len() > LONGEST_PROMPT {
+            return self.send(to, message);
+        }
+        tracing::trace!(to = ?to.id, ?message, "send");
+        self.links.send_once(self.now, to, class_of(&message), head);
+    }
+
     /// Sends one message of events to many, none of whom is this peer.
     pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message, twice: bool) {
         let head = encode(message);

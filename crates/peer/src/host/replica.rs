@@ -33,6 +33,9 @@ const FIRST_GAUGE: usize = 6;
 const FEW: usize = 3;
 /// How often an idle member checks that its group still has it.
 const HAIL_EVERY: Duration = Duration::from_secs(180);
+/// With this many voters an entry waits for a lost packet only if four are lost at once, so the transport need not
+/// repeat any. The member that missed it is mended by the next entry, or by being chased.
+const VOTERS_TO_SPARE: usize = 7;
 
 pub(super) struct Replica {
     pub cell: CellId,
@@ -371,6 +374,11 @@ impl Replica {
         }
         for output in outputs.drain(..) {
             match output {
+                Output::Send(to, message)
+                    if message.is_routine() && self.group.roster().voters().count() >= VOTERS_TO_SPARE =>
+                {
+                    env.net.send_once(&to, Message::Group(cell, message));
+                }
                 Output::Send(to, message) => env.net.send(&to, Message::Group(cell, message)),
                 Output::Put(slot, value) => env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value)),
                 Output::Erase(slots) => env.disk.edit(Edit::Erase { shelf: cell.0, slots }),

@@ -3,10 +3,12 @@
 use stage::{Endpoint, Path};
 use wire::{Packet, Time};
 
-use super::datagram::{ACK_FRAME, Ack, Body, ConnectionId, Datagram, FLIGHT, HEADER, Load, MTU, Received};
+use super::datagram::{
+    ACK_FRAME, Ack, Body, ConnectionId, Datagram, FLIGHT, HEADER, Load, MAX_POSTCARD, MTU, POSTCARD_HEADER, Received,
+};
 use super::lanes::{Inbox, Outbox};
 use super::recovery::Recovery;
-use super::{DIAL_TIMEOUT, IDLE_TIMEOUT, MAX_ACK_DELAY, STALE_AFTER, Wire};
+use super::{DIAL_TIMEOUT, IDLE_TIMEOUT, MAX_ACK_DELAY, MAX_UNANSWERED, POSTCARDS_FOR, STALE_AFTER, Wire};
 
 /// What the dialler's last flight holds besides data.
 const PROOF_OF_KEY: usize = 480;
@@ -49,8 +51,12 @@ pub struct Connection {
     received: Received,
     largest_received_at: Time,
     ack_due: Time,
-    /// Or when it began, until it is open.
+    /// By QUIC. Or when it began, until it is open.
     last_heard: Time,
+    last_postcard: u32,
+    postcards_received: Received,
+    /// Flushes that sent postcards, since the other side was last heard.
+    unanswered: u8,
 }
 
 impl Connection {
@@ -69,13 +75,25 @@ impl Connection {
             largest_received_at: now,
             ack_due: Time::NEVER,
             last_heard: now,
+            last_postcard: 0,
+            postcards_received: Received::default(),
+            unanswered: 0,
         }
     }
 
     /// Takes a datagram that is meant for this connection. If both sides dialled at once, the two handshakes become
     /// one: each welcomes the other.
     pub fn receive(&mut self, now: Time, from: Endpoint, datagram: &Datagram, deliver: &mut impl FnMut(Packet)) {
-        (self.remote, self.theirs) = (from, datagram.from);
+        if let Body::Postcard(load) = &datagram.body {
+            if self.phase == Phase::Open && self.postcards_received.add(load.number) {
+                if from == self.remote {
+                    self.unanswered = 0;
+                }
+                load.pieces.as_slice().iter().for_each(|piece| self.inbox.accept(piece, deliver));
+            }
+            return;
+        }
+        (self.remote, self.theirs, self.unanswered) = (from, datagram.from, 0);
         match &datagram.body {
             Body::Hello if self.phase == Phase::Open => return,
             Body::Hello => return (self.phase, self.owed) = (Phase::Accepting, Owed::Flight),
@@ -137,6 +155,10 @@ impl Connection {
         if self.recovery.deadline() <= now && self.recovery.expire(now, &mut self.outbox) {
             (0..PROBES).for_each(|_| self.send_load(now, wire));
         }
+        let can_bypass = self.owed == Owed::Nothing && now < self.last_heard + POSTCARDS_FOR;
+        if can_bypass && self.unanswered < MAX_UNANSWERED && self.outbox.has_only_probes() {
+            self.send_postcards(now, wire);
+        }
         while self.owed != Owed::Nothing || (!self.outbox.is_empty() && self.recovery.has_room()) {
             self.send_load(now, wire);
         }
@@ -156,6 +178,16 @@ impl Connection {
         self.recovery.sent_flight(now);
         for _ in 0..if self.recovery.is_backed_off() { PROBES } else { 1 } {
             self.transmit(now, wire, body.clone(), 0);
+        }
+    }
+
+    fn send_postcards(&mut self, now: Time, wire: &mut impl Wire) {
+        self.unanswered += 1;
+        while !self.outbox.is_empty() {
+            self.last_postcard += 1;
+            let (pieces, frames) = self.outbox.fill(MAX_POSTCARD - POSTCARD_HEADER);
+            let load = Load { number: self.last_postcard, pieces };
+            self.transmit(now, wire, Body::Postcard(load), frames);
         }
     }
 

@@ -11,6 +11,9 @@ pub const MTU: usize = 1400;
 pub const HEADER: usize = 1 + 4 + 1 + 16;
 /// The size to which each flight of a handshake is padded.
 pub const FLIGHT: usize = 1200;
+/// Box number, serial and tag, less the header of the datagram frame that is counted with its first probe.
+pub const POSTCARD_HEADER: usize = 4 + 4 + 16 - DATAGRAM_FRAME;
+pub const MAX_POSTCARD: usize = 1200;
 pub const ACK_FRAME: usize = 6;
 /// A stream frame's type, id, offset and length.
 const STREAM_FRAME: usize = 6;
@@ -39,6 +42,8 @@ pub enum Body {
     Welcome,
     /// A close, or a stateless reset.
     Reset,
+    /// Probes that are not acknowledged. They are numbered apart from the rest.
+    Postcard(Load),
     Data {
         ack: Option<Ack>,
         load: Option<Load>,
@@ -86,6 +91,7 @@ impl Body {
             Self::Hello | Self::Welcome => FLIGHT,
             Self::Reset => 30,
             Self::Data { .. } => HEADER,
+            Self::Postcard(_) => POSTCARD_HEADER,
         }
     }
 }
@@ -93,7 +99,7 @@ impl Body {
 impl Datagram {
     pub fn pieces(&self) -> &[Piece] {
         match &self.body {
-            Body::Data { load: Some(load), .. } => load.pieces.as_slice(),
+            Body::Data { load: Some(load), .. } | Body::Postcard(load) => load.pieces.as_slice(),
             _ => &[],
         }
     }

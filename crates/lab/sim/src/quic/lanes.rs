@@ -22,6 +22,10 @@ impl Outbox {
         self.pieces.is_empty()
     }
 
+    pub fn has_only_probes(&self) -> bool {
+        self.pieces.back().is_some_and(|last| last.lane == Lane::Probe)
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

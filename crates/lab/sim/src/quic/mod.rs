@@ -3,7 +3,8 @@
 //! The model sends the datagrams that the node's QUIC would, of the same sizes and at the same times: a handshake
 //! before the first word, all that one flush has for one peer packed together, acknowledgments that wait for
 //! something to ride on, losses found by later acknowledgments or by a timeout, streams that stall behind a gap, and
-//! connections that end by silence or by a reset. The constants mirror the node's.
+//! connections that end by silence or by a reset. Probes mostly go beside all that, as postcards. The constants mirror
+//! the node's.
 
 mod connection;
 mod datagram;
@@ -25,8 +26,10 @@ use wire::{Lane, Map, Packet, Time, prefetch};
 
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-const STALE_AFTER: Duration = Duration::from_secs(13);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const STALE_AFTER: Duration = Duration::from_secs(21);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(23);
+const POSTCARDS_FOR: Duration = Duration::from_secs(8);
+const MAX_UNANSWERED: u8 = 3;
 /// A connection that has this much waiting is dropped.
 const MAX_BACKLOG: usize = 4 << 20;
 
@@ -102,6 +105,7 @@ impl Transport {
             }
             (Body::Hello, _) => {}
             (_, Some((ours, theirs))) if ours == datagram.to && (theirs == unknown || theirs == datagram.from) => {}
+            (Body::Postcard(_), _) => return,
             _ => {
                 let reset = Datagram::new(datagram.to, datagram.from, Body::Reset, 0);
                 return wire.transmit(now, from, &mut wire.path_to(from.peer), reset);

@@ -156,9 +156,22 @@ fn a_restarted_peer_resets_the_old_connection_which_loses_what_it_held() {
 #[test]
 fn a_silent_connection_ends_without_a_word_and_the_next_packet_dials_again() {
     let mut pair = Pair::connected();
-    pair.run_ms(15_000);
+    pair.run_ms(23_000);
     assert!(pair.line.sizes.is_empty());
     pair.send(0, [packet(Lane::Prompt, 40)]);
     pair.run_ms(100);
-    assert_eq!(pair.got[1][0].0, Time(16_000_000 + 3 * ONE_WAY_US));
+    assert_eq!(pair.got[1][0].0, Time(24_000_000 + 3 * ONE_WAY_US));
+}
+
+#[test]
+fn probes_alone_keep_a_connection_open_and_few_are_acknowledged() {
+    let mut pair = Pair::connected();
+    for _ in 0..100 {
+        pair.send(0, [packet(Lane::Probe, 20)]);
+        pair.run_ms(20);
+        pair.send(1, [packet(Lane::Probe, 20)]);
+        pair.run_ms(1000);
+    }
+    assert_eq!(pair.got.each_ref().map(Vec::len), [100; 2]);
+    assert!(pair.line.sizes.len() < 220 && pair.line.sizes.iter().all(|&size| size < 100));
 }
