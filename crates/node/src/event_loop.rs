@@ -3,7 +3,6 @@
 //! A turn takes in everything that is ready, flushes the peer once, and sends. It never waits in order to batch: when
 //! the peer is idle a turn handles one input at once, and under load the batches grow by themselves.
 
-use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,7 +10,7 @@ use peer::{ClientId, Effect, Input, Peer};
 use store::Disk;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep_until;
 use wire::{Blob, Map, Time};
 
 use crate::http::Outbox;
@@ -19,6 +18,7 @@ use crate::logging::LogFormat;
 use crate::sockets::Udp;
 use crate::throttle::Throttle;
 use crate::transport::{Counters, MTU, Transport};
+use crate::waiting::Waiting;
 
 /// Inputs of each kind in one turn, so that a flood of one starves neither the other nor the timers.
 const MAX_TURN: usize = 512;
@@ -64,10 +64,18 @@ pub struct EventLoop {
 }
 
 impl EventLoop {
-    /// Runs until the peer has said goodbye.
-    pub async fn run(mut self, mut mailbox: mpsc::Receiver<Mail>) {
+    /// Runs on a thread of its own. The future ends when the peer has said goodbye, and fails if that thread does.
+    pub fn start(self, mailbox: mpsc::Receiver<Mail>) -> Result<oneshot::Receiver<()>> {
+        let (waiting, (end, ended)) = (Waiting::on(&self.udp, mailbox)?, oneshot::channel());
+        std::thread::Builder::new().name("peer".into()).spawn(move || {
+            self.run(waiting);
+            let _ = end.send(());
+        })?;
+        Ok(ended)
+    }
+
+    fn run(mut self, mut waiting: Waiting) {
         let (mut effects, mut mail) = (Vec::new(), Vec::new());
-        let mut timer = pin!(sleep(Duration::ZERO));
         loop {
             // Input comes before timers, or a peer that wakes from a pause would give up on those who have answered.
             let now = Instant::now();
@@ -87,18 +95,8 @@ impl EventLoop {
             let peer_wake = now + NAP.min(self.peer.next_wake() - self.clock.at(now));
             let wake =
                 self.transport.next_wake().into_iter().chain(self.throttle.next_wake()).fold(peer_wake, Instant::min);
-            if flooded || wake <= now {
-                // There is more to do at once, but the clients' tasks must have their turn too.
-                tokio::task::yield_now().await;
-            } else {
-                timer.as_mut().reset(wake.into());
-                tokio::select! {
-                    Some(first) = mailbox.recv() => mail.push(first),
-                    () = self.udp.readable() => {}
-                    () = &mut timer => {}
-                }
-            }
-            mail.extend(std::iter::from_fn(|| mailbox.try_recv().ok()).take(MAX_TURN));
+            let span = if flooded { Duration::ZERO } else { wake.saturating_duration_since(Instant::now()) };
+            waiting.wait(span, &mut mail, MAX_TURN);
         }
     }
 

@@ -96,10 +96,13 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     tokio::spawn(http::serve(listener, address.token, mail));
     let throttle = Throttle::new(Instant::now(), options.max_upload.map(Upload::kbit));
     let event_loop = EventLoop { peer, clock, transport, throttle, udp, disk, clients: Map::default(), log };
-    let ended = tokio::select! { ended = tokio::spawn(event_loop.run(mailbox)) => ended, ended = out_of_time => ended };
+    let ended = tokio::select! {
+        ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
+        ended = out_of_time => ended.map_err(Into::into),
+    };
     // The disk's threads may still be writing, so the folder stays locked until the process is gone.
     std::mem::forget(folder);
-    Ok(ended?)
+    ended
 }
 
 fn choose_world(dir: &Path, start: Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {

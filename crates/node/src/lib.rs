@@ -6,8 +6,8 @@
 //!   clients <-- WebSocket --> http <-----+     (Peer)     +--> chunk thread  }
 //! ```
 //!
-//! Everything but the disk runs on one thread, so a packet or an action reaches the peer without a handover. The shell
-//! decides nothing about the world: all that it does, the simulator's shell does too, in its own way.
+//! The transport and the peer share one thread, so a packet reaches the peer without a handover. The shell decides
+//! nothing about the world: all that it does, the simulator's shell does too, in its own way.
 
 pub mod cli;
 mod event_loop;
@@ -18,6 +18,7 @@ mod options;
 mod sockets;
 mod throttle;
 pub mod transport;
+mod waiting;
 
 pub use options::Options;
 

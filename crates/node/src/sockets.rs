@@ -3,10 +3,9 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
+use std::os::fd::{AsRawFd, RawFd};
 
 use anyhow::{Result, anyhow};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 
 /// Ports chosen for the player are remembered, so they come from below the range that the kernel hands out to any
 /// program that happens to want one while the peer is away.
@@ -16,7 +15,7 @@ const SOCKET_BUFFER: usize = 2 << 20;
 
 /// The one UDP socket for all other peers.
 pub struct Udp {
-    socket: AsyncFd<UdpSocket>,
+    socket: UdpSocket,
     pub addr: SocketAddr,
 }
 
@@ -26,23 +25,16 @@ impl Udp {
         socket.set_nonblocking(true)?;
         let options = socket2::SockRef::from(&socket);
         let _ = options.set_recv_buffer_size(SOCKET_BUFFER).and(options.set_send_buffer_size(SOCKET_BUFFER));
-        // Tokio's own UDP socket also asks to be woken for writing, which would happen after every send.
-        #[expect(deprecated, reason = "it is unsound only for a type that does not own its descriptor")]
-        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
         Ok(Self { socket, addr })
     }
 
-    pub async fn readable(&self) {
-        let _ = self.socket.readable().await;
+    pub fn descriptor(&self) -> RawFd {
+        self.socket.as_raw_fd()
     }
 
-    /// The next datagram's sender and length, if one is waiting. It asks the kernel, because after a pause the runtime
-    /// fires its timers before it has learned what arrived meanwhile.
+    /// The next datagram's sender and length, if one is waiting.
     pub fn receive(&self, buffer: &mut [u8]) -> Option<(SocketAddr, usize)> {
-        let (len, mut from) = match self.socket.get_ref().recv_from(buffer) {
-            Ok(received) => received,
-            Err(error) => return self.socket.try_io(Interest::READABLE, |_| Err(error)).ok(),
-        };
+        let (len, mut from) = self.socket.recv_from(buffer).ok()?;
         from.set_ip(from.ip().to_canonical());
         Some((from, len))
     }
@@ -52,7 +44,7 @@ impl Udp {
         if let (IpAddr::V6(_), IpAddr::V4(ip)) = (self.addr.ip(), to.ip()) {
             to.set_ip(ip.to_ipv6_mapped().into());
         }
-        if let Err(error) = self.socket.get_ref().send_to(datagram, to) {
+        if let Err(error) = self.socket.send_to(datagram, to) {
             tracing::debug!(%to, %error, "could not send a datagram");
         }
     }
