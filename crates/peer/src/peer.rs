@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use link::{Condition, Health, Links};
 use overlay::Overlay;
-use wire::{Blob, Bug, Contact, Rng, Time, decode, encode};
+use wire::{Blob, Bug, CellId, Contact, Rng, Time, decode, encode};
 
 use crate::env::{Chunks, Disk, Env, Feeds, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
 use crate::host::Host;
@@ -346,7 +346,13 @@ impl Peer {
                 link::Output::Health { peer, health, firsthand } => {
                     tracing::debug!(?peer, ?health, firsthand, "health");
                     match health {
-                        Health::Suspect => net.links.alarm(net.now, peer, &self.host.partners(net, peer)),
+                        Health::Suspect => {
+                            net.links.alarm(net.now, peer, &self.host.partners(net, peer));
+                            // A player who waits on its coordinator may be the first to miss it, and the members must know.
+                            let routes = &mut self.env.routes;
+                            let led = |&cell: &CellId| routes.coordinator(cell).is_some_and(|it| it.id == peer);
+                            self.player.cell().filter(led).into_iter().for_each(|cell| routes.doubt(net, cell));
+                        }
                         Health::Down => net.overlay.lost(peer),
                         Health::Up => net
                             .links
