@@ -191,10 +191,6 @@ pub(crate) enum FeedTalk {
     Renew,
     Untap,
     Batch(Sealed),
-    /// An encoded batch that has been proposed, and that a notice may follow.
-    Draft(Bytes),
-    /// The draft with this name has been committed.
-    Notice([u8; 4], Signature),
     /// `proof` is the signed batch that ends at `version`. A coordinator needs none.
     Snapshot {
         version: Version,

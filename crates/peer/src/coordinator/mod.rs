@@ -94,9 +94,6 @@ pub(crate) struct Coordinator {
     /// Each with its entry, once there is one.
     questions: Vec<(Contact, Question, Option<Index>)>,
     warm_at: Time,
-    /// Our entries that are not applied yet, each with its draft if one was sent, and the state after them all.
-    proposed: VecDeque<(Index, wire::Bytes, Option<Batch>)>,
-    ahead: Option<Box<State>>,
 }
 
 impl Coordinator {
@@ -118,8 +115,6 @@ impl Coordinator {
             births: Map::default(),
             questions: Vec::new(),
             warm_at: now,
-            proposed: VecDeque::new(),
-            ahead: None,
         };
         if !recent.is_empty() {
             coordinator.root_feed(desk);
@@ -357,20 +352,16 @@ impl Coordinator {
 
     /// Passes on what has just been applied. The cell's version was `before` until then.
     pub fn on_applied(&mut self, desk: &mut Desk, before: Version, Applied { events, facts, .. }: Applied) {
-        let done = self.proposed.partition_point(|(index, ..)| *index <= desk.group.applied());
-        let drafts: Option<Vec<_>> = self.proposed.drain(..done).map(|(.., draft)| draft).collect();
-        let drafts = drafts.filter(|drafts| drafts.first().is_some_and(|first| first.after == before));
-        let drafted = drafts.is_some();
-        let batches = drafts.unwrap_or_else(|| vec![Batch::new(self.epoch, before, desk.state.game.tick(), events)]);
-        for batch in batches.into_iter().filter(|_| !self.audience.is_empty()).collect::<Vec<_>>() {
+        if !self.audience.is_empty() {
+            let batch = Batch::new(self.epoch, before, desk.state.game.tick(), events);
             let Env { net, chunks, feeds, .. } = &mut *desk.env;
             let view = Some(desk.state.game.as_view()).filter(|_| self.audience.needs_signatures());
             // If the root's mirror is not at `before`, it starts afresh from the state after the batch.
             let bytes = feeds.publish(net, chunks, self.cell, batch, view);
-            let bytes = self.audience.count_published(net.now, bytes + usize::from(drafted) * budget::PACKET_OVERHEAD);
+            let bytes = self.audience.count_published(net.now, bytes);
             self.budget.charge(net, bytes * self.audience.direct());
+            self.root_feed(desk);
         }
-        self.before_applying(desk);
         for fact in facts {
             self.on_fact(desk, fact);
         }
@@ -463,30 +454,6 @@ impl Coordinator {
         self.propose(desk).min(self.audience.wake()).min(roll).min(crossings).min(errands).min(births)
     }
 
-    /// Works out what an entry will come to, and sends that down the tree at once.
-    fn draft(&mut self, desk: &mut Desk, data: wire::Bytes) -> Option<Batch> {
-        let (world, planted, epoch) = (desk.env.net.world, desk.env.planted, self.epoch);
-        if !self.audience.has_relays() || self.ahead.is_none() && desk.group.backlog() > self.proposed.len() as u64 + 1
-        {
-            self.ahead = None;
-            return None;
-        }
-        let apply = |state: &mut State, data, out: &mut Applied| {
-            state.apply(&world, planted, &group::Entry { epoch, payload: group::Payload::Data(data) }, out)
-        };
-        let ahead = self.ahead.get_or_insert_with(|| {
-            let mut ahead = Box::new(desk.state.clone());
-            self.proposed.iter().for_each(|(_, data, _)| apply(&mut ahead, data.clone(), &mut Applied::default()));
-            ahead
-        });
-        let (before, mut applied) = (ahead.version, Applied::default());
-        apply(ahead, data, &mut applied);
-        let mut batch = Batch::new(epoch, before, ahead.game.tick(), applied.events);
-        batch.digest = Some(Batch::digest_of(&encode(ahead.game.as_view())));
-        desk.env.feeds.draft(&mut desk.env.net, self.cell, &batch);
-        Some(batch)
-    }
-
     fn next_proposal(&self, desk: &Desk) -> Time {
         let (last, stamped) = (self.budget.last_proposal(), self.stamped);
         let due =
@@ -521,11 +488,7 @@ impl Coordinator {
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
-        let index = desk.group.propose(data.clone());
-        if let Some(index) = index {
-            let draft = self.draft(desk, data.clone());
-            self.proposed.push_back((index, data, draft));
-        }
+        let index = desk.group.propose(data);
         self.questions.iter_mut().for_each(|(.., entry)| *entry = entry.or(index));
         self.next_proposal(desk)
     }

@@ -74,8 +74,6 @@ struct Feed {
     /// Relays first, since their children wait on them.
     children: Vec<Child>,
     early: Vec<(Batch, Sealed)>,
-    /// The latest drafts, each with the children that have been sent it.
-    drafts: VecDeque<([u8; 4], Bytes, Vec<PeerId>)>,
     /// Batches of a coordinator that has yet to call us, and who passed each on.
     unvouched: Vec<(Contact, Sealed)>,
     tapped: Time,
@@ -162,7 +160,7 @@ impl Feeds {
         mut batch: Batch,
         view: Option<&View>,
     ) -> usize {
-        batch.digest = batch.digest.or_else(|| view.map(|view| Batch::digest_of(&encode(view))));
+        batch.digest = view.map(|view| Batch::digest_of(&encode(view)));
         let sealed = seal(net, cell, &batch, view.is_some());
         let size = wire::encoded_len(&sealed);
         if let Some(feed) = self.feeds.get_mut(&cell) {
@@ -172,11 +170,6 @@ impl Feeds {
             self.mind_mural(net, chunks, cell);
         }
         size
-    }
-
-    /// Sends a batch down from the root while it is being committed.
-    pub fn draft(&mut self, net: &mut Net, cell: CellId, batch: &Batch) {
-        self.feeds.get_mut(&cell).into_iter().for_each(|feed| feed.on_draft(net, encode(batch)));
     }
 
     /// Gives a new root the batches that led up to its view, oldest first, for children that have missed some.
@@ -232,13 +225,6 @@ impl Feeds {
             }
             FeedTalk::Untap => feed.children.retain(|child| child.contact.id != from.id),
             FeedTalk::Batch(sealed) => feed.on_batch(net, from, sealed, kept),
-            FeedTalk::Draft(batch) if feed.is_fed_by(from.id) => feed.on_draft(net, batch),
-            FeedTalk::Draft(_) => {}
-            FeedTalk::Notice(name, signature) => {
-                if let Some((_, batch, _)) = feed.drafts.iter().find(|(of, ..)| *of == name) {
-                    feed.on_batch(net, from, Sealed { batch: batch.clone(), signature: Some(signature) }, kept);
-                }
-            }
             FeedTalk::Snapshot { version, tick, view, proof } => {
                 feed.on_snapshot(net, from, (version, tick), &view, proof)
             }
@@ -350,7 +336,6 @@ impl Feed {
             signers: VecDeque::new(),
             children: Vec::new(),
             early: Vec::new(),
-            drafts: VecDeque::new(),
             unvouched: Vec::new(),
             tapped: now,
             pour_at: Time::NEVER,
@@ -466,19 +451,6 @@ impl Feed {
         self.pour(net, false);
     }
 
-    fn on_draft(&mut self, net: &mut Net, batch: Bytes) {
-        const DRAFTS_KEPT: usize = 32;
-        let name = *Hash::of(&batch).0.first_chunk().expect("32 bytes hold 4");
-        if self.drafts.iter().any(|(known, ..)| *known == name) {
-            return;
-        }
-        let has_room = net.links.backlog(Class::Event) <= MAX_EVENT_BACKLOG;
-        let fed = self.children.iter().filter(|child| has_room && child.sent.is_some()).map(|child| &child.contact);
-        net.spread(fed.clone(), &Message::Feed(self.cell, FeedTalk::Draft(batch.clone())), false);
-        self.drafts.truncate(DRAFTS_KEPT - 1);
-        self.drafts.push_front((name, batch, fed.map(|child| child.id).collect()));
-    }
-
     /// Sends the children what they lack, a batch each by turns, for as long as the uplink has room.
     fn pour(&mut self, net: &mut Net, twice: bool) {
         self.pour_at = Time::NEVER;
@@ -495,14 +467,7 @@ impl Feed {
             for level in self.children.chunk_by_mut(|one, other| one.sent == other.sent) {
                 let Some(recent) = next(&level[0]) else { continue };
                 let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone()));
-                let draft = self.drafts.iter().find(|(_, batch, _)| *batch == recent.sealed.batch);
-                let has_draft = |child: &&Contact| draft.is_some_and(|(.., sent_to)| sent_to.contains(&child.id));
-                let contacts = level.iter().map(|child| &child.contact);
-                if let Some((&(name, ..), signature)) = draft.zip(recent.sealed.signature) {
-                    let notice = Message::Feed(self.cell, FeedTalk::Notice(name, signature));
-                    net.spread(contacts.clone().filter(has_draft), &notice, twice);
-                }
-                net.spread(contacts.filter(|child| !has_draft(child)), &batch, twice);
+                net.spread(level.iter().map(|child| &child.contact), &batch, twice);
                 level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));
             }
         }
