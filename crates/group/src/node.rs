@@ -44,7 +44,7 @@ impl Node {
             Self::Parked(_, lent) => drop(lent.take()),
             Self::Running(node) => {
                 let (raft, log) = (&node.raft, &node.raft.raft_log);
-                let settled = [log.persisted, log.committed, raft.store().applied.0] == [log.last_index(); 3];
+                let settled = log.persisted == log.last_index() && log.committed == raft.store().applied.0;
                 if raft.state == StateRole::Follower && settled && !node.has_ready() {
                     let mut log = raft.store().clone();
                     (log.epoch, log.vote) = (raft.term, raft.vote);
