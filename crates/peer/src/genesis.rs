@@ -32,7 +32,8 @@ impl SeededCell {
         state.homed = homed.iter().map(|&(player, cell)| (player, Whereabouts { cell, crossings: 0 })).collect();
         state.children = tree::children(world, state.id()).map(|child| (CellId(child), Vec::new())).collect();
         let roster = Roster::of_voters(voters);
-        let image = Image::first(roster.clone(), encode(&state), state.game.chunks().collect());
+        let (encoded, chunks) = state.checkpoint();
+        let image = Image::first(roster.clone(), encoded, chunks);
         Self { cell: state.id(), roster, slots: Stored::fresh(voters[0].0, image).slots() }
     }
 

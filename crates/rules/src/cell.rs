@@ -212,7 +212,7 @@ impl Cell {
         self.open_page.data()
     }
 
-    /// The chunks that belong to this cell, and must be kept with it.
+    /// The chunks that belong to this cell, and must be kept with it: its pages, and then its mural.
     pub fn chunks(&self) -> impl Iterator<Item = ChunkRef> + '_ {
         self.view.pages.iter().copied().chain(self.view.mural)
     }

@@ -197,6 +197,16 @@ impl State {
         }
     }
 
+    /// The two parts of a checkpoint. The names of the pages are most of a quiet cell, so only the list has them.
+    pub fn checkpoint(&mut self) -> (Bytes, group::ChunkList) {
+        let (chunks, view) = (self.game.chunks().collect(), self.game.as_view());
+        let (pages, mural) = (view.pages.clone(), view.mural);
+        self.game.furnish(Vec::new(), mural);
+        let state = wire::encode(self);
+        self.game.furnish(pages, mural);
+        (state, chunks)
+    }
+
     /// The state after a checkpoint and some entries. `None` if the checkpoint cannot be read.
     pub fn replay<'a>(
         world: &World,
@@ -206,6 +216,9 @@ impl State {
         out: &mut Applied,
     ) -> Option<Self> {
         let mut state: Self = decode(&checkpoint.state).ok()?;
+        let (mut pages, mural) = (checkpoint.chunks.to_vec(), state.game.as_view().mural);
+        pages.truncate(pages.len().checked_sub(mural.iter().len())?);
+        state.game.furnish(pages, mural);
         entries.for_each(|entry| state.apply(world, planted, entry, out));
         Some(state)
     }

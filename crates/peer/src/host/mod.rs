@@ -15,7 +15,7 @@ use group::records::Stored;
 use group::{Group, Image, Roster};
 use link::Condition;
 use overlay::LookupId;
-use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode, encode};
+use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode};
 
 use self::images::Images;
 use self::limits::Allowance;
@@ -57,8 +57,8 @@ pub(crate) struct Host {
 
 /// A cell as it is when born.
 fn newborn(net: &Net, cell: CellId, founders: &[(MemberId, Contact)]) -> Image {
-    let state = State::new(rules::Cell::new(&net.world, cell));
-    Image::first(Roster::of_voters(founders), encode(&state), Default::default())
+    let (state, chunks) = State::new(rules::Cell::new(&net.world, cell)).checkpoint();
+    Image::first(Roster::of_voters(founders), state, chunks)
 }
 
 impl Host {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use api::{Hosted, Scene, Staleness};
 use group::{ChunkList, Group, Notable, Output, Payload, Role};
 use link::Condition;
-use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, encode};
+use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time};
 
 use super::heir::Heir;
 use super::keeper::Keeper;
@@ -340,8 +340,8 @@ impl Replica {
         let long = awake.log_bytes >= most;
         if (idle || long) && env.chunks.has_all(&awake.sealed) && env.net.condition() != Condition::Sick {
             if awake.log_bytes > 0 {
-                let chunks = awake.state.game.chunks().collect();
-                self.group.save_checkpoint(encode(&awake.state), chunks, if idle { 0 } else { ENTRIES_KEPT });
+                let (state, chunks) = awake.state.checkpoint();
+                self.group.save_checkpoint(state, chunks, if idle { 0 } else { ENTRIES_KEPT });
                 awake.log_bytes = 0;
                 let sealed = std::mem::take(&mut awake.sealed);
                 self.pin_checkpoint(env);
