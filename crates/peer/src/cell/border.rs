@@ -79,7 +79,7 @@ struct Taken {
 
 impl Border {
     pub(super) fn send(&mut self, to: CellId, traveller: Traveller) -> TransferNumber {
-        self.next.0 += 1;
+        self.next.0 = self.next.0.wrapping_add(1);
         self.outbound.insert(self.next, (to, traveller));
         self.next
     }

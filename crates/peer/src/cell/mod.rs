@@ -417,7 +417,7 @@ impl State {
         let (badge, mut passport) = self.passports.remove(&player).expect("every avatar has a passport");
         self.badges.remove(&badge);
         passport.record(id, action, self.saved());
-        passport.crossings += 1;
+        passport.crossings = passport.crossings.saturating_add(1);
         if setting.planted.has(Bug::ForgetActionsAtBorder) {
             passport.forget_actions();
         }

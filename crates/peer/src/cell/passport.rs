@@ -23,7 +23,7 @@ pub(crate) struct Badge(u64);
 
 impl Badge {
     pub fn advance(&mut self) -> Self {
-        self.0 += 1;
+        self.0 = self.0.wrapping_add(1);
         *self
     }
 }
