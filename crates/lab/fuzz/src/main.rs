@@ -1,5 +1,6 @@
 //! Builds the engine, runs it on each target, and keeps what it has learned.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -27,6 +28,9 @@ struct Options {
     /// Do not fuzz. Give the targets this one input, to see how it fails
     #[arg(long, value_name = "FILE")]
     replay: Option<PathBuf>,
+    /// Do not fuzz. Print some of the targets' seeds in hex, as a sample of this release's formats
+    #[arg(long)]
+    sample: bool,
 }
 
 fn main() -> Result<()> {
@@ -35,6 +39,12 @@ fn main() -> Result<()> {
     let mut targets = TARGETS.iter().filter(wanted);
     if let Some(file) = &options.replay {
         return fs::read(file).map(|input| targets.for_each(|target| target.run(&input))).context("cannot read it");
+    }
+    if options.sample {
+        let seeds = targets.flat_map(|target| (target.seeds)());
+        let unlike: BTreeMap<_, _> = seeds.map(|seed| ((seed.first().copied(), seed.len()), seed)).collect();
+        unlike.values().for_each(|seed| println!("{}", data_encoding::HEXLOWER.encode(seed)));
+        return Ok(());
     }
     targets.try_for_each(|target| fuzz(&build_engine(target)?, target, &options))
 }

@@ -49,3 +49,15 @@ async fn the_folder_invite_and_exported_key_of_every_release_still_work() {
         assert!(imported.out.contains(&format!("{:.8}", client.player())), "{imported:?}");
     }
 }
+
+#[test]
+fn the_messages_of_every_release_can_still_be_read() {
+    for sample in samples() {
+        let messages = fs::read_to_string(sample.join("messages")).unwrap();
+        assert!(!messages.is_empty());
+        for hex in messages.lines() {
+            let message = data_encoding::HEXLOWER.decode(hex.as_bytes()).unwrap();
+            assert_eq!(peer::respell(&message), Ok(message.into()), "{hex}");
+        }
+    }
+}

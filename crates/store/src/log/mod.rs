@@ -124,6 +124,7 @@ impl Log {
         if let Err(error) = self.compact() {
             tracing::warn!(%error, "could not compact the log; will try again later");
             let _ = fs::remove_file(draft_path(&self.folder));
+            self.has_waste = true;
         }
         if !self.name_is_durable {
             files::sync_dir(&self.folder)?;
