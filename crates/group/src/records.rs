@@ -92,5 +92,16 @@ impl Stored {
 
 /// Reads the [`ROSTER`] slot: whose replica it is, and the roster.
 pub fn read_roster(value: &[u8]) -> Option<(MemberId, Roster)> {
-    decode(value).ok()
+    decode(value).ok().filter(|(me, _): &(MemberId, _)| me.0 != raft::INVALID_ID)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_that_gives_us_the_id_of_nobody_is_unreadable() {
+        let read = |id| read_roster(&encode(&(MemberId(id), Roster::of_voters(&[])))).is_some();
+        assert_eq!([0, 1].map(read), [false, true]);
+    }
 }

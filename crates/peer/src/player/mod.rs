@@ -266,7 +266,7 @@ impl Player {
         let mut wake = self.take_welcome(env);
         env.routes.stand_among(match &self.place {
             Place::In(visit) if !visit.is_out_of_sight() => {
-                env.feeds.mirror(visit.cell).map(|mirror| (visit.cell, mirror.view.present as u32))
+                env.feeds.mirror(visit.cell).map(|mirror| (visit.cell, mirror.view.present))
             }
             _ => None,
         });
