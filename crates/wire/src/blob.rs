@@ -9,7 +9,7 @@ use ts_rs::TS;
 use crate::codec::hex_bytes;
 
 /// A BLAKE3 hash.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, TS)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, TS)]
 #[ts(type = "string")]
 pub struct Hash(pub [u8; 32]);
 hex_bytes!(Hash);

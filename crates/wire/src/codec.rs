@@ -32,9 +32,25 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     }
 }
 
-/// Gives a 32-byte newtype its text form (hex, as in JSON) and its binary form (the bytes).
+/// Gives a 32-byte newtype its text form (hex, as in JSON), its binary form (the bytes), and the order of its bytes.
 macro_rules! hex_bytes {
     ($name:ident) => {
+        impl Ord for $name {
+            /// The first eight bytes nearly always decide, and need no call of `memcmp`.
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let first = |it: &Self| u64::from_be_bytes(it.0.as_chunks().0[0]);
+                first(self).cmp(&first(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
                 f.pad(&data_encoding::HEXLOWER.encode(&self.0))

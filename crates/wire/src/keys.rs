@@ -11,7 +11,7 @@ use crate::Hash;
 use crate::codec::hex_bytes;
 
 /// A peer's public key.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, TS)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, TS)]
 #[ts(type = "string")]
 pub struct PeerId(pub [u8; 32]);
 hex_bytes!(PeerId);

@@ -21,7 +21,7 @@ pub use codec::{Malformed, decode, encode, encoded_len};
 pub use fastrand::Rng;
 pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};
 pub use keys::{Contact, Identity, PeerId, PlayerId, Signature};
-pub use packed::PackedMap;
+pub use packed::{PackedMap, Spread};
 pub use packet::{Lane, Packet};
 pub use planted::{Bug, Planted};
 pub use prefetch::{prefetch, prefetch_spare};

@@ -1,11 +1,34 @@
 //! A map that wastes no memory.
 
+use crate::Hash;
+
+/// How far from its guess a key is looked for, before the whole list is.
+const NEAR: usize = 6;
+
+/// A key that is usually a hash, so that its value tells about where it stands among others.
+pub trait Spread: Ord {
+    /// It rises with the key, and ought to be spread over all of `u64`. If it is not, searching is only slower.
+    fn rank(&self) -> u64;
+}
+
+impl Spread for Hash {
+    fn rank(&self) -> u64 {
+        self.short()
+    }
+}
+
+impl Spread for [u8; 8] {
+    fn rank(&self) -> u64 {
+        u64::from_be_bytes(*self)
+    }
+}
+
 /// A sorted list that grows by an eighth. A hash table of the same entries is up to twice the size, but does not move
 /// half of them to make room for one. So this suits tables of thousands that seldom change.
 #[derive(Clone, Debug)]
 pub struct PackedMap<K, V>(Vec<(K, V)>);
 
-impl<K: Ord, V> PackedMap<K, V> {
+impl<K: Spread, V> PackedMap<K, V> {
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -50,8 +73,19 @@ impl<K: Ord, V> PackedMap<K, V> {
         self.0.iter().map(|(_, value)| value)
     }
 
+    /// Halving a list of a thousand waits for memory ten times. A guess, twice corrected, does so about three times.
     fn find(&self, key: &K) -> Result<usize, usize> {
-        self.0.binary_search_by(|(other, _)| other.cmp(key))
+        let search = |entries: &[(K, V)]| entries.binary_search_by(|(other, _)| other.cmp(key));
+        let Some(last) = self.0.len().checked_sub(1) else { return Err(0) };
+        let place = |key: &K| ((u128::from(key.rank()) * self.0.len() as u128) >> 64) as usize;
+        let correct = |guess: usize| (guess + place(key)).saturating_sub(place(&self.0[guess].0)).min(last);
+        let guess = correct(correct(place(key)));
+        let (from, to) = (guess.saturating_sub(NEAR), last.min(guess + NEAR));
+        match search(&self.0[from..=to]) {
+            Ok(at) => Ok(from + at),
+            Err(at) if (at > 0 || from == 0) && (from + at <= to || to == last) => Err(from + at),
+            Err(_) => search(&self.0),
+        }
     }
 
     fn slack(&self) -> usize {
@@ -84,17 +118,26 @@ mod tests {
 
     #[test]
     fn it_agrees_with_a_tree_and_gives_memory_back() {
-        let mut packed = PackedMap::from_iter([(7, 0), (3, 1), (7, 2)]);
-        let (mut tree, mut rng) = (BTreeMap::from([(3, 1), (7, 0)]), crate::Rng::with_seed(1));
+        agrees_with_a_tree(|n| Hash::of(&n.to_le_bytes()).short().to_be_bytes());
+    }
+
+    #[test]
+    fn keys_that_are_huddled_together_are_found_too() {
+        agrees_with_a_tree(|n| [(n % 2) as u8 * 200, 0, 0, 0, 0, 0, (n >> 8) as u8, n as u8]);
+    }
+
+    fn agrees_with_a_tree(key: impl Fn(u16) -> [u8; 8]) {
+        let mut packed = PackedMap::from_iter([(key(7), 0), (key(3), 1), (key(7), 2)]);
+        let (mut tree, mut rng) = (BTreeMap::from([(key(3), 1), (key(7), 0)]), crate::Rng::with_seed(1));
         for step in 0..8000 {
-            let key = rng.u16(..1000);
+            let (key, other) = (key(rng.u16(..1000)), key(rng.u16(..1000)));
             if step < 2000 {
                 assert_eq!(packed.get_or_insert(key, step), tree.entry(key).or_insert(step));
             } else {
                 assert_eq!(packed.remove(&key), tree.remove(&key));
             }
             assert!(packed.iter().eq(&tree));
-            assert_eq!(packed.get(&(key / 2)), tree.get(&(key / 2)));
+            assert_eq!(packed.get(&other), tree.get(&other));
             assert!(packed.0.capacity() <= tree.len() * 3 / 2 + 12);
         }
     }
