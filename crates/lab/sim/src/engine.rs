@@ -28,6 +28,8 @@ pub struct Engine {
     window_us: u64,
     now: Time,
     last: Progress,
+    /// The most steps that a window has lately had. One that an order cuts short says little about the next.
+    busy: usize,
     steps: u64,
 }
 
@@ -51,6 +53,7 @@ impl Engine {
             window_us,
             now: Time(0),
             last: Progress::NONE,
+            busy: 0,
             steps: 0,
         }
     }
@@ -130,11 +133,12 @@ impl Engine {
             let start = self.last.next.max(self.now);
             self.now = end.min(Time((start.0 / self.window_us + 1) * self.window_us));
             let window = Window { network: &self.network, mailboxes: &self.mailboxes, start, end: self.now };
-            self.last = if self.shards.len() == 1 || self.last.steps < WORTH_SHARING {
+            self.last = if self.shards.len() == 1 || self.busy < WORTH_SHARING {
                 self.shards.iter_mut().map(|shard| shard.run(&window)).fold(Progress::NONE, Progress::and)
             } else {
                 share_out(&mut self.shards, |shard| shard.run(&window)).into_iter().fold(Progress::NONE, Progress::and)
             };
+            self.busy = self.last.steps.max(self.busy / 2);
             self.steps += self.last.steps as u64;
         }
         self.now = self.now.max(end);
