@@ -218,6 +218,17 @@ impl Group {
         }
     }
 
+    /// Prefetches what any call will need.
+    #[inline]
+    pub fn anticipate(&self) {
+        self.node.anticipate();
+        if let Phase::Coordinating(reign) = &self.phase {
+            wire::prefetch::<Reign>(reign);
+        }
+        self.held.front().map(wire::prefetch);
+        self.node.store().anticipate();
+    }
+
     pub fn me(&self) -> MemberId {
         self.me
     }

@@ -171,6 +171,11 @@ impl Log {
         self.entries.shrink_to_fit();
     }
 
+    pub fn anticipate(&self) {
+        wire::prefetch(self.roster.members.as_slice());
+        self.entries.back().map(wire::prefetch);
+    }
+
     pub fn image(&self) -> Image {
         Image {
             checkpoint: self.checkpoint.clone(),

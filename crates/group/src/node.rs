@@ -57,6 +57,10 @@ impl Node {
         }
     }
 
+    pub fn anticipate(&self) {
+        self.ask(wire::prefetch, |_| ());
+    }
+
     pub fn store(&self) -> &Log {
         self.ask(|node| node.store(), |parked| &parked.log)
     }

@@ -105,6 +105,7 @@ impl Host {
         let replica = self.replicas.get_mut(&cell)?;
         wire::prefetch::<Replica>(replica);
         if !std::mem::replace(&mut replica.dirty, true) {
+            replica.anticipate();
             self.dirty.push(cell);
         }
         Some(replica)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use api::{Hosted, Scene, Staleness};
 use group::{ChunkList, Group, Notable, Output, Payload, Role};
 use link::Condition;
-use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time};
+use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, prefetch};
 
 use super::heir::Heir;
 use super::keeper::Keeper;
@@ -112,6 +112,14 @@ impl Replica {
         self.partners.iter().for_each(|&partner| env.net.release(partner));
         env.chunks.unpin(env.net.now, &self.chunks());
         env.disk.edit(Edit::Erase { shelf: self.cell.0, slots: 0..u64::MAX });
+    }
+
+    /// Prefetches what driving it will need.
+    pub fn anticipate(&self) {
+        self.awake.as_deref().map(prefetch);
+        self.skimming.as_deref().map(prefetch);
+        self.keeper.as_deref().map(prefetch);
+        self.group.anticipate();
     }
 
     pub fn is_awake(&self) -> bool {

@@ -14,11 +14,11 @@ use std::time::Duration;
 
 pub use contents::Contents;
 use contents::Undo;
-use peer::{Batch, Input, Mark};
+use peer::{Batch, Edit, Input, Key, Mark};
 pub use shelves::Shelves;
 use stage::Conditions;
 use stage::scenario::DiskFate;
-use wire::{Blob, ChunkRef, Hash, Rng, Time};
+use wire::{Blob, ChunkRef, Hash, Rng, Time, prefetch};
 
 /// Reading or removing a file.
 const TOUCH: Duration = Duration::from_micros(200);
@@ -119,6 +119,23 @@ impl Disk {
         let Work { syncing, chunk_done_at, reads, .. } = &self.work;
         let times = [syncing.map(|(at, _)| at), *chunk_done_at, reads.front().map(|(at, _)| *at)];
         times.into_iter().flatten().min().unwrap_or(Time::NEVER)
+    }
+
+    /// The edits of an fsync that ends before `end`.
+    pub fn edits_due(&self, end: Time) -> impl Iterator<Item = &[Edit]> {
+        let count = self.work.syncing.filter(|(at, _)| *at < end).map_or(0, |(_, count)| count);
+        self.work.batches[..count].iter().map(|batch| batch.edits.as_slice())
+    }
+
+    /// Prefetches what such an fsync will change, and the last one's undoing, which it will free.
+    pub fn anticipate(&self, end: Time) {
+        for edits in self.edits_due(end) {
+            prefetch(self.undo.as_slice());
+            for edit in edits.first().into_iter().chain(edits.last()) {
+                let (Edit::Put(Key { shelf, .. }, _) | Edit::Erase { shelf, .. }) = edit;
+                self.contents.records.anticipate(*shelf);
+            }
+        }
     }
 
     /// Completes what is due, and tells the peer through `inputs`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use peer::Key;
-use wire::Bytes;
+use wire::{Bytes, prefetch, prefetch_spare};
 
 #[derive(Clone, Debug, Default)]
 pub struct Records(BTreeMap<u32, Vec<(u64, Bytes)>>);
@@ -31,6 +31,15 @@ impl Records {
     pub fn shelf(&self, shelf: u32) -> Vec<(Key, Bytes)> {
         let records = self.0.get(&shelf).into_iter().flatten();
         records.map(|(slot, value)| (Key { shelf, slot: *slot }, value.clone())).collect()
+    }
+
+    /// Prefetches both ends of a shelf, where nearly every put goes.
+    pub fn anticipate(&self, shelf: u32) {
+        if let Some(shelf) = self.0.get(&shelf) {
+            prefetch(&shelf[..shelf.len().min(3)]);
+            prefetch(&shelf[shelf.len().saturating_sub(1)..]);
+            prefetch_spare(shelf);
+        }
     }
 
     /// Returns what was there.

@@ -41,8 +41,10 @@ pub fn anticipate<'a, F: Iterator<Item = &'a Flight> + Clone>(
     for (host, process, _) in stirring.clone() {
         prefetch(&process.peer);
         prefetch_spare(&host.inputs);
+        host.disk.edits_due(end).for_each(prefetch);
     }
-    for (_, process, flights) in stirring {
+    for (host, process, flights) in stirring {
+        host.disk.anticipate(end);
         process.peer.anticipate(flights.filter(loaded).map(|flight| network.ids[flight.from.peer.index()]));
     }
 }
