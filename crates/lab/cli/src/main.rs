@@ -1,5 +1,6 @@
 //! `driftmoor-lab`: stands in for 40,000 players, and checks every promise.
 
+mod allocator;
 mod live;
 mod play;
 mod swarm;
@@ -12,10 +13,6 @@ use clap::Parser;
 use judge::{Mode, Report};
 use play::{Play, Progress};
 use sim::{Options, Sim};
-
-/// A simulation is mostly small allocations that one thread makes and another frees.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs with more peers than this are not recorded unless that is asked for: their facts take gigabytes.
 const RECORDED_PEERS: u32 = 1000;
@@ -67,6 +64,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<bool> {
     let report = match command {
         Command::Sim { play, threads, record, seek } => {
+            allocator::suit_to_large_worlds();
             rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build_global()?;
             simulate(&play, record, seek)?
         }
