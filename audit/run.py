@@ -104,7 +104,7 @@ async def play(world, options):
     schedule = options.faults or random.Random(options.seed).sample(list(FAULTS), len(FAULTS))
     world.recorder.note("run", seed=options.seed, peers=options.peers, schedule=schedule)
     try:
-        await world.add("new", f"--cells={options.cells}")
+        await world.add("new", "--local", f"--cells={options.cells}")
         while len(world.peers) < options.peers:
             await world.add()
         await world.settle()

@@ -107,3 +107,15 @@ traced them to a cause.
 
 Seed 500869 was the lab's fault. A newcomer arrived while every peer was down, so the lab wrote it an invite, which named one
 peer. That peer then left for good, and nobody else had heard of the newcomer: see `changed-tests.md`.
+
+## Found by thinking as an attacker
+
+[strangers.md](strangers.md) has the design. The stories are `strangers.rs` and `floods.rs`.
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| Any invited peer could speak for any cell. | **Avatars invented or lost, a false `saved`,** routes diverted, replicas erased. | Reading. | Only a known voter speaks for a cell. |
+| A player took an outcome, a fence or a lead from any cell. | The same, from any voter of any cell. | Reading. | Only from a cell that it has asked. |
+| A former member could depose or dismiss a working group. | **A cell destroyed.** | Reading. | It needs witnesses, while there is a coordinator. |
+| One player's long actions could take the whole uplink. | Waits of over 3 s for the others. | The flood story. | They get 15% of it. |
+| A petition could be 16 MB long, and went into the log. | A cell stalled by one message. | Reading. | Petitions have bounds of their own. |

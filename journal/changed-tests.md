@@ -18,6 +18,7 @@ who did not make the change checks it against the promises. These are those chec
 | The swarm demands no recovery of two rebooted voters whose logs hold the promotion of a third that has gone for good. | `failed/pair.toml`, from a harsher draw. | Yes. Both have the promotion, so it may be committed: they are two of three, a bare majority, which is promised to wait. | **Not checked yet.** It reads the promotion from their disks, and still wants one of them unconfirmed. |
 | An unmarked look is wrong only if the majority was still missing when it was answered. | A harsher draw: a look in transit was asked behind a partition, and answered after that had healed. | Yes. It was answered by a majority, and held all that was saved before it was asked for, which is still checked. | **Not checked yet.** |
 | The five seconds to the stale mark run from the last turn in which voters, running by turns, made up a majority. | A harsher draw: four voters wrote a knock down and were paused, three woke and did the same, and the view was shown as current. | Yes. The cell had committed, and promise 4 counts such voters together. | **Not checked yet.** Partitions get no such excuse. |
+| In `a_birth_record_makes_nothing_of_a_wiped_or_former_member`, the former founders audit the parent before they are cut off. | Its check that the replay had seats prepared. | Yes. A peer now ignores a parent whose voters it does not know, so the replay no longer reached what the story is about. | **Not checked yet.** No assertion was changed. |
 
 ## Still looser than the promises
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use raft::StateRole;
 use raft::eraftpb::ConfChange;
-use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, Planted, Rng, Time, encode};
+use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time, encode};
 
 use crate::election::Candidacy;
 use crate::log::Tip;
@@ -367,6 +367,11 @@ impl Group {
         let mut others = self.roster().voters().filter(|voter| voter.id != self.me).peekable();
         let coordinating = self.node.raft.state == StateRole::Leader;
         Body::Removed { seconded: coordinating && (others.peek().is_none() || others.any(|it| has_roster(it.id))) }
+    }
+
+    /// Whether a message claims a later roster than ours, and comes from a peer that is not in ours.
+    pub fn is_from_later_roster(&self, sender: PeerId, message: &Message) -> bool {
+        message.to == self.me && message.roster > self.roster().index && self.roster().on_peer(sender).is_none()
     }
 
     /// Turns away impostors and removed members. A member that we have not heard of yet is let in: it knows our

@@ -118,6 +118,13 @@ impl Message {
         Some(self.answer(body))
     }
 
+    /// What a former member that runs altered code might say to another: that it has been removed, or else that the
+    /// liar now coordinates. Only for the lab's attacks.
+    pub fn forged(to: MemberId, dismissing: bool) -> Self {
+        let body = if dismissing { Body::Removed { seconded: true } } else { Body::Heartbeat { committed: Index(0) } };
+        Self { from: MemberId(1), to, epoch: Epoch(1 << 40), roster: Index(1 << 40), lives: Lives::default(), body }
+    }
+
     /// What a peer would answer if it took an empty disk for a member's. Only for the planted bug.
     pub fn answer_from_nothing(&self) -> Option<Self> {
         let nothing = Tip { epoch: Epoch(0), index: Index(0) };

@@ -52,7 +52,7 @@ fn resident_kb() -> f64 {
 }
 
 fn main() -> anyhow::Result<()> {
-    let world = World::new([1; 32], 1, 1);
+    let world = World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 1, 1) };
     let peer = |number: u16| {
         let identity = Identity::from_secret(wire::Hash::of(&number.to_le_bytes()).0);
         let contact = Contact { id: identity.id(), addr: SocketAddr::from(([10, 0, 0, 1], 1 + number)) };

@@ -13,7 +13,7 @@ use peer::{Boot, Origin, Peer};
 use store::{Disk, Folder, MarkFile, Profile};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
-use wire::{Hash, Identity, Invite, Map, Planted, World};
+use wire::{Admission, Hash, Identity, Invite, Map, Planted, World};
 
 use crate::event_loop::{self, Clock, EventLoop, Mail};
 use crate::options::{Options, Upload};
@@ -27,7 +27,7 @@ const LONELY_AFTER: Duration = Duration::from_secs(4);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
-    New { cells: u32 },
+    New { cells: u32, admission: Admission },
     Join(Box<Invite>),
     Run,
 }
@@ -47,7 +47,6 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     if identity.is_none() && remembered.is_some() {
         bail!("{} has lost its key. Restore it from a backup, or join afresh in another folder", dir.display());
     }
-    let identity = identity.unwrap_or_else(|| Identity::from_secret(random()));
     let (mut profile, origin) = choose_world(dir, start, remembered)?;
 
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
@@ -58,6 +57,11 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     let invited_by = profile.invite.iter().flat_map(|invite| &invite.contacts).map(|contact| contact.addr);
     let invited_by: Vec<_> = invited_by.collect();
     let addr = profile.advertise.unwrap_or_else(|| udp.reachable_at(invited_by.first().copied()));
+    let admission = profile.world.admission;
+    let identity = identity.unwrap_or_else(|| admission.find_identity(random));
+    if !admission.admits(identity.id()) {
+        bail!("the key in {} was made for a local world, and this is none. Join in another --dir", dir.display());
+    }
     // The same after a restart, so that an open page can reconnect.
     let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", &identity.secret())));
     let address = Address { http, token };
@@ -120,9 +124,9 @@ fn choose_world(dir: &Path, start: Start, remembered: Option<Profile>) -> Result
         (Start::New { .. } | Start::Join(_), None) if dir.join(store::LOG_FILE).exists() => {
             bail!("{shown} holds a log but has lost its profile. Restore that from a backup, or choose another --dir")
         }
-        (Start::New { cells }, None) => {
+        (Start::New { cells, admission }, None) => {
             // A seed must survive JSON, whose numbers have 53 bits.
-            let world = World::new(random(), u64::from_le_bytes(random()) >> 11, cells);
+            let world = World { admission, ..World::new(random(), u64::from_le_bytes(random()) >> 11, cells) };
             return Ok((fresh(world, None), Origin::Found));
         }
         (Start::Join(invite), Some(profile)) if profile.world != invite.world => {

@@ -146,7 +146,11 @@ impl Lookup {
     }
 
     pub fn closest(&self) -> Vec<Contact> {
-        let answered = self.candidates.iter().filter(|candidate| candidate.progress.has_answered());
-        answered.take(CLOSEST).map(|candidate| candidate.contact).collect()
+        self.answerers().take(CLOSEST).collect()
+    }
+
+    /// Closest first.
+    pub fn answerers(&self) -> impl Iterator<Item = Contact> {
+        self.candidates.iter().filter(|candidate| candidate.progress.has_answered()).map(|candidate| candidate.contact)
     }
 }

@@ -22,6 +22,11 @@ pub enum Message<V> {
 }
 
 impl<V> Message<V> {
+    /// A query that belongs to no lookup.
+    pub fn query(key: Key, cell: CellId) -> Self {
+        Self::Query { nonce: Nonce(0), key, cell: Some(cell) }
+    }
+
     /// The cell that a query asks about.
     pub fn cell(&self) -> Option<CellId> {
         if let Self::Query { cell, .. } = self { *cell } else { None }

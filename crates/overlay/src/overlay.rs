@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use serde::Serialize;
-use wire::{CellId, Contact, PeerId, Rng, Time};
+use wire::{Admission, CellId, Contact, PeerId, Rng, Time};
 
 use crate::lookup::{CLOSEST, Goal, Lookup, Progress};
 use crate::message::{MAX_CONTACTS, Nonce};
 use crate::queries::{Purpose, Queries, Query, Stage};
 use crate::table::Table;
 use crate::upkeep::Upkeep;
-use crate::{Key, LookupId, Message};
+use crate::{Distance, Key, LookupId, Message};
 
 /// Beyond either bound, a new lookup is done at once and has found nothing.
 const MAX_LOOKUPS: usize = 128;
@@ -63,6 +63,12 @@ impl<V: Serialize> Overlay<V> {
         };
         overlay.join(now);
         overlay
+    }
+
+    /// Holds the peers that it meets from now on to a world's rule. Without this, any peer will do.
+    pub fn under(mut self, admission: Admission) -> Self {
+        self.table.admission = admission;
+        self
     }
 
     /// Takes a message from an authenticated peer. `hosted` tells what this peer knows of a cell that it hosts.
@@ -145,6 +151,11 @@ impl<V: Serialize> Overlay<V> {
         self.table.closest(key, count).map(|(_, contact)| contact).collect()
     }
 
+    /// How far this peer's 32 nearest neighbours reach. About as many peers lie that close to any key.
+    pub fn radius(&self) -> Option<Distance> {
+        self.table.radius()
+    }
+
     /// What is worth remembering on disk. The absent come last: a peer that is cut off knows nobody else.
     pub fn contacts(&self) -> Vec<Contact> {
         self.table.entries().iter().map(|entry| entry.contact).chain(self.table.absent().iter().copied()).collect()
@@ -188,7 +199,10 @@ impl<V: Serialize> Overlay<V> {
         let Some(place) = self.lookups.iter().position(|lookup| lookup.id == id) else { return };
         let lookup = &mut self.lookups[place];
         let value = value.filter(|_| matches!(lookup.goal, Goal::Cell(_)));
-        lookup.note(from, if value.is_some() { Progress::Hosts } else { Progress::Answered });
+        let answered = if value.is_some() { Progress::Hosts } else { Progress::Answered };
+        // One that is not admitted may still lead on, but takes no place among the closest.
+        let admitted = self.table.admission.has_room(from, lookup.answerers());
+        lookup.note(from, if admitted { answered } else { Progress::Failed });
         let (key, others) = (lookup.key, contacts.iter().filter(|contact| contact.id != self.table.me));
         lookup.consider(others.map(|&contact| (Key::of_peer(contact.id).distance(key), contact)));
         self.outputs.extend(value.map(|value| Output::Found { lookup: id, from, value }));

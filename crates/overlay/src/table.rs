@@ -1,6 +1,6 @@
 //! The routing table: who is believed to be alive, and who used to be.
 
-use wire::{Contact, PeerId, Rng, Time};
+use wire::{Admission, Contact, PeerId, Rng, Time};
 
 use crate::key::{Distance, Key, Slot};
 
@@ -23,6 +23,7 @@ pub(crate) struct Entry {
 pub(crate) struct Table {
     pub me: PeerId,
     pub key: Key,
+    pub admission: Admission,
     /// Nearest first.
     entries: Vec<Entry>,
     /// The next to retry is last.
@@ -31,7 +32,7 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(me: PeerId) -> Self {
-        Self { me, key: Key::of_peer(me), entries: Vec::new(), absent: Vec::new() }
+        Self { me, key: Key::of_peer(me), admission: Admission::Relaxed, entries: Vec::new(), absent: Vec::new() }
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -81,6 +82,9 @@ impl Table {
 
     /// Adds or refreshes a contact, if there is a place for it.
     pub fn insert(&mut self, contact: Contact, checked: Time) {
+        if !self.admission.has_room(contact, self.entries.iter().map(|entry| entry.contact)) {
+            return;
+        }
         let distance = self.distance_to(contact.id);
         let (rank, entry) = (self.rank(distance), Entry { distance, contact, checked });
         if let Some(known) = self.entries.get_mut(rank).filter(|known| known.contact.id == contact.id) {

@@ -117,6 +117,7 @@ impl<V: Serialize> Overlay<V> {
                 && !self.table.absent().contains(&contact)
                 && !self.is_meeting_a_rival(distance)
                 && self.may_ask(contact)
+                && self.table.admission.has_room(contact, self.table.entries().iter().map(|entry| entry.contact))
             {
                 self.ask(now, contact, self.question_for(distance), None, Purpose::Meet);
                 met += 1;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use driftmoor_overlay::{Directory, Key, Message, Output, Overlay, ideal_table};
-use wire::{CellId, Contact, Hash, PeerId, Rng, Time, decode, encode};
+use wire::{Admission, CellId, Contact, Hash, PeerId, Rng, Time, decode, encode};
 
 type Peer = Overlay<String>;
 type Said = Message<String>;
@@ -202,4 +202,31 @@ fn the_directory_agrees_with_sorting_and_an_ideal_table_with_hearing_from_everyb
             assert_eq!(directory.closest(target, 20), everyone[..everyone.len().min(20)]);
         }
     }
+}
+
+#[test]
+fn one_address_fills_neither_a_guarded_table_nor_a_lookup_and_cheap_keys_enter_neither() {
+    let dear = (1..).map(contact).filter(|it| Admission::Guarded.admits(it.id)).take(30);
+    let at = |ip: [u8; 4], contact: Contact| Contact { addr: (ip, contact.addr.port()).into(), ..contact };
+    let mut crowd: Vec<_> = dear.map(|contact| at([203, 0, 113, 7], contact)).collect();
+    let honest: Vec<_> = (0..).zip(crowd.split_off(20)).map(|(n, contact)| at([192, 0, 2, n], contact)).collect();
+    let cheap: Vec<_> = (1..=2).map(|n| at([198, 51, 100, n], contact(n.into()))).collect();
+    let census =
+        |found: &[Contact]| [&honest, &crowd, &cheap].map(|them| found.iter().filter(|it| them.contains(it)).count());
+
+    let mut peer = Peer::new(contact(0).id, Vec::new(), Rng::with_seed(1), Time(0)).under(Admission::Guarded);
+    crowd.iter().chain(&cheap).chain(&honest).for_each(|other| peer.heard(Time(0), *other));
+    assert_eq!(census(&peer.contacts()), [10, 2, 0]);
+
+    peer.find_peers(Time(0), Key::of_peer(crowd[0].id));
+    let closest = loop {
+        match peer.poll().expect("the lookup ends") {
+            Output::Send { to, message } => {
+                peer.receive(Time(0), to, answer(&message, [&crowd[..], &cheap].concat(), None), |_| None)
+            }
+            Output::Done { closest, .. } => break closest,
+            Output::Found { .. } => {}
+        }
+    };
+    assert_eq!(census(&closest), [10, 2, 0]);
 }

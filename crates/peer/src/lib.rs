@@ -19,12 +19,14 @@
 //! A shell drives it through [`Peer::handle`] and [`Peer::flush`]; see [`Input`] and [`Effect`]. The `driftmoor`
 //! binary is one shell, and the lab's simulator another.
 
+mod allowance;
 mod cell;
 mod clients;
 mod coordinator;
 mod env;
 pub mod genesis;
 mod host;
+pub mod hostile;
 mod inquiries;
 mod io;
 mod message;

@@ -35,7 +35,32 @@ pub fn respell(message: &[u8]) -> Result<Bytes, wire::Malformed> {
     wire::decode::<Message>(message).map(|message| wire::encode(&message))
 }
 
-/// What somebody believes about a cell's group. Nothing but speed depends on it.
+impl Message {
+    /// The cell whose voter the sender must be, if the message is to count. A group checks its own messages, and a feed
+    /// its own.
+    pub fn speaks_for(&self) -> Option<CellId> {
+        match *self {
+            Self::Answer(_, Answer::Beside(_)) => None,
+            Self::Answer(cell, _)
+            | Self::Petition(_, Petition::Word { from: cell, .. })
+            | Self::Seat(cell, SeatTalk::Invite { .. })
+            | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
+            Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) => None,
+            Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
+        }
+    }
+
+    /// The sender's own account of the group that it speaks for, which saves asking for it.
+    pub fn account(&self) -> Option<&Hint> {
+        match self {
+            Self::Petition(_, Petition::Word { hint, .. }) => Some(hint).filter(|hint| !hint.voters.is_empty()),
+            Self::Answer(_, Answer::Welcome(welcome)) => Some(&welcome.hint).filter(|hint| !hint.voters.is_empty()),
+            _ => None,
+        }
+    }
+}
+
+/// What somebody says of a cell's group. `env::routes` decides whether to believe it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Hint {
     pub epoch: Epoch,
@@ -54,6 +79,15 @@ impl Hint {
             self.voters.clear();
         }
         self
+    }
+
+    /// The same, from somebody who does not claim to host the cell.
+    pub fn into_hearsay(self) -> Self {
+        Self { roster: Index(0), ..self }
+    }
+
+    pub fn names(&self, peer: PeerId) -> bool {
+        self.coordinator.iter().chain(&self.voters).any(|voter| voter.id == peer)
     }
 }
 
@@ -81,7 +115,8 @@ pub(crate) enum Petition {
     /// From the coordinator of another cell.
     Word {
         from: CellId,
-        epoch: Epoch,
+        /// It has the voters only if the receiver may never have heard of the cell.
+        hint: Hint,
         word: Word,
     },
 }
@@ -131,6 +166,8 @@ pub(crate) enum Answer {
     Lead(Epoch),
     /// Your avatar has gone there, or with `None`, this cell knows nothing of it.
     Elsewhere(Option<(Whereabouts, Hint)>),
+    /// You are about to cross into that cell, and these are its voters.
+    Ahead(CellId, Hint),
     /// Your avatar has this login, which is not yours.
     Fenced(Login),
     /// One member's last committed state.

@@ -6,6 +6,7 @@ use link::{Condition, Health, Links};
 use overlay::Overlay;
 use wire::{Blob, Bug, CellId, Contact, Rng, Time, decode, encode};
 
+use crate::allowance::Allowances;
 use crate::env::{Chunks, Disk, Env, Feeds, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
 use crate::host::Host;
 use crate::inquiries::Inquiries;
@@ -39,6 +40,7 @@ pub struct Peer {
     pub(crate) host: Host,
     pub(crate) player: Player,
     pub(crate) inquiries: Inquiries,
+    allowances: Allowances,
     chores_at: Time,
     rounds: u32,
     saved_contacts: usize,
@@ -79,7 +81,7 @@ impl Peer {
             booted: now,
             me,
             links: Links::new(identity.clone(), rng.fork(), now),
-            overlay: Overlay::new(me.id, known, rng.fork(), now),
+            overlay: Overlay::new(me.id, known, rng.fork(), now).under(world.admission),
             identity,
             world,
             rng: rng.fork(),
@@ -111,6 +113,7 @@ impl Peer {
             host,
             player,
             inquiries,
+            allowances: Allowances::default(),
             chores_at,
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
@@ -236,6 +239,7 @@ impl Peer {
 
     fn do_chores(&mut self) {
         let Env { net, disk, chunks, .. } = &mut self.env;
+        self.allowances.forget_the_paid(net.now);
         let condition = if net.now >= disk.stalls_at() { Condition::Sick } else { Condition::Well };
         if self.course == Course::Running && condition != net.condition() {
             net.links.set_condition(net.now, condition);
@@ -297,6 +301,7 @@ impl Peer {
             let env = &mut self.env;
             match signal {
                 Signal::Own(message, body) => self.dispatch(self.env.net.me, *message, body),
+                Signal::Proven(from, message) => self.obey(from, *message, Blob::default()),
                 Signal::Routed(cell) => {
                     env.routes.on_routed(&mut env.net, cell);
                     self.host.on_routed(env, cell);
@@ -316,12 +321,19 @@ impl Peer {
             match output {
                 overlay::Output::Send { to, message } => env.net.send(&to, Message::Overlay(message)),
                 overlay::Output::Found { lookup, from, value } => match env.net.quests.get(&lookup) {
-                    Some(&Quest::Route(cell)) => env.routes.learn(&mut env.net, cell, from.id, value),
-                    Some(&Quest::Kin(cell)) => self.host.on_kin_found(env, cell, &value),
+                    Some(&Quest::Route(cell)) => env.routes.learn(&mut env.net, cell, from, value),
+                    Some(&Quest::Kin(cell)) => {
+                        env.routes.learn(&mut env.net, cell, from, value);
+                        self.host.on_kin_found(env, cell);
+                    }
                     _ => {}
                 },
                 overlay::Output::Done { lookup, closest } => match env.net.quests.remove(&lookup) {
-                    Some(Quest::Route(cell)) => env.routes.on_lookup_done(&mut env.net, cell),
+                    Some(Quest::Route(cell)) => env.routes.on_lookup_done(&mut env.net, cell, !closest.is_empty()),
+                    Some(Quest::Kin(cell)) => {
+                        env.routes.weigh_lone_witnesses(&mut env.net, cell, !closest.is_empty());
+                        self.host.on_kin_found(env, cell);
+                    }
                     Some(quest) => self.host.on_peers_found(env, lookup, quest, closest),
                     None => {}
                 },
@@ -340,7 +352,10 @@ impl Peer {
                 link::Output::Transmit { to, packet } => net.effects.push(Effect::Send { to, packet }),
                 link::Output::Disconnect(peer) => net.effects.push(Effect::Disconnect(peer)),
                 link::Output::Message { from, head, body } => match decode(&head) {
-                    Ok(message) => self.dispatch(from, message, body),
+                    Ok(message) if self.allowances.admit(net.now, from.id, &message, head.len()) => {
+                        self.dispatch(from, message, body)
+                    }
+                    Ok(_) => tracing::debug!(from = ?from.id, "dropped a message of a flood"),
                     Err(error) => tracing::debug!(from = ?from.id, %error, "dropped a message"),
                 },
                 link::Output::Health { peer, health, firsthand } => {
@@ -374,7 +389,24 @@ impl Peer {
         stirred
     }
 
+    /// The one gate for all that claims to speak for a cell.
     fn dispatch(&mut self, from: Contact, message: Message, body: Blob) {
+        let claimed = match &message {
+            Message::Group(cell, message) => {
+                self.host.is_unheard_of(&self.env.net, *cell, from.id, message).then_some(*cell)
+            }
+            message => message.speaks_for(),
+        };
+        let message = match claimed {
+            Some(cell) => self.env.routes.screen(&mut self.env.net, cell, from, message),
+            None => Some(message),
+        };
+        if let Some(message) = message {
+            self.obey(from, message, body);
+        }
+    }
+
+    fn obey(&mut self, from: Contact, message: Message, body: Blob) {
         let (env, host) = (&mut self.env, &mut self.host);
         match message {
             Message::Overlay(message) => {
@@ -385,14 +417,19 @@ impl Peer {
             Message::Petition(cell, petition) => host.on_petition(env, from, cell, petition),
             Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),
             Message::Offer(cell, offer) => host.on_offer(env, from, cell, offer),
-            Message::Answer(_, Answer::Audit(serial, audit)) => self.inquiries.on_audit(&mut env.net, serial, &audit),
+            Message::Answer(cell, Answer::Audit(serial, audit)) if audit.cell == cell => {
+                self.inquiries.on_audit(&mut env.net, serial, &audit)
+            }
             Message::Answer(cell, answer) if env.net.world.contains(cell) => {
                 self.player.on_answer(env, from, cell, answer)
             }
             Message::Answer(..) => {}
             Message::Route(cell, RouteTalk::Where { doubt, roster }) => host.on_where(env, from, cell, doubt, roster),
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell),
-            Message::Route(cell, RouteTalk::Here(hint)) => env.routes.learn(&mut env.net, cell, from.id, hint),
+            Message::Route(cell, RouteTalk::Here(hint)) if env.routes.hint(cell).is_some() => {
+                env.routes.learn(&mut env.net, cell, from, hint)
+            }
+            Message::Route(_, RouteTalk::Here(_)) => {}
             Message::Route(cell, RouteTalk::NotHere) => env.routes.on_not_here(&mut env.net, cell, from.id),
             Message::Route(invited_to, RouteTalk::WhereAreYou) => {
                 let cell = self.player.cell().unwrap_or(invited_to);

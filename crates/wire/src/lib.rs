@@ -3,6 +3,7 @@
 //! Each layer defines its own messages beside the code that handles them. This crate fixes how they become bytes
 //! ([`encode`]), and the version that covers them all ([`WIRE_VERSION`]).
 
+mod admission;
 mod blob;
 mod codec;
 mod ids;
@@ -14,6 +15,7 @@ mod prefetch;
 mod time;
 mod world;
 
+pub use admission::Admission;
 pub use blob::{Blob, ChunkRef, Data, Hash};
 pub use bytes::Bytes;
 pub use codec::{Malformed, decode, encode, encoded_len};

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use data_encoding::BASE32_DNSSEC;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, Contact, Hash, PlayerId, WIRE_VERSION, decode, encode};
+use crate::{Admission, CellId, Contact, Hash, PlayerId, WIRE_VERSION, decode, encode};
 
 /// Fixed when a world is founded.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,13 +18,14 @@ pub struct World {
     /// Cells in a row. The last row may be short.
     pub width: u32,
     pub cells: u32,
+    pub admission: Admission,
 }
 
 impl World {
-    /// A world of `cells` cells, as near to square as it can be.
+    /// A guarded world of `cells` cells, as near to square as it can be.
     pub fn new(secret: [u8; 32], seed: u64, cells: u32) -> Self {
         let root = cells.isqrt();
-        Self { secret, seed, width: root + u32::from(root * root < cells), cells }
+        Self { secret, seed, width: root + u32::from(root * root < cells), cells, admission: Admission::Guarded }
     }
 
     /// A public name, from which the secret cannot be learned.

@@ -92,7 +92,7 @@ impl Launcher {
         self.wanted = old.max(peers);
         if old == 0 {
             println!("Founding a world of {} peers...", self.wanted);
-            self.processes.start(VISITOR, &["new", "--name", name]).await?;
+            self.processes.start(VISITOR, &["new", "--local", "--name", name]).await?;
         } else {
             println!("Waking the world, with {} peers...", self.wanted);
             for peer in 0..old {

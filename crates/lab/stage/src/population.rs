@@ -58,7 +58,10 @@ pub struct Population {
 impl Population {
     pub fn new(scenario: &Scenario) -> Self {
         let mut rng = dice::rng(scenario.seed, "world", &[]);
-        let world = World::new(secret(&mut rng), rng.u64(..) >> 11, scenario.cells());
+        let world = World {
+            admission: wire::Admission::Relaxed,
+            ..World::new(secret(&mut rng), rng.u64(..) >> 11, scenario.cells())
+        };
         let popularity = Arc::new(Popularity::new(world.cells, scenario.players.zipf, &mut rng));
         Self { scenario: Arc::new(scenario.clone()), world, popularity }
     }

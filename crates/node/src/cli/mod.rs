@@ -38,6 +38,9 @@ enum Command {
         #[arg(long, value_name = "N", default_value_t = 200_000)]
         #[arg(value_parser = clap::value_parser!(u32).range(1..=MAX_CELLS))]
         cells: u32,
+        /// For a world on one machine: keys cost no work, and any number of hosts may share an address
+        #[arg(long)]
+        local: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -103,7 +106,10 @@ pub fn main() -> ExitCode {
 async fn run(Cli { dir, command }: Cli) -> Result<ExitCode> {
     let dir = dir.or_else(default_dir).context("there is no home directory. Name a data folder with --dir")?;
     match command {
-        Command::New { cells, options } => host(&dir, Start::New { cells }, options).await?,
+        Command::New { cells, local, options } => {
+            let admission = if local { wire::Admission::Relaxed } else { wire::Admission::Guarded };
+            host(&dir, Start::New { cells, admission }, options).await?
+        }
         Command::Join { invite, options } => host(&dir, Start::Join(Box::new(invite.parse()?)), options).await?,
         Command::Run(options) => host(&dir, Start::Run, options).await?,
         Command::Invite => print(&Client::in_folder(dir).await?.invite().await?),

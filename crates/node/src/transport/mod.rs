@@ -8,6 +8,7 @@
 //! Probes mostly go beside QUIC, as [postcards](postcard).
 
 mod connection;
+mod doorstep;
 pub mod frame;
 mod handshake;
 mod postcard;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use connection::{Broken, Connection, Due, Stage};
+use doorstep::Doorstep;
 use handshake::Credentials;
 use postcard::{BoxNumber, Postcards};
 use quinn_proto::{
@@ -28,8 +30,8 @@ use quinn_proto::{
     Transmit,
 };
 pub use tuning::MTU;
-use tuning::{BUSY_HANDSHAKES, MAX_CONNECTIONS, MAX_HELD, MAX_PER_PEER, TOO_IDLE};
-use wire::{Bytes, Contact, Identity, Lane, Map, Packet, PeerId, World};
+use tuning::{BUSY_HANDSHAKES, MAX_CONNECTIONS, MAX_HELD, MAX_PER_HOME, MAX_PER_PEER, TOO_IDLE};
+use wire::{Admission, Bytes, Contact, Identity, Lane, Map, Packet, PeerId, World};
 
 /// A peer of another release keeps calling, and once in a while is enough to say so.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
@@ -37,6 +39,8 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 pub struct Transport {
     me: PeerId,
     credentials: Credentials,
+    admission: Admission,
+    doorstep: Doorstep,
     release: String,
     endpoint: Endpoint,
     dial_config: ClientConfig,
@@ -92,6 +96,8 @@ impl Transport {
             me: identity.id(),
             endpoint: Endpoint::new(credentials.endpoint_config().into(), Some(Arc::new(answer_config)), false, None),
             credentials,
+            admission: world.admission,
+            doorstep: Doorstep::default(),
             release,
             dial_config,
             connections: Map::default(),
@@ -240,7 +246,16 @@ impl Transport {
         if !self.credentials.knows_knock(incoming.orig_dst_cid()) || self.connections.len() >= MAX_CONNECTIONS {
             return self.endpoint.ignore(incoming);
         }
-        if self.answering >= BUSY_HANDSHAKES && !incoming.remote_address_validated() {
+        let (home, proven) = (self.admission.home(from), incoming.remote_address_validated());
+        let at_home = |it: &Connection| {
+            matches!(it.stage, Stage::Open(_)) && self.admission.home(it.quic.remote_address()) == home
+        };
+        let welcome = self.doorstep.admit(now, home, proven)
+            && self.connections.values().filter(|it| at_home(it)).count() < MAX_PER_HOME;
+        if !welcome && proven {
+            return self.endpoint.ignore(incoming);
+        }
+        if !welcome || self.answering >= BUSY_HANDSHAKES && !proven {
             return match self.endpoint.retry(incoming, &mut self.buffer) {
                 Ok(retry) => self.queue_answer(Some(retry)),
                 Err(error) => self.endpoint.ignore(error.into_incoming()),

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use wire::{Blob, Rng};
+use wire::{Blob, Hash, Rng};
 
 use super::tuning::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_UNANSWERED};
 use super::*;
@@ -11,7 +11,7 @@ const ONE_WAY: Duration = Duration::from_millis(30);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn world() -> World {
-    World::new([9; 32], 1, 100)
+    World { admission: Admission::Relaxed, ..World::new([9; 32], 1, 100) }
 }
 
 fn identity(peer: usize) -> Identity {
@@ -341,4 +341,31 @@ fn a_few_unanswered_probes_find_out_that_a_peer_has_restarted() {
         network.run(3 * ONE_WAY);
     }
     assert_eq!(network.numbers(1), [MAX_UNANSWERED + 1]);
+}
+
+#[test]
+fn a_flood_of_connections_from_one_address_costs_few_handshakes_and_holds_up_nobody_else() {
+    let guarded = World { admission: Admission::Guarded, ..world() };
+    let (mut victim, mut now) = (Transport::new(&identity(0), &guarded).unwrap(), Instant::now());
+    // Says how many round trips a caller needs to get a packet through, if three will do.
+    let mut call = |now, number: u16, ip: [u8; 4]| {
+        let secret = Hash::of(&number.to_le_bytes()).0;
+        let (mut caller, from) =
+            (Transport::new(&Identity::from_secret(secret), &guarded).unwrap(), (ip, number).into());
+        caller.send(now, contact(0), &packet(Lane::Prompt, 1, 0));
+        (0..=3).find(|_| {
+            caller.flush(now, |_, datagram| victim.receive(now, from, datagram));
+            victim.flush(now, |to, datagram| _ = (to == from).then(|| caller.receive(now, contact(0).addr, datagram)));
+            victim.arrived().count() > 0
+        })
+    };
+    let mut let_in = 0;
+    for number in 1..=1000 {
+        now += Duration::from_millis(5);
+        let_in += usize::from(call(now, number, [203, 0, 113, 7]).is_some());
+        if number % 100 == 0 {
+            assert_eq!(call(now, 2000 + number, [192, 0, 2, 1]), Some(1));
+        }
+    }
+    assert_eq!(let_in, MAX_PER_HOME);
 }

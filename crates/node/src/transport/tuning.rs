@@ -37,6 +37,8 @@ pub const MAX_HELD: usize = 512 << 10;
 pub const MAX_CONNECTIONS: usize = 4096;
 /// Two for a simultaneous dial, and one for a restart or another address.
 pub const MAX_PER_PEER: usize = 3;
+/// Connections with one address: enough for a hall full of players, and a small part of the whole.
+pub const MAX_PER_HOME: usize = 64;
 /// With this many handshakes open, a caller must first prove its address, at the price of a round trip.
 pub const BUSY_HANDSHAKES: usize = 256;
 

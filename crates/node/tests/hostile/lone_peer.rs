@@ -8,7 +8,8 @@ use peer::{Boot, ClientId, Effect, Input, Origin, Peer, Unreadable};
 use store::Records;
 use wire::{Blob, Hash, Identity, Invite, Map, Planted, Time, World};
 
-pub static WORLD: LazyLock<World> = LazyLock::new(|| World::new([1; 32], 2, 200_000));
+pub static WORLD: LazyLock<World> =
+    LazyLock::new(|| World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 2, 200_000) });
 const CLIENT: ClientId = ClientId(0);
 /// Past the deadline of any request.
 const LONG_ENOUGH: Duration = Duration::from_secs(15);

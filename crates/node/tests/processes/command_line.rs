@@ -188,7 +188,7 @@ async fn the_doctor_passes_a_healthy_peer_and_names_what_is_wrong_with_a_sick_on
 #[tokio::test]
 async fn the_doctor_notes_a_slow_uplink_and_a_clock_that_was_set_back() {
     let mut world = World::empty();
-    world.add(&["new", "--max-upload", "500kbit"]).await;
+    world.add(&["new", "--local", "--max-upload", "500kbit"]).await;
     world.join(0).await;
     let says = async |world: &World, words| world.cli(0, &["doctor"]).await.out.contains(words).then_some(());
     eventually("the uplink to be measured", async || says(&world, "It carries only").await).await;

@@ -28,7 +28,7 @@ async fn bytes_received(world: &World, peer: usize) -> f64 {
 #[tokio::test]
 async fn a_host_copies_a_cell_and_plays_on_within_its_upload_limit() {
     let mut world = World::empty();
-    world.add(&["new", "--max-upload", "1mbit"]).await;
+    world.add(&["new", "--local", "--max-upload", "1mbit"]).await;
     fill_logbook(world.client(0), 32).await;
     let cell = fresh(world.client(0)).await.cell;
     let pages = pages(world.client(0), cell).await;
@@ -75,7 +75,7 @@ async fn assert_logbook_has(reader: &Client, writings: u16) {
 #[tokio::test]
 async fn a_host_whose_cell_outgrows_its_disk_limit_hands_it_on_and_plays_on() {
     let mut world = World::empty();
-    world.add(&["new", "--max-disk", "16MB"]).await;
+    world.add(&["new", "--local", "--max-disk", "16MB"]).await;
     let most = watch(world.folder(0));
     for _ in 0..8 {
         world.join(0).await;
@@ -103,7 +103,7 @@ async fn a_lone_host_at_its_disk_limit_refuses_to_write_more_says_why_and_goes_o
     let mut world = World::empty();
     fs::create_dir(world.folder(0)).unwrap();
     fs::write(world.folder(0).join("config.toml"), "max-disk = '16MB'").unwrap();
-    world.add(&["new"]).await;
+    world.add(&["new", "--local"]).await;
     let (most, client, mut saved) = (watch(world.folder(0)), world.client(0).clone(), 0);
     loop {
         match client.act_within(PATIENCE, Action::Write { data: writing(saved) }).await {

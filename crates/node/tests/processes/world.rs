@@ -45,7 +45,7 @@ impl World {
     /// A founder and its guests, all in play in one cell.
     pub async fn of(size: usize) -> Self {
         let mut world = Self::empty();
-        world.add(&["new"]).await;
+        world.add(&["new", "--local"]).await;
         for _ in 1..size {
             world.join(0).await;
         }

@@ -31,6 +31,8 @@ const RESERVATION_TICKS: u64 = 10 * Tick::PER_SECOND;
 pub(crate) struct TransferNumber(u64);
 
 impl TransferNumber {
+    pub const FIRST: Self = Self(1);
+
     pub(super) fn is_multiple_of(self, n: u64) -> bool {
         self.0.is_multiple_of(n)
     }

@@ -65,7 +65,8 @@ impl Coordinator {
             return;
         };
         let key = net.key(child);
-        closest.push(net.me);
+        let room = net.world.admission.has_room(net.me, closest.iter().copied());
+        closest.extend(Some(net.me).filter(|_| room || closest.is_empty()));
         closest.sort_by_cached_key(|contact| key.distance(Key::of_peer(contact.id)));
         closest.truncate(GROUP_SIZE);
         for contact in &closest {
@@ -108,7 +109,8 @@ impl Coordinator {
 
     pub(super) fn wake_founders(&mut self, desk: &mut Desk, child: CellId, tries: u32) {
         let founders = desk.state.children.get(&child).map_or(&[][..], Vec::as_slice);
-        if founders.is_empty() || tries > LOOK_AFTER && desk.env.routes.coordinator(child).is_some() {
+        let running = desk.env.routes.vouched(desk.env.net.now, child).is_some_and(|hint| hint.coordinator.is_some());
+        if founders.is_empty() || tries > LOOK_AFTER && running {
             return self.settle(desk.env.net.now, child);
         }
         if tries >= LOOK_AFTER {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use link::{Class, HANDSHAKE_BYTES};
-use wire::{PeerId, Time};
+use wire::{Map, PeerId, PlayerId, Time};
 
 use crate::env::Net;
 
@@ -16,6 +16,9 @@ const MAX_SPACING: Duration = Duration::from_millis(25);
 /// Shares of the uplink, in percent: for all that the cell sends, and for the mere headers of its entries and events.
 const SHARE: u64 = 80;
 const HEADER_SHARE: u64 = 25;
+/// In company, one player's actions of more than this many bytes may take this share. They are repeated until they fit.
+const BULKY: usize = 512;
+const BULKY_SHARE: u64 = 15;
 /// IP, UDP and QUIC headers and our own framing, on each packet.
 pub(super) const PACKET_OVERHEAD: usize = 90;
 /// What a newcomer costs beside its view: lookups, handshakes, the transfer and the welcome.
@@ -42,11 +45,13 @@ pub(super) struct Budget {
     sent_by: Time,
     /// The same for calling the roll.
     called_by: Time,
+    /// When each player who has lately sent a bulky action may send the next.
+    bulky: Map<PlayerId, Time>,
 }
 
 impl Budget {
     pub fn new(now: Time) -> Self {
-        Self { proposed: now, spaced_until: now, sent_by: now, called_by: now }
+        Self { proposed: now, spaced_until: now, sent_by: now, called_by: now, bulky: Map::default() }
     }
 
     pub fn last_proposal(&self) -> Time {
@@ -76,6 +81,20 @@ impl Budget {
         self.proposed = net.now;
         self.spaced_until = net.now + (SPACING_EACH * watchers as u32).min(MAX_SPACING).max(headers);
         self.charge(net, (bytes + PACKET_OVERHEAD) * members);
+    }
+
+    /// Whether it is the turn of a player's action of `bytes`, which will go to `members`.
+    pub fn admits(&mut self, net: &Net, player: PlayerId, bytes: usize, members: usize) -> bool {
+        if bytes <= BULKY {
+            return true;
+        }
+        self.bulky.retain(|_, paid_at| net.now < *paid_at);
+        let paid_at = self.bulky.entry(player).or_insert(net.now);
+        let admitted = *paid_at - net.now <= BURST;
+        if admitted {
+            *paid_at += time_to_send(net, bytes * members, BULKY_SHARE);
+        }
+        admitted
     }
 
     /// When the next entry may be proposed.

@@ -34,7 +34,7 @@ use crate::cell::{
     tree as family,
 };
 use crate::env::{Batch, Env};
-use crate::message::{Answer, Entrance, Petition, Welcome, Word};
+use crate::message::{Answer, Entrance, Hint, Petition, Welcome, Word};
 
 /// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
 const QUIET: Duration = Duration::from_secs(1);
@@ -179,8 +179,8 @@ impl Coordinator {
                 }
             }
             Petition::Beget(child) => self.on_beget(desk, from, child),
-            Petition::Word { from: cell, epoch, word } if desk.env.net.world.contains(cell) => {
-                desk.env.routes.learn_coordinator(&mut desk.env.net, cell, epoch, from);
+            Petition::Word { from: cell, hint, word } if desk.env.net.world.contains(cell) => {
+                desk.env.routes.learn(&mut desk.env.net, cell, from, hint);
                 self.on_word(desk, cell, word);
             }
             Petition::Word { .. } => {}
@@ -212,7 +212,7 @@ impl Coordinator {
             family::home_of(&desk.env.net.world, player.id) == self.cell && desk.state.lead_to(player.id).is_none();
         match start.filter(|start| unborn && desk.env.net.world.contains(start.0.cell)).map(|start| *start) {
             Some((start, hint)) => {
-                desk.env.routes.learn(&mut desk.env.net, start.cell, player.id, hint);
+                desk.env.routes.learn(&mut desk.env.net, start.cell, player, hint.into_hearsay());
                 desk.env.routes.warm(&mut desk.env.net, start.cell);
                 self.submit(now, Command::Register { player, login, start });
             }
@@ -259,6 +259,10 @@ impl Coordinator {
         }
         if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
             return self.begin_crossing(desk, player, badge, id, action, to);
+        }
+        let members = desk.group.roster().members.len() - 1;
+        if self.audience.len() > 1 && !self.budget.admits(net, player.id, wire::encoded_len(&action), members) {
+            return;
         }
         self.undecided.entry(badge).or_default().push(id);
         self.submit(net.now, Command::Act { badge, id, action, signature });
@@ -347,7 +351,14 @@ impl Coordinator {
     }
 
     fn send_word(&self, desk: &mut Desk, to: CellId, word: Word) -> bool {
-        desk.env.petition(to, Petition::Word { from: self.cell, epoch: self.epoch, word })
+        let net = &desk.env.net;
+        let hint = match &word {
+            Word::Offer { .. } | Word::Moved(..) => net.hint_of(desk.group),
+            // A new avatar comes without an offer.
+            Word::Deliver(delivery) if delivery.traveller.passport.crossings == 0 => net.hint_of(desk.group),
+            _ => Hint { epoch: self.epoch, coordinator: Some(net.me), ..Hint::default() },
+        };
+        desk.env.petition(to, Petition::Word { from: self.cell, hint, word })
     }
 
     /// Passes on what has just been applied. The cell's version was `before` until then.

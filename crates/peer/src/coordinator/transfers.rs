@@ -10,7 +10,7 @@ use super::errands::Errand;
 use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
 use crate::cell::{Badge, Command, TransferNumber};
-use crate::message::Word;
+use crate::message::{Answer, Word};
 
 /// The source gives up after this long, so the player is back in play within five seconds.
 const GIVE_UP: Duration = Duration::from_secs(4);
@@ -65,6 +65,10 @@ impl Coordinator {
     fn offer(&self, desk: &mut Desk, crossing: &Crossing) {
         let vitals = self.audience.vitals(crossing.player.id);
         self.send_word(desk, crossing.to, Word::Offer { player: crossing.player, id: crossing.id, vitals });
+        // Without this the player would have to ask around before believing the destination's welcome.
+        if let Some(hint) = desk.env.routes.vouched(desk.env.net.now, crossing.to) {
+            desk.env.net.answer(&crossing.player, self.cell, Answer::Ahead(crossing.to, hint.clone()));
+        }
     }
 
     /// Commits how a crossing ends, which is the only way in which it does.

@@ -1,11 +1,13 @@
 //! What all parts of a peer share: the network, the disk, and what is known of other cells.
 
 mod chunks;
+mod claims;
 mod disk;
 mod feeds;
 mod mirror;
 mod net;
 mod routes;
+mod witnesses;
 
 pub(crate) use chunks::{Chunks, Reader};
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};

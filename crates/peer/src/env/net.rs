@@ -22,6 +22,8 @@ const BACKED_UP_MS: u64 = 80;
 #[derive(Debug)]
 pub(crate) enum Signal {
     Own(Box<Message>, Blob),
+    /// A message that was held until its sender was known to be a voter.
+    Proven(Contact, Box<Message>),
     /// The cell has a coordinator that is new to us.
     Routed(CellId),
     /// The chunks that were being fetched for the cell are on disk.

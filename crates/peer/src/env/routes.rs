@@ -1,7 +1,11 @@
 //! Finding a cell's coordinator: from memory, else from its members, else through the overlay.
 //!
-//! All of it is hearsay. A wrong route costs a round trip, since only a real coordinator can commit. When a lookup
-//! finds nothing, that is no reason to create the cell, only to ask its parent, which alone knows.
+//! When a lookup finds nothing, that is no reason to create the cell, only to ask its parent, which alone knows.
+//!
+//! A route also says who may *speak for* its cell. It begins as hearsay, which is good enough to send to: a wrong route
+//! costs a round trip, since only a real coordinator can commit. It is *vouched for* once two witnesses agree (see
+//! `witnesses`). From then on only the voters that it names can change it, or two witnesses of a later roster. A
+//! message from anybody else is held (see `claims`) while the cell is asked about its sender.
 
 use std::time::Duration;
 
@@ -9,9 +13,11 @@ use group::Standing;
 use overlay::LookupId;
 use wire::{CellId, Contact, Epoch, Index, Map, PeerId, Time};
 
+use super::claims::Claims;
+use super::witnesses::{self, Testimony, Witnesses};
 use super::{Net, Quest, Signal};
 use crate::cell::tree;
-use crate::message::{Hint, Message, Petition, RouteTalk};
+use crate::message::{Hint, Message, Petition, RouteTalk, Word};
 
 /// Between rounds of asking, at first. An election takes about this long.
 const ROUND: Duration = Duration::from_millis(300);
@@ -33,12 +39,19 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE_EACH: (u64, u64) = (3_000, 8_000);
 /// A doubt that is not repeated for this long has been dispelled.
 const DISPELLED: Duration = Duration::from_millis(2500);
+/// A roster is believed for this long, and so a voter that has left it.
+const VOUCHED_FOR: Duration = Duration::from_secs(300);
+/// A crowd asks for its roster this often, so that it knows the heir before it is called.
+const RENEW_IN_CROWD: Duration = Duration::from_secs(20);
+/// Asked to second a witness. The quicker will do.
+const SECONDS_ASKED: usize = 2;
 const MAX_ROUTES: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Routes {
     routes: Map<CellId, Route>,
     searching: Vec<CellId>,
+    claims: Claims,
     wake: Option<Time>,
     crowd: Option<Crowd>,
 }
@@ -64,6 +77,10 @@ impl Crowd {
 #[derive(Default)]
 struct Route {
     hint: Hint,
+    /// After this, `hint` is hearsay.
+    vouched_until: Time,
+    renew_at: Time,
+    witnesses: Option<Box<Witnesses>>,
     used: Time,
     trusted_until: Time,
     /// When a lookup last ended without a trace of the cell.
@@ -80,6 +97,8 @@ struct Search {
     needed: bool,
     /// The last round in which a member answered.
     answered: u32,
+    /// The last round in which others were asked to second a witness.
+    seconded: u32,
 }
 
 enum Lookup {
@@ -103,8 +122,81 @@ impl Routes {
         self.crowd = crowd.map(|(cell, size)| Crowd { cell, size, doubts: doubts(cell) });
     }
 
+    /// The route, unless it is hearsay.
+    pub fn vouched(&self, now: Time, cell: CellId) -> Option<&Hint> {
+        self.routes.get(&cell).filter(|route| now < route.vouched_until).map(|route| &route.hint)
+    }
+
+    /// Whether `peer` is known, from a source that can be trusted, to be a voter of `cell` or to have lately been one.
+    pub fn is_voter(&self, net: &Net, cell: CellId, peer: PeerId) -> bool {
+        peer == net.me.id || self.vouched(net.now, cell).is_some_and(|hint| hint.names(peer))
+    }
+
+    /// Gives back a message that speaks for `cell` if its sender may. Otherwise it asks around, and the message comes
+    /// back as [`Signal::Proven`] if the sender turns out to be a voter.
+    pub fn screen(&mut self, net: &mut Net, cell: CellId, from: Contact, message: Message) -> Option<Message> {
+        if self.is_voter(net, cell, from.id) {
+            return Some(message);
+        }
+        tracing::debug!(%cell, from = ?from.id, "a claim needs proof");
+        let account = message.account().cloned();
+        let first = self.claims.of(net.now, from.id) == 0;
+        let known = self.vouched(net.now, cell);
+        // An offer commits us to nothing, so one is taken on credit. The asking then overlaps two commits.
+        let offer = matches!(message, Message::Petition(_, Petition::Word { word: Word::Offer { .. }, .. }));
+        let (held, passed) =
+            if offer && first && known.is_none() { (None, Some(message)) } else { (Some(message), None) };
+        if !net.world.contains(cell) || !self.claims.hold(net.now, cell, from, held) {
+            return None;
+        }
+        match account {
+            Some(account) => {
+                self.open_search(net, cell, false, 1);
+                self.learn(net, cell, from, account);
+            }
+            None => self.ask_about(net, cell, from, first),
+        }
+        passed
+    }
+
+    fn ask_about(&mut self, net: &mut Net, cell: CellId, claimant: Contact, first: bool) {
+        let route = self.route(net, cell);
+        let (vouched, known) = (net.now < route.vouched_until, &route.hint);
+        // One who is believed is asked alone at first, which spares a new coordinator a crowd's questions. After a
+        // handover that is the last coordinator, whose connection is open.
+        let start = net.rng.usize(..=known.voters.len());
+        let voters = known.voters.iter().cycle().skip(start).take(known.voters.len());
+        let referee = known.coordinator.iter().chain(voters).find(|it| net.standing(it.id) == Standing::Up).copied();
+        let question = Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) });
+        if let Some(referee) = referee.filter(|_| vouched && first) {
+            net.send(&referee, question);
+            return self.open_search(net, cell, false, 2);
+        }
+        if !vouched && route.search.is_none() {
+            route.hint = Hint { coordinator: Some(claimant), ..Hint::default() };
+        } else {
+            net.send(&claimant, question);
+        }
+        self.open_search(net, cell, false, 0);
+    }
+
+    /// Keeps a route that is in use from lapsing into hearsay.
+    fn renew(&mut self, net: &mut Net, cell: CellId) {
+        let every =
+            if self.crowd.as_ref().is_some_and(|it| it.cell == cell) { RENEW_IN_CROWD } else { VOUCHED_FOR / 3 };
+        let route = self.route(net, cell);
+        let Some(coordinator) = route.hint.coordinator.filter(|_| route.search.is_none()) else { return };
+        if net.now >= route.vouched_until {
+            self.open_search(net, cell, false, 0);
+        } else if net.now + VOUCHED_FOR >= route.vouched_until + every && net.now >= route.renew_at {
+            route.renew_at = net.now + RENEW_IN_CROWD;
+            net.send(&coordinator, Message::Route(cell, RouteTalk::Where { doubt: false, roster: route.hint.roster }));
+        }
+    }
+
     pub fn petition(&mut self, net: &mut Net, cell: CellId, petition: Petition) -> bool {
-        let coordinator = self.route(net, cell).hint.coordinator;
+        self.renew(net, cell);
+        let coordinator = self.coordinator(cell);
         match coordinator.filter(|coordinator| net.standing(coordinator.id) != Standing::Down) {
             Some(coordinator) => net.send(&coordinator, Message::Petition(cell, petition)),
             None => {
@@ -135,13 +227,86 @@ impl Routes {
         }
     }
 
-    /// Takes in what `teller` says of a cell.
-    pub fn learn(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: Hint) {
+    /// Takes in what `teller` says of a cell, for what it is worth.
+    pub fn learn(&mut self, net: &mut Net, cell: CellId, teller: Contact, mut hint: Hint) {
+        hint.voters.truncate(group::Roster::MAX);
+        hint.voters.shrink_to(group::Roster::MAX);
+        let own = teller.id == net.me.id;
+        // Our own replica may have been left behind, unless it has a coordinator.
+        let known = self.vouched(net.now, cell);
+        if own && hint.coordinator.is_some() || known.is_some_and(|known| known.names(teller.id)) {
+            return self.vouch(net, cell, teller.id, hint);
+        }
+        let hearsay = known.is_none();
+        if !own && hint.roster > Index(0) && !hint.voters.is_empty() {
+            let witnesses = self.route(net, cell).witnesses.get_or_insert_default();
+            let sound = witnesses.hear(net, cell, teller, hint.clone());
+            if !sound.is_empty() {
+                return self.believe(net, cell, sound);
+            }
+        }
+        self.seek_second(net, cell, teller.id, &hint);
+        if hearsay {
+            self.merge(net, cell, teller.id, hint);
+        }
+    }
+
+    /// Takes in a hint that the caller has from a source that can be trusted for this cell.
+    pub fn vouch(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: Hint) {
+        let route = self.route(net, cell);
+        let hearsay = net.now >= route.vouched_until;
+        if hearsay && hint.voters.is_empty() {
+            return self.merge(net, cell, teller, hint);
+        }
+        if hearsay {
+            // Whoever waited for a way to the cell has already tried this coordinator, if it is the true one.
+            let tried = route.hint.coordinator.filter(|it| hint.coordinator.is_some_and(|told| told.id == it.id));
+            route.hint = Hint { epoch: tried.map_or(Epoch(0), |_| hint.epoch), coordinator: tried, ..Hint::default() };
+            route.witnesses = None;
+        }
+        if hint.roster >= route.hint.roster && hint.roster > Index(0) {
+            (route.vouched_until, route.missed) = (net.now + VOUCHED_FOR, None);
+            route.search.iter_mut().for_each(|search| search.answered = search.round + 1);
+        }
+        self.merge(net, cell, teller, hint);
+        let known = self.routes.get(&cell).filter(|route| net.now < route.vouched_until);
+        let proven = self.claims.release(cell, |sender| known.is_some_and(|route| route.hint.names(sender)));
+        net.signals.extend(proven.map(|(from, message)| Signal::Proven(from, message)));
+    }
+
+    fn believe(&mut self, net: &mut Net, cell: CellId, sound: Vec<Testimony>) {
+        self.route(net, cell).witnesses = None;
+        for Testimony { teller, hint, .. } in sound {
+            if self.vouched(net.now, cell).is_none_or(|known| hint.roster >= known.roster) {
+                self.vouch(net, cell, teller.id, hint);
+            }
+        }
+    }
+
+    /// Asks some of those whom a doubtful hint names, once a round. The coordinator is needed in any case.
+    fn seek_second(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: &Hint) {
+        let search = self.route(net, cell).search.as_mut();
+        let Some(search) = search.filter(|search| search.seconded < search.round && !hint.voters.is_empty()) else {
+            return;
+        };
+        search.seconded = search.round;
+        let start = net.rng.usize(..hint.voters.len());
+        let voters = hint.voters.iter().cycle().skip(start).take(hint.voters.len());
+        let others =
+            voters.filter(|&&voter| Some(voter) != hint.coordinator && witnesses::is_near(net, cell, voter.id));
+        let asked = hint.coordinator.iter().chain(others).filter(|it| it.id != teller && it.id != net.me.id);
+        for asked in asked.take(SECONDS_ASKED).collect::<Vec<_>>() {
+            net.send(asked, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
+        }
+    }
+
+    fn merge(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: Hint) {
         let firsthand = hint.coordinator.is_some_and(|coordinator| coordinator.id == teller);
         let mut crowd = self.crowd.as_mut().filter(|crowd| crowd.cell == cell);
         crowd.iter_mut().filter(|_| firsthand).for_each(|crowd| crowd.doubts = None);
         let awaits_call = crowd.is_some() && !firsthand && !self.searching.contains(&cell);
         let route = self.route(net, cell);
+        let vouched = net.now < route.vouched_until;
         let known = &mut route.hint;
         let before = (known.epoch, known.coordinator.map(|coordinator| coordinator.id));
 
@@ -151,8 +316,6 @@ impl Routes {
                 known.voters.truncate(group::Roster::MAX);
             }
             known.stranded = hint.stranded;
-            route.missed = None;
-            route.search.iter_mut().for_each(|search| search.answered = search.round + 1);
         }
         if before.1 == Some(teller) && !firsthand && hint.epoch >= known.epoch {
             known.coordinator = None;
@@ -165,14 +328,14 @@ impl Routes {
             (known.epoch, known.coordinator) = (hint.epoch, hint.coordinator);
         }
 
-        let confirmed = firsthand && known.epoch == hint.epoch;
+        let confirmed = vouched && firsthand && known.epoch == hint.epoch;
         if confirmed && route.search.as_ref().is_some_and(|search| search.needed) {
             route.trusted_until = net.now + TRUST;
         }
         match known.coordinator {
             Some(coordinator) if before != (known.epoch, Some(coordinator.id)) => {
                 net.signals.push_back(Signal::Routed(cell));
-                if !confirmed && route.search.is_some() {
+                if vouched && !confirmed && route.search.is_some() {
                     net.send(
                         &coordinator,
                         Message::Route(cell, RouteTalk::Where { doubt: false, roster: known.roster }),
@@ -189,7 +352,7 @@ impl Routes {
 
     /// Takes in that `coordinator` has spoken for a cell.
     pub fn learn_coordinator(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, coordinator: Contact) {
-        self.learn(net, cell, coordinator.id, Hint { epoch, coordinator: Some(coordinator), ..Hint::default() });
+        self.learn(net, cell, coordinator, Hint { epoch, coordinator: Some(coordinator), ..Hint::default() });
     }
 
     pub fn on_not_here(&mut self, net: &mut Net, cell: CellId, teller: PeerId) {
@@ -200,7 +363,21 @@ impl Routes {
         }
     }
 
-    pub fn on_lookup_done(&mut self, net: &mut Net, cell: CellId) {
+    /// A lookup for the cell has ended. `met` says whether anybody at all answered it.
+    pub fn weigh_lone_witnesses(&mut self, net: &mut Net, cell: CellId, met: bool) {
+        let Some(route) = self.routes.get_mut(&cell) else { return };
+        if let Some(witnesses) = route.witnesses.as_mut().filter(|_| met && net.now >= route.vouched_until) {
+            let sound = witnesses.unopposed(net.now);
+            if !sound.is_empty() {
+                self.believe(net, cell, sound);
+            } else if let Some(search) = route.search.as_mut().filter(|_| !witnesses.is_empty()) {
+                (search.needed, search.until) = (true, search.until.max(net.now + INTEREST));
+            }
+        }
+    }
+
+    pub fn on_lookup_done(&mut self, net: &mut Net, cell: CellId, met: bool) {
+        self.weigh_lone_witnesses(net, cell, met);
         let Some(route) = self.routes.get_mut(&cell) else { return };
         let Some(search) = &mut route.search else { return };
         search.lookup = Lookup::NotBefore(net.now + LOOK_AGAIN);
@@ -224,6 +401,7 @@ impl Routes {
 
     pub fn tend(&mut self, net: &mut Net) {
         self.wake = None;
+        self.claims.expire(net.now);
         for cell in self.searching.clone() {
             self.run_round(net, cell);
         }
@@ -232,7 +410,7 @@ impl Routes {
     fn route(&mut self, net: &Net, cell: CellId) -> &mut Route {
         if self.routes.len() >= MAX_ROUTES && !self.routes.contains_key(&cell) {
             let idle = self.routes.iter().filter(|(_, route)| route.search.is_none());
-            if let Some((&oldest, _)) = idle.min_by_key(|(_, route)| route.used) {
+            if let Some((&oldest, _)) = idle.min_by_key(|(_, route)| (net.now < route.vouched_until, route.used)) {
                 self.routes.remove(&oldest);
             }
         }
@@ -242,14 +420,21 @@ impl Routes {
     }
 
     fn search(&mut self, net: &mut Net, cell: CellId, needed: bool) {
+        if self.crowd.as_mut().is_none_or(|crowd| crowd.cell != cell || crowd.has_waited(net)) {
+            self.open_search(net, cell, needed, 0);
+        }
+    }
+
+    /// Begins at `round`, if no search is under way. Round 0 is at once, and asks the coordinator.
+    fn open_search(&mut self, net: &mut Net, cell: CellId, needed: bool, round: u32) {
         let now = net.now;
-        let awaits_call = self.crowd.as_mut().is_some_and(|crowd| crowd.cell == cell && !crowd.has_waited(net));
-        if awaits_call || !net.world.contains(cell) || self.searching.len() >= MAX_ROUTES {
+        if !net.world.contains(cell) || self.searching.len() >= MAX_ROUTES {
             return;
         }
         let route = self.route(net, cell);
         let idle = route.search.is_none();
-        let fresh = Search { round: 0, next: now, until: now, lookup: Lookup::NotBefore(now), needed, answered: 0 };
+        let lookup = Lookup::NotBefore(now);
+        let fresh = Search { round, next: now + ROUND * round, until: now, lookup, needed, answered: 0, seconded: 0 };
         let search = route.search.get_or_insert(fresh);
         (search.until, search.needed) = (now + INTEREST, search.needed || needed);
         if idle {
@@ -267,7 +452,7 @@ impl Routes {
     }
 
     fn run_round(&mut self, net: &mut Net, cell: CellId) {
-        let Some(Route { hint, search: Some(search), .. }) = self.routes.get_mut(&cell) else { return };
+        let Some(Route { hint, vouched_until, search: Some(search), .. }) = self.routes.get_mut(&cell) else { return };
         if net.now >= search.until {
             return self.end_search(net, cell);
         }
@@ -275,9 +460,10 @@ impl Routes {
         if due {
             // Idle curiosity begins with the coordinator alone.
             let doubt = search.needed || search.round > 0;
+            let hearsay = net.now >= *vouched_until;
             let members = if doubt || hint.coordinator.is_none() { ASKED_A_ROUND.min(hint.voters.len()) } else { 0 };
             let others = hint.voters.iter().cycle().skip(search.round as usize * members).take(members);
-            let roster = if hint.voters.len() < ASKED_A_ROUND || doubt && search.round % 4 == 3 {
+            let roster = if hearsay || hint.voters.len() < ASKED_A_ROUND || doubt && search.round % 4 == 3 {
                 Index(0)
             } else {
                 hint.roster

@@ -158,7 +158,7 @@ impl Keeper {
         let stays = rivals.first().is_some_and(|best| peers.cost(net.me.id) <= best + margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let to_beat = rivals.last().copied().unwrap_or(0);
-        let outsiders = coordinator.candidates().filter(|(contact, _)| self.is_outsider(group, contact.id));
+        let outsiders = coordinator.candidates().filter(|(contact, _)| self.is_eligible(net, group, *contact));
         let costed = outsiders.map(|(contact, vitals)| (peers.cost_of(vitals), contact));
         let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
         if let Some((_, contact)) = best.filter(|(cost, _)| cost + margin(coordinator.crowd()) + WORTH_A_SEAT < to_beat)
@@ -205,7 +205,7 @@ impl Keeper {
         if self.vacancies(net, group) == 0 {
             return;
         }
-        let outsider = |contact: &&Contact| self.is_outsider(group, contact.id);
+        let outsider = |contact: &&Contact| self.is_eligible(net, group, **contact);
         // The neighbourhood widens if nobody in it will serve.
         let width = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD };
         let candidates: Vec<_> = closest.iter().take(width).filter(outsider).collect();
@@ -374,9 +374,13 @@ impl Keeper {
             Search::Canvassing { willing, .. } => {
                 let mut willing = std::mem::take(willing);
                 willing.sort_by_key(|&(burden, contact)| (burden, contact.id));
-                willing.retain(|(_, contact)| self.is_outsider(group, contact.id));
-                willing.iter().take(vacancies).for_each(|&(_, contact)| self.recruit(net, contact));
-                if willing.len() >= vacancies {
+                let wanted = self.recruits.len() + vacancies;
+                for (_, contact) in willing {
+                    if self.recruits.len() < wanted && self.is_eligible(net, group, contact) {
+                        self.recruit(net, contact);
+                    }
+                }
+                if self.recruits.len() >= wanted {
                     (self.search, self.fruitless) = (Search::NotBefore(net.now + SEARCH_AGAIN), 0);
                     return Time::NEVER;
                 }
@@ -385,6 +389,14 @@ impl Keeper {
         let again = net.now + (SEARCH_AGAIN * 2u32.pow(self.fruitless.min(5))).min(SLOWEST_SEARCH);
         (self.search, self.fruitless) = (Search::NotBefore(again), self.fruitless + 1);
         again
+    }
+
+    /// Whether this peer is new to the group, and the world's rule lets it in beside the members and recruits.
+    fn is_eligible(&self, net: &Net, group: &Group, contact: Contact) -> bool {
+        let members = group.roster().members.iter().map(|member| net.freshen(member.contact));
+        let recruits = self.recruits.iter().map(|recruit| recruit.contact);
+        self.is_outsider(group, contact.id)
+            && net.world.admission.has_room(net.freshen(contact), members.chain(recruits))
     }
 
     fn recruit(&mut self, net: &mut Net, contact: Contact) {

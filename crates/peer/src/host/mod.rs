@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use group::records::Stored;
-use group::{Group, Image, Roster};
+use group::{Group, Image, Roster, Standing};
 use link::Condition;
 use overlay::LookupId;
 use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode};
@@ -143,6 +143,16 @@ impl Host {
         self.replicas.values().any(|replica| replica.group.roster().members.len() > 1)
     }
 
+    /// Whether the sender claims to have joined a group that is working well without it. A former member knows enough
+    /// to do that. A group that has no coordinator must take its word, for it may be the only one who can lead.
+    pub fn is_unheard_of(&self, net: &Net, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
+        self.replicas.get(&cell).is_some_and(|replica| {
+            let group = &replica.group;
+            group.is_from_later_roster(sender, message)
+                && group.coordinator().is_some_and(|coordinator| net.standing(coordinator.id) == Standing::Up)
+        })
+    }
+
     pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
         let member = message.addressee();
         let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
@@ -239,9 +249,12 @@ impl Host {
                 self.touch(cell).into_iter().for_each(|replica| replica.group.hail());
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
             }
-            SeatTalk::Prepare { parent } if willing => self.seats.prepare(env, cell, parent, from),
-            SeatTalk::Prepare { .. } => {}
-            SeatTalk::Wake { parent, voters } => {
+            SeatTalk::Prepare { parent } if willing && tree::parent(cell) == Some(parent) => {
+                self.seats.prepare(env, cell, parent, from)
+            }
+            SeatTalk::Wake { parent, voters }
+                if tree::parent(cell) == Some(parent) && env.net.condition() != Condition::Sick =>
+            {
                 if let Some((member, seat)) =
                     self.seats.prepared(cell).and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
                 {
@@ -251,6 +264,7 @@ impl Host {
                 }
                 env.disk.wait(Waiter::Send(from, Box::new(Message::Offer(parent, OfferTalk::Woken { child: cell }))));
             }
+            SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => {}
         }
     }
 
@@ -284,7 +298,8 @@ impl Host {
     }
 
     /// An orphan's own lookup has met a host of its cell, whose roster may show that the group has gone on without it.
-    pub fn on_kin_found(&mut self, env: &mut Env, cell: CellId, hint: &Hint) {
+    pub fn on_kin_found(&mut self, env: &mut Env, cell: CellId) {
+        let Some(hint) = env.routes.vouched(env.net.now, cell) else { return };
         let left_behind = |replica: &Replica| {
             let voter = replica.group.roster().get(replica.group.me()).is_some_and(|me| me.voter);
             let orphaned = replica.group.adrift_since().is_some_and(|since| env.net.now - since >= ORPHANED);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use api::{Outcome, Refusal, Reply};
 use rules::Action;
-use wire::{ActionId, CellId, Signature, Time};
+use wire::{ActionId, CellId, Signature, Time, World};
 
 use crate::cell::{RECORDED_ACTIONS, SIGNED_ACTION, signed_form};
 use crate::env::{Env, Net};
@@ -41,6 +41,8 @@ struct Open {
     /// When it was last sent, unless that is known to have come to nothing.
     sent: Option<Time>,
     patience: Duration,
+    /// The last two cells that it was sent to, the latest first. Only they can answer it.
+    put_to: [Option<CellId>; 2],
     doubted: bool,
     /// Copies that may have been proposed, counting one for any that an earlier request sent.
     at_large: u32,
@@ -49,6 +51,19 @@ struct Open {
 impl Actions {
     pub fn is_crossing(&self) -> bool {
         self.open.values().any(|open| open.action.is_crossing())
+    }
+
+    /// Whether an open action leads from the one cell to the other.
+    pub fn is_bound_for(&self, world: &World, from: CellId, to: CellId) -> bool {
+        self.open.values().any(|open| match open.action {
+            Action::Cross { direction } => rules::neighbour(world, from, direction) == Some(to),
+            Action::Sail { cell } => cell == to,
+            _ => false,
+        })
+    }
+
+    pub fn was_put_to(&self, id: ActionId, cell: CellId) -> bool {
+        self.open.get(&id).is_some_and(|open| open.put_to.contains(&Some(cell)))
     }
 
     pub fn take(&mut self, net: &mut Net, client: ClientId, id: ActionId, action: Action, retry: bool) {
@@ -73,6 +88,7 @@ impl Actions {
                         deadline,
                         sent: None,
                         patience: SEND_AGAIN,
+                        put_to: [None; 2],
                         doubted: false,
                         at_large: used.into(),
                     },
@@ -138,6 +154,9 @@ impl Actions {
                 let left = env.petition(cell, act);
                 open.patience = if left && open.sent.is_some() && !crossing { open.patience * 2 } else { SEND_AGAIN };
                 (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));
+                if open.put_to[0] != Some(cell) {
+                    open.put_to = [Some(cell), open.put_to[0]];
+                }
                 spoke |= left;
             }
             let sent = open.sent.unwrap_or(now);

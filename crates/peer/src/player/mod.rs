@@ -38,6 +38,8 @@ const TRIMMINGS: Duration = Duration::from_millis(1200);
 const INVITER: Duration = Duration::from_secs(1);
 /// Every so many unanswered knocks also go to the avatar's home, which can always lead to it.
 const KNOCKS_A_HOME: u32 = 4;
+/// The rules keep much less of a name. This only keeps a knock short.
+const MAX_NAME_SENT: usize = 256;
 
 pub(crate) struct Player {
     login: Login,
@@ -80,7 +82,7 @@ struct Knock {
 
 impl Player {
     pub fn new(env: &mut Env, name: String, invite: Option<&Invite>, remembered: Option<(Whereabouts, u32)>) -> Self {
-        let now = env.net.now;
+        let (now, name) = (env.net.now, name.chars().take(MAX_NAME_SENT).collect());
         let cell = invite.map_or(tree::middle(&env.net.world), |invite| invite.cell);
         let inviter = invite.and_then(|invite| invite.contacts.first().copied()).filter(|_| remembered.is_none());
         inviter.inspect(|inviter| env.net.send(inviter, Message::Route(cell, RouteTalk::WhereAreYou)));
@@ -172,13 +174,26 @@ impl Player {
     pub fn on_answer(&mut self, env: &mut Env, from: Contact, cell: CellId, answer: Answer) {
         let now = env.net.now;
         self.wake = now;
+        // The sender is a voter of `cell`. That gives it no say over an avatar that the cell has nothing to do with.
+        let concerned = self.cell() == Some(cell) || cell == self.home(env);
         match answer {
             Answer::Beside(hint) if self.inviter.take_if(|(inviter, _)| inviter.id == from.id).is_some() => {
+                env.routes.learn(&mut env.net, cell, from, hint.clone().into_hearsay());
+                env.routes.warm(&mut env.net, cell);
                 (self.start.0.cell, self.start.1) = (cell, hint);
                 self.knock_at(now);
             }
-            Answer::Outcome(id, outcome) => self.actions.conclude(&mut env.net, id, outcome),
-            Answer::Overloaded(id) => self.actions.on_overloaded(&mut env.net, id),
+            Answer::Outcome(id, outcome) if self.actions.was_put_to(id, cell) => {
+                self.actions.conclude(&mut env.net, id, outcome)
+            }
+            Answer::Overloaded(id) if self.actions.was_put_to(id, cell) => self.actions.on_overloaded(&mut env.net, id),
+            Answer::Ahead(to, hint)
+                if self.cell() == Some(cell)
+                    && self.actions.is_bound_for(&env.net.world, cell, to)
+                    && env.routes.vouched(now, to).is_none() =>
+            {
+                env.routes.vouch(&mut env.net, to, from.id, hint)
+            }
             Answer::Lead(epoch) if self.cell() == Some(cell) => {
                 env.routes.learn_coordinator(&mut env.net, cell, epoch, from);
                 env.feeds.recognise(&mut env.net, cell, epoch, from.id);
@@ -198,7 +213,7 @@ impl Player {
                     self.proof.on_welcome(self.asked_at, welcome.tick, seen);
                 }
                 self.actions.last = self.actions.last.max(welcome.last_action);
-                env.routes.learn(&mut env.net, cell, from.id, welcome.hint.clone());
+                env.routes.learn(&mut env.net, cell, from, welcome.hint.clone());
                 let same = |(_, waiting, _): &&(_, Box<Welcome>, _)| waiting.crossings == welcome.crossings;
                 let earlier = self.welcome.as_ref().filter(same).map(|(_, waiting, since)| (waiting.asked, *since));
                 if earlier.is_none_or(|(asked, _)| asked <= welcome.asked) {
@@ -206,20 +221,21 @@ impl Player {
                 }
             }
             Answer::Elsewhere(Some((lead, hint)))
-                if env.net.world.contains(lead.cell)
+                if concerned
+                    && env.net.world.contains(lead.cell)
                     && self.lead.is_none_or(|known| lead.crossings > known.crossings) =>
             {
-                env.routes.learn(&mut env.net, lead.cell, from.id, hint);
+                env.routes.learn(&mut env.net, lead.cell, from, hint.into_hearsay());
                 // In a cell that still sends events, the departure is among those to come.
                 if !matches!(&self.place, Place::In(visit) if now - visit.heard < TRIMMINGS) {
                     self.follow_lead(env, lead, now);
                 }
             }
-            Answer::Fenced(login) if login.fences(self.login) && self.logged_in => {
+            Answer::Fenced(login) if concerned && login.fences(self.login) && self.logged_in => {
                 (self.place, self.knock) = (Place::Out(Refusal::PlayingElsewhere), None);
                 self.interrupt(now, true);
             }
-            Answer::Fenced(login) if login.fences(self.login) => {
+            Answer::Fenced(login) if concerned && login.fences(self.login) => {
                 self.login.number = login.number.saturating_add(1);
                 self.knock_at(now);
             }
@@ -426,7 +442,8 @@ impl Player {
     fn enter(&mut self, env: &mut Env, cell: CellId) {
         let start = (!self.logged_in && cell == self.home(env)).then(|| Box::new(self.start.clone()));
         let vitals = env.net.links.own_vitals();
-        let (perch, roster) = (env.feeds.perch(cell), env.routes.hint(cell).map_or(Index(0), |hint| hint.roster));
+        let (perch, roster) =
+            (env.feeds.perch(cell), env.routes.vouched(env.net.now, cell).map_or(Index(0), |hint| hint.roster));
         let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, roster, start };
         env.petition(cell, Petition::Enter(Box::new(entrance)));
         self.spoke = env.net.now;

@@ -153,6 +153,15 @@ impl Host {
         self.react(context);
     }
 
+    /// Has the peer do what its own code never would.
+    pub fn tamper(&mut self, context: &mut Context, tamper: impl FnOnce(&mut Peer)) {
+        if let Some(process) = &mut self.process {
+            tamper(&mut process.peer);
+            process.wake = context.now;
+        }
+        self.react(context);
+    }
+
     /// Asks the peer for an invite, as its player would.
     pub fn make_invite(&mut self, context: &mut Context) -> Option<Invite> {
         self.made_invite = None;

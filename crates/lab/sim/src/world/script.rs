@@ -167,6 +167,11 @@ impl Sim {
         self.engine.network.intercept = Some(Box::new(see));
     }
 
+    /// Has a peer do what its own code never would: see [`peer::hostile`].
+    pub fn tamper(&mut self, peer: PeerNo, tamper: impl FnOnce(&mut peer::Peer)) {
+        self.engine.with(peer, |host, context| host.tamper(context, tamper));
+    }
+
     /// Hands a peer a packet at once, such as an old one that was intercepted.
     pub fn inject(&mut self, from: PeerNo, to: PeerNo, packet: Packet) {
         let from = self.contact(from);

@@ -90,6 +90,8 @@ fn a_birth_record_makes_nothing_of_a_wiped_or_former_member() {
     founders.iter().for_each(|founder| sim.restart(*founder));
     sim.within(10, "they know it", |sim| holders(sim, cell).iter().all(|holder| !founders.contains(holder)));
 
+    // They would not even listen to a parent whose voters they did not know.
+    founders.iter().for_each(|founder| _ = sim.audit_of(*founder, CellId(0)));
     let cut = sim.partition(&founders, Direction::Both);
     sim.play_back(&tape);
     sim.run_for(secs(10));

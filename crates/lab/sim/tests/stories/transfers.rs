@@ -20,7 +20,7 @@ fn towards_trouble() -> (Sim, Journey, Vec<PeerNo>) {
 }
 
 /// The hosts' disks are slow enough for the player to hear of the departure before the arrival is on them.
-fn departure(sim: &mut Sim, journey: &Journey, hosts: &[PeerNo]) {
+pub fn departure(sim: &mut Sim, journey: &Journey, hosts: &[PeerNo]) {
     hosts.iter().for_each(|host| sim.condition(*host, |disk| disk.fsync = Duration::from_millis(300)));
     let crossing = sim.send(journey.traveller, journey.crossing.clone());
     sim.within(2, "the departure", |sim| sim.outcome(journey.traveller, crossing).is_some_and(is_saved));

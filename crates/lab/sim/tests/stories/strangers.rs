@@ -1,0 +1,197 @@
+//! An invited peer runs altered code, and speaks for groups that it is not in.
+
+use api::{Outcome, Refusal};
+use driftmoor_sim::Sim;
+use peer::hostile::Lie;
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::{CellId, MemberId, PeerId};
+
+use crate::telling::{Journey, Telling, is_saved, secs};
+
+const WORLD: &str = "peers.online = 40\nworld.cells_per_peer = 1";
+
+/// A peer that has no seat in these cells, and whose player is in none of them.
+fn stranger_to(sim: &Sim, cells: &[CellId]) -> PeerNo {
+    let apart = |peer, cell: &CellId| !sim.voters(*cell).contains(&peer) && sim.cell_of(peer) != Some(*cell);
+    sim.peers().filter(|&peer| cells.iter().all(|cell| apart(peer, cell))).last().expect("somebody is a stranger")
+}
+
+/// Tells a lie ten times a second, backed each time by a roster in which the liar is the coordinator of true voters.
+fn insist(sim: &mut Sim, seconds: u64, liar: PeerNo, victims: &[PeerNo], cell: CellId, lie: &Lie) {
+    let with: Vec<_> = sim.voters(cell).into_iter().map(|voter| sim.contact(voter)).collect();
+    for _ in 0..seconds * 10 {
+        for victim in victims.iter().map(|victim| sim.contact(*victim)).collect::<Vec<_>>() {
+            sim.tamper(liar, |peer| {
+                peer.lie(victim, cell, lie.clone());
+                peer.lie(victim, cell, Lie::Coordinating { with: with.clone() });
+            });
+        }
+        sim.run_for(secs(1) / 10);
+    }
+}
+
+fn border() -> (Sim, Journey, PeerNo) {
+    let mut sim = Sim::story(WORLD);
+    let journey = sim.journey();
+    let liar = stranger_to(&sim, &[journey.from, journey.to]);
+    (sim, journey, liar)
+}
+
+#[test]
+fn a_stranger_cannot_deliver_an_avatar_though_a_voter_of_the_source_could() {
+    let (mut sim, journey, liar) = border();
+    let (hosts, player) = (sim.voters(journey.to), PeerId([7; 32]));
+    let lie = Lie::Deliver { to: journey.to, player };
+    insist(&mut sim, 15, liar, &hosts, journey.from, &lie);
+    assert!(!sim.audit_of(journey.traveller, journey.to).ledger.avatars.contains(&player));
+
+    // The lie is a good one, then. `docs/SECURITY.md` owns up to this.
+    let voter = sim.voters(journey.from).into_iter().find(|voter| !hosts.contains(voter)).unwrap();
+    insist(&mut sim, 8, voter, &hosts, journey.from, &lie);
+    assert!(sim.audit_of(journey.traveller, journey.to).ledger.avatars.contains(&player));
+}
+
+#[test]
+fn a_stranger_cannot_deliver_from_a_cell_that_is_unborn() {
+    let mut sim = Sim::story("world.start = 'founded'\npeers.online = 30\nworld.cells_per_peer = 4");
+    sim.run_for(secs(20));
+    let (guest, to, _) = sim.guest();
+    let unborn = (0..sim.population().world().cells).map(CellId).rfind(|cell| sim.voters(*cell).is_empty()).unwrap();
+    // Only its birth shows who would not be among its founders.
+    let mut twin = Sim::story("world.start = 'founded'\npeers.online = 30\nworld.cells_per_peer = 4");
+    twin.run_for(secs(20));
+    twin.audit_of(guest, unborn);
+    twin.run_for(secs(2));
+    let (liar, hosts, player) = (stranger_to(&twin, &[unborn]), sim.voters(to), PeerId([7; 32]));
+
+    insist(&mut sim, 15, liar, &hosts, unborn, &Lie::Deliver { to, player });
+    assert!(!sim.audit_of(guest, to).ledger.avatars.contains(&player));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_stranger_cannot_lure_an_avatar_towards_a_cell_that_has_no_majority() {
+    let (mut sim, journey, liar) = border();
+    let hosts = sim.destinations_majority(&journey);
+    hosts.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+    sim.gets_through(6, journey.traveller);
+
+    let (sources, player) = (sim.voters(journey.from), sim.id(journey.traveller));
+    let id = sim.send(journey.traveller, journey.crossing.clone());
+    insist(&mut sim, 6, liar, &sources, journey.to, &Lie::Reserved { to: journey.from, player, id });
+    assert_eq!(sim.outcome(journey.traveller, id), Some(Outcome::Refused { why: Refusal::DestinationUnavailable }));
+    hosts.iter().for_each(|host| sim.restart(*host));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_stranger_cannot_finish_a_transfer() {
+    let (mut sim, journey, liar) = border();
+    let hosts = sim.destinations_majority(&journey);
+    crate::transfers::departure(&mut sim, &journey, &hosts);
+    hosts.iter().for_each(|host| sim.crash(*host, DiskFate::UnsyncedLost));
+
+    let sources = sim.voters(journey.from);
+    insist(&mut sim, 12, liar, &sources, journey.to, &Lie::Delivered { to: journey.from });
+    assert_eq!(sim.audit_of(liar, journey.from).outbound.len(), 1, "the source still holds the avatar");
+    hosts.iter().for_each(|host| sim.restart(*host));
+    sim.within(20, "the landing", |sim| sim.cell_of(journey.traveller) == Some(journey.to));
+    assert_eq!(sim.whereabouts(&journey), journey.to);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_stranger_cannot_make_a_home_lose_its_avatar() {
+    let (mut sim, journey, liar) = border();
+    let player = sim.id(journey.traveller);
+    let home = sim.voters(peer::genesis::home_of(sim.population().world(), player));
+    insist(&mut sim, 12, liar, &home, journey.to, &Lie::Moved(player));
+
+    sim.crash(journey.traveller, DiskFate::Empty);
+    sim.restart(journey.traveller);
+    sim.gets_through(15, journey.traveller);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn nobody_but_a_players_own_cell_can_answer_an_action() {
+    let (mut sim, journey, liar) = border();
+    let (player, cell) = (journey.traveller, journey.from);
+    let own_cell = sim.status(liar).hosted[0].cell;
+    let dead = sim.majority_of(cell, &[player]);
+    dead.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+
+    let id = sim.send(player, Action::Say { text: "is this saved?".into() });
+    for claimed in [own_cell, cell] {
+        insist(&mut sim, 4, liar, &[player], claimed, &Lie::Saved(id));
+    }
+    assert!(!sim.outcome(player, id).is_some_and(is_saved));
+    dead.iter().for_each(|host| sim.restart(*host));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_stranger_cannot_throw_a_player_out_or_lead_them_astray() {
+    let mut sim = Sim::story(WORLD);
+    let (player, cell, _) = sim.guest();
+    let home = peer::genesis::home_of(sim.population().world(), sim.id(player));
+    let liar = stranger_to(&sim, &[cell, home]);
+    let own_cell = sim.status(liar).hosted[0].cell;
+    for claimed in [own_cell, cell, home] {
+        for lie in [Lie::Fenced, Lie::Elsewhere(own_cell)] {
+            insist(&mut sim, 7, liar, &[player], claimed, &lie);
+            assert!(is_saved(sim.say(player, "still here")), "after {lie:?} for {claimed}");
+        }
+    }
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_stranger_cannot_seat_others_in_a_group_of_its_own_making() {
+    let (mut sim, journey, liar) = border();
+    let (cell, root) = (journey.to, CellId(0));
+    let liar = if sim.voters(root).contains(&liar) { stranger_to(&sim, &[cell, root]) } else { liar };
+    let dupe = sim.peers().find(|peer| *peer != liar && !sim.voters(cell).contains(peer)).unwrap();
+    let founders = vec![(MemberId(1), sim.contact(liar))];
+    for (claimed, lie) in [(cell, Lie::Invite), (root, Lie::Prepare(cell)), (root, Lie::Wake(cell, founders))] {
+        insist(&mut sim, 10, liar, &[dupe], claimed, &lie);
+        assert!(sim.shelf(dupe, cell).is_empty() && sim.status(dupe).copying.is_empty(), "after {lie:?}");
+    }
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_stranger_who_knows_the_member_ids_can_neither_lead_nor_disband_a_working_group() {
+    let mut sim = Sim::story(WORLD);
+    let (player, cell, _) = sim.guest();
+    let (liar, voters, epoch) = (stranger_to(&sim, &[cell]), sim.voters(cell), sim.look(player).epoch);
+    for &victim in &voters {
+        let (member, _) = sim.shelf(victim, cell).iter().find_map(|(key, it)| peer::stored::group(*key, it)).unwrap();
+        for lie in [Lie::Usurp(member), Lie::Dismiss(member)] {
+            insist(&mut sim, 1, liar, &[victim], cell, &lie);
+        }
+    }
+    assert!(is_saved(sim.say(player, "still here")));
+    assert!(sim.look(player).epoch.0 < epoch.0 + 10);
+    assert!(voters.iter().all(|voter| !sim.shelf(*voter, cell).is_empty()));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_stranger_who_replays_all_that_others_said_neither_acts_as_them_nor_repeats_their_actions() {
+    let (mut sim, journey, liar) = border();
+    let tape = sim.record(|sim| {
+        sim.saves(journey.traveller, Action::Drop { item: journey.items[0] });
+        sim.saves(journey.traveller, Action::Say { text: "once".into() });
+    });
+    let before = sim.audit_of(journey.traveller, journey.from);
+
+    let overheard = tape.into_iter().filter(|(from, to, _)| *from != liar && *to != liar);
+    sim.play_back(&overheard.map(|(_, to, packet)| (liar, to, packet)).collect());
+    sim.run_for(secs(8));
+    let after = sim.audit_of(journey.traveller, journey.from);
+    assert_eq!((after.version, after.ledger), (before.version, before.ledger));
+    sim.assert_promises_kept();
+}

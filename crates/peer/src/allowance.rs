@@ -1,0 +1,70 @@
+//! How much one peer may ask of this one.
+//!
+//! A question is a few bytes and its answer may be thousands, so a flood of questions would fill the uplink that
+//! everybody shares. Each question therefore costs its sender some time, and those of a sender who is too far in debt
+//! are dropped. All are repeated by whoever needs them.
+
+use std::time::Duration;
+
+use wire::{Map, PeerId, Time};
+
+use crate::message::{FeedTalk, Message, Petition, RouteTalk, SeatTalk};
+
+/// Enough for a peer that begins every lookup that it may at once.
+const CREDIT: Duration = Duration::from_secs(3);
+/// As many as a peer can have connections. Those beyond it are served, since they cannot be told from the first.
+const MAX_DEBTORS: usize = 4096;
+
+/// What a petition carries may go into a log. An action may be as long as a client's request, and is judged there.
+const MAX_ACTION: usize = 257 << 10;
+/// Several times a traveller with all that it can carry.
+const MAX_PETITION: usize = 16 << 10;
+
+/// When each sender's debt will be paid.
+#[derive(Default)]
+pub(crate) struct Allowances(Map<PeerId, Time>);
+
+impl Allowances {
+    pub fn admit(&mut self, now: Time, from: PeerId, message: &Message, len: usize) -> bool {
+        let longest = match message {
+            Message::Petition(_, Petition::Act { .. }) => MAX_ACTION,
+            Message::Petition(..) => MAX_PETITION,
+            _ => link::MAX_MESSAGE,
+        };
+        if len > longest {
+            return false;
+        }
+        let Some(cost) = cost_of(message) else { return true };
+        if self.0.len() >= MAX_DEBTORS && !self.0.contains_key(&from) {
+            return true;
+        }
+        let paid_at = self.0.entry(from).or_insert(now);
+        let admitted = *paid_at - now <= CREDIT;
+        if admitted {
+            *paid_at = now.max(*paid_at) + cost;
+        }
+        admitted
+    }
+
+    pub fn forget_the_paid(&mut self, now: Time) {
+        self.0.retain(|_, paid_at| now < *paid_at);
+        self.0.shrink_to(2 * self.0.len());
+    }
+}
+
+/// `None` if the answer is no longer than the question, or if something else bounds it: a player's open actions, the
+/// claims of one sender, or the pace of chunks.
+fn cost_of(message: &Message) -> Option<Duration> {
+    let millis = match message {
+        // A datagram, or a small command in the log.
+        Message::Overlay(overlay::Message::Query { .. })
+        | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou)
+        | Message::Seat(_, SeatTalk::Canvass { .. })
+        | Message::Petition(_, Petition::Beget(_) | Petition::Starved(_) | Petition::Goodbye) => 20,
+        Message::Petition(_, Petition::Enter(_) | Petition::Audit(_)) => 50,
+        // A whole view, or many events.
+        Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Tap { .. }) => 250,
+        _ => return None,
+    };
+    Some(Duration::from_millis(millis))
+}

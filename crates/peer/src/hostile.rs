@@ -1,0 +1,121 @@
+//! What a peer that runs altered code might say. The lab's stories attack with it, and nothing else calls it.
+
+use api::Outcome;
+use rules::{Action, Avatar};
+use wire::{ActionId, CellId, Contact, Epoch, Index, MemberId, PlayerId, Tick, Version};
+
+use crate::Peer;
+use crate::cell::{Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
+use crate::message::{Answer, ChunkTalk, Entrance, FeedTalk, Hint, Message, Petition, RouteTalk, SeatTalk, Word};
+
+/// Each is said in the name of some cell.
+#[derive(Clone, Debug)]
+pub enum Lie {
+    /// I coordinate it for ever, and these are my fellow voters.
+    Coordinating { with: Vec<Contact> },
+    /// Here is an avatar for you.
+    Deliver { to: CellId, player: PlayerId },
+    /// I have the first avatar that ever left you.
+    Delivered { to: CellId },
+    /// There is room for this player, who may depart.
+    Reserved { to: CellId, player: PlayerId, id: ActionId },
+    /// To a player's home: the avatar is here, after more crossings than it will ever make.
+    Moved(PlayerId),
+    /// To a player: your action was saved.
+    Saved(ActionId),
+    /// To a player: you have logged in elsewhere.
+    Fenced,
+    /// To a player: your avatar is in that cell.
+    Elsewhere(CellId),
+    /// To the member with this id: I have joined the group since you last heard, and coordinate it.
+    Usurp(MemberId),
+    /// To the member with this id: you have been removed.
+    Dismiss(MemberId),
+    /// Take a seat in my group.
+    Invite,
+    /// Keep a seat in this child of mine.
+    Prepare(CellId),
+    /// This child of mine is born, with these founders.
+    Wake(CellId, Vec<(MemberId, Contact)>),
+}
+
+/// Each is asked about some cell. Anybody may, but not without end.
+#[derive(Clone, Debug)]
+pub enum Demand {
+    Act { login: u32, id: ActionId, action: Action },
+    Knock(u32),
+    Lookup,
+    Where,
+    Peek,
+    Audit,
+    Events,
+    Chunk(wire::Hash),
+}
+
+impl Peer {
+    pub fn lie(&mut self, victim: Contact, cell: CellId, lie: Lie) {
+        let (me, world, epoch) = (self.env.net.me, self.env.net.world, Epoch(1 << 40));
+        let hint = |voters| Hint { epoch, coordinator: Some(me), roster: Index(1 << 40), voters, stranded: false };
+        let word = |to, word| Message::Petition(to, Petition::Word { from: cell, hint: hint(vec![me]), word });
+        let (number, far) = (TransferNumber::FIRST, |cell| Whereabouts { cell, crossings: 1 << 40 });
+        let message = match lie {
+            Lie::Coordinating { with } => Message::Route(cell, RouteTalk::Here(hint([vec![me], with].concat()))),
+            Lie::Deliver { to, player } => {
+                let (avatar, passport) = (Avatar::new(player, "Impostor"), Passport::new(Login::default(), me.addr));
+                let traveller = Traveller { avatar, passport, beside: None };
+                word(to, Word::Deliver(Box::new(Delivery { number, floor: number, traveller })))
+            }
+            Lie::Delivered { to } => word(to, Word::Delivered(number)),
+            Lie::Reserved { to, player, id } => word(to, Word::Reserved { player, id, room: true }),
+            Lie::Moved(player) => word(tree::home_of(&world, player), Word::Moved(player, far(cell))),
+            Lie::Saved(id) => Message::Answer(cell, Answer::Outcome(id, Outcome::Saved { cell, version: Version(1) })),
+            Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
+            Lie::Elsewhere(to) => Message::Answer(cell, Answer::Elsewhere(Some((far(to), hint(vec![me]))))),
+            Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
+            Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),
+            Lie::Invite => {
+                Message::Seat(cell, SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], tick: Tick(0) })
+            }
+            Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell }),
+            Lie::Wake(child, voters) => Message::Seat(child, SeatTalk::Wake { parent: cell, voters }),
+        };
+        self.env.net.shout(&victim, &message);
+    }
+
+    pub fn demand(&mut self, victim: Contact, cell: CellId, demand: Demand) {
+        let net = &mut self.env.net;
+        let message = match demand {
+            Demand::Act { login, id, action } => {
+                Message::Petition(cell, Petition::Act { login, id, action, signature: None, waited_ms: 0 })
+            }
+            Demand::Knock(asked) => {
+                let login = Login { number: 1 << 20, nonce: [0; 8] };
+                Message::Petition(
+                    cell,
+                    Petition::Enter(Box::new(Entrance {
+                        login,
+                        asked,
+                        vitals: net.links.own_vitals(),
+                        perch: None,
+                        roster: Index(0),
+                        start: None,
+                    })),
+                )
+            }
+            Demand::Lookup => Message::Overlay(overlay::Message::query(net.key(cell), cell)),
+            Demand::Where => Message::Route(cell, RouteTalk::Where { doubt: true, roster: Index(0) }),
+            Demand::Peek => Message::Route(cell, RouteTalk::Peek),
+            Demand::Audit => Message::Petition(cell, Petition::Audit(0)),
+            Demand::Events => Message::Feed(cell, FeedTalk::Tap { have: Some(Version(1)), mural: None, relay: true }),
+            Demand::Chunk(hash) => Message::Chunk(hash, ChunkTalk::Want { urgent: true }),
+        };
+        net.shout(&victim, &message);
+    }
+}
+
+impl crate::env::Net {
+    /// Ahead of everything else, and unpaced.
+    fn shout(&mut self, to: &Contact, message: &Message) {
+        self.links.send(self.now, to, link::Class::Vote, wire::encode(message), wire::Blob::default());
+    }
+}

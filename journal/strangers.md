@@ -1,0 +1,64 @@
+# Knowing who speaks for a cell
+
+## The problem
+
+The transport proves a sender's key, and a group checks its own members. But everything *between* groups, and from a
+group to a player, was taken on the sender's word. Reading the dispatcher showed that any invited peer could deliver an
+invented avatar, acknowledge a delivery so that the source forgot a real one, tell a player "saved" or "fenced", divert
+a route for good with a high epoch, seat honest peers in a group of its own making, learn a founder's member id by
+asking it to prepare, and make an orphaned replica erase itself.
+
+Rosters change every few minutes, and after an hour nobody of a group may be left. Nothing may be added to an action's
+path, and recovery must stay possible whatever has happened.
+
+## Options
+
+Only the last was built, in two forms.
+
+| option | why not |
+| --- | --- |
+| A chain of signed rosters from the cell's birth | Sound, but it grows by about three links for each repair, every link needs a majority's signatures to be worth more than one voter's word, and a stranger to the cell must fetch and check all of it. Former voters could still sign a fork. |
+| The parent keeps its children's rosters | Every repair becomes an entry in a second log, and 512 cells freeze with each parent. |
+| Believe whoever our own lookup meets | A whole lookup on the path of a crossing into a sleeping cell. And it believes any peer on the way, however far from the key. |
+| **Two witnesses near the key** | Chosen. A peer near the key is one that a lookup would have met, so it need not be found by one: the claimant may say whom to ask. One round trip to one other host settles it, and after that known voters vouch for their successors. |
+
+Why two, and not a majority of the closest? Whoever can put two keys next to a cell can put one there and be recruited,
+and one lying voter is already fatal. More witnesses would cost time and buy nothing.
+
+## What it costs
+
+`evening` at 400 peers for four minutes, seed 1, one run each. There were 31 joins and 23 to 25 failovers in a run, so
+those columns are rough.
+
+| | `seen_ms` p99 | `cross_ms` p50, p99 | `join_ms` p50, max | `failover_ms` p50, max | `packets_per_s` p50 |
+| --- | --- | --- | --- | --- | --- |
+| Everybody is believed | 184 | 350, 518 | 716, 883 | 1292, 1547 | 84.2 |
+| The claimant is asked for its roster | 182 | 350, 672 | 950, 1308 | 1404, 1657 | 83.2 |
+| **The first word carries the roster** | 184 | 350, 560 | 878, 1053 | 1200, 1545 | 82.8 |
+
+A crossing hardly notices, because an offer is taken on credit: the destination asks its witness while both cells
+commit. The source tells the player who the destination's voters are. A join pays in full, since a new avatar is
+delivered without an offer. In a big world fewer witnesses have a connection open, which has not been measured.
+
+Two thousand swarm runs passed with the last form. Afterwards, crowds were made to ask for their roster every 20 s, so
+that they know the heir, and a peer that knows a roster was made to ask one of its voters before it asks the claimant.
+
+## Wrong guesses
+
+- **That two witnesses can always be had.** A founder's group of one, in a world that has suddenly grown, could never
+  have recruited. Hence the lone witness, who is believed when nobody gainsays it. That at once let a stranger pass for
+  any unborn cell, so a doubtful claim now asks the parent for the cell's birth, and the true founders gainsay it.
+- **That a group could screen unknown members in the same way.** A new voter with the best log, and two laggards who
+  witness each other's old roster, would never elect anybody. So they are screened only while there is a coordinator.
+- **That being a voter is enough.** Every peer is a voter of some cell, and the player took an outcome from any cell.
+- **That the first attack test attacked.** It lied to the destination's coordinator, which had meanwhile handed over.
+  Its second half, in which a true voter tells the same lie and must succeed, showed that.
+- **That 40 open actions bound a flood.** Forty of 32 KB kept the others waiting for 1.6 s to over 3 s. With long
+  actions held to 15% of the uplink, 59 of 64 lines took 160 ms or less, and five took 310 to 360 ms: that is one such
+  action on its way to eight followers. It is still over the 300 ms that was wanted. Only a smaller limit would mend it.
+
+## Keys and addresses
+
+Twelve keys of 16 bits of work took 688,125 tries and 32 s on a busy core. More would make joining tedious, and would
+still be nothing to an attacker with a graphics card. Two peers of one address may sit in a group, so that a household
+can both host and never be a majority of five.
