@@ -40,29 +40,44 @@ With all five, 900 players arriving in two minutes (1,200 peers, 200 s): `crowd_
 - That retries are harmless because they are idempotent. They are, for correctness. For load, each of 250 waiting
   cells asking "who coordinates?" three times a second is more than the whole uplink.
 
-## Losing a crowd's coordinator is still the weak point
+## The first ten seconds, again
 
-The first `evening` at 40,000 peers had one busy cell in which about forty actions a second were refused for the last ten
-minutes, and whose group never became whole. `peak` at 1,200 peers collapsed for minutes too. No answer was wrong.
+Later changes made the forming of a crowd worse, and showed what it really waits for. Six seeds, 300 players arriving in
+40 s at hosts cut to 2 Mbit/s, in a world of 400:
 
-We reproduced a collapse with 300 players in one cell of a 380-peer world: cut its followers to 3 Mbit/s, then kill its
-coordinator. The successor has to shake hands with everybody and build a new tree. While it is late with events, every
-player knocks and complains, and answering that takes the whole uplink. The stronger peer that it has recruited never gets
-its copy.
+| | the crowd's p99 in the first 10 s | `cross_ms.p99` over 25 s |
+| --- | --- | --- |
+| After the five steps above | 451-2,392 | 2,368-3,968 |
+| Handshakes counted in the uplink, and a quicker gauge | 403-4,864 | 1,992-7,552 |
+| **The root's real backlog of views counts** | 266-500 | 1,392-2,472 |
 
-| | after the death |
-| --- | --- |
-| As it was | Still refusing every action 65 s later, when the run ended. |
-| No snapshot is sent into a backlog | The same. |
-| And knocks and complaints are ignored while the uplink is full | Back at 237 ms after 35 s. |
+We blamed the handshakes, and taking them out again changed little. The tree had assumed that views get a quarter of the
+root's uplink. Beside the log and the events they get a trickle, so newcomers hung from a root that would show them
+the cell seconds later, while strong players stood idle.
 
-With members of ordinary strength the same crowd takes 5 to 15 s to come back, where the aim is 5. We have not shown that
-the cell at 40,000 peers failed in this way, only that it looks the same from outside.
+At twice that rate of arrival a weak coordinator let in 108 players, had no uplink left to bring its successor up to date,
+committed nothing for four seconds and resigned. Meanwhile every cell whose offer it had ignored was asking its members
+whether it was dead. Now it answers *later*, and while a much stronger recruit is on its way it admits one player for each
+40 kbit/s and no more. That trades crossings for events: over five seeds the crowd's p99 went from 367-1,136 to 224-388 ms,
+and refused actions (nearly all of them crossings) from 8-179 to 2-35 a run.
 
-These are brakes, not a cure. The cure is for a crowd to have a *strong successor already in the group*, and for the tree
-to outlive its root: relays know their children, so a successor need speak only to the relays.
+What happens when a crowd loses its coordinator is in [crowd-failover.md](crowd-failover.md).
 
-## Not done yet
+## Two ways to spread events
 
-The rival ways to spread events (proposals sent early with a commit notice behind them, or stripes over several trees)
-have not been built.
+**Committed batches** go down the tree once, signed. The rival, **drafts** (`37ef890`), has the coordinator work out each
+entry's events on a copy of the state and send them down while the followers write. A notice with the signature follows the
+commit. Batches then queue behind each other in the shadow of the commit, and only the short notice is waited for.
+
+900 players (`scenarios/own/crowd.toml`), seeds 1 and 2:
+
+| | `crowd_seen_ms` p50 | p99 | `uplink_share.p99` |
+| --- | --- | --- | --- |
+| **Committed batches** | 155.5, 171.0 | 202.0, 220.5 | 0.38, 0.39 |
+| Drafts and notices | 159.0, 171.5 | 203.5, 219.0 | 0.42, 0.43 |
+
+No gain, for twice the packets and a second copy of the state. The notice has to make the same hops as a batch, so all
+that can be saved is the time to put the events on the wire. At 9 bytes an event that is less than half of a packet: the
+rest is headers and the signature, which the notice has too. Drafts would pay with events ten times the size.
+
+Stripes over several trees were not built. They help where uplinks are scarce, and here 26 relays serve 900.

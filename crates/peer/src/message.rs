@@ -133,7 +133,7 @@ pub(crate) struct Entrance {
     pub start: Option<Box<(Start, Hint)>>,
 }
 
-/// Between cells. Each but `Offer` reports something committed, and each may be repeated at any time.
+/// Between cells. Each but `Offer` and `Later` reports something committed, and each may be repeated at any time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Word {
     Offer {
@@ -146,6 +146,8 @@ pub(crate) enum Word {
         id: ActionId,
         room: bool,
     },
+    /// The offer was heard, but too many are arriving: make it again.
+    Later(PlayerId),
     Deliver(Box<Delivery>),
     Delivered(TransferNumber),
     /// To an avatar's home.

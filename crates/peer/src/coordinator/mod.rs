@@ -94,6 +94,8 @@ pub(crate) struct Coordinator {
     /// Each with its entry, once there is one.
     questions: Vec<(Contact, Question, Option<Index>)>,
     warm_at: Time,
+    /// A much stronger peer is on its way into the group.
+    pub awaits_relief: bool,
 }
 
 impl Coordinator {
@@ -115,6 +117,7 @@ impl Coordinator {
             births: Map::default(),
             questions: Vec::new(),
             warm_at: now,
+            awaits_relief: false,
         };
         if !recent.is_empty() {
             coordinator.root_feed(desk);

@@ -20,6 +20,8 @@ const OFFER_AGAIN: Duration = Duration::from_millis(500);
 
 /// A cell with fewer watchers than this is not what keeps its coordinator busy.
 const ALWAYS_ROOM: usize = 4;
+/// A coordinator that took in all it could would have no uplink left with which to bring its successor up to date.
+const KBIT_EACH_UNTIL_RELIEVED: u32 = 40;
 
 /// A crossing that has been offered. Nothing of it is in the log yet.
 pub(super) struct Crossing {
@@ -29,6 +31,8 @@ pub(super) struct Crossing {
     action: Action,
     to: CellId,
     offer_at: Time,
+    /// The destination has put off the last offer. Doubting it would only add to its troubles.
+    heard: bool,
     deadline: Time,
 }
 
@@ -55,8 +59,16 @@ impl Coordinator {
         let now = desk.env.net.now;
         // One at a time. The player repeats any other.
         if !self.crossings.contains_key(&player.id) {
-            let crossing =
-                Crossing { player, badge, id, action, to, offer_at: now + OFFER_AGAIN, deadline: now + GIVE_UP };
+            let crossing = Crossing {
+                player,
+                badge,
+                id,
+                action,
+                to,
+                offer_at: now + OFFER_AGAIN,
+                heard: false,
+                deadline: now + GIVE_UP,
+            };
             self.offer(desk, &crossing);
             self.crossings.insert(player.id, crossing);
         }
@@ -93,9 +105,11 @@ impl Coordinator {
             if now >= crossing.deadline {
                 self.conclude(now, player, Some(Refusal::DestinationUnavailable));
             } else {
-                desk.env.doubt(crossing.to);
+                if !crossing.heard {
+                    desk.env.doubt(crossing.to);
+                }
                 self.offer(desk, crossing);
-                self.crossings.entry(player).and_modify(|crossing| crossing.offer_at = now + OFFER_AGAIN);
+                self.crossings.entry(player).and_modify(|it| (it.offer_at, it.heard) = (now + OFFER_AGAIN, false));
             }
         }
         self.crossings.values().map(due).min().unwrap_or(Time::NEVER)
@@ -113,7 +127,12 @@ impl Coordinator {
         let now = desk.env.net.now;
         match word {
             // Newcomers are let in no faster than they can be shown the cell. The source repeats its offer.
-            Word::Offer { player, .. } if !self.audience.is_enrolled(player.id) && self.is_swamped(desk) => {}
+            Word::Offer { player, .. } if !self.audience.is_enrolled(player.id) && self.is_swamped(desk) => {
+                self.send_word(desk, from, Word::Later(player.id));
+            }
+            Word::Later(player) => {
+                self.crossings.get_mut(&player).filter(|it| it.to == from).into_iter().for_each(|it| it.heard = true);
+            }
             Word::Offer { player, id, vitals } => {
                 // The view, the mural and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
@@ -166,7 +185,10 @@ impl Coordinator {
 
     fn is_swamped(&self, desk: &Desk) -> bool {
         let net = &desk.env.net;
-        self.audience.len() >= ALWAYS_ROOM && (self.audience.is_swamped(net) || self.budget.is_swamped(net))
+        let bearable = (net.links.own_vitals().uplink_kbit / KBIT_EACH_UNTIL_RELIEVED) as usize;
+        let holds_out = self.awaits_relief && self.audience.len() >= bearable;
+        self.audience.len() >= ALWAYS_ROOM
+            && (holds_out || self.audience.is_swamped(net) || self.budget.is_swamped(net))
     }
 
     pub(super) fn confirm_delivery(&mut self, desk: &mut Desk, source: CellId, number: TransferNumber, repeated: bool) {

@@ -38,6 +38,7 @@ const WORTH_A_HANDOVER: (u32, u32) = (6, 50);
 /// A crowd this big gets a coordinator from its own ranks, if that would save this much more than a handover must.
 const CROWD: usize = 24;
 const WORTH_A_SEAT: u32 = 4;
+const MUCH_STRONGER: u32 = 3;
 /// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
 const REGAUGING: Duration = Duration::from_secs(4);
 /// How often a crowd's coordinator looks for a better one.
@@ -270,6 +271,12 @@ impl Keeper {
         }
         let search = self.search(net, group);
         search.min(self.tend_recruits(net, group, tick))
+    }
+
+    /// Whether a crowd is about to get a coordinator with several times our uplink.
+    pub fn expects_relief(&self, net: &Net, group: &Group) -> bool {
+        let uplink = |peer| net.vitals(peer).uplink_kbit;
+        self.coming(group).any(|peer| uplink(peer) / MUCH_STRONGER >= uplink(net.me.id).max(1))
     }
 
     /// Those on their way to a vote.

@@ -325,7 +325,9 @@ impl Replica {
             wake = self.coordinate(env, |coordinator, desk| coordinator.tend(desk)).unwrap_or(wake);
         }
         if let Some(keeper) = &mut self.keeper {
-            let coordinator = self.awake.as_ref().and_then(|awake| awake.coordinator.as_ref());
+            let mut coordinator = self.awake.as_mut().and_then(|awake| awake.coordinator.as_mut());
+            coordinator.iter_mut().for_each(|it| it.awaits_relief = keeper.expects_relief(&env.net, &self.group));
+            let coordinator = coordinator.as_deref();
             wake = wake.min(keeper.tend(env, &mut self.group, self.clock.tick_at(env.net.now), coordinator));
         }
         wake.min(self.rest(env))
