@@ -19,6 +19,8 @@ who did not make the change checks it against the promises. These are those chec
 | An unmarked look is wrong only if the majority was still missing when it was answered. | A harsher draw: a look in transit was asked behind a partition, and answered after that had healed. | Yes. It was answered by a majority, and held all that was saved before it was asked for, which is still checked. | **Not checked yet.** |
 | The five seconds to the stale mark run from the last turn in which voters, running by turns, made up a majority. | A harsher draw: four voters wrote a knock down and were paused, three woke and did the same, and the view was shown as current. | Yes. The cell had committed, and promise 4 counts such voters together. | **Not checked yet.** Partitions get no such excuse. |
 | In `a_birth_record_makes_nothing_of_a_wiped_or_former_member`, the former founders audit the parent before they are cut off. | Its check that the replay had seats prepared. | Yes. A peer now ignores a parent whose voters it does not know, so the replay no longer reached what the story is about. | **Not checked yet.** No assertion was changed. |
+| The story of a peer at its upload limit brings the judge up to date before it counts that peer's seats. | It failed once the world came into play within a second. | Yes. It counted no seats, and then waited for fewer. | **Not checked yet.** |
+| The story of a tree that outlives its coordinator lets a relay stop relaying if it has become a voter. | It failed as it was being written. | Yes. Members are excused from relaying on purpose. | **Not checked yet.** |
 
 ## Still looser than the promises
 

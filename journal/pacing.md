@@ -73,3 +73,9 @@ Most of these passed their test, and showed only when the same stories were run 
 - A queue that never drains looks like distance after one or two minutes, and copying then stops yielding to it.
 - A prompt message of up to 128 KB leaves in one burst, so that it keeps its order. On a slow uplink that fills the router.
 - Trains have not been timed through a real QUIC stack, whose own pacing and batching may blur them.
+
+## An uplink that was never measured
+
+Nothing is held back on a mere assumption, so a peer whose 0.4 Mbit/s were full from its first second never got a train
+through, never learnt its capacity, and so never held anything back. The story of a peer at its upload limit found that. Two
+late answers now cut an unmeasured estimate however little is being sent, and the first real reading replaces such a guess.

@@ -169,12 +169,14 @@ impl Gauge {
         // A burst that has only just begun is not in the last span's rate.
         let kbit = kbit.max((bytes as u128 * 8 / SENDING_SPAN.as_millis()) as u32);
         let late = |pong: &Option<Opinion>| pong.is_some_and(|it| it.excess >= OVERRUN && now - it.at < OPINION_LASTS);
-        let overrun = self.pongs.iter().all(late) && now - since < 2 * SENDING_SPAN && kbit >= HEAVY_KBIT;
+        // An uplink that has never been measured may be slower than any, and be kept too full for a train.
+        let (heavy, least) = if self.known_kbit() == 0 { (MIN_KBIT, MIN_KBIT) } else { (HEAVY_KBIT, LEAST_CUT_KBIT) };
+        let overrun = self.pongs.iter().all(late) && now - since < 2 * SENDING_SPAN && kbit >= heavy;
         // A full router takes a while to drain.
         if !overrun || sent < self.cut_at + SENDING_SPAN {
             return false;
         }
-        self.kbit = (self.kbit.min(kbit) / 4 * 3).max(self.kbit.min(LEAST_CUT_KBIT));
+        self.kbit = (self.kbit.min(kbit) / 4 * 3).max(self.kbit.min(least));
         (self.readings, self.is_guessed) = (vec![self.kbit; TRUSTED_READINGS], true);
         (self.cut_at, self.share, self.train_len, self.train_gap) = (now, MAX_SHARE / 2, TRAIN_LENS.0, EAGER_TRAINS);
         true

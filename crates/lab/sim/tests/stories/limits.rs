@@ -100,6 +100,7 @@ fn a_peer_whose_limited_uplink_stays_full_hands_on_its_busy_seats_and_takes_no_m
     let mut sim = Sim::story(
         "peers.online = 20\nworld.cells_per_peer = 0.5\nplayers.actions_per_s = 30\nplayers.mix = { walk = 0.5, say = 0.5 }",
     );
+    sim.judge();
     let frugal = sim.peers().max_by_key(|peer| seats(&sim, *peer)).unwrap();
     let before = seats(&sim, frugal);
     sim.condition(frugal, |line| line.uplink_mbit = 0.4);
