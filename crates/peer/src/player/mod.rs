@@ -163,6 +163,10 @@ impl Player {
             self.actions.send_afresh();
             // On the way into a cell, its welcome comes unasked.
             if self.welcome.is_none() && !matches!(self.knock, Some(Knock { at, unanswered: 0 }) if at > now) {
+                // A welcome proves only that the cell has committed since its knock was first made.
+                if now - self.asked_at >= STALE && matches!(self.place, Place::In(Visit { stale: Some(_), .. })) {
+                    (self.asked, self.asked_at) = (self.asked + 1, now);
+                }
                 self.knock_at(now);
             }
             self.wake = now;
@@ -295,6 +299,9 @@ impl Player {
             let lapsed = silence >= STALE || now >= proven + UNPROVEN;
             if lapsed && visit.stale.is_none() || now >= proven + STALE && visit.fresh >= self.asked {
                 (self.asked, self.asked_at) = (self.asked + 1, now);
+            }
+            if lapsed && visit.stale.is_none() {
+                self.proof.lapse();
             }
             visit.stale = (lapsed || visit.stale.is_some()).then_some(lapse);
             let unsure =

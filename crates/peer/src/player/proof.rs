@@ -13,17 +13,22 @@ const LEAP: Duration = Duration::from_millis(300);
 
 pub(super) struct Proof {
     knocked: Time,
-    /// No later than the commit of the last tick that the player has seen.
-    ticked: Time,
+    /// No later than the commit of the last tick that the player has seen. `None` from a lapse until the next welcome.
+    ticked: Option<Time>,
 }
 
 impl Proof {
     pub fn new(now: Time) -> Self {
-        Self { knocked: now, ticked: now }
+        Self { knocked: now, ticked: Some(now) }
     }
 
     pub fn committed(&self) -> Time {
-        self.knocked.max(self.ticked)
+        self.ticked.map_or(self.knocked, |ticked| ticked.max(self.knocked))
+    }
+
+    /// The view has become stale. Over a long gap two clocks can part by any amount, and no leap would show it.
+    pub fn lapse(&mut self) {
+        self.ticked = None;
     }
 
     /// A knock made at `knocked` was committed at tick `of`, while the player has only `seen` some tick.
@@ -31,12 +36,12 @@ impl Proof {
         self.knocked = self.knocked.max(knocked);
         // The ticks that lead up to the welcome are still to come, and must not be counted on top of it.
         let unseen = u64::try_from(between(seen, of).as_micros()).unwrap_or(u64::MAX);
-        self.ticked = self.ticked.max(Time(knocked.0.saturating_sub(unseen)));
+        self.ticked = self.ticked.max(Some(Time(knocked.0.saturating_sub(unseen))));
     }
 
     pub fn on_ticks(&mut self, now: Time, from: Tick, to: Tick) {
-        let carried = self.ticked + between(from, to);
-        self.ticked = if carried - now > LEAP { self.knocked } else { carried.min(now) };
+        let carried = self.ticked.map(|ticked| ticked + between(from, to));
+        self.ticked = carried.map(|carried| if carried - now > LEAP { self.knocked } else { carried.min(now) });
     }
 }
 
@@ -58,6 +63,16 @@ mod tests {
         proof.on_welcome(at(10), Tick(130), Tick(100));
         proof.on_ticks(at(14), Tick(100), Tick(140));
         assert_eq!(proof.committed(), at(11));
+    }
+
+    #[test]
+    fn after_a_lapse_only_the_ticks_since_a_welcome_count() {
+        let mut proof = Proof::new(at(0));
+        proof.lapse();
+        proof.on_ticks(at(20), Tick(0), Tick(180));
+        proof.on_welcome(at(4), Tick(180), Tick(180));
+        proof.on_ticks(at(20), Tick(180), Tick(190));
+        assert_eq!(proof.committed(), at(5));
     }
 
     #[test]
