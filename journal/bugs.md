@@ -104,6 +104,7 @@ traced them to a cause.
 | A new coordinator took proposals before it had applied a change of roster that it inherited, so Raft committed them by a majority of the roster before. | No second history, but **actions saved on half of the group, not a majority**, and a view shown as current behind a partition. | Seed 610563; `a_coordinator_that_inherits_a_change_saves_nothing_under_the_roster_before_it`. | It waits for the change. Other failovers cost no more. |
 | The player dated its cell's last commit by ticks that it could not trust: those that a welcome had overtaken were counted twice, and a leap of the coordinator's clock passed for time gone by. | A view shown as current for up to 5.9 s without a majority, where links were slow. | Draws that lose majorities among slow links and clocks: 3 in 1,500. The tests in `player/proof.rs`. | A welcome says its tick, and after a leap only a knock counts. |
 | Ticks were also trusted across a lapse, in which the player's own clock had run slow. | A view that had been stale for 8 s shown as current again, by a welcome that came 6 s late. | The same draws, once in the next 5,000. | After a lapse, only the ticks since a welcome count. |
+| A late welcome began the three seconds of silence again. | With a coordinator's clock a tenth fast, a mark after 5.4 s. | The same draws. | A welcome counts from its knock. |
 | A subscriber whose events broke off was given another 1.5 s before its view was marked, however old that was. | The same. | Reading, after the last. | The earlier deadline holds. |
 
 Seed 500869 was the lab's fault. A newcomer arrived while every peer was down, so the lab wrote it an invite, which named one

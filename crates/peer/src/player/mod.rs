@@ -296,7 +296,7 @@ impl Player {
         if let Place::In(visit) = &mut self.place {
             let (silence, proven) = (now - visit.heard, self.proof.committed());
             // Once stale, always stale until a knock made since has been welcomed.
-            let lapsed = silence >= STALE || now >= proven + UNPROVEN;
+            let lapsed = now >= visit.moved + STALE || now >= proven + UNPROVEN;
             if lapsed && visit.stale.is_none() || now >= proven + STALE && visit.fresh >= self.asked {
                 (self.asked, self.asked_at) = (self.asked + 1, now);
             }
@@ -306,7 +306,7 @@ impl Player {
             visit.stale = (lapsed || visit.stale.is_some()).then_some(lapse);
             let unsure =
                 silence >= SILENCE || visit.stale.is_some() || visit.fresh < self.asked || visit.is_out_of_sight();
-            wake = [visit.heard + SILENCE, visit.heard + STALE, proven + STALE, proven + UNPROVEN]
+            wake = [visit.heard + SILENCE, visit.moved + STALE, proven + STALE, proven + UNPROVEN]
                 .into_iter()
                 .filter(|&time| time > now)
                 .fold(wake, Time::min);
@@ -379,6 +379,7 @@ impl Player {
                 visit.fresh = visit.fresh.max(welcome.asked);
                 if visit.fresh >= self.asked {
                     (visit.stale, visit.heard, self.knock) = (None, now, None);
+                    visit.moved = visit.moved.max(self.asked_at);
                 }
             }
             Place::In(_) => return Time::NEVER,

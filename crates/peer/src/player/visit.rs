@@ -21,8 +21,10 @@ pub(super) struct Visit {
     satchel: Satchel,
     /// The last knock whose welcome we have caught up with.
     pub fresh: u32,
-    /// When the cell last moved on.
+    /// When the cell last moved on, or a welcome came.
     pub heard: Time,
+    /// The same, but a welcome counts only from its knock: one that is late must not put off the stale mark.
+    pub moved: Time,
     pub stale: Option<Staleness>,
 }
 
@@ -36,7 +38,18 @@ pub(super) enum Progress {
 impl Visit {
     pub fn begin(now: Time, cell: CellId, welcome: Welcome) -> Self {
         let Welcome { version, tick: welcomed, slot, satchel, asked, .. } = welcome;
-        Self { cell, version, tick: Tick(0), welcomed, slot, satchel, fresh: asked, heard: now, stale: None }
+        Self {
+            cell,
+            version,
+            tick: Tick(0),
+            welcomed,
+            slot,
+            satchel,
+            fresh: asked,
+            heard: now,
+            moved: now,
+            stale: None,
+        }
     }
 
     /// Takes in the mirror's events up to its end, or up to the player's own departure.
@@ -51,7 +64,7 @@ impl Visit {
                 continue;
             }
             viewers.pass_on(net, self.cell, mirror.epoch, recent.tick, &events);
-            (self.tick, self.heard) = (recent.tick, net.now);
+            (self.tick, self.heard, self.moved) = (recent.tick, net.now, net.now);
             for committed in events.iter() {
                 self.version = committed.version;
                 if let Some(slot) = self.slot {
@@ -69,7 +82,7 @@ impl Visit {
             }
         }
         if mirror.tick > self.tick {
-            (self.tick, self.heard) = (mirror.tick, net.now);
+            (self.tick, self.heard, self.moved) = (mirror.tick, net.now, net.now);
             viewers.pass_on(net, self.cell, mirror.epoch, self.tick, &Arc::default());
         }
         Progress::Stayed
