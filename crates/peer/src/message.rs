@@ -251,8 +251,8 @@ pub(crate) struct Sealed {
 /// To a peer that might take a seat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SeatTalk {
-    /// Would you? `sample` is one of the cell's chunks.
-    Canvass { sample: Option<Hash> },
+    /// Would you? `sample` is one of the cell's chunks, and `voters` how many it has left.
+    Canvass { sample: Option<Hash>, voters: usize },
     /// Copy these from the voters. Repeated for as long as it stands.
     Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, tick: Tick },
     /// Keep a seat on disk in a cell that `parent` may beget.

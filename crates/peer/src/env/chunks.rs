@@ -104,6 +104,11 @@ impl Chunks {
         chunks.iter().all(|chunk| self.has(chunk.hash))
     }
 
+    /// How many cells' chunks are being fetched.
+    pub fn copies(&self) -> usize {
+        self.copies.len()
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes
     }

@@ -211,8 +211,9 @@ impl Keeper {
         let width = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD };
         let candidates: Vec<_> = closest.iter().take(width).filter(outsider).collect();
         let sample = group.checkpoint().chunks.to_vec().first().map(|chunk| chunk.hash);
+        let voters = group.roster().voters().count();
         for candidate in &candidates {
-            net.send(candidate, Message::Seat(self.cell, SeatTalk::Canvass { sample }));
+            net.send(candidate, Message::Seat(self.cell, SeatTalk::Canvass { sample, voters }));
         }
         let unanswered = candidates.iter().map(|candidate| candidate.id).collect();
         self.search = Search::Canvassing { until: net.now + CANVASS, unanswered, willing: Vec::new() };
@@ -252,6 +253,12 @@ impl Keeper {
         if group.can_change() {
             match self.next_change(net, group, crowd) {
                 Some(Change::Remove(member)) if member == group.me() => self.hand_over(net, group, crowd, |_| true),
+                Some(change @ Change::Remove(_)) => {
+                    // Peers that had no room for us may have some for a group in more danger.
+                    self.fruitless = self.fruitless.min(1);
+                    self.hurry(net.now);
+                    group.change(change);
+                }
                 Some(change) => _ = group.change(change),
                 None if self.compare
                     && net.now >= self.handover_at

@@ -31,8 +31,8 @@ use crate::{Key, Unreadable};
 const ROUNDS_A_TOUR: usize = 10;
 /// A member that has had no coordinator for this long looks whether the group has moved on without it.
 const ORPHANED: Duration = Duration::from_secs(30);
-/// A cell being copied counts as this many seats, so that one dead peer's cells go to many recruits.
-const COPYING_WEIGHT: u32 = 6;
+/// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
+const COPYING_WEIGHT: u32 = 5;
 /// A candidate that already holds the chunks wins over any that does not.
 const WITHOUT_CHUNKS: u32 = 100_000;
 /// Chunks read back in a round of chores to find damage: a whole disk in about an hour, or in a minute or two after a
@@ -227,19 +227,20 @@ impl Host {
             && !self.replicas.contains_key(&cell)
             && env.net.world.contains(cell);
         match talk {
-            SeatTalk::Canvass { sample }
-                if willing && self.seats.has_room_for(cell) && self.may_consider(env, cell) =>
+            SeatTalk::Canvass { sample, voters }
+                if willing && self.seats.has_room_for(env, cell, voters) && self.may_consider(env, cell) =>
             {
                 let lacking = sample.is_some_and(|hash| !env.chunks.has(hash))
                     && self.seats.copying().all(|copying| copying != cell);
-                let load = self.replicas.len() as u32 + COPYING_WEIGHT * self.seats.copying().count() as u32;
+                let seats = self.replicas.len() + self.seats.copying().count();
+                let load = seats as u32 + COPYING_WEIGHT * env.chunks.copies() as u32;
                 env.net.send(
                     &from,
                     Message::Offer(cell, OfferTalk::Willing { burden: load + WITHOUT_CHUNKS * u32::from(lacking) }),
                 );
             }
             SeatTalk::Invite { chunks, mut voters, tick }
-                if willing && self.seats.has_room_for(cell) && self.may_copy(env, cell, &chunks) =>
+                if willing && self.seats.has_room_for(env, cell, voters.len()) && self.may_copy(env, cell, &chunks) =>
             {
                 voters.truncate(Roster::MAX);
                 self.seats.on_invite(env, cell, from, chunks, voters, tick);

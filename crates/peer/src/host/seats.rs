@@ -12,12 +12,16 @@ use wire::{CellId, ChunkRef, Contact, MemberId, Tick, Time, encode};
 use crate::cell::Clock;
 use crate::env::{Env, Waiter};
 use crate::message::{Message, OfferTalk};
+use crate::sizes::{ENDANGERED, SHED_FLOOR};
 use crate::{Edit, Key};
 
 /// An invitation stands for this long after it was last repeated.
 const INVITATION: Duration = Duration::from_secs(20);
-/// Cells that a peer copies at once. More would only make each wait longer.
+/// Cells that a peer copies at once. More would only make each wait longer. It takes as many again for each voter that
+/// an endangered cell is short of, since those are copied first and must not wait at the door.
 const MAX_COPYING: usize = 12;
+/// A seat whose copy is done costs no uplink, and may wait long: its inviter may have died. It holds up no other.
+const MAX_INVITED: usize = 256;
 /// Prepared seats of births that came to nothing are never called for, so the excess is dropped.
 const MAX_PREPARED: usize = 256;
 
@@ -67,8 +71,10 @@ impl Seats {
         self.invited.keys().copied()
     }
 
-    pub fn has_room_for(&self, cell: CellId) -> bool {
-        self.invited.len() < MAX_COPYING || self.invited.contains_key(&cell)
+    pub fn has_room_for(&self, env: &Env, cell: CellId, voters: usize) -> bool {
+        let shortage = (ENDANGERED + 1).saturating_sub(voters.max(SHED_FLOOR));
+        let room = env.chunks.copies() < MAX_COPYING * (1 + shortage) && self.invited.len() < MAX_INVITED;
+        room || self.invited.contains_key(&cell)
     }
 
     pub fn keeps(&self, cell: CellId, seat: MemberId) -> bool {

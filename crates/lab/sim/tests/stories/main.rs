@@ -10,6 +10,7 @@ mod interrupted_crossings;
 mod limits;
 mod outages;
 mod quiet_cells;
+mod repairs;
 mod small_worlds;
 mod strangers;
 mod telling;

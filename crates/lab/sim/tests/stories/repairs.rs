@@ -1,0 +1,24 @@
+//! More to repair than the uplinks can carry at once.
+
+use driftmoor_sim::Sim;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::CellId;
+
+use crate::telling::{Telling, secs};
+
+#[test]
+fn cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog() {
+    let mut sim = Sim::story("peers.online = 20\nworld.cells_per_peer = 25\nworld.cell_kb = 2000");
+    let cells: Vec<_> = (0..sim.population().world().cells).map(CellId).collect();
+    let at_most = |sim: &Sim, voters| cells.iter().filter(|cell| sim.voters(**cell).len() <= voters).count();
+    sim.run_for(secs(25));
+    for peer in (0..3).map(PeerNo) {
+        sim.crash(peer, DiskFate::Kept);
+        sim.run_for(secs(3));
+    }
+    assert!(at_most(&sim, 6) >= 10);
+    sim.within(30, "no cell is three voters short", |sim| at_most(sim, 6) == 0);
+    assert!(at_most(&sim, 8) > cells.len() / 2, "there was no backlog to get ahead of");
+    sim.assert_promises_kept();
+}
