@@ -2,6 +2,7 @@
 
 mod launcher;
 mod play;
+mod results;
 mod typescript;
 mod web;
 
@@ -30,6 +31,8 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Write docs/RESULTS.md and its plots from the reports in results/
+    Results(results::Options),
 }
 
 fn main() -> ExitCode {
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
         Task::Build => web::build().and_then(|()| build_peer()).map(|program| println!("{}", program.display())),
         Task::Types => typescript::write(),
         Task::Fuzz { arguments } => run(cargo("run --package driftmoor-fuzz --").args(arguments)),
+        Task::Results(options) => results::write(options),
     };
     done.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }

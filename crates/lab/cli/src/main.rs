@@ -1,6 +1,7 @@
 //! `driftmoor-lab`: stands in for 40,000 players, and checks every promise.
 
 mod allocator;
+mod durability;
 mod live;
 mod play;
 mod swarm;
@@ -43,6 +44,8 @@ enum Command {
     Live(live::Live),
     /// Try small worlds and faults drawn at random, and demand the promises and recovery of each
     Swarm(swarm::Swarm),
+    /// Estimate how many of 200,000 cells freeze in a year, from reports of the evening, the storm and the night
+    Durability(durability::Durability),
     /// Judge a recorded run again
     Check {
         /// The folder that the run was given as --out
@@ -70,6 +73,7 @@ fn run(command: Command) -> anyhow::Result<bool> {
         }
         Command::Live(live) => return live.run(),
         Command::Swarm(swarm) => return swarm.run(),
+        Command::Durability(durability) => return durability.run(),
         Command::Check { dir } => {
             let report = judge::check(&dir).with_context(|| format!("cannot check {}", dir.display()))?;
             // The parts of a run on many machines have no report until now.

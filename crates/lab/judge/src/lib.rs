@@ -18,6 +18,7 @@
 mod at;
 mod cell;
 mod census;
+mod durability;
 mod exposure;
 mod fact;
 mod histogram;
@@ -33,6 +34,7 @@ mod share;
 mod tally;
 mod violation;
 
+pub use durability::{Estimate, Evidence, NoEvidence};
 pub use fact::{CutKind, Happening, Life, Replica, Stock, Tape, Usage, Voters};
 pub use judge::{Judge, check};
 pub use record::Error;
