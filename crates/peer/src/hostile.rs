@@ -6,7 +6,10 @@ use wire::{ActionId, CellId, Contact, Epoch, Index, MemberId, PlayerId, Tick, Ve
 
 use crate::Peer;
 use crate::cell::{Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
-use crate::message::{Answer, ChunkTalk, Entrance, FeedTalk, Hint, Message, Petition, RouteTalk, SeatTalk, Word};
+use crate::env::Batch;
+use crate::message::{
+    Answer, ChunkTalk, Entrance, FeedTalk, Hint, Message, Petition, RouteTalk, Sealed, SeatTalk, Word,
+};
 
 /// Each is said in the name of some cell.
 #[derive(Clone, Debug)]
@@ -27,6 +30,8 @@ pub enum Lie {
     Fenced,
     /// To a player: your avatar is in that cell.
     Elsewhere(CellId),
+    /// To a player: take your events from me. After this version, an age has gone by.
+    Feed(Version),
     /// To the member with this id: I have joined the group since you last heard, and coordinate it.
     Usurp(MemberId),
     /// To the member with this id: you have been removed.
@@ -71,6 +76,12 @@ impl Peer {
             Lie::Saved(id) => Message::Answer(cell, Answer::Outcome(id, Outcome::Saved { cell, version: Version(1) })),
             Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
             Lie::Elsewhere(to) => Message::Answer(cell, Answer::Elsewhere(Some((far(to), hint(vec![me]))))),
+            Lie::Feed(after) => {
+                let assign = FeedTalk::Assign { epoch, parent: me, relay: false };
+                self.env.net.shout(&victim, &Message::Feed(cell, assign));
+                let batch = wire::encode(&Batch::new(epoch, after, Tick(1 << 40), Vec::new()));
+                Message::Feed(cell, FeedTalk::Batch(Sealed { batch, signature: None }))
+            }
             Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
             Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),
             Lie::Invite => {

@@ -37,7 +37,7 @@ pub fn respell(message: &[u8]) -> Result<Bytes, wire::Malformed> {
 
 impl Message {
     /// The cell whose voter the sender must be, if the message is to count. A group checks its own messages, and a feed
-    /// its own.
+    /// knows its own coordinator.
     pub fn speaks_for(&self) -> Option<CellId> {
         match *self {
             Self::Answer(_, Answer::Beside(_)) => None,

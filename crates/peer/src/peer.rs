@@ -10,7 +10,7 @@ use crate::allowance::Allowances;
 use crate::env::{Chunks, Disk, Env, Feeds, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
 use crate::host::Host;
 use crate::inquiries::Inquiries;
-use crate::message::{Answer, ChunkTalk, Message, RouteTalk};
+use crate::message::{Answer, ChunkTalk, FeedTalk, Message, RouteTalk};
 use crate::player::Player;
 use crate::{Batch, Boot, Effect, Input, Key, Origin};
 
@@ -394,6 +394,9 @@ impl Peer {
         let claimed = match &message {
             Message::Group(cell, message) => {
                 self.host.is_unheard_of(&self.env.net, *cell, from.id, message).then_some(*cell)
+            }
+            Message::Feed(cell, FeedTalk::Assign { epoch, .. }) => {
+                self.env.feeds.would_heed_anew(*cell, *epoch, from.id, self.player.is_on_the_move()).then_some(*cell)
             }
             message => message.speaks_for(),
         };

@@ -201,6 +201,14 @@ impl Feeds {
         self.murals.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash)
     }
 
+    /// Whether an assignment would make its sender the source of a cell's events, as only a voter may become.
+    pub fn would_heed_anew(&self, cell: CellId, epoch: Epoch, sender: PeerId, expected: bool) -> bool {
+        match self.feeds.get(&cell) {
+            Some(feed) => feed.signers.front() != Some(&(epoch, sender)),
+            None => expected || self.followed == Some(cell),
+        }
+    }
+
     /// `expected` says whether the player may be on the way into a cell that has no feed yet.
     pub fn on_talk(&mut self, net: &mut Net, from: Contact, cell: CellId, talk: FeedTalk, body: Blob, expected: bool) {
         let has_room = || self.feeds.values().filter(|feed| feed.parent.is_some()).count() < MAX_FEEDS;

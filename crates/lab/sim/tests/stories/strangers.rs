@@ -54,6 +54,20 @@ fn a_stranger_cannot_deliver_an_avatar_though_a_voter_of_the_source_could() {
 }
 
 #[test]
+fn a_stranger_cannot_make_itself_the_source_of_a_players_events_though_a_voter_could() {
+    let (mut sim, Journey { traveller, from, .. }, liar) = border();
+    let lie = Lie::Feed(sim.look(traveller).version);
+    insist(&mut sim, 15, liar, &[traveller], from, &lie);
+    sim.gets_through(2, traveller);
+    assert!(sim.look(traveller).tick.0 < 1 << 40);
+
+    let voter = sim.voters(from).into_iter().find(|&voter| voter != traveller).unwrap();
+    let lie = Lie::Feed(sim.look(traveller).version);
+    insist(&mut sim, 8, voter, &[traveller], from, &lie);
+    assert!(sim.look(traveller).tick.0 >= 1 << 40);
+}
+
+#[test]
 fn a_stranger_cannot_deliver_from_a_cell_that_is_unborn() {
     let mut sim = Sim::story("world.start = 'founded'\npeers.online = 30\nworld.cells_per_peer = 4");
     sim.run_for(secs(20));
