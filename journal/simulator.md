@@ -46,6 +46,62 @@ of the 4.4. 85 processor seconds over 32 cores would be 2.7 s, but we have **not
 Threads do not help a small world: 200 stand-ins took 12 s on one thread and 18 s on seven. The swarm therefore gives each run a core, and
 does a run in 0.7 processor seconds.
 
+## Trying to halve it
+
+We owed 100,000 runs of the swarm and twenty at 40,000 peers, and wanted each to cost half. **We got 1.3 to 1.4 times, and 1.5 to 1.6 with
+`crates/lab/tune.sh`.** The machine's load was 60 to 180, and one binary's time varied by 15% from minute to minute, so we ran rivals at the
+same time on the same six cores where they fitted. Each change left the digests of four scenarios as they were. The machine has no counters, so profiles are by the clock.
+
+| | 48 runs of the swarm, processor s | 6,000 peers for 46 s on 6 threads, processor s | and wall s for each simulated s |
+| --- | --- | --- | --- |
+| Before (25023e3) | 26.8 | 359 | 1.34 |
+| After (9879f34) | 20.8 | 254 | 0.97 |
+| And laid out by a profile | 16.8 | 231 | 0.89 |
+
+The large runs were made one after another, while the load fell from 180 to 80. Side by side, 2,000 peers for their first 20 s took 57, 49 and 45.
+The peer changed between those commits too: it sends fewer packets, and saves memory at some cost in time. We have **not measured** 40,000 peers or 32 threads again.
+
+What each step gave, against the one before it:
+
+| | the swarm | a large world |
+| --- | --- | --- |
+| A signature is checked once in a process; a list of the few peers that are not well; encoding in one pass | 28% | 3% |
+| Prefetching hosts, connections and links eight hosts at a time; short packets carried without pointers; a thread keeps its shards | none | 11 to 18% |
+| A detour's key by the Edwards form; connections' timers; not asking 70 times whether a world is mended | 5% | 2% |
+| Prefetching replicas and shelves; guessing where a chunk stands in its list | none | 6% |
+| The allocator seldom tidies, and gives nothing back (6,000 peers; the same peak memory) | none | 12% of wall time |
+| Not kept: fat LTO and one codegen unit, for a build of 6 minutes and not 1 | -3 to 7% | 5% |
+| Not kept: jemalloc, tcmalloc, glibc's allocator | within 2%, 2%, 11% worse | within noise, not tried, 27% worse |
+
+Our wrong guesses:
+
+- **"Huge pages are off."** 98% of the heap was in them already.
+- **"The judge and the director hold the threads up."** At 12,000 peers the main thread ran alone for 1% of the wall time. The worse waits were for
+  one thread that had met a page fault, or whose allocator had chosen to walk its whole heap.
+- **"Many wake-ups do nothing."** Of about 50 timers a peer-second, 9 send nothing, and half of those are finished writes and chores.
+- **"It is all waiting for memory, so prefetching will halve it."** A miss here takes 170 ns, and sixteen together 13 ns each. But we fetch
+  whole structures to use part of them, and most misses are deep in a replica, behind a message that has yet to be decoded. The prefetching is itself a tenth of the profile.
+
+No function of the peer's is now above 3% by itself. The next halving must come from doing less, not from doing it faster.
+
+### What the packets are for
+
+`evening`'s population at 1,500 peers, for 20 s after 40, at 2bf712b. Each is counted by the first thing in it, a second:
+
+| | the mean peer | of those, only QUIC's acknowledgment | the middle fifth of peers | of those, the same |
+| --- | --- | --- | --- | --- |
+| Entries, and the answers to them | 35.3 | 10.3 | 18.3 | 1.1 |
+| Copying chunks, and other long messages | 22.7 | 4.9 | 0.2 | 0.1 |
+| Pings and pongs | 11.8 | 3.8 | 11.5 | 3.7 |
+| Events | 8.7 | 3.2 | 4.0 | 3.9 |
+| Actions | 3.0 | 1.0 | 2.1 | 0 |
+| Handshakes | 2.6 | 0.3 | 1.9 | 0.2 |
+| Lookups | 2.5 | 0.8 | 1.1 | 0.2 |
+
+All else is about 3 for the mean peer and 1 for the middle. A few well-placed peers coordinate nearly everything, so the mean is twice the median.
+More than a quarter of all packets only acknowledged. A longer delay cannot be asked of quinn, which caps it at the round trip, and would slow the repair of a
+loss. Probes and everyday replication have since gone beside QUIC, where nothing acknowledges them (00bcc46).
+
 ## Memory is the limit that we miss
 
 A peer levels off at 1.8-1.9 MB, which is **about 75 GB** at 40,000. We had expected the simulator's disks to dominate. A heap profile put
