@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use api::{Reply, Request};
 use data_encoding::BASE32_DNSSEC;
 use node::transport::{Transport, frame};
-use wire::{Hash, Invite, Lane};
+use wire::{Blob, Hash, Invite, Lane, Packet};
 
 use crate::peers;
 use crate::tape::{IDENTITIES, contact};
@@ -15,19 +15,32 @@ fn transport(peer: usize) -> Transport {
     Transport::new(&IDENTITIES[peer], &peers::world()).expect("the keys are sound")
 }
 
-/// What arrives at the socket. One transport takes them all, since making one costs as much as a hundred datagrams.
+/// What arrives at the socket: the input as it is, and laid over each datagram of a live connection, whose numbers no
+/// fuzzer could guess. One pair of transports takes them all, since a handshake costs as much as a hundred inputs.
 pub fn datagram(input: &[u8]) {
-    thread_local!(static LISTENER: RefCell<(Transport, Instant)> = RefCell::new((transport(0), Instant::now())));
-    LISTENER.with_borrow_mut(|(transport, now)| {
+    thread_local!(static PAIR: RefCell<([Transport; 2], Instant)> = RefCell::new(([0, 1].map(transport), Instant::now())));
+    PAIR.with_borrow_mut(|([listener, friend], now)| {
         *now += Duration::from_millis(100);
-        transport.receive(*now, contact(1).addr, input);
-        transport.flush(*now, |_, _| ());
+        let (now, [here, there]) = (*now, [0, 1].map(|peer| contact(peer).addr));
+        listener.receive(now, contact(2).addr, input);
+        let lane = if input.len().is_multiple_of(8) { Lane::Prompt } else { Lane::Probe };
+        friend.send(now, contact(0), &Packet { lane, head: "hello".into(), body: Blob::default() });
+        friend.flush(now, |_, real| {
+            let damaged: Vec<_> = real.iter().zip(input).map(|(byte, flips)| byte ^ flips).collect();
+            [&damaged, real].into_iter().for_each(|datagram| listener.receive(now, there, datagram));
+        });
+        for (from, packet) in listener.arrived().collect::<Vec<_>>() {
+            assert_eq!((from.id, &packet.head[..]), (contact(1).id, &b"hello"[..]));
+            listener.send(now, contact(1), &packet);
+        }
+        listener.flush(now, |to, datagram| (to == there).then(|| friend.receive(now, here, datagram)).unwrap_or(()));
+        friend.arrived().for_each(drop);
     });
 }
 
-/// A handshake, and a first packet.
+/// Inputs that damage nothing, a handshake, and a first packet.
 pub fn datagrams() -> Vec<Vec<u8>> {
-    let (mut ends, mut datagrams, now) = ([0, 1].map(transport), Vec::new(), Instant::now());
+    let (mut ends, mut datagrams, now) = ([0, 1].map(transport), vec![vec![0; 31], vec![0; 64]], Instant::now());
     ends[1].send(now, contact(0), &peers::packets()[0]);
     for from in [1, 0, 1, 0, 1] {
         let first = datagrams.len();
