@@ -35,7 +35,7 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn new(epoch: Epoch, after: Version, tick: Tick, events: Vec<Committed>) -> Self {
-        let events = events.into_iter().map(|it| (tick.0 - it.tick.0, it.action, it.event)).collect();
+        let events = events.into_iter().map(|it| (tick.0.saturating_sub(it.tick.0), it.action, it.event)).collect();
         Self { epoch, after, tick, events, digest: None }
     }
 
@@ -46,7 +46,7 @@ impl Batch {
     fn into_events(self) -> impl Iterator<Item = Committed> {
         let (after, tick) = (self.after, self.tick);
         (1..).zip(self.events).map(move |(n, (ago, action, event))| Committed {
-            version: Version(after.0 + n),
+            version: Version(after.0.saturating_add(n)),
             tick: Tick(tick.0.saturating_sub(ago)),
             action,
             event,
