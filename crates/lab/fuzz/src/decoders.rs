@@ -33,7 +33,11 @@ pub fn datagram(input: &[u8]) {
             assert_eq!((from.id, &packet.head[..]), (contact(1).id, &b"hello"[..]));
             listener.send(now, contact(1), &packet);
         }
-        listener.flush(now, |to, datagram| (to == there).then(|| friend.receive(now, here, datagram)).unwrap_or(()));
+        listener.flush(now, |to, datagram| {
+            if to == there {
+                friend.receive(now, here, datagram);
+            }
+        });
         friend.arrived().for_each(drop);
     });
 }
