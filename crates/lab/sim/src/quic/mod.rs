@@ -10,6 +10,7 @@ mod connection;
 mod datagram;
 mod lanes;
 mod recovery;
+mod table;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -21,8 +22,9 @@ pub use datagram::Datagram;
 use datagram::{Body, ConnectionId};
 use smallvec::SmallVec;
 use stage::{Endpoint, Path, PeerNo};
+use table::Table;
 use timers::Timers;
-use wire::{Lane, Map, Packet, Time, prefetch};
+use wire::{Lane, Packet, Time, prefetch};
 
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -42,7 +44,7 @@ pub trait Wire {
 /// One process's connections, at most one for each peer.
 #[derive(Debug)]
 pub struct Transport {
-    connections: Map<PeerNo, Box<Connection>>,
+    connections: Table,
     last_id: ConnectionId,
     /// Connections that may have something to send.
     touched: SmallVec<[PeerNo; 14]>,
@@ -55,7 +57,7 @@ impl Transport {
     /// `boots` counts its host's earlier processes, whose connection ids this one must not repeat.
     pub fn new(boots: u32) -> Self {
         Self {
-            connections: Map::default(),
+            connections: Table::default(),
             last_id: ConnectionId(boots << 20),
             touched: SmallVec::new(),
             timers: Timers::new(),
@@ -128,7 +130,7 @@ impl Transport {
         }
         if self.next_sweep <= now {
             self.next_sweep = now + IDLE_TIMEOUT;
-            self.connections.retain(|_, connection| now < connection.ends_at());
+            self.connections.retain(|connection| now < connection.ends_at());
         }
         for &peer in &self.touched {
             let deadline = match self.connections.get_mut(&peer) {
@@ -164,9 +166,9 @@ impl Transport {
         if self.touched.last() != Some(&remote.peer) {
             self.touched.push(remote.peer);
         }
-        self.connections.entry(remote.peer).or_insert_with(|| {
+        self.connections.get_or_open(remote.peer, || {
             self.last_id.0 += 1;
-            Box::new(Connection::new(now, remote, wire.path_to(remote.peer), self.last_id))
+            Connection::new(now, remote, wire.path_to(remote.peer), self.last_id)
         })
     }
 }
