@@ -122,7 +122,6 @@ impl Links {
     /// Gives back the memory of a burst, but for `room` outputs.
     pub fn shrink_to(&mut self, room: usize) {
         self.uplink.outputs.shrink_to(room);
-        self.table.compact(&mut self.liveness.partners);
     }
 
     /// A peer that is not a partner is forgotten, and so up again, half a minute after it was last used or heard.

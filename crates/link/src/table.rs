@@ -10,8 +10,7 @@ use wire::{Map, PeerId, Time};
 use crate::link::Link;
 use crate::{Condition, Health};
 
-/// A link's place in the table. It is good until the link's own timer removes it or the table is
-/// [compacted](Table::compact), so none but the partners' is kept between calls.
+/// A link's place in the table. It is good until the link's own timer removes it, so none is kept between calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
 
@@ -19,8 +18,7 @@ const SOUND: (Health, Condition) = (Health::Up, Condition::Well);
 
 pub struct Table {
     slots: Map<PeerId, Slot>,
-    /// Not boxed, or the few that outlast a burst of strangers would hold on to the memory of all.
-    links: Vec<Option<Link>>,
+    links: Vec<Option<Box<Link>>>,
     wakes: Vec<Time>,
     vacant: Vec<Slot>,
     timers: BTreeSet<(Time, Slot)>,
@@ -71,7 +69,7 @@ impl Table {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Slot, &Link)> {
-        (0..).zip(&self.links).filter_map(|(n, link)| Some((Slot(n), link.as_ref()?)))
+        (0..).zip(&self.links).filter_map(|(n, link)| Some((Slot(n), link.as_deref()?)))
     }
 
     pub fn select(&self, wanted: impl Fn(&Link) -> bool) -> Vec<Slot> {
@@ -80,15 +78,12 @@ impl Table {
 
     pub fn insert(&mut self, link: Link) -> Slot {
         let slot = self.vacant.pop().unwrap_or_else(|| {
-            if self.links.len() == self.links.capacity() {
-                self.links.reserve_exact(self.links.len() / 4 + 4);
-            }
             self.links.push(None);
             self.wakes.push(Time::NEVER);
             Slot(self.links.len() as u32 - 1)
         });
         self.slots.insert(link.id(), slot);
-        self.links[slot.0 as usize] = Some(link);
+        self.links[slot.0 as usize] = Some(Box::new(link));
         slot
     }
 
@@ -98,22 +93,6 @@ impl Table {
         self.ailing.remove(&self[slot].id());
         self.links[slot.0 as usize] = None;
         self.vacant.push(slot);
-    }
-
-    /// Closes up the table if a third of it is vacant, and brings the slots in `kept` up to date.
-    pub fn compact(&mut self, kept: &mut [Slot]) {
-        if self.vacant.len() <= self.len() / 2 + 4 {
-            return;
-        }
-        let (mut packed, mut moved) = (Self::new(), Vec::new());
-        packed.links.reserve_exact(self.len());
-        for (link, &wake) in self.links.drain(..).zip(&self.wakes) {
-            let slot = link.map(|link| packed.insert(link));
-            slot.inspect(|&slot| packed.set_timer(slot, wake));
-            moved.push(slot);
-        }
-        kept.iter_mut().for_each(|slot| *slot = moved[slot.0 as usize].expect("no slot outlives its link"));
-        *self = Self { ailing: std::mem::take(&mut self.ailing), ..packed };
     }
 
     pub fn set_timer(&mut self, slot: Slot, at: Time) {
@@ -142,37 +121,12 @@ impl Index<Slot> for Table {
     type Output = Link;
 
     fn index(&self, slot: Slot) -> &Link {
-        self.links[slot.0 as usize].as_ref().expect("no slot outlives its link")
+        self.links[slot.0 as usize].as_deref().expect("no slot outlives its link")
     }
 }
 
 impl IndexMut<Slot> for Table {
     fn index_mut(&mut self, slot: Slot) -> &mut Link {
-        self.links[slot.0 as usize].as_mut().expect("no slot outlives its link")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use wire::Contact;
-
-    use super::*;
-
-    #[test]
-    fn compacting_keeps_every_link_with_its_timer_and_its_state() {
-        let (mut table, id) = (Table::new(), |n| PeerId([n; 32]));
-        let link = |n| Link::new(Time(0), Contact { id: id(n), addr: "127.0.0.1:1".parse().unwrap() });
-        let slots: Vec<_> = (0..20).map(|n| table.insert(link(n))).collect();
-        (0..20).for_each(|n| table.set_timer(slots[n], Time(100 - n as u64)));
-        table[slots[9]].health = Health::Down;
-        table.restate(slots[9]);
-        (0..20).filter(|n| n % 10 != 9).for_each(|n| table.remove(slots[n]));
-
-        let mut kept = [slots[19], slots[9]];
-        table.compact(&mut kept);
-        assert_eq!(table.links.len(), 2);
-        assert_eq!(kept.map(|slot| table[slot].id()), [id(19), id(9)]);
-        assert_eq!((table.find(id(9)), table.state(id(9)).0), (Some(kept[1]), Health::Down));
-        assert_eq!((table.next_wake(), table.due(Time(81))), (Time(81), Some(kept[0])));
+        self.links[slot.0 as usize].as_deref_mut().expect("no slot outlives its link")
     }
 }

@@ -10,7 +10,6 @@ mod connection;
 mod datagram;
 mod lanes;
 mod recovery;
-mod table;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -22,9 +21,8 @@ pub use datagram::Datagram;
 use datagram::{Body, ConnectionId};
 use smallvec::SmallVec;
 use stage::{Endpoint, Path, PeerNo};
-use table::Table;
 use timers::Timers;
-use wire::{Lane, Packet, Time, prefetch};
+use wire::{Lane, Map, Packet, Time, prefetch};
 
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,7 +42,7 @@ pub trait Wire {
 /// One process's connections, at most one for each peer.
 #[derive(Debug)]
 pub struct Transport {
-    connections: Table,
+    connections: Map<PeerNo, Box<Connection>>,
     last_id: ConnectionId,
     /// Connections that may have something to send.
     touched: SmallVec<[PeerNo; 14]>,
@@ -57,7 +55,7 @@ impl Transport {
     /// `boots` counts its host's earlier processes, whose connection ids this one must not repeat.
     pub fn new(boots: u32) -> Self {
         Self {
-            connections: Table::default(),
+            connections: Map::default(),
             last_id: ConnectionId(boots << 20),
             touched: SmallVec::new(),
             timers: Timers::new(),
@@ -130,7 +128,7 @@ impl Transport {
         }
         if self.next_sweep <= now {
             self.next_sweep = now + IDLE_TIMEOUT;
-            self.connections.retain(|connection| now < connection.ends_at());
+            self.connections.retain(|_, connection| now < connection.ends_at());
         }
         for &peer in &self.touched {
             let deadline = match self.connections.get_mut(&peer) {
@@ -166,9 +164,9 @@ impl Transport {
         if self.touched.last() != Some(&remote.peer) {
             self.touched.push(remote.peer);
         }
-        self.connections.get_or_open(remote.peer, || {
+        self.connections.entry(remote.peer).or_insert_with(|| {
             self.last_id.0 += 1;
-            Connection::new(now, remote, wire.path_to(remote.peer), self.last_id)
+            Box::new(Connection::new(now, remote, wire.path_to(remote.peer), self.last_id))
         })
     }
 }
