@@ -35,6 +35,7 @@ those columns are rough.
 | Everybody is believed | 184 | 350, 518 | 716, 883 | 1292, 1547 | 84.2 |
 | The claimant is asked for its roster | 182 | 350, 672 | 950, 1308 | 1404, 1657 | 83.2 |
 | **The first word carries the roster** | 184 | 350, 560 | 878, 1053 | 1200, 1545 | 82.8 |
+| As it landed (5af1df3), with much other work that saves packets | 180 | 351, 580 | 898, 1114 | 1260, 1497 | 75.8 |
 
 A crossing hardly notices, because an offer is taken on credit: the destination asks its witness while both cells
 commit. The source tells the player who the destination's voters are. A join pays in full, since a new avatar is
@@ -42,6 +43,9 @@ delivered without an offer. In a big world fewer witnesses have a connection ope
 
 Two thousand swarm runs passed with the last form. Afterwards, crowds were made to ask for their roster every 20 s, so
 that they know the heir, and a peer that knows a roster was made to ask one of its voters before it asks the claimant.
+
+With the gate, the allowances and the share for long actions switched off, 14 of the 16 stories in `strangers.rs` and
+`floods.rs` fail. The other two, a replay and a flood of small actions, test defences that were there before.
 
 ## Wrong guesses
 
