@@ -151,15 +151,20 @@ impl Group {
 
     /// Whether a proposal would be taken now.
     pub fn is_open(&self) -> bool {
-        let raft = &self.node.raft;
-        raft.state == StateRole::Leader && raft.lead_transferee.is_none() && !self.inherits_change()
+        self.is_staying() && !self.lags_behind_change()
     }
 
-    /// An earlier coordinator's change may be in force already. Until it is applied here too, Raft would commit by a
-    /// majority of the roster before, which need not be one of the cell's group.
-    fn inherits_change(&self) -> bool {
-        let is_change = |(_, entry): (_, &Entry)| matches!(entry.payload, Payload::Change(_));
-        !self.is_established() && self.node.store().after(self.applied()).any(is_change)
+    /// Whether this member coordinates, and is not handing over.
+    pub(crate) fn is_staying(&self) -> bool {
+        self.node.raft.state == StateRole::Leader && self.node.raft.lead_transferee.is_none()
+    }
+
+    /// A change may be in force before it is applied here: it is an earlier coordinator's, or our own disk is slow.
+    /// Meanwhile Raft would commit by a majority of the roster before, which need not be one of the cell's group.
+    fn lags_behind_change(&self) -> bool {
+        let in_force = if self.is_established() { self.committed().index } else { self.tip().index };
+        let mut unapplied = self.node.store().after(self.applied()).take_while(|(index, _)| *index <= in_force);
+        unapplied.any(|(_, entry)| matches!(entry.payload, Payload::Change(_)))
     }
 
     /// Appends `data`. It is committed at the returned index unless this member's epoch ends first.

@@ -97,7 +97,7 @@ impl Group {
 
     /// Asks `voter` to coordinate in our place. Proposals are not taken until it does or this is called off.
     pub fn hand_over(&mut self, now: Time, voter: MemberId) {
-        if let (true, Phase::Coordinating(reign)) = (self.is_open(), &mut self.phase) {
+        if let (true, Phase::Coordinating(reign)) = (self.is_staying(), &mut self.phase) {
             reign.handover_ends = now + HANDOVER;
             self.node.transfer_leader(voter.0);
         }

@@ -219,3 +219,28 @@ fn a_coordinator_that_inherits_a_change_saves_nothing_under_the_roster_before_it
     crew.heal();
     crew.assert_agreed("ABCD");
 }
+
+#[test]
+fn a_coordinator_whose_disk_lags_behind_a_change_saves_nothing_under_the_roster_before_it() {
+    let mut crew = Crew::of("ABCDE");
+    crew.save("ABCDE", "before");
+    crew.rest();
+    // The others commit E's removal, but A applies nothing that is not on its own disk.
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('E')))));
+    crew.home('A').writing.iter_mut().for_each(|(done, ..)| *done += Duration::from_millis(300));
+    crew.run_for(Duration::from_millis(100));
+    assert_eq!(crew.voters('A'), "ABCDE");
+
+    crew.split("ABE");
+    crew.propose('A', "on two disks of four");
+    crew.run_for(Duration::from_millis(100));
+    // One fsync ends all its writes.
+    while !crew.home('A').writing.is_empty() {
+        crew.home('A').finish_write();
+    }
+    crew.drive('A');
+    crew.run_for(Duration::from_secs(10));
+    assert!(!crew.is_saved("on two disks of four"));
+    crew.heal();
+    crew.assert_agreed("ABCD");
+}
