@@ -122,3 +122,10 @@ peer. That peer then left for good, and nobody else had heard of the newcomer: s
 | A former member could depose or dismiss a working group. | **A cell destroyed.** | Reading. | It needs witnesses, while there is a coordinator. |
 | One player's long actions could take the whole uplink. | Waits of over 3 s for the others. | The flood story. | They get 15% of it. |
 | A petition could be 16 MB long, and went into the log. | A cell stalled by one message. | Reading. | Petitions have bounds of their own. |
+
+## Found across the kernel's own NAT
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| An open peer whose address had changed took itself to be hidden, and in a small world stayed so. | A world with no go-between, though one peer could have served. | `crates/node/tests/routers` | Only a private address suggests a NAT, and a symmetric peer's getting through proves a peer open. |
+| A peer with both IP families gave out only its IPv6 address. | An invite that a friend with IPv4 could not use. | The same. | It gives out IPv4 if it has a route. |

@@ -4,13 +4,19 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use wire::{CellId, Epoch, Hash, PeerId};
+use wire::{CellId, Epoch, Hash, PeerId, Reach};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
 pub struct Status {
     pub peer: PeerId,
     pub world: Hash,
+    /// Where other peers see this one, and whether strangers can call it there.
     pub addr: SocketAddr,
+    pub reach: Reach,
+    /// Through whom they call if they cannot.
+    pub go_between: Option<PeerId>,
+    /// The address that the router forwards to this peer because it asked.
+    pub mapped: Option<SocketAddr>,
     /// Where the player is, once known.
     pub cell: Option<CellId>,
     /// Peers in the routing table.
@@ -18,6 +24,8 @@ pub struct Status {
     /// Peers that share a group with this one, and how many of them are down.
     pub partners: u32,
     pub partners_down: u32,
+    /// How many of them it talks to through a third peer.
+    pub detours: u32,
     /// The mean round trip to them.
     pub round_trip_ms: Option<u32>,
     /// Writes have stopped completing, so this peer counts as down.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wire::{Blob, Bytes, Contact, Packet, PeerId};
+use wire::{Blob, Bytes, Contact, Packet, PeerId, Reach};
 
 /// No message is longer, head and body together.
 pub const MAX_MESSAGE: usize = 16 << 20;
@@ -65,8 +65,9 @@ pub enum Condition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     pub condition: Condition,
-    /// Its mean round trip to its partners, without queueing, and with detours at their real cost. `u16::MAX` while
-    /// unknown.
+    pub reach: Reach,
+    /// Its mean round trip to its partners, without queueing, with detours at their real cost, and with a handicap if
+    /// it is hidden. `u16::MAX` while unknown.
     pub remoteness_ms: u16,
     /// Zero while unknown.
     pub uplink_kbit: u32,
@@ -76,7 +77,13 @@ pub struct Vitals {
 
 impl Default for Vitals {
     fn default() -> Self {
-        Self { condition: Condition::Well, remoteness_ms: u16::MAX, uplink_kbit: 0, spare_kbit: 0 }
+        Self {
+            condition: Condition::Well,
+            reach: Reach::Unknown,
+            remoteness_ms: u16::MAX,
+            uplink_kbit: 0,
+            spare_kbit: 0,
+        }
     }
 }
 
@@ -122,6 +129,10 @@ pub enum Output {
     },
     /// The peer has booted again since we last heard from it.
     Restarted(PeerId),
+    /// A peer, perhaps this one, has another address or another go-between.
+    Moved(Contact),
+    /// This hidden peer does not answer through its go-between. Somebody may know of a newer one.
+    Seek(PeerId),
 }
 
 /// The choices that `journal/` compares. The default is what was chosen.

@@ -26,6 +26,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_RETRY_LOST: Duration = Duration::from_secs(3);
 /// A detour works, so there is less hurry, and some pairs never meet.
 const MAX_RETRY_DETOUR: Duration = Duration::from_secs(20);
+/// Routers of the wrong kinds do not change, but our idea of them may be wrong.
+const RETRY_HOPELESS: Duration = Duration::from_secs(120);
 /// A peer that is not a partner is retried only for this long after it was last used.
 const RETRY_AFTER_USE: Duration = Duration::from_secs(5);
 /// A connection gets this long to show that it works. Left any longer, QUIC's own backoff would hide a recovery.
@@ -73,11 +75,17 @@ pub struct Detours {
     secret: Secret,
     forwarding: Bucket,
     deriving: Bucket,
+    pub seeking: Bucket,
 }
 
 impl Detours {
     pub fn new(identity: &Identity) -> Self {
-        Self { secret: Secret::of(identity), forwarding: Bucket::default(), deriving: Bucket::default() }
+        Self {
+            secret: Secret::of(identity),
+            forwarding: Bucket::default(),
+            deriving: Bucket::default(),
+            seeking: Bucket::default(),
+        }
     }
 }
 
@@ -110,6 +118,7 @@ impl Links {
         };
         let cover = Cover { senders: sealing.ours, receivers: sealing.theirs, errand };
         let Packet { lane, head, body } = sealing.key.seal(serial, cover, packet);
+        let to = Contact { via: to.via.filter(|_| errand == Errand::Scout), ..to };
         self.uplink.offer(now, cargo, forwarder, Frame::Forward { to, errand }.carrying(lane, &head, body));
     }
 
@@ -125,9 +134,10 @@ impl Links {
         // By lot, for those who share our trouble are the ones that we hear most from. Only if we seem to have lost
         // the others too is it better to ask whoever was heard last.
         let is_cut_off = inquiry.is_some_and(|inquiry| inquiry.is_adjourned());
+        let has_routers = self.outside.reach.is_hidden() || self.table[slot].is_hidden();
         let mut lots = Vec::new();
         for (other, link) in self.table.iter() {
-            let is_fit = other != slot && link.is_direct() && !link.is_doubted() && !link.is_cold(now);
+            let is_fit = other != slot && link.is_at_hand(now);
             if is_fit && !inquiry.is_some_and(|inquiry| inquiry.has_asked(link.id())) {
                 let odds = match inquiry {
                     // It need not dial.
@@ -135,6 +145,8 @@ impl Links {
                     _ if link.is_partner() => 4,
                     _ => 64,
                 };
+                // An open peer can talk to both, whatever their routers are.
+                let odds = if has_routers && link.is_hidden() { 64 * odds } else { odds };
                 let silence = link.heard_directly_at.filter(|_| is_cut_off).map(|heard| now - heard);
                 lots.push(((silence, odds * self.rng.u32(..1 << 16)), link.id()));
             }
@@ -149,13 +161,15 @@ impl Links {
 
     /// Passes on a packet for somebody else, if we can reach its receiver and spare the uplink.
     pub(crate) fn forward(&mut self, now: Time, sender: Slot, to: Contact, errand: Errand, carried: Packet) {
-        let from = self.table[sender].contact;
+        let from = Contact { via: None, ..self.table[sender].contact };
         if errand == Errand::Scout {
             self.uplink.offer(now, Cargo::Upkeep, from, Frame::Witness.alone(Lane::Probe));
         }
         let to = match self.table.get(to.id) {
             Some(link) if link.retry.is_some() => return,
             Some(link) if !link.is_cold(now) => link.contact,
+            // It would not let us in.
+            _ if to.via.is_some() => return,
             _ => to,
         };
         let packet = Frame::Forwarded { from }.carrying(carried.lane, &carried.head, carried.body);
@@ -194,6 +208,9 @@ impl Links {
             if cover.errand != Errand::Answer {
                 self.answer_stale(now, slot, came, cover.senders, frame);
             }
+            if cover.errand == Errand::Scout {
+                self.dial_back(now, slot, sender);
+            }
             return None;
         }
         self.note_boot(now, slot, serial.boot);
@@ -207,7 +224,7 @@ impl Links {
             Errand::Route => {
                 link.is_doubted() || now - link.route_at >= SETTLE || (!link.is_direct() && sender.id < self.me)
             }
-            Errand::Answer => link.is_doubted(),
+            Errand::Answer => link.is_doubted() || link.needs_calling(now) && !link.is_calm(),
             Errand::Scout => link.is_lost(),
         };
         if should_follow && (link.route != came || link.is_lost()) {
@@ -300,15 +317,23 @@ impl Links {
     pub(crate) fn retry(&mut self, now: Time, slot: Slot) {
         let is_lost = self.table[slot].is_lost();
         let max_gap = self.jittered(if is_lost { MAX_RETRY_LOST } else { MAX_RETRY_DETOUR });
+        let is_hopeless = !is_lost && self.table[slot].is_cold(now) && self.is_hopeless(&self.table[slot]);
         let link = &mut self.table[slot];
         let Some(retry) = &mut link.retry else { return };
-        (retry.last, retry.gap) = (now, (retry.gap * 2).min(max_gap));
+        let waited = retry.gap;
+        (retry.last, retry.gap) = (now, if is_hopeless { RETRY_HOPELESS } else { (waited * 2).min(max_gap) });
+        if is_hopeless && waited < RETRY_HOPELESS {
+            return;
+        }
         if now - retry.dialled.max(link.heard_directly_at.unwrap_or_default()) >= REDIAL {
             retry.dialled = now;
             self.redial(slot);
         }
         self.ping(now, slot, Route::Direct, Errand::Route);
-        self.scout(now, slot, usize::from(is_lost));
+        if is_lost {
+            self.call(now, slot);
+            self.scout(now, slot, 1);
+        }
     }
 
     fn redial(&mut self, slot: Slot) {

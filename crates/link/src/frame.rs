@@ -1,10 +1,11 @@
 //! What one link says to another. A packet's head is a [`Frame`], followed by whatever that frame carries.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Buf;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use wire::{Blob, Bytes, Contact, Lane, Packet, PeerId, Time};
+use wire::{Blob, Bytes, Contact, GoBetween, Lane, Packet, PeerId, Time};
 
 use crate::Vitals;
 
@@ -60,6 +61,42 @@ pub enum Frame {
     },
     /// A forwarder's answer to a scout: whatever else is wrong, the asker can send and hear.
     Witness,
+    Trial(Trial),
+}
+
+/// How a peer learns where it is. See `reach`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trial {
+    /// With whom the asker knows, roughly, so that the helper can choose somebody else.
+    Ask(Acquaintances),
+    /// The helper's answer.
+    Seen {
+        at: SocketAddr,
+        caller: Option<PeerId>,
+    },
+    /// From the helper to the caller.
+    Call(Contact),
+    Called {
+        by_stranger: bool,
+    },
+    /// Unasked: "you now speak from here".
+    Moved(SocketAddr),
+}
+
+/// A set of peers that errs towards having one: a bit for each value of an id's first byte.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Acquaintances([u8; 32]);
+
+impl Acquaintances {
+    pub fn of(peers: impl Iterator<Item = PeerId>) -> Self {
+        let mut bits = [0; 32];
+        peers.for_each(|PeerId([first, ..])| bits[usize::from(first / 8)] |= 1 << (first % 8));
+        Self(bits)
+    }
+
+    pub fn may_include(&self, PeerId([first, ..]): PeerId) -> bool {
+        self.0[usize::from(first / 8)] >> (first % 8) & 1 == 1
+    }
 }
 
 /// Drawn afresh each time that a peer starts.
@@ -77,9 +114,10 @@ pub struct Serial {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Card {
     pub boot: Boot,
-    /// Counts changes of condition, so that a late card cannot undo one.
+    /// Counts changes of condition and of go-between, so that a late card cannot undo one.
     pub edition: u32,
     pub vitals: Vitals,
+    pub via: Option<GoBetween>,
 }
 
 /// The low bits of its sender's clock. It is only ever echoed, never compared with another clock.

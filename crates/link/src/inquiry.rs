@@ -49,6 +49,8 @@ pub enum Cause {
     /// We have reason to think that what we send does not arrive.
     Doubt,
     Alarm,
+    /// A lookup asks a hidden peer. It can do without, so only the go-between is troubled.
+    Lookup,
 }
 
 pub struct Inquiry {
@@ -80,7 +82,7 @@ impl Inquiry {
 
     /// Whether the route is in such doubt that a message should be numbered, and kept for another.
     pub fn would_keep(&self, len: usize) -> bool {
-        (self.has_missed() || self.is_cold || self.cause == Cause::Doubt)
+        (self.has_missed() || self.is_cold || matches!(self.cause, Cause::Doubt | Cause::Lookup))
             && self.kept.len() < MAX_KEPT
             && len <= MAX_KEPT_LEN
     }
@@ -134,6 +136,13 @@ impl Links {
                 kept: Vec::new(),
             }));
             self.ping(now, slot, route, Errand::Route);
+            if self.table[slot].needs_calling(now) {
+                self.call(now, slot);
+            }
+        } else if let Watch::Asking(inquiry) = &mut self.table[slot].watch
+            && inquiry.cause == Cause::Lookup
+        {
+            inquiry.cause = cause;
         }
         self.rearm(now, slot);
     }
@@ -146,7 +155,7 @@ impl Links {
     pub(crate) fn patience(&self, now: Time, slot: Slot) -> Duration {
         let link = &self.table[slot];
         let answer = link.rtt.patience().unwrap_or(self.liveness.remoteness.typical() * 3 / 2 + MIN_GAP / 2);
-        let trips = if link.is_direct() && link.is_cold(now) { 2 } else { 1 };
+        let trips = 1 + u32::from(link.is_direct() && link.is_cold(now)) + u32::from(link.needs_calling(now));
         (answer * trips + self.uplink.wait(now)).min(MAX_PATIENCE)
     }
 
@@ -156,10 +165,11 @@ impl Links {
         let is_waking = self.liveness.woke_at.is_some_and(|woke| now - woke < WAKING);
         // A scout's way is two round trips, and its forwarder may have to dial.
         let scouting = patience + 2 * self.liveness.remoteness.typical();
-        let route = self.table[slot].route;
+        let (route, is_call) = (self.table[slot].route, self.table[slot].needs_calling(now));
         let Watch::Asking(inquiry) = &mut self.table[slot].watch else { return };
 
         inquiry.met_full_router |= self.uplink.wait(now) > FULL_ROUTER;
+        let (is_wanted, is_late) = (inquiry.cause != Cause::Lookup, inquiry.rounds == 1);
         let gap = (patience / 2).max(MIN_GAP);
         let trial = if inquiry.is_cold { MIN_COLD_TRIAL } else { MIN_TRIAL };
         let last_gap = scouting.max(trial.saturating_sub(gap * (ROUNDS.len() as u32 - 1)));
@@ -185,7 +195,13 @@ impl Links {
         };
 
         self.ping(now, slot, route, Errand::Route);
-        let asked = self.scout(now, slot, scouts);
+        if scouts > 0 {
+            self.call(now, slot);
+        }
+        if is_call && is_wanted && is_late {
+            self.seek(now, slot);
+        }
+        let asked = self.scout(now, slot, if is_wanted { scouts } else { 0 });
         if let Watch::Asking(inquiry) = &mut self.table[slot].watch {
             inquiry.scouts.extend(asked);
             inquiry.next = now + wait;
@@ -197,9 +213,11 @@ impl Links {
         let Watch::Asking(inquiry) = &self.table[slot].watch else { return false };
         let (began, met_full_router) = (inquiry.began, inquiry.met_full_router);
         let answered = |&peer| self.table.get(peer).is_some_and(|link| link.heard_directly_at > Some(began));
-        let seems_cut_off = !inquiry.scouts.iter().any(answered)
+        let seems_cut_off = inquiry.cause != Cause::Lookup
+            && !inquiry.scouts.iter().any(answered)
             && self.liveness.partners.iter().any(|&other| other != slot && !self.table[other].is_lost());
         if seems_cut_off {
+            self.doubt_reach(now);
             // A roll call. If only one partner can still be reached, this finds it.
             for partner in self.liveness.partners.clone() {
                 if self.table[partner].heard_at <= Some(began) {

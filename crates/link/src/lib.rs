@@ -7,7 +7,8 @@
 //!   then (`liveness`), and one that misses a probe gets an `inquiry`, which ends in [`Health::Up`] or
 //!   [`Health::Down`]. The first to notice raises an [alarm](Links::alarm), and the others check for themselves.
 //! - **Which way?** Where a pair cannot talk, a third peer forwards (`detour`) what it can neither read nor forge
-//!   (`seal`). A peer that only we cannot reach is not down.
+//!   (`seal`). A peer that only we cannot reach is not down. A peer behind a home router finds that out (`reach`), and
+//!   is called through a go-between while a hole is punched (`hidden`).
 //! - **When?** A home router has one deep queue, and whatever waits in it delays everything behind. So the `uplink`
 //!   keeps that queue short and does the waiting here, by [`Class`]. Long messages go in paced pieces (`bulk`,
 //!   `reassembly`), at a rate that the `gauge` learns.
@@ -24,10 +25,12 @@ mod bulk;
 mod detour;
 mod frame;
 mod gauge;
+mod hidden;
 mod inquiry;
 mod link;
 mod liveness;
 mod messages;
+mod reach;
 mod reassembly;
 mod rtt;
 mod seal;
@@ -35,7 +38,6 @@ mod table;
 mod uplink;
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use api::{Class, Condition, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Tuning, Usage, Vitals};
@@ -46,6 +48,7 @@ use crate::detour::Detours;
 use crate::frame::{Boot, Serial};
 use crate::link::Link;
 use crate::liveness::Liveness;
+use crate::reach::Outside;
 use crate::table::{Slot, Table};
 use crate::uplink::Uplink;
 
@@ -62,6 +65,7 @@ pub struct Links {
     table: Table,
     liveness: Liveness,
     detours: Detours,
+    outside: Outside,
     uplink: Uplink,
     bulk: Bulk,
     /// Second copies, and when each is due.
@@ -85,6 +89,7 @@ impl Links {
             table: Table::new(),
             liveness: Liveness::default(),
             detours: Detours::new(&identity),
+            outside: Outside::new(),
             uplink: Uplink::new(now, tuning.pacing),
             bulk: Bulk::new(),
             echoes: VecDeque::new(),
@@ -98,6 +103,9 @@ impl Links {
         while let Some(slot) = self.table.due(now) {
             self.attend(now, slot);
         }
+        if self.outside.wake <= now {
+            self.tend_trial(now);
+        }
         self.uplink.drain(now);
         self.send_echoes(now);
         if self.bulk.next_wake() <= now {
@@ -107,7 +115,7 @@ impl Links {
 
     pub fn next_wake(&self) -> Time {
         let echo = self.echoes.front().map_or(Time::NEVER, |&(due, ..)| due);
-        self.table.next_wake().min(self.uplink.next_wake()).min(self.bulk.next_wake()).min(echo)
+        self.table.next_wake().min(self.uplink.next_wake()).min(self.bulk.next_wake()).min(echo).min(self.outside.wake)
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -161,9 +169,9 @@ impl Links {
         self.table.get(peer).is_none_or(Link::is_direct)
     }
 
-    /// The best address that we know: where it was last heard from, while that works.
-    pub fn addr(&self, peer: PeerId) -> Option<SocketAddr> {
-        self.table.get(peer).map(|link| link.contact.addr)
+    /// The best way to it that we know: where it was last heard from, while that works.
+    pub fn contact(&self, peer: PeerId) -> Option<Contact> {
+        self.table.get(peer).map(|link| link.contact)
     }
 
     pub fn vitals(&self, peer: PeerId) -> Option<Vitals> {
@@ -173,10 +181,16 @@ impl Links {
     pub fn own_vitals(&self) -> Vitals {
         Vitals {
             condition: self.liveness.condition,
-            remoteness_ms: self.liveness.remoteness.millis(),
+            reach: self.outside.reach,
+            remoteness_ms: self.liveness.remoteness.millis().saturating_add(reach::handicap_ms(self.outside.reach)),
             uplink_kbit: self.uplink.gauge.known_kbit(),
             spare_kbit: self.uplink.spare_kbit(),
         }
+    }
+
+    /// The mean round trip to our partners.
+    pub fn own_round_trip_ms(&self) -> Option<u16> {
+        Some(self.liveness.remoteness.millis()).filter(|&millis| millis != u16::MAX)
     }
 
     /// The bytes of this class that have yet to leave.

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use wire::{Contact, PeerId, Time};
+use wire::{Contact, PeerId, Reach, Time};
 
 use crate::Health;
 use crate::detour::{Retry, Route, Sealing};
@@ -123,6 +123,24 @@ impl Link {
     /// Whether the transport may have to dial before a packet can go to it directly.
     pub fn is_cold(&self, now: Time) -> bool {
         self.heard_directly_at.is_none_or(|heard| now - heard > COLD_AFTER)
+    }
+
+    /// Whether a packet can go to it at once, and directly.
+    pub fn is_at_hand(&self, now: Time) -> bool {
+        self.is_direct() && !self.is_doubted() && !self.is_cold(now)
+    }
+
+    /// Whether it is likely to hear nothing from us until its go-between has spoken for us.
+    pub fn needs_calling(&self, now: Time) -> bool {
+        self.contact.via.is_some() && self.is_direct() && self.is_cold(now)
+    }
+
+    pub fn reach(&self) -> Reach {
+        self.card.map_or(Reach::Unknown, |card| card.vitals.reach)
+    }
+
+    pub fn is_hidden(&self) -> bool {
+        self.contact.via.is_some() || self.reach().is_hidden()
     }
 
     pub fn is_silent_for(&self, now: Time, span: Duration) -> bool {

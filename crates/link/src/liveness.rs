@@ -10,7 +10,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use wire::{Contact, Lane, PeerId, Time};
+use wire::{Contact, Lane, PeerId, Reach, Time};
 
 use crate::bucket::Bucket;
 use crate::detour::Route;
@@ -95,8 +95,8 @@ impl Links {
             return;
         }
         let slot = self.table.find(contact.id).unwrap_or_else(|| self.begin_link(now, contact));
+        self.note_hearsay(now, slot, &contact);
         let link = &mut self.table[slot];
-        link.note_rumour(contact.addr);
         link.holds += 1;
         if link.holds == 1 {
             self.liveness.partners.push(slot);
@@ -118,9 +118,8 @@ impl Links {
     /// Probes `contact` now, partner or not, because it has failed to answer. Looks for a detour if need be.
     pub fn check(&mut self, now: Time, contact: Contact) {
         let Some(slot) = self.link_to(now, &contact) else { return };
-        let link = &mut self.table[slot];
-        link.note_rumour(contact.addr);
-        link.used_at = now;
+        self.note_hearsay(now, slot, &contact);
+        self.table[slot].used_at = now;
         self.inquire(now, slot, Cause::Doubt);
     }
 
@@ -154,9 +153,13 @@ impl Links {
     }
 
     pub(crate) fn tell_partners(&mut self, now: Time) {
+        self.tell(now, |link| link.is_partner() || link.card.is_some());
+    }
+
+    pub(crate) fn tell(&mut self, now: Time, is_concerned: impl Fn(&Link) -> bool) {
         self.liveness.edition += 1;
         let notice = Frame::Notice(self.card(now)).alone(Lane::Prompt);
-        for slot in self.table.select(|link| !link.is_lost() && (link.is_partner() || link.card.is_some())) {
+        for slot in self.table.select(|link| !link.is_lost() && is_concerned(link)) {
             let class = if self.table[slot].is_partner() { Class::Vote } else { Class::Event };
             self.transmit(now, slot, Cargo::Prompt(class), notice.clone());
         }
@@ -203,7 +206,12 @@ impl Links {
 
     pub(crate) fn card(&mut self, now: Time) -> Card {
         self.uplink.meter(now);
-        Card { boot: self.serial.boot, edition: self.liveness.edition, vitals: self.own_vitals() }
+        Card {
+            boot: self.serial.boot,
+            edition: self.liveness.edition,
+            vitals: self.own_vitals(),
+            via: self.outside.via,
+        }
     }
 
     pub(crate) fn ping(&mut self, now: Time, slot: Slot, by: Route, errand: Errand) {
@@ -286,9 +294,11 @@ impl Links {
             link.timed_from = now;
             self.uplink.count_handshake(now);
         }
-        link.heard_directly_at = Some(now);
-        link.contact.addr = addr;
-        if link.retry.is_some() {
+        let was_heard = link.heard_directly_at.replace(now).is_some();
+        if std::mem::replace(&mut link.contact.addr, addr) != addr && was_heard {
+            self.notice_move(now, slot);
+        }
+        if self.table[slot].retry.is_some() {
             self.reconsider_direct(now, slot);
         }
         self.hear(now, slot);
@@ -321,6 +331,12 @@ impl Links {
         let link = &mut self.table[slot];
         if link.card.is_some_and(|known| known.boot == card.boot && known.edition > card.edition) {
             return;
+        }
+        // A peer that has just started will most likely choose the go-between that it had.
+        let via = card.via.or(link.contact.via.filter(|_| card.vitals.reach != Reach::Open));
+        if link.contact.via != via {
+            link.contact.via = via;
+            self.uplink.outputs.push_back(Output::Moved(link.contact));
         }
         let condition = card.vitals.condition;
         if link.card.replace(card).map_or(Condition::Well, |known| known.vitals.condition) != condition {

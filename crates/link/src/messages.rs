@@ -29,16 +29,18 @@ impl Links {
             self.uplink.usage.dropped += 1;
             return;
         };
+        self.note_hearsay(now, slot, to);
         let link = &mut self.table[slot];
-        link.note_rumour(to.addr);
         // A lookup asks many peers once each, some of them dead, and does not need any one of them.
         if class != Class::Lookup {
             link.used_at = now;
-            if !link.is_calm() {
-                self.rearm(now, slot);
-            } else if link.boot.is_none() || link.is_silent_for(now, MAX_MONOLOGUE) {
+            if !link.is_calm() || link.boot.is_none() || link.is_silent_for(now, MAX_MONOLOGUE) {
                 self.inquire(now, slot, Cause::Doubt);
             }
+        } else if link.contact.via.is_some() && link.is_silent_for(now, MAX_MONOLOGUE) {
+            self.inquire(now, slot, Cause::Lookup);
+        } else {
+            self.introduce(now, slot);
         }
         if class.is_paced() || len > Packet::MAX_LEN - MAX_WRAPPING {
             return self.send_paced(now, slot, class, head, body);
@@ -98,11 +100,13 @@ impl Links {
     /// Takes a packet from the transport, which vouches for `from`.
     pub fn receive(&mut self, now: Time, from: Contact, mut packet: Packet) {
         let Some(frame) = frame::take(&mut packet.head) else { return };
+        let is_stranger = matches!(frame, Frame::Trial(_)) && self.table.find(from.id).is_none();
         let Some(slot) = self.link_to(now, &from) else { return };
         self.hear_directly(now, slot, from.addr);
         match frame {
             Frame::Forward { to, errand } => self.forward(now, slot, to, errand, packet),
             Frame::Forwarded { from: sender } => _ = self.unseal(now, from, sender, packet),
+            Frame::Trial(trial) => self.take_trial(now, slot, is_stranger, trial),
             Frame::Train { stamp, left } => self.time_train(now, slot, stamp, left),
             Frame::Spread { stamp, packets, micros } => self.take_spread(now, slot, stamp, packets, micros),
             frame => self.dispatch(now, slot, Route::Direct, frame, packet),
@@ -135,7 +139,11 @@ impl Links {
             // To have been heard is all that it is for.
             Frame::Witness => {}
             // These mean nothing through a forwarder.
-            Frame::Forward { .. } | Frame::Forwarded { .. } | Frame::Train { .. } | Frame::Spread { .. } => {}
+            Frame::Forward { .. }
+            | Frame::Forwarded { .. }
+            | Frame::Train { .. }
+            | Frame::Spread { .. }
+            | Frame::Trial(_) => {}
         }
     }
 

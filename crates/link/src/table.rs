@@ -76,6 +76,11 @@ impl Table {
         self.iter().filter(|(_, link)| wanted(link)).map(|(slot, _)| slot).collect()
     }
 
+    /// Of the links that are `wanted`, the one of the lowest rank.
+    pub fn best<R: Ord>(&self, wanted: impl Fn(&Link) -> bool, mut rank: impl FnMut(&Link) -> R) -> Option<Slot> {
+        self.iter().filter(|(_, link)| wanted(link)).min_by_key(|(_, link)| rank(link)).map(|(slot, _)| slot)
+    }
+
     pub fn insert(&mut self, link: Link) -> Slot {
         let slot = self.vacant.pop().unwrap_or_else(|| {
             self.links.push(None);

@@ -55,7 +55,7 @@ fn main() -> anyhow::Result<()> {
     let world = World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 1, 1) };
     let peer = |number: u16| {
         let identity = Identity::from_secret(wire::Hash::of(&number.to_le_bytes()).0);
-        let contact = Contact { id: identity.id(), addr: SocketAddr::from(([10, 0, 0, 1], 1 + number)) };
+        let contact = Contact::new(identity.id(), SocketAddr::from(([10, 0, 0, 1], 1 + number)));
         Transport::new(&identity, &world).map(|transport| (contact, transport))
     };
     let players = (1..=PLAYERS).map(peer).collect::<Result<_, _>>()?;

@@ -3,6 +3,7 @@
 //! A turn takes in everything that is ready, flushes the peer once, and sends. It never waits in order to batch: when
 //! the peer is idle a turn handles one input at once, and under load the batches grow by themselves.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,7 +12,7 @@ use store::Disk;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep_until;
-use wire::{Blob, Map, Time};
+use wire::{Blob, Map, Reach, Time};
 
 use crate::http::Outbox;
 use crate::logging::LogFormat;
@@ -32,6 +33,7 @@ pub enum Mail {
     Input(Input),
     ClientCame(ClientId, Outbox),
     Counters(oneshot::Sender<Counters>),
+    Reach(oneshot::Sender<(Reach, SocketAddr)>),
 }
 
 pub fn mailbox() -> (mpsc::Sender<Mail>, mpsc::Receiver<Mail>) {
@@ -122,6 +124,7 @@ impl EventLoop {
                 self.clients.insert(client, outbox);
                 Input::ClientCame(client)
             }
+            Mail::Reach(asker) => return asker.send(self.peer.reach()).unwrap_or(()),
             Mail::Counters(asker) => return asker.send(self.transport.counters()).unwrap_or(()),
         };
         if let Input::ClientLeft(client) = input {

@@ -20,7 +20,7 @@ use crate::options::{Options, Upload};
 use crate::sockets::{self, Udp};
 use crate::throttle::Throttle;
 use crate::transport::Transport;
-use crate::{http, random};
+use crate::{http, port_mapping, random};
 
 /// Time for a first dial to fail.
 const LONELY_AFTER: Duration = Duration::from_secs(4);
@@ -56,7 +56,7 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     (profile.listen, profile.http) = (udp.addr, http);
     let invited_by = profile.invite.iter().flat_map(|invite| &invite.contacts).map(|contact| contact.addr);
     let invited_by: Vec<_> = invited_by.collect();
-    let addr = profile.advertise.unwrap_or_else(|| udp.reachable_at(invited_by.first().copied()));
+    let addr = profile.advertise.unwrap_or_else(|| udp.reachable_at(&invited_by));
     let admission = profile.world.admission;
     let identity = identity.unwrap_or_else(|| admission.find_identity(random));
     if !admission.admits(identity.id()) {
@@ -97,6 +97,7 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     let out_of_time = tokio::spawn(event_loop::leave_on_signal(mail.clone())?);
     greet(dir, &identity, &profile.world, addr, &address);
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
+    tokio::spawn(port_mapping::keep_mapped(options.map_port.unwrap_or_default(), udp.addr, mail.clone()));
     tokio::spawn(http::serve(listener, address.token, mail));
     let throttle = Throttle::new(Instant::now(), options.max_upload.map(Upload::kbit));
     let event_loop = EventLoop { peer, clock, transport, throttle, udp, disk, clients: Map::default(), log };
@@ -111,7 +112,7 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
 
 fn choose_world(dir: &Path, start: Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {
     let fresh = |world, invite| {
-        let [listen, http] = [Ipv4Addr::UNSPECIFIED, Ipv4Addr::LOCALHOST].map(|ip| SocketAddr::from((ip, 0)));
+        let (listen, http) = (sockets::anywhere(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
         Profile { world, invite, name: String::new(), listen, advertise: None, http }
     };
     let shown = dir.display();

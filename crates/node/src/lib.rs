@@ -15,6 +15,7 @@ mod host;
 mod http;
 mod logging;
 mod options;
+mod port_mapping;
 mod sockets;
 mod throttle;
 pub mod transport;

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Deserializer};
 
 use crate::logging::LogFormat;
+use crate::port_mapping::MapPort;
 
 const CONFIG_FILE: &str = "config.toml";
 /// Repair alone takes about 200 kbit/s on an ordinary evening, and a peer gives it only half of its uplink.
@@ -22,12 +23,15 @@ const LEAST_DISK_MB: f64 = 16.0;
 #[command(after_help = "Any of these can be kept in config.toml in the data folder, as in: listen = \"0.0.0.0:7470\"")]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub struct Options {
-    /// Where to listen for other peers (UDP). Port 0 picks a free one [default: as last time, or 0.0.0.0:0]
+    /// Where to listen for other peers (UDP). Port 0 picks a free one [default: as last time, or [::]:0, which takes IPv4 too]
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<SocketAddr>,
-    /// The address that other peers are told, such as a port forwarded by your router [default: the one listened on]
+    /// The address that other peers are told, such as a port forwarded by your router [default: where they see this peer]
     #[arg(long, value_name = "ADDR")]
     pub advertise: Option<SocketAddr>,
+    /// When to ask your router to forward the port, by NAT-PMP or UPnP [default: if-hidden]
+    #[arg(long, value_name = "WHEN")]
+    pub map_port: Option<MapPort>,
     /// Where to serve the game and the client API. Loopback only [default: as last time, or 127.0.0.1:0]
     #[arg(long, value_name = "ADDR", value_parser = loopback)]
     #[serde(deserialize_with = "configured_loopback")]
@@ -72,6 +76,7 @@ impl Options {
         Self {
             listen: self.listen.or(others.listen),
             advertise: self.advertise.or(others.advertise),
+            map_port: self.map_port.or(others.map_port),
             http: self.http.or(others.http),
             name: self.name.or(others.name),
             max_upload: self.max_upload.or(others.max_upload),

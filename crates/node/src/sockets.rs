@@ -1,7 +1,7 @@
 //! Binding the two sockets, and naming the address at which others can reach us.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 
@@ -49,20 +49,34 @@ impl Udp {
         }
     }
 
-    /// The socket's own address or, if it listens on all, the one from which this machine would reach `towards`.
-    pub fn reachable_at(&self, towards: Option<SocketAddr>) -> SocketAddr {
-        if !self.addr.ip().is_unspecified() {
-            return self.addr;
-        }
-        // Connecting a UDP socket only looks up a route. This address, reserved for examples, finds the default one.
-        let towards = towards.unwrap_or(SocketAddr::from(([192, 0, 2, 1], 9)));
-        let source =
-            UdpSocket::bind((self.addr.ip(), 0)).and_then(|probe| probe.connect(towards).and(probe.local_addr()));
-        SocketAddr::new(
-            source.map_or(Ipv4Addr::LOCALHOST.into(), |source| source.ip().to_canonical()),
-            self.addr.port(),
-        )
+    /// The socket's own address or, if it listens on all, the one from which this machine would reach the first of
+    /// `others` that it can, or else the internet. IPv4 comes first, since more homes have it.
+    pub fn reachable_at(&self, others: &[SocketAddr]) -> SocketAddr {
+        // These addresses are reserved for examples, and find the default routes.
+        let internet =
+            [SocketAddr::from(([192, 0, 2, 1], 9)), SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1], 9))];
+        let all = || others.iter().chain(&internet);
+        let found = all().filter(|to| to.is_ipv4()).chain(all()).find_map(|towards| source(self.addr, *towards));
+        found.unwrap_or((Ipv4Addr::LOCALHOST, self.addr.port()).into())
     }
+}
+
+/// Any address and port, in both families if the machine has IPv6.
+pub fn anywhere() -> SocketAddr {
+    let takes_both = |socket| socket2::SockRef::from(&socket).only_v6().is_ok_and(|only| !only);
+    let both = SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0));
+    if UdpSocket::bind(both).is_ok_and(takes_both) { both } else { (Ipv4Addr::UNSPECIFIED, 0).into() }
+}
+
+/// The address from which a socket that is bound to `listen` would send, if there is a route.
+pub fn source(listen: SocketAddr, towards: SocketAddr) -> Option<SocketAddr> {
+    if !listen.ip().is_unspecified() {
+        return Some(listen);
+    }
+    // Connecting a UDP socket only looks up a route.
+    let probe = UdpSocket::bind((listen.ip(), 0)).ok()?;
+    let ip = probe.connect(towards).and(probe.local_addr()).ok()?.ip();
+    Some((ip.to_canonical(), listen.port()).into())
 }
 
 pub fn bind_http(addr: SocketAddr) -> Result<(tokio::net::TcpListener, SocketAddr)> {

@@ -47,7 +47,9 @@ pub fn ideal_table(me: PeerId, everyone: &Directory, rng: &mut Rng) -> Vec<Conta
     for keys in radius.into_iter().flat_map(Slot::beyond).map(|slot| slot.keys(key)) {
         let start = everyone.keys.partition_point(|other| other < keys.start());
         let end = everyone.keys.partition_point(|other| other <= keys.end());
-        table.extend(rng.choice(&everyone.contacts[start..end]));
+        let (slot, first) = (&everyone.contacts[start..end], rng.choice(0..end - start).unwrap_or(0));
+        let open = slot[first..].iter().chain(&slot[..first]).find(|contact| contact.via.is_none());
+        table.extend(open.or(slot.get(first)));
     }
     table
 }

@@ -69,7 +69,7 @@ impl Lookup {
         for (distance, contact) in contacts {
             let place = self.candidates.partition_point(|known| known.distance < distance);
             let mut same_peer = self.candidates[place..].iter().take_while(|known| known.distance == distance);
-            if !same_peer.any(|known| known.contact == contact || known.progress.has_answered()) {
+            if !same_peer.any(|known| known.contact.is_same_way(&contact) || known.progress.has_answered()) {
                 self.candidates.insert(place, Candidate { distance, contact, progress: Progress::Unasked });
             }
         }

@@ -35,6 +35,7 @@ impl<V> Message<V> {
 
 impl<V: Serialize> Message<V> {
     /// No message encodes to more, unless its value alone does. It leaves room in a datagram for an envelope.
+    /// Go-betweens come on top: a second datagram costs less than knowing only half of a neighbourhood.
     pub const MAX_LEN: usize = 900;
 
     /// An answer with as many of `contacts` as fit.
@@ -43,7 +44,7 @@ impl<V: Serialize> Message<V> {
         let value_len = value.as_ref().map_or(0, |value| encode(value).len());
         let mut len = HEADER + value_len;
         contacts.retain(|contact| {
-            len += if contact.addr.is_ipv4() { 40 } else { 52 };
+            len += if contact.addr.is_ipv4() { 41 } else { 53 };
             len <= Self::MAX_LEN
         });
         Self::Answer { nonce, contacts, value }

@@ -175,7 +175,8 @@ impl<V: Serialize> Overlay<V> {
         if self.is_empty() { self.table.absent().is_empty() } else { self.upkeep.has_joined() }
     }
 
-    pub(crate) fn join(&mut self, now: Time) {
+    /// Looks this peer up, so that its neighbours learn how to reach it. It does that by itself when it starts.
+    pub fn join(&mut self, now: Time) {
         if !self.lookups.iter().any(|lookup| lookup.goal == Goal::Join) {
             self.start(now, self.table.key, Goal::Join);
         }

@@ -71,6 +71,14 @@ impl Table {
         distance != Distance(0) && is_new && (self.is_near(distance) || !self.is_taken(distance.slot()))
     }
 
+    /// The rank of a hidden contact that is alone in a slot beyond the neighbours. It makes way for an open one, which
+    /// is quicker to ask and stays good for longer.
+    pub fn hidden_in_slot_of(&self, distance: Distance) -> Option<usize> {
+        let (slot, rank) = (distance.slot(), self.rank(distance.slot().0));
+        let is_it = |entry: &Entry| entry.contact.via.is_some() && entry.distance.slot() == slot;
+        (rank >= NEIGHBOURS && self.entries.get(rank).is_some_and(is_it)).then_some(rank)
+    }
+
     /// The empty slots beyond the neighbours, nearest first.
     pub fn gaps(&self) -> impl Iterator<Item = Slot> {
         self.radius().into_iter().flat_map(Slot::beyond).filter(|&slot| !self.is_taken(slot))
@@ -89,6 +97,8 @@ impl Table {
         let (rank, entry) = (self.rank(distance), Entry { distance, contact, checked });
         if let Some(known) = self.entries.get_mut(rank).filter(|known| known.contact.id == contact.id) {
             *known = entry;
+        } else if let Some(hidden) = self.hidden_in_slot_of(distance).filter(|_| contact.via.is_none()) {
+            self.entries[hidden] = entry;
         } else if self.wants(distance) {
             reserve_a_few(&mut self.entries);
             self.entries.insert(rank, entry);

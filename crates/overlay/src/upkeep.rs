@@ -113,7 +113,8 @@ impl<V: Serialize> Overlay<V> {
         for &contact in named {
             let distance = self.table.distance_to(contact.id);
             if met < MAX_MET
-                && self.table.wants(distance)
+                && (self.table.wants(distance)
+                    || contact.via.is_none() && self.table.hidden_in_slot_of(distance).is_some())
                 && !self.table.absent().contains(&contact)
                 && !self.is_meeting_a_rival(distance)
                 && self.may_ask(contact)

@@ -10,7 +10,7 @@ type Peer = Overlay<String>;
 type Said = Message<String>;
 
 fn contact(number: u32) -> Contact {
-    Contact { id: PeerId(Hash::of(&number.to_le_bytes()).0), addr: SocketAddr::from(([127, 0, 0, 1], number as u16)) }
+    Contact::new(PeerId(Hash::of(&number.to_le_bytes()).0), SocketAddr::from(([127, 0, 0, 1], number as u16)))
 }
 
 fn key(number: u32) -> Key {

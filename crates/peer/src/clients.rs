@@ -1,10 +1,12 @@
 //! The client API's requests, each passed to whoever can answer it.
 
+use std::net::SocketAddr;
+
 use api::{API_VERSION, Reply, Request, Status, Uplink, WorldInfo};
 use group::Standing;
 use link::{Class, Condition};
 use overlay::Key;
-use wire::Invite;
+use wire::{Invite, Reach};
 
 use crate::cell::tree;
 use crate::{ClientId, Effect, Peer};
@@ -42,12 +44,19 @@ impl Peer {
 
     pub fn invite(&self) -> Invite {
         let net = &self.env.net;
-        let near = net.overlay.closest(Key::of_peer(net.me.id), INVITE_CONTACTS);
+        let mut near = net.overlay.closest(Key::of_peer(net.me.id), usize::MAX);
+        // A hidden peer's contact is good only while its go-between stays too.
+        near.sort_by_key(|contact| contact.via.is_some());
         // A peer that is cut off believes nobody alive, but those it remembers may well be.
         let remembered = net.overlay.contacts().into_iter().filter(|contact| !near.contains(contact));
         let others = near.iter().copied().chain(remembered).take(INVITE_CONTACTS);
         let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
         Invite { world: net.world, inviter: net.me.id, cell, contacts: [net.me].into_iter().chain(others).collect() }
+    }
+
+    /// Whether strangers can call this peer, and where others see it.
+    pub fn reach(&self) -> (Reach, SocketAddr) {
+        (self.env.net.links.own_vitals().reach, self.env.net.me.addr)
     }
 
     pub fn status(&self) -> Status {
@@ -61,11 +70,15 @@ impl Peer {
             peer: net.me.id,
             world: net.world.id(),
             addr: net.me.addr,
+            reach: net.links.own_vitals().reach,
+            go_between: net.me.via.map(|via| via.id),
+            mapped: self.mapped,
             cell: self.player.cell(),
             contacts: net.overlay.len() as u32,
             partners: partners.len() as u32,
             partners_down: partners.iter().filter(|partner| net.standing(partner.id) == Standing::Down).count() as u32,
-            round_trip_ms: Some(net.links.own_vitals().remoteness_ms).filter(|&ms| ms != u16::MAX).map(u32::from),
+            detours: partners.iter().filter(|partner| !net.links.is_direct(partner.id)).count() as u32,
+            round_trip_ms: net.links.own_round_trip_ms().map(u32::from),
             disk_stalled: net.condition() == Condition::Sick,
             at_limit: self.host.at_limit(&self.env.chunks),
             chunk_bytes: self.env.chunks.stored_bytes(),

@@ -13,7 +13,7 @@ use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Identity, Invite
 pub struct Boot {
     pub identity: Identity,
     pub world: World,
-    /// Where others can reach this peer.
+    /// Where others can reach this peer, as far as the shell can tell. The peer asks them.
     pub addr: SocketAddr,
     /// The player's name, should their avatar not exist yet.
     pub name: String,
@@ -76,6 +76,8 @@ pub enum Input {
     ClientCame(ClientId),
     Request(ClientId, api::Request),
     ClientLeft(ClientId),
+    /// The router now forwards this address to us, or none.
+    Mapped(Option<SocketAddr>),
     /// Say goodbye. [`Effect::Exit`] follows within two seconds.
     Leave,
 }

@@ -1,5 +1,6 @@
 //! The peer as a whole: starting, passing each input to the part that it concerns, and leaving.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use link::{Condition, Health, Links};
@@ -7,7 +8,7 @@ use overlay::Overlay;
 use wire::{Blob, Bug, CellId, Contact, Rng, Time, decode, encode};
 
 use crate::allowance::Allowances;
-use crate::env::{Chunks, Disk, Env, Feeds, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
+use crate::env::{Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
 use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::message::{Answer, ChunkTalk, FeedTalk, Message, RouteTalk};
@@ -41,6 +42,9 @@ pub struct Peer {
     pub(crate) player: Player,
     pub(crate) inquiries: Inquiries,
     allowances: Allowances,
+    listening: SocketAddr,
+    pub(crate) mapped: Option<SocketAddr>,
+    go_betweens: GoBetweens,
     chores_at: Time,
     rounds: u32,
     saved_contacts: usize,
@@ -58,7 +62,7 @@ enum Course {
 impl Peer {
     pub fn boot(now: Time, boot: Boot) -> Result<Self, Unreadable> {
         let Boot { identity, world, addr, name, origin, entropy, records, chunks, mark, planted } = boot;
-        let (mut rng, me) = (Rng::with_seed(entropy), Contact { id: identity.id(), addr });
+        let (mut rng, me) = (Rng::with_seed(entropy), Contact::new(identity.id(), addr));
         let (cells, own) = records.split_at(records.partition_point(|(key, _)| key.shelf < PEER_SHELF));
         let record = |record: Record| own.iter().find(|(key, _)| *key == record.key()).map(|(_, value)| value);
 
@@ -76,7 +80,7 @@ impl Peer {
                 .take(if known.len() < FEW_CONTACTS { FEW_CONTACTS } else { 0 }),
         );
 
-        let net = Net {
+        let mut net = Net {
             now,
             booted: now,
             me,
@@ -89,6 +93,7 @@ impl Peer {
             signals: Default::default(),
             effects: Vec::new(),
         };
+        net.links.listen_at(now, addr);
         let disk = Disk::new(proven.unwrap_or_else(|| Stamp::first(&mut rng)));
         let mut env = Env {
             net,
@@ -114,6 +119,9 @@ impl Peer {
             player,
             inquiries,
             allowances: Allowances::default(),
+            listening: addr,
+            mapped: None,
+            go_betweens: GoBetweens::default(),
             chores_at,
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
@@ -145,6 +153,11 @@ impl Peer {
             Input::ClientCame(client) => self.greet(client),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => self.player.forget(client),
+            Input::Mapped(outside) => {
+                if std::mem::replace(&mut self.mapped, outside) != outside {
+                    net.links.listen_at(now, outside.unwrap_or(self.listening));
+                }
+            }
             Input::Leave if self.course == Course::Running => {
                 self.course = Course::Leaving { since: now };
                 net.links.set_condition(now, Condition::Leaving);
@@ -245,6 +258,7 @@ impl Peer {
             net.links.set_condition(net.now, condition);
             self.host.stir_all(condition == Condition::Well);
         }
+        self.go_betweens.tend(net);
         if condition == Condition::Sick {
             return;
         }
@@ -369,11 +383,10 @@ impl Peer {
                             self.player.cell().filter(led).into_iter().for_each(|cell| routes.doubt(net, cell));
                         }
                         Health::Down => net.overlay.lost(peer),
-                        Health::Up => net
-                            .links
-                            .addr(peer)
-                            .into_iter()
-                            .for_each(|addr| net.overlay.heard(net.now, Contact { id: peer, addr })),
+                        Health::Up => net.links.contact(peer).into_iter().for_each(|it| net.overlay.heard(net.now, it)),
+                    }
+                    if self.go_betweens.includes(peer) {
+                        self.go_betweens.tend(net);
                     }
                     self.host.on_peer(peer, health == Health::Up);
                 }
@@ -381,9 +394,21 @@ impl Peer {
                     if condition == Condition::Leaving {
                         net.overlay.lost(peer);
                     }
+                    if self.go_betweens.includes(peer) {
+                        self.go_betweens.tend(net);
+                    }
                     self.host.on_peer(peer, condition == Condition::Well);
                 }
                 link::Output::Restarted(peer) => self.host.on_peer(peer, true),
+                link::Output::Moved(contact) if contact.id == net.me.id => {
+                    tracing::debug!(?contact, reach = ?net.links.own_vitals().reach, "moved");
+                    net.me = contact;
+                    net.overlay.join(net.now);
+                    self.player.on_moved(net.now);
+                }
+                link::Output::Moved(contact) => net.overlay.heard(net.now, contact),
+                // Its neighbours know the way. The lookup asks it too, and so calls it by that way.
+                link::Output::Seek(peer) => _ = net.overlay.find_peers(net.now, overlay::Key::of_peer(peer)),
             }
         }
         stirred

@@ -40,7 +40,7 @@ impl Net {
 
     fn start(&mut self, identity: Identity, addr: SocketAddr) {
         let origin = self.peers.first().map_or(Origin::Found, |(_, founder)| Origin::Invited(founder.invite()));
-        let (contact, entropy) = (Contact { id: identity.id(), addr }, self.peers.len() as u64);
+        let (contact, entropy) = (Contact::new(identity.id(), addr), self.peers.len() as u64);
         let (name, records, chunks, planted) = (String::new(), Vec::new(), Vec::new(), Planted::default());
         let boot =
             Boot { identity, world: self.world, addr, name, origin, entropy, records, chunks, mark: None, planted };

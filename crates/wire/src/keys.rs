@@ -1,6 +1,5 @@
 //! Who is who: a peer, and the player at it, are one Ed25519 key.
 
-use std::net::SocketAddr;
 use std::sync::{Mutex, PoisonError};
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
@@ -41,13 +40,6 @@ impl PeerId {
 /// how long one takes. A peer checks a log's signatures again whenever it wakes the cell, and in a simulation all of a
 /// group or a crowd check the same one. There is room for the few seconds in which a large world does that.
 static PROVEN: [Mutex<Option<Hash>>; 4096] = [const { Mutex::new(None) }; _];
-
-/// A peer, and where it was last known to listen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, TS)]
-pub struct Contact {
-    pub id: PeerId,
-    pub addr: SocketAddr,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature([u8; 32], [u8; 32]);

@@ -6,6 +6,7 @@
 mod admission;
 mod blob;
 mod codec;
+mod contact;
 mod ids;
 mod keys;
 mod packed;
@@ -19,10 +20,11 @@ pub use admission::Admission;
 pub use blob::{Blob, ChunkRef, Data, Hash};
 pub use bytes::Bytes;
 pub use codec::{Malformed, decode, encode, encoded_len};
+pub use contact::{Contact, GoBetween, Reach, is_local};
 /// A seeded generator. The core draws all its randomness from one that its shell hands it.
 pub use fastrand::Rng;
 pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};
-pub use keys::{Contact, Identity, PeerId, PlayerId, Signature};
+pub use keys::{Identity, PeerId, PlayerId, Signature};
 pub use packed::{PackedMap, Spread};
 pub use packet::{Lane, Packet};
 pub use planted::{Bug, Planted};

@@ -103,7 +103,7 @@ mod tests {
 
     #[test]
     fn an_invite_survives_pasting_and_no_part_of_one_passes() {
-        let inviter = Contact { id: PeerId([7; 32]), addr: "127.0.0.1:4000".parse().unwrap() };
+        let inviter = Contact::new(PeerId([7; 32]), "127.0.0.1:4000".parse().unwrap());
         let world = World::new([1; 32], 2, 200_000);
         let invite = Invite { world, inviter: inviter.id, cell: CellId(9), contacts: vec![inviter] };
         let text = invite.to_string();

@@ -24,7 +24,7 @@ pub static IDENTITIES: LazyLock<[Identity; CAST]> =
     LazyLock::new(|| std::array::from_fn(|peer| Identity::from_secret([peer as u8 + 1; 32])));
 
 pub fn contact(peer: usize) -> Contact {
-    Contact { id: IDENTITIES[peer].id(), addr: ([10, 0, peer as u8, 1], 7470).into() }
+    Contact::new(IDENTITIES[peer].id(), ([10, 0, peer as u8, 1], 7470).into())
 }
 
 pub fn parts(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {

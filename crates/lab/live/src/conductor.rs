@@ -202,7 +202,7 @@ impl<'a> Conductor<'a> {
         seats.iter().take(INVITERS).find_map(ask).unwrap_or_else(|| {
             self.written_invites += 1;
             let (id, addr) = (population.identity(chosen).id(), self.venue.network.plan().advertised(chosen).into());
-            let contacts = vec![Contact { id, addr }];
+            let contacts = vec![Contact::new(id, addr)];
             Invite { world: *population.world(), inviter: id, cell: population.haunt(chosen), contacts }
         })
     }

@@ -10,6 +10,7 @@ use rules::limits::PAGE_BYTES;
 use rules::{Avatar, Cell, Effects, Ledger};
 use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Map, MemberId, PlayerId};
 
+use crate::scenario::Nat;
 use crate::{PeerNo, Population, dice};
 
 /// One chunk of a cell's starting contents: a page of its logbook, or its mural.
@@ -91,8 +92,9 @@ impl StartingWorld {
     ) -> Self {
         let world = population.world();
         let peers: Vec<_> = population.first().collect();
-        let contact = |peer: &PeerNo| Contact { id: population.identity(*peer).id(), addr: address(*peer) };
-        let contacts: Vec<_> = peers.par_iter().map(contact).collect();
+        let contact = |peer: &PeerNo| Contact::new(population.identity(*peer).id(), address(*peer));
+        let mut contacts: Vec<_> = peers.par_iter().map(contact).collect();
+        name_go_betweens(population, &mut contacts);
         let directory = Directory::new(&contacts);
         let (groups, seats) = place(population, &contacts, &directory);
 
@@ -158,6 +160,17 @@ fn pages(population: &Population, cell: CellId) -> Vec<Page> {
     let rest = (mural..total).step_by(PAGE_BYTES).map(|start| PAGE_BYTES.min(total - start));
     let pages = (MURAL..).zip([mural].into_iter().chain(rest));
     pages.filter(|(_, len)| *len > 0).map(|(index, len)| Page { seed, cell, index, len: len as u32 }).collect()
+}
+
+/// Gives each peer behind a NAT the open peer closest to its key, as it would itself.
+fn name_go_betweens(population: &Population, contacts: &mut [Contact]) {
+    let is_open = |peer| population.traits(peer).nat == Nat::Open;
+    let open: Vec<_> = population.first().filter(|peer| is_open(*peer)).map(|peer| contacts[peer.index()]).collect();
+    let open = Directory::new(&open);
+    for peer in population.first().filter(|peer| !is_open(*peer)) {
+        let contact = &mut contacts[peer.index()];
+        contact.via = open.closest(Key::of_peer(contact.id), 1).pop().map(Into::into);
+    }
 }
 
 type Voters = Vec<(MemberId, PeerNo)>;

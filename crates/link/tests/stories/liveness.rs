@@ -165,7 +165,7 @@ fn a_stranger_is_probed_only_on_request_and_is_forgotten() {
     net.run(ms(3000));
     assert_eq!(net.health(0, 1), Health::Down);
     net.run(ms(40_000));
-    assert_eq!((net.nodes[0].links.addr(stranger.id), net.nodes[0].links.next_wake()), (None, Time::NEVER));
+    assert_eq!((net.nodes[0].links.contact(stranger.id), net.nodes[0].links.next_wake()), (None, Time::NEVER));
 }
 
 #[test]

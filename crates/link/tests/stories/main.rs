@@ -4,4 +4,5 @@ mod detours;
 mod hostile;
 mod liveness;
 mod net;
+mod routers;
 mod uplink;

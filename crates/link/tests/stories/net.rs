@@ -8,6 +8,7 @@ use wire::{Blob, Bytes, Contact, Identity, Lane, Map, Packet, PeerId, Rng, Set, 
 
 const ROUTER_QUEUE: Duration = ms(200);
 const IDLE_TIMEOUT: Duration = ms(15_000);
+const HOLE_LIFE: Duration = ms(30_000);
 const FIRST_DIAL_TIMEOUT: Duration = ms(300);
 
 pub const fn ms(millis: u64) -> Duration {
@@ -68,6 +69,9 @@ pub struct Net {
     pub nodes: Vec<Node>,
     /// Directed pairs.
     pub cuts: Set<(usize, usize)>,
+    /// Those who hear only from whom they have sent to.
+    pub hidden: Set<usize>,
+    holes: Map<(usize, usize), Time>,
     /// Those who hold each other, and who tell each other of suspects.
     pub groups: Vec<Vec<usize>>,
     /// Whether those who were told of a suspect, and then miss it themselves, tell their own groups.
@@ -92,6 +96,8 @@ impl Net {
             by_id: nodes.iter().enumerate().map(|(n, node)| (node.contact.id, n)).collect(),
             nodes,
             cuts: Set::default(),
+            hidden: Set::default(),
+            holes: Map::default(),
             groups: Vec::new(),
             pass_alarms_on: true,
             tap: None,
@@ -283,7 +289,9 @@ impl Net {
 
     fn transmit(&mut self, from: usize, contact: Contact, packet: Packet) {
         assert!(packet.size() <= if packet.lane == Lane::Probe { Packet::MAX_PROBE } else { Packet::MAX_LEN });
-        let Some(&to) = self.by_id.get(&contact.id).filter(|&&to| self.nodes[to].contact == contact) else { return };
+        let Some(&to) = self.by_id.get(&contact.id).filter(|&&to| self.nodes[to].contact.addr == contact.addr) else {
+            return;
+        };
         assert_ne!(from, to);
         if self.nodes[from].connections.get(&to).is_none_or(|open| self.now - open.heard_at > IDLE_TIMEOUT) {
             let id = self.rng.u64(..);
@@ -319,7 +327,9 @@ impl Net {
 
     fn gets_through(&mut self, from: usize, to: usize, datagrams: usize) -> bool {
         let loss = self.nodes[from].loss.max(self.nodes[to].loss);
-        !self.cuts.contains(&(from, to)) && (0..datagrams).all(|_| self.rng.f64() >= loss)
+        self.holes.insert((from, to), self.now + HOLE_LIFE);
+        let is_shut = self.hidden.contains(&to) && self.holes.get(&(to, from)).is_none_or(|&until| until < self.now);
+        !is_shut && !self.cuts.contains(&(from, to)) && (0..datagrams).all(|_| self.rng.f64() >= loss)
     }
 
     /// When the packet has left the router, unless there was no room for it.
@@ -369,7 +379,7 @@ impl Node {
         let (radius, angle) = (20.0 * rng.f64().sqrt(), std::f64::consts::TAU * rng.f64());
         Self {
             links: Links::tuned(identity.clone(), rng.fork(), Time(0), tuning),
-            contact: Contact { id: identity.id(), addr: ([127, 0, 0, 1], 1000 + n as u16).into() },
+            contact: Contact::new(identity.id(), ([127, 0, 0, 1], 1000 + n as u16).into()),
             kbit: 10_000,
             loss: 0.001,
             other_kbit: 0,

@@ -1,6 +1,7 @@
 //! `driftmoor status`.
 
 use api::{Hosted, Limit, Role, Status};
+use wire::Reach;
 
 use super::text::{Sheet, bytes, list, wrap};
 
@@ -11,6 +12,7 @@ pub fn describe(status: &Status) -> String {
     let mut sheet = Sheet::default();
     sheet.section("Peer", [status.peer.to_string()]);
     sheet.section("World", [format!("{:.8}, reached at {}", status.world, status.addr)]);
+    sheet.section("Reach", reach(status));
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
 
     let Status { contacts, partners, partners_down, .. } = status;
@@ -55,6 +57,21 @@ pub fn at_limit(limit: Limit) -> String {
         Limit::Upload => "--max-upload",
     };
     format!("This peer is near its {flag}, so it takes no more cells and may hand some on. Raise it if you can")
+}
+
+fn reach(status: &Status) -> impl Iterator<Item = String> {
+    let kind = match status.reach {
+        Reach::Unknown => "not known yet",
+        Reach::Open => "open: anybody can call this peer",
+        Reach::Cone => "behind a router through which holes can be punched",
+        Reach::Symmetric => "behind a symmetric router: only open peers are reached directly",
+    };
+    let details = [
+        status.mapped.map(|mapped| format!("the router forwards {mapped}")),
+        status.go_between.map(|peer| format!("strangers call through {peer:.8}")),
+        (status.detours > 0).then(|| format!("{} of the partners by way of a third peer", status.detours)),
+    ];
+    [kind.into()].into_iter().chain(details.into_iter().flatten())
 }
 
 fn row(hosted: &Hosted) -> String {

@@ -358,7 +358,7 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         let Stage::Open(id) = connection.stage else { return };
         connection.heard = now;
-        let (from, before) = (Contact { id, addr: connection.quic.remote_address() }, self.arrived.len());
+        let (from, before) = (Contact::new(id, connection.quic.remote_address()), self.arrived.len());
         match connection.read(|packet| self.arrived.push((from, packet))) {
             Ok(()) => self.follow(handle, before),
             Err(Broken) => self.close(now, handle),
@@ -369,7 +369,7 @@ impl Transport {
         let Some(&handle) = self.boxes.get(&number) else { return };
         let Some(connection) = self.connections.get_mut(&handle) else { return };
         let Stage::Open(id) = connection.stage else { return };
-        let (from, before) = (Contact { id, addr: connection.quic.remote_address() }, self.arrived.len());
+        let (from, before) = (Contact::new(id, connection.quic.remote_address()), self.arrived.len());
         match connection.read_postcard(addr, postcard, &mut self.buffer, |packet| self.arrived.push((from, packet))) {
             Ok(()) => self.follow(handle, before),
             Err(Broken) => self.close(now, handle),

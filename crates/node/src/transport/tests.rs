@@ -19,7 +19,7 @@ fn identity(peer: usize) -> Identity {
 }
 
 fn contact(peer: usize) -> Contact {
-    Contact { id: identity(peer).id(), addr: SocketAddr::from(([10, 0, 0, 1], 1000 + peer as u16)) }
+    Contact::new(identity(peer).id(), SocketAddr::from(([10, 0, 0, 1], 1000 + peer as u16)))
 }
 
 fn packet(lane: Lane, number: u8, len: usize) -> Packet {

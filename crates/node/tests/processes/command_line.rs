@@ -19,7 +19,7 @@ pub fn assert_fails(ran: Ran, code: i32, saying: &str) {
 
 /// An invite to a world whose one peer, at this socket, never answers.
 fn invite_to_nowhere(socket: &UdpSocket) -> String {
-    let inviter = Contact { id: PeerId([7; 32]), addr: socket.local_addr().unwrap() };
+    let inviter = Contact::new(PeerId([7; 32]), socket.local_addr().unwrap());
     let world = wire::World::new([1; 32], 2, 100);
     Invite { world, inviter: inviter.id, cell: CellId(0), contacts: vec![inviter] }.to_string()
 }

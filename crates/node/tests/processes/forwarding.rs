@@ -26,7 +26,7 @@ impl Guest {
     fn new(number: u8, invite: &Invite) -> Self {
         let (identity, socket) = (Identity::from_secret([number; 32]), UdpSocket::bind("127.0.0.1:0").unwrap());
         socket.set_nonblocking(true).unwrap();
-        let me = Contact { id: identity.id(), addr: socket.local_addr().unwrap() };
+        let me = Contact::new(identity.id(), socket.local_addr().unwrap());
         let transport = Transport::new(&identity, &invite.world).unwrap();
         let tuning = Tuning { pacing: false, ..Tuning::default() };
         let links = Links::tuned(identity, Rng::with_seed(number.into()), Time::default(), tuning);

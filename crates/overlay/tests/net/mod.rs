@@ -94,7 +94,7 @@ impl Net {
 
     fn create(&mut self) -> Contact {
         let addr = SocketAddr::from((Ipv4Addr::from_bits(self.peers.len() as u32), 40_000));
-        let contact = Contact { id: PeerId(std::array::from_fn(|_| self.rng.u8(..))), addr };
+        let contact = Contact::new(PeerId(std::array::from_fn(|_| self.rng.u8(..))), addr);
         self.peers.push(Peer { contact, overlay: None, side: 0, wake: Time::NEVER });
         contact
     }

@@ -232,7 +232,7 @@ impl State {
     }
 
     pub fn contact(&self, player: PlayerId) -> Option<Contact> {
-        self.passport(player).map(|(_, passport)| Contact { id: player, addr: passport.addr })
+        self.passport(player).map(|(_, passport)| Contact { id: player, addr: passport.addr, via: passport.via })
     }
 
     /// The players who are in sight.
@@ -454,7 +454,7 @@ impl State {
         if passport.login.fences(login) {
             return;
         }
-        passport.addr = player.addr;
+        (passport.addr, passport.via) = (player.addr, player.via);
         if passport.login != login {
             let passport = Passport { login, ..passport.clone() };
             self.issue_badge(player.id, passport);
@@ -469,7 +469,8 @@ impl State {
         }
         self.homed.insert(player.id, Whereabouts { cell: start.cell, crossings: 0 });
         let avatar = Avatar::new(player.id, &start.name);
-        let traveller = Traveller { avatar, passport: Passport::new(login, player.addr), beside: start.beside };
+        let passport = Passport { via: player.via, ..Passport::new(login, player.addr) };
+        let traveller = Traveller { avatar, passport, beside: start.beside };
         if start.cell == self.id() {
             self.admit(setting, start.cell, traveller);
         } else {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use api::{Outcome, Refusal};
 use rules::Action;
 use serde::{Deserialize, Serialize};
-use wire::{ActionId, Bytes, Hash, World, encode};
+use wire::{ActionId, Bytes, GoBetween, Hash, World, encode};
 
 /// How many outcomes an avatar remembers. They cross every border with it, at about a dozen bytes each.
 pub(crate) const RECORDED_ACTIONS: usize = 40;
@@ -47,6 +47,7 @@ pub(crate) struct Passport {
     pub login: Login,
     /// Where a coordinator can reach the player, even one that the player has never heard of.
     pub addr: SocketAddr,
+    pub via: Option<GoBetween>,
     pub crossings: u64,
     /// In the order of their ids.
     pub(super) recent: Vec<Record>,
@@ -70,7 +71,7 @@ pub(crate) enum Recall {
 
 impl Passport {
     pub fn new(login: Login, addr: SocketAddr) -> Self {
-        Self { login, addr, crossings: 0, recent: Vec::new(), forgotten: None }
+        Self { login, addr, via: None, crossings: 0, recent: Vec::new(), forgotten: None }
     }
 
     pub fn last_action(&self) -> ActionId {

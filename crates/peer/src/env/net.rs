@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use group::{Group, Liveness, Standing};
 use link::{Class, Condition, Health, Links, Vitals};
 use overlay::{Key, LookupId, Overlay};
-use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Rng, Time, World, encode};
+use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
 
 use crate::message::{Answer, ChunkTalk, FeedTalk, Hint, Message, Petition, SeatTalk};
 use crate::{Effect, Note, Rare};
@@ -172,13 +172,14 @@ impl Net {
         }
     }
 
-    /// A contact with the address that it was last heard from.
+    /// A contact as it was last heard from.
     pub fn freshen(&self, contact: Contact) -> Contact {
-        if contact.id == self.me.id {
-            self.me
-        } else {
-            Contact { addr: self.links.addr(contact.id).unwrap_or(contact.addr), ..contact }
-        }
+        if contact.id == self.me.id { self.me } else { self.links.contact(contact.id).unwrap_or(contact) }
+    }
+
+    /// Whether the contact's address is out of date. Behind a symmetric router, no address is better than another.
+    pub fn has_moved(&self, contact: Contact) -> bool {
+        self.freshen(contact).addr != contact.addr && self.vitals(contact.id).reach != Reach::Symmetric
     }
 
     /// What a member tells others of its group.

@@ -351,7 +351,7 @@ impl Keeper {
         if !self.compare {
             return None;
         }
-        let moved = roster.members.iter().find(|member| net.freshen(member.contact) != member.contact)?;
+        let moved = roster.members.iter().find(|member| net.has_moved(member.contact))?;
         Some(Change::Readdress(moved.id, net.freshen(moved.contact).addr))
     }
 

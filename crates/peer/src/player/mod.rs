@@ -145,6 +145,13 @@ impl Player {
         self.viewers.forget(client);
     }
 
+    /// This peer has another contact, which the avatar's passport must show.
+    pub fn on_moved(&mut self, now: Time) {
+        if self.logged_in && !matches!(self.place, Place::Out(_)) {
+            self.ask(now);
+        }
+    }
+
     /// Knocks anew, so that the welcome is later than anything saved so far.
     fn ask(&mut self, now: Time) -> u32 {
         (self.asked, self.asked_at) = (self.asked + 1, now);

@@ -240,6 +240,11 @@ export type Place = { "avatar": Who } | "ground" | { "chest": BuildingId } | { "
  */
 export type Position = { cell: CellId, version: Version, };
 
+/**
+ * Whether a stranger can call a peer.
+ */
+export type Reach = "unknown" | "open" | "cone" | "symmetric";
+
 export type Recipe = { makes: Kind, cost: Cost, ticks: number, };
 
 export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken";
@@ -308,7 +313,19 @@ export type Spot = { x: number, y: number, };
  */
 export type Staleness = "no_majority" | "out_of_touch";
 
-export type Status = { peer: PeerId, world: Hash, addr: string,
+export type Status = { peer: PeerId, world: Hash,
+/**
+ * Where other peers see this one, and whether strangers can call it there.
+ */
+addr: string, reach: Reach,
+/**
+ * Through whom they call if they cannot.
+ */
+go_between: PeerId | null,
+/**
+ * The address that the router forwards to this peer because it asked.
+ */
+mapped: string | null,
 /**
  * Where the player is, once known.
  */
@@ -321,6 +338,10 @@ contacts: number,
  * Peers that share a group with this one, and how many of them are down.
  */
 partners: number, partners_down: number,
+/**
+ * How many of them it talks to through a third peer.
+ */
+detours: number,
 /**
  * The mean round trip to them.
  */

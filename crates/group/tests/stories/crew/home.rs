@@ -10,7 +10,7 @@ pub type Disk = BTreeMap<u64, Bytes>;
 
 /// Peers are named by letter, in the stories and in their keys.
 pub fn contact(name: char) -> Contact {
-    Contact { id: PeerId([name.to_ascii_uppercase() as u8; 32]), addr: ([127, 0, 0, 1], name as u16).into() }
+    Contact::new(PeerId([name.to_ascii_uppercase() as u8; 32]), ([127, 0, 0, 1], name as u16).into())
 }
 
 pub fn name(peer: PeerId) -> char {

@@ -187,7 +187,7 @@ impl Host {
         let network = context.network;
         let wire = &mut Plugged { line: &mut self.line, network, sent: &mut context.scratch.sent };
         process.transport.receive(context.now, flight.from, &flight.datagram, wire, &mut |packet| {
-            let from = Contact { id: network.ids[flight.from.peer.index()], addr: address::of(flight.from) };
+            let from = Contact::new(network.ids[flight.from.peer.index()], address::of(flight.from));
             self.inputs.push(Input::Packet { from, packet });
         });
         self.react(context);

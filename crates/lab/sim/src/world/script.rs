@@ -21,7 +21,7 @@ use stage::scenario::{Direction, DiskFate, Session, Span};
 use stage::{
     Arrival, Conditions, Cut, CutId, Move, Order, Overrides, PeerNo, Population, Scenario, Shape, Sight, judging,
 };
-use wire::{ActionId, Bytes, CellId, Contact, Packet, PeerId, Planted, Time};
+use wire::{ActionId, Bytes, CellId, Contact, Invite, Packet, PeerId, Planted, Time};
 
 use super::{Options, Sim};
 use crate::{Transcript, Verdict, address};
@@ -90,6 +90,19 @@ impl Sim {
     pub fn join(&mut self, inviter: PeerNo) -> PeerNo {
         let peer = self.director.enrol();
         self.obey(Order::Start { peer, arrival: Arrival::New, inviter });
+        peer
+    }
+
+    pub fn invite(&mut self, inviter: PeerNo) -> Invite {
+        self.invite_from(inviter)
+    }
+
+    /// Starts a new peer with an invite that was made earlier.
+    pub fn join_with(&mut self, invite: Invite) -> PeerNo {
+        let peer = self.director.enrol();
+        self.make_homes(peer);
+        self.engine.with(peer, |host, _| host.invite = Some(invite));
+        self.obey(Order::Start { peer, arrival: Arrival::New, inviter: peer });
         peer
     }
 
@@ -239,7 +252,7 @@ impl Sim {
     }
 
     pub fn contact(&self, peer: PeerNo) -> Contact {
-        Contact { id: self.id(peer), addr: address::main(peer) }
+        Contact::new(self.id(peer), address::main(peer))
     }
 
     /// Those named by the invite that this peer came with, and by one that it would give now.

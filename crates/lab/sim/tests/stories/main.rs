@@ -11,6 +11,7 @@ mod limits;
 mod outages;
 mod quiet_cells;
 mod repairs;
+mod routers;
 mod small_worlds;
 mod strangers;
 mod telling;

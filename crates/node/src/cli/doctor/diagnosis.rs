@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use api::{Role, Status};
+use wire::{Reach, is_local};
 
 use crate::cli::status::at_limit;
 use crate::cli::text::{bytes, list};
@@ -94,12 +95,12 @@ pub fn clock(set_back: Duration) -> Finding {
     Finding::about("Clock", said)
 }
 
-/// `others` are where some other peers are. A founder who was not `invited` may rightly be alone.
-pub fn reach(status: &Status, others: &[IpAddr], invited: bool) -> Finding {
-    let Status { addr, contacts, partners, partners_down, .. } = *status;
+/// `others` are where some other peers are, and `port` is the one listened on. A founder who was not `invited` may rightly be alone.
+pub fn reach(status: &Status, others: &[IpAddr], port: u16, invited: bool) -> Finding {
+    let Status { addr, reach, contacts, partners, partners_down, .. } = *status;
     let forward = format!(
-        "Forward UDP port {port} on your router to this machine, and restart with --advertise ROUTER_ADDRESS:{port}.",
-        port = addr.port()
+        "Turn on UPnP or NAT-PMP in your router and restart with --map-port always, or forward UDP port {port} to \
+         this machine and restart with --advertise ROUTER_ADDRESS:{port}."
     );
     let deserted = if partners == 0 { invited && contacts == 0 } else { partners_down == partners };
     let said = if deserted {
@@ -107,25 +108,28 @@ pub fn reach(status: &Status, others: &[IpAddr], invited: bool) -> Finding {
                      whom this peer knew have left, run `driftmoor join` again with a new invite.";
         (Problem, words.into())
     } else if addr.ip().is_loopback() {
-        (Notable, format!("Only this machine can reach {addr}. To let others in, restart with --listen 0.0.0.0:0."))
-    } else if is_public(addr.ip()) {
-        (Fine, format!("Others are told to call {addr}. This peer knows {contacts} of them."))
-    } else if others.iter().copied().any(is_public) {
+        (Notable, format!("Only this machine can reach {addr}. To let others in, restart with --listen [::]:0."))
+    } else if reach.is_hidden() && status.go_between.is_none() {
+        (
+            Problem,
+            format!("Your router lets no stranger in, and no open peer is known to speak for this one. {forward}"),
+        )
+    } else if reach == Reach::Symmetric {
+        let words = "Your router is symmetric, so most traffic goes through other peers, which slows your actions.";
+        (Notable, format!("{words} {forward}"))
+    } else if reach == Reach::Cone {
+        let words = "Your router lets no stranger in, so another peer introduces them. You can play as it is";
+        (Notable, format!("Others see you at {addr}. {words}, but the world needs open peers too. {forward}"))
+    } else if !is_local(addr.ip()) {
+        let proof = if reach == Reach::Open { "and a stranger has" } else { "though no stranger has tried yet" };
+        let mapped = if status.mapped.is_some() { " Your router forwards it at this peer's request." } else { "" };
+        (Fine, format!("Others are told to call {addr}, {proof}.{mapped} This peer knows {contacts} of them."))
+    } else if !others.iter().copied().all(is_local) {
         (Problem, format!("Peers on the internet are told to call {addr}, which is behind your router. {forward}"))
     } else {
         (Notable, format!("Only your own network can reach {addr}. Do friends elsewhere want to join? {forward}"))
     };
     Finding::about("Reach", said)
-}
-
-fn is_public(ip: IpAddr) -> bool {
-    match ip {
-        IpAddr::V4(ip) => {
-            let behind_a_carriers_router = matches!(ip.octets(), [100, 64..128, ..]);
-            !(ip.is_private() || ip.is_loopback() || ip.is_link_local() || behind_a_carriers_router)
-        }
-        IpAddr::V6(ip) => !(ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local()),
-    }
 }
 
 pub fn uplink(status: &Status) -> Finding {
@@ -173,6 +177,10 @@ mod tests {
             peer: wire::PeerId([1; 32]),
             world: wire::Hash([2; 32]),
             addr: addr.parse().unwrap(),
+            reach: Reach::Unknown,
+            go_between: None,
+            mapped: None,
+            detours: 0,
             cell: None,
             contacts: 20,
             partners: 8,
@@ -190,7 +198,7 @@ mod tests {
 
     #[test]
     fn an_address_behind_a_router_is_a_problem_only_among_peers_beyond_it() {
-        let among = |own, other: &str| reach(&status(own), &[other.parse().unwrap()], true).gravity;
+        let among = |own, other: &str| reach(&status(own), &[other.parse().unwrap()], 7470, true).gravity;
         assert_eq!(among("192.168.1.7:7470", "192.168.1.8"), Notable);
         assert_eq!(among("192.168.1.7:7470", "203.0.113.9"), Problem);
         assert_eq!(among("100.72.0.1:7470", "203.0.113.9"), Problem);
@@ -199,9 +207,16 @@ mod tests {
     }
 
     #[test]
+    fn being_hidden_is_a_problem_only_without_a_go_between() {
+        let hidden = |go_between| Status { reach: Reach::Cone, go_between, ..status("198.51.100.4:7470") };
+        let gravity = |go_between| reach(&hidden(go_between), &[], 7470, true).gravity;
+        assert_eq!([None, Some(wire::PeerId([3; 32]))].map(gravity), [Problem, Notable]);
+    }
+
+    #[test]
     fn being_alone_is_a_problem_for_a_guest_but_not_for_a_founder() {
         let alone = Status { contacts: 0, partners: 0, partners_down: 0, ..status("198.51.100.4:7470") };
-        assert_eq!([true, false].map(|invited| reach(&alone, &[], invited).gravity), [Problem, Fine]);
+        assert_eq!([true, false].map(|invited| reach(&alone, &[], 7470, invited).gravity), [Problem, Fine]);
     }
 
     #[test]

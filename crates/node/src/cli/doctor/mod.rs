@@ -58,7 +58,7 @@ async fn examine(dir: &Path) -> Result<Vec<Finding>> {
     match ask(dir).await {
         Ok((status, invite)) => {
             let others: Vec<_> = invite.contacts.iter().skip(1).map(|contact| contact.addr.ip()).collect();
-            findings.push(diagnosis::reach(&status, &others, profile.invite.is_some()));
+            findings.push(diagnosis::reach(&status, &others, profile.listen.port(), profile.invite.is_some()));
             findings.push(diagnosis::uplink(&status));
             findings.push(diagnosis::hosting(&status));
         }

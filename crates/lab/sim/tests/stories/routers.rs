@@ -1,0 +1,102 @@
+//! Worlds in which most peers are behind a router that lets no stranger in.
+
+use driftmoor_sim::Sim;
+use stage::PeerNo;
+use stage::scenario::{Direction, DiskFate, Nat};
+use wire::{CellId, Reach};
+
+use crate::telling::{Telling, busy_world, secs};
+
+const HOMES: &str = "peers.nat = [[0.25, 'open'], [0.5, 'cone'], [0.25, 'symmetric']]";
+
+/// Large enough for most peers to be strangers to each other.
+fn town() -> Sim {
+    let mut sim = Sim::story(&format!("{HOMES}\npeers.online = 120\nworld.cells_per_peer = 0.25"));
+    sim.run_for(secs(10));
+    sim
+}
+
+fn nat(sim: &Sim, peer: PeerNo) -> Nat {
+    sim.population().traits(peer).nat
+}
+
+fn behind(sim: &Sim, wanted: Nat) -> PeerNo {
+    sim.peers().find(|peer| nat(sim, *peer) == wanted && sim.is_running(*peer)).expect("there is one of each")
+}
+
+#[test]
+fn every_peer_finds_out_what_it_is_behind_and_the_hidden_name_an_open_go_between() {
+    let mut sim = town();
+    sim.run_for(secs(60));
+    for peer in sim.peers() {
+        let status = sim.status(peer);
+        let expected = match nat(&sim, peer) {
+            Nat::Open => (Reach::Open, None),
+            Nat::Cone => (Reach::Cone, Some(Nat::Open)),
+            Nat::Symmetric => (Reach::Symmetric, Some(Nat::Open)),
+        };
+        assert_eq!((status.reach, status.go_between.map(|id| nat(&sim, sim.number(id)))), expected, "{peer}");
+    }
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_stranger_can_call_a_hidden_peer_soon_after_its_go_between_has_died() {
+    let mut sim = town();
+    let inviter = behind(&sim, Nat::Symmetric);
+    let go_between = sim.status(inviter).go_between.expect("it is hidden");
+    sim.crash(sim.number(go_between), DiskFate::Kept);
+    sim.run_for(secs(5));
+
+    // Only the inviter itself can say where it has gone since.
+    let invite = sim.invite(inviter);
+    let elsewhere = CellId((invite.cell.0 + 1) % invite.world.cells);
+    sim.travel(inviter, elsewhere);
+    let newcomer = sim.join_with(invite);
+    sim.gets_through(8, newcomer);
+    assert_eq!(sim.cell_of(newcomer), Some(elsewhere));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn an_invite_works_after_its_maker_has_left_and_its_go_between_too() {
+    let mut sim = town();
+    let inviter = behind(&sim, Nat::Cone);
+    let invite = sim.invite(inviter);
+    sim.crash(sim.number(invite.contacts[0].via.expect("it is hidden").id), DiskFate::Kept);
+    sim.leave(inviter);
+    sim.run_for(secs(10));
+    for _ in 0..4 {
+        let newcomer = sim.join_with(invite.clone());
+        sim.gets_through(8, newcomer);
+    }
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_laptop_that_sleeps_until_its_router_has_forgotten_it_wakes_and_plays_on() {
+    for router in [Nat::Open, Nat::Cone, Nat::Symmetric] {
+        let mut sim = busy_world(&format!("{HOMES}\npeers.online = 24"));
+        let laptop = behind(&sim, router);
+        let asleep = sim.partition(&[laptop], Direction::Both);
+        sim.pause(laptop);
+        sim.run_for(secs(90));
+        sim.resume(laptop);
+        // The Wi-Fi takes a while.
+        sim.run_for(secs(3));
+        sim.mend(asleep);
+        sim.gets_through(10, laptop);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_world_behind_routers_comes_back_from_a_power_cut() {
+    let mut sim = busy_world(&format!("{HOMES}\npeers.online = 24"));
+    sim.run_for(secs(10));
+    sim.peers().for_each(|peer| sim.crash(peer, DiskFate::UnsyncedLost));
+    sim.run_for(secs(40));
+    sim.peers().for_each(|peer| sim.restart(peer));
+    sim.peers().for_each(|player| sim.gets_through(15, player));
+    sim.assert_promises_kept();
+}

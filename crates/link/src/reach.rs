@@ -1,0 +1,271 @@
+//! Learning from other peers where we are, and whether a stranger can get in.
+//!
+//! In a *trial* we ask a *helper* how it sees us. It tells us, and has one of its own acquaintances call that address.
+//! If the caller is a stranger and gets through, we are open. If no call comes, twice, we are hidden, and whether the
+//! two helpers saw the same address shows what kind of router hides us. A caller that knows us proves nothing, so in a
+//! world where everybody knows everybody the answer may stay unknown. There scouts find the way without it.
+//!
+//! An open peer pays for one trial when it starts and one every [`AGAIN`]. A wrong verdict costs only time.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use wire::{Contact, GoBetween, Lane, PeerId, Reach, Time, is_local};
+
+use crate::bucket::Bucket;
+use crate::frame::{Acquaintances, Frame, Trial};
+use crate::link::Link;
+use crate::table::Slot;
+use crate::uplink::Cargo;
+use crate::{Links, Output};
+
+/// For each step of a trial: time for a handshake that loses its first packet.
+const STEP: Duration = Duration::from_secs(1);
+/// After a trial that showed nothing. It doubles, up to [`AGAIN`].
+const FIRST_GAP: Duration = Duration::from_millis(250);
+/// Routers and their rules change without notice.
+const AGAIN: Duration = Duration::from_secs(600);
+/// A hidden peer that finds no go-between may be wrong, and be the very one that the others need.
+const AGAIN_IF_STRANDED: Duration = Duration::from_secs(15);
+/// Others can make us doubt our verdict no more often.
+const MIN_DOUBT_GAP: Duration = Duration::from_secs(10);
+/// A call that gets in adds one to the score, and one that does not takes one off. At these it is a verdict. So an
+/// old hole in the router cannot by itself make a hidden peer open.
+const OPEN: i8 = 1;
+const HIDDEN: i8 = -2;
+/// We help with five trials a second, and with fifty at once.
+const HELP_COST: Duration = Duration::from_millis(200);
+const HELP_DEPTH: Duration = Duration::from_secs(10);
+
+/// This peer, as seen from outside.
+pub struct Outside {
+    /// What the shell believes, and what others have seen. Without the first there are no trials.
+    listening: Option<SocketAddr>,
+    addr: Option<SocketAddr>,
+    pub via: Option<GoBetween>,
+    pub reach: Reach,
+    score: i8,
+    sighting: Option<(PeerId, SocketAddr)>,
+    /// Whether the last two helpers saw different addresses.
+    is_fickle: Option<bool>,
+    step: Step,
+    pub wake: Time,
+    gap: Duration,
+    doubted_at: Option<Time>,
+    helping: Bucket,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Resting,
+    Asked(PeerId),
+    Awaiting(PeerId),
+}
+
+impl Outside {
+    pub fn new() -> Self {
+        Self {
+            listening: None,
+            addr: None,
+            via: None,
+            reach: Reach::Unknown,
+            score: 0,
+            sighting: None,
+            is_fickle: None,
+            step: Step::Resting,
+            wake: Time::NEVER,
+            gap: FIRST_GAP,
+            doubted_at: None,
+            helping: Bucket::default(),
+        }
+    }
+
+    /// A peer in the same house, or of the other address family, does not see what the world does.
+    fn is_telling(&self, addr: SocketAddr) -> bool {
+        self.listening
+            .is_some_and(|own| own.is_ipv4() == addr.is_ipv4() && (is_local(own.ip()) || !is_local(addr.ip())))
+    }
+
+    fn verdict(&self) -> Reach {
+        let is_fickle = self.is_fickle.unwrap_or(self.reach == Reach::Symmetric);
+        let hidden = if is_fickle { Reach::Symmetric } else { Reach::Cone };
+        let is_translated =
+            self.sighting.zip(self.listening).is_some_and(|((_, seen), own)| seen != own && is_local(own.ip()));
+        match self.score {
+            OPEN => Reach::Open,
+            HIDDEN => hidden,
+            _ if self.reach.is_hidden() || self.reach == Reach::Unknown && is_translated => hidden,
+            _ => self.reach,
+        }
+    }
+}
+
+impl Links {
+    /// Says where the shell believes that this peer can be reached: at the start, and whenever that changes.
+    pub fn listen_at(&mut self, now: Time, addr: SocketAddr) {
+        let outside = &mut self.outside;
+        (outside.listening, outside.reach, outside.doubted_at) = (Some(addr), Reach::Unknown, None);
+        self.doubt_reach(now);
+        self.move_to(now, Some(addr), self.outside.via);
+    }
+
+    /// What to give others, once [`listen_at`](Self::listen_at) has been called.
+    pub fn own_contact(&self) -> Option<Contact> {
+        Some(Contact { id: self.me, addr: self.outside.addr?, via: self.outside.via })
+    }
+
+    /// Names the partner through which strangers are to call.
+    pub fn set_go_between(&mut self, now: Time, via: Option<GoBetween>) {
+        self.move_to(now, self.outside.addr, via);
+    }
+
+    fn move_to(&mut self, now: Time, addr: Option<SocketAddr>, via: Option<GoBetween>) {
+        let before = self.own_contact();
+        (self.outside.addr, self.outside.via) = (addr, via);
+        if let Some((before, after)) = before.zip(self.own_contact()).filter(|(before, after)| before != after) {
+            self.uplink.outputs.push_back(Output::Moved(after));
+            if before.via != after.via {
+                self.tell(now, |link| link.heard_at.is_some());
+            }
+        }
+    }
+
+    /// Something suggests that we are no longer where we were.
+    pub(crate) fn doubt_reach(&mut self, now: Time) {
+        let outside = &mut self.outside;
+        if let Some(next) = outside.doubted_at.map(|at| at + MIN_DOUBT_GAP).filter(|&next| now < next) {
+            outside.wake = outside.wake.min(next);
+        } else if outside.listening.is_some() {
+            (outside.doubted_at, outside.sighting, outside.is_fickle) = (Some(now), None, None);
+            outside.score = if outside.reach.is_hidden() { -1 } else { 0 };
+            (outside.step, outside.wake, outside.gap) = (Step::Resting, now, FIRST_GAP);
+        }
+    }
+
+    pub(crate) fn tend_trial(&mut self, now: Time) {
+        match self.outside.step {
+            Step::Resting => self.begin_trial(now),
+            Step::Asked(_) => self.end_trial(now, 0),
+            Step::Awaiting(caller) => {
+                // The call may be unread, our side of its handshake may be queued, and a caller that has got in before
+                // is only slow.
+                let is_excused = self.liveness.woke_at.is_some_and(|woke| now - woke < STEP)
+                    || self.uplink.wait(now) > STEP / 10
+                    || self.table.get(caller).is_some_and(|link| link.heard_directly_at.is_some());
+                self.end_trial(now, if is_excused { 0 } else { -1 });
+            }
+        }
+    }
+
+    fn begin_trial(&mut self, now: Time) {
+        let last = self.outside.sighting.map(|(helper, _)| helper);
+        let outside = &self.outside;
+        // A partner's acquaintances are mostly ours too.
+        let rank = |link: &Link| {
+            (!outside.is_telling(link.contact.addr), Some(link.id()) == last, link.is_partner(), self.rng.u32(..))
+        };
+        let Some(helper) = self.table.best(|link| link.is_at_hand(now), rank) else {
+            (self.outside.wake, self.outside.gap) =
+                (now + self.outside.gap.min(STEP), (2 * self.outside.gap).min(STEP));
+            return;
+        };
+        (self.outside.step, self.outside.wake) = (Step::Asked(self.table[helper].id()), now + STEP);
+        self.say(now, helper, Trial::Ask(Acquaintances::of(self.table.iter().map(|(_, link)| link.id()))));
+    }
+
+    /// A peer behind a symmetric router gets through only to open peers, and to those in its own house.
+    fn lets_in_the_symmetric(&self, now: Time) -> bool {
+        let Some(own) = self.outside.addr.map(|addr| addr.ip()) else { return false };
+        self.table.iter().any(|(_, link)| {
+            let ip = link.contact.addr.ip();
+            let is_outside = ip != own && ip.is_ipv4() == own.is_ipv4() && is_local(ip) == is_local(own);
+            link.reach() == Reach::Symmetric && link.is_at_hand(now) && is_outside
+        })
+    }
+
+    fn end_trial(&mut self, now: Time, points: i8) {
+        let points = if self.lets_in_the_symmetric(now) { 1 } else { points };
+        let is_stranded = self.outside.score + points <= HIDDEN && self.outside.via.is_none();
+        let again = self.jittered(if is_stranded { AGAIN_IF_STRANDED } else { AGAIN });
+        let outside = &mut self.outside;
+        outside.score = (outside.score + points).clamp(HIDDEN, OPEN);
+        let is_settled = outside.score == OPEN || outside.score == HIDDEN && outside.is_fickle.is_some();
+        let is_progress = points != 0 && outside.score != HIDDEN;
+        outside.step = Step::Resting;
+        (outside.wake, outside.gap) = match (is_settled, is_progress) {
+            (true, _) => (now + again, FIRST_GAP),
+            (false, true) => (now + outside.gap.saturating_sub(2 * STEP), outside.gap),
+            (false, false) => (now + outside.gap, (2 * outside.gap).min(again)),
+        };
+        let (before, reach) = (outside.reach, outside.verdict());
+        outside.reach = reach;
+        // No address behind a symmetric router is better than another.
+        let seen = outside.sighting.map(|(_, seen)| seen).filter(|_| reach != Reach::Symmetric || before != reach);
+        let addr = seen.or(outside.addr);
+        if is_settled {
+            (outside.sighting, outside.is_fickle) = (None, None);
+        }
+        self.move_to(now, addr, self.outside.via);
+    }
+
+    /// `is_stranger` if this is the first that we know of its sender.
+    pub(crate) fn take_trial(&mut self, now: Time, slot: Slot, is_stranger: bool, trial: Trial) {
+        let from = self.table[slot].contact;
+        match trial {
+            Trial::Ask(known) if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH) => {
+                let is_fit = |link: &Link| {
+                    link.id() != from.id && link.is_at_hand(now) && link.contact.addr.is_ipv4() == from.addr.is_ipv4()
+                };
+                let caller = self.table.best(is_fit, |link| (known.may_include(link.id()), self.rng.u32(..)));
+                self.say(now, slot, Trial::Seen { at: from.addr, caller: caller.map(|it| self.table[it].id()) });
+                caller.inspect(|&caller| self.say(now, caller, Trial::Call(Contact { via: None, ..from })));
+            }
+            Trial::Call(asker) if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH) => {
+                let called = Trial::Called { by_stranger: self.table.find(asker.id).is_none() };
+                if self.link_to(now, &asker).is_some() {
+                    self.uplink.offer(now, Cargo::Upkeep, asker, Frame::Trial(called).alone(Lane::Prompt));
+                }
+            }
+            Trial::Seen { at, caller } if self.outside.step == Step::Asked(from.id) => {
+                let outside = &mut self.outside;
+                if outside.is_telling(at)
+                    && let Some((helper, seen)) = outside.sighting.replace((from.id, at))
+                    && helper != from.id
+                {
+                    outside.is_fickle = Some(seen != at);
+                }
+                match caller {
+                    Some(caller) => (outside.step, outside.wake) = (Step::Awaiting(caller), now + STEP),
+                    None => self.end_trial(now, 0),
+                }
+            }
+            Trial::Called { by_stranger } if self.outside.step == Step::Awaiting(from.id) => {
+                self.end_trial(now, i8::from(by_stranger && is_stranger));
+            }
+            Trial::Moved(to) if self.outside.is_telling(to) && Some(to) != self.outside.addr => self.doubt_reach(now),
+            Trial::Ask(_) | Trial::Call(_) | Trial::Seen { .. } | Trial::Called { .. } | Trial::Moved(_) => {}
+        }
+    }
+
+    /// A peer that we had heard speaks from another address. It may not know.
+    pub(crate) fn notice_move(&mut self, now: Time, slot: Slot) {
+        if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH / 2) {
+            let contact = self.table[slot].contact;
+            self.say(now, slot, Trial::Moved(contact.addr));
+            self.uplink.outputs.push_back(Output::Moved(contact));
+        }
+    }
+
+    fn say(&mut self, now: Time, slot: Slot, trial: Trial) {
+        self.uplink.offer(now, Cargo::Upkeep, self.table[slot].contact, Frame::Trial(trial).alone(Lane::Prompt));
+    }
+}
+
+/// What being hidden adds to a peer's remoteness: strangers take longer to call it, and some or most need a detour.
+pub fn handicap_ms(reach: Reach) -> u16 {
+    match reach {
+        Reach::Unknown | Reach::Open => 0,
+        Reach::Cone => 30,
+        Reach::Symmetric => 60,
+    }
+}
