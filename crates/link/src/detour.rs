@@ -317,6 +317,7 @@ impl Links {
     pub(crate) fn retry(&mut self, now: Time, slot: Slot) {
         let is_lost = self.table[slot].is_lost();
         let max_gap = self.jittered(if is_lost { MAX_RETRY_LOST } else { MAX_RETRY_DETOUR });
+        let redial = REDIAL + 2 * self.allowance(now, slot);
         let is_hopeless = !is_lost && self.table[slot].is_cold(now) && self.is_hopeless(&self.table[slot]);
         let link = &mut self.table[slot];
         let Some(retry) = &mut link.retry else { return };
@@ -325,7 +326,7 @@ impl Links {
         if is_hopeless && waited < RETRY_HOPELESS {
             return;
         }
-        if now - retry.dialled.max(link.heard_directly_at.unwrap_or_default()) >= REDIAL {
+        if now - retry.dialled.max(link.heard_directly_at.unwrap_or_default()) >= redial {
             retry.dialled = now;
             self.redial(slot);
         }

@@ -118,6 +118,8 @@ pub struct Card {
     pub edition: u32,
     pub vitals: Vitals,
     pub via: Option<GoBetween>,
+    /// The time that it has lately lost, waiting for a processor.
+    pub lost_ms: u16,
 }
 
 /// The low bits of its sender's clock. It is only ever echoed, never compared with another clock.

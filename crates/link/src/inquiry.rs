@@ -5,7 +5,8 @@
 //!
 //! The fault may be ours, and a peer that accuses everybody does more harm than one that is late. So, after
 //! Lifeguard, a verdict is put off if we have only just woken, if our router is full, or if none of the third peers
-//! answered us either. It is put off a few times only: a peer that is really cut off must find out.
+//! answered us either. It is put off a few times only: a peer that is really cut off must find out. Where
+//! either end is short of processor time, every step is stretched by its `lateness`.
 
 use std::time::Duration;
 
@@ -156,7 +157,13 @@ impl Links {
         let link = &self.table[slot];
         let answer = link.rtt.patience().unwrap_or(self.liveness.remoteness.typical() * 3 / 2 + MIN_GAP / 2);
         let trips = 1 + u32::from(link.is_direct() && link.is_cold(now)) + u32::from(link.needs_calling(now));
-        (answer * trips + self.uplink.wait(now)).min(MAX_PATIENCE)
+        (answer * trips + self.uplink.wait(now) + self.allowance(now, slot)).min(MAX_PATIENCE)
+    }
+
+    /// The time that either end has lately lost, waiting for a processor.
+    pub(crate) fn allowance(&self, now: Time, slot: Slot) -> Duration {
+        let theirs = Duration::from_millis(self.table[slot].card.map_or(0, |card| card.lost_ms).into());
+        (self.liveness.lateness.lost(now) + theirs).min(MAX_PATIENCE)
     }
 
     /// Takes an inquiry one step further, because nothing has been heard.
@@ -272,6 +279,7 @@ impl Links {
     }
 
     pub(crate) fn notice_lateness(&mut self, now: Time) {
+        self.liveness.lateness.note(now, self.table.next_wake());
         if now - self.table.next_wake() > LATE {
             self.liveness.woke_at = Some(now);
         }

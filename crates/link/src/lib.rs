@@ -27,6 +27,7 @@ mod frame;
 mod gauge;
 mod hidden;
 mod inquiry;
+mod lateness;
 mod link;
 mod liveness;
 mod messages;

@@ -16,6 +16,7 @@ use crate::bucket::Bucket;
 use crate::detour::Route;
 use crate::frame::{Boot, Card, Errand, Frame, Stamp};
 use crate::inquiry::Cause;
+use crate::lateness::Lateness;
 use crate::link::{Link, Watch};
 use crate::seal::Seen;
 use crate::table::Slot;
@@ -45,6 +46,7 @@ pub struct Liveness {
     alarms: Bucket,
     /// When we last found that we had not been running.
     pub woke_at: Option<Time>,
+    pub lateness: Lateness,
     /// Fills as probes to live peers get lost.
     pub losses: Bucket,
 }
@@ -206,11 +208,14 @@ impl Links {
 
     pub(crate) fn card(&mut self, now: Time) -> Card {
         self.uplink.meter(now);
+        self.liveness.lateness.note(now, self.table.next_wake());
+        let lost_ms = self.liveness.lateness.lost(now).as_millis().try_into().unwrap_or(u16::MAX);
         Card {
             boot: self.serial.boot,
             edition: self.liveness.edition,
             vitals: self.own_vitals(),
             via: self.outside.via,
+            lost_ms,
         }
     }
 
@@ -269,6 +274,7 @@ impl Links {
         let Some(sent) = stamp.made(now).filter(|&sent| self.liveness.woke_at.is_none_or(|woke| sent >= woke)) else {
             return;
         };
+        let allowance = self.allowance(now, slot);
         let link = &mut self.table[slot];
         if sent < link.timed_from {
             return link.rtt.guess(now - sent);
@@ -281,7 +287,9 @@ impl Links {
             }
             _ => now - sent,
         };
-        link.rtt.sample(now, round_trip);
+        // Waiting for a processor is allowed for apart. Counted here, it would make us slow long after it had ended.
+        let least = link.rtt.floor().map_or(round_trip, |floor| floor.min(round_trip));
+        link.rtt.sample(now, round_trip.saturating_sub(allowance).max(least));
         self.liveness.remoteness.recount(link);
         if link.is_direct() {
             self.gauge_with(now, slot, sent, lane, round_trip);

@@ -65,6 +65,44 @@ fn a_peer_that_wakes_from_a_pause_accuses_nobody_and_is_soon_up_again() {
 }
 
 #[test]
+fn peers_that_share_too_few_processors_accuse_nobody_and_are_as_quick_as_ever_afterwards() {
+    let mut net = Net::settled(29, 17);
+    let mut runs_at = [net.now; 29];
+    for step in 0..6000 {
+        // Each runs for a moment, and then waits its turn. The queue grows for ten seconds, to a second.
+        for (n, runs_at) in runs_at.iter_mut().enumerate() {
+            if *runs_at < net.now {
+                let wait = ms(net.rng.u64(..=step.min(1000)));
+                *runs_at = net.now + wait;
+                net.pause(n, wait);
+            }
+        }
+        net.run(ms(10));
+    }
+    net.run(ms(15_000));
+    assert_eq!(net.reports(Health::Down), 0);
+    assert!((1..29).all(|n| net.is_direct(0, n)));
+    net.kill(0);
+    net.run(ms(2000));
+    assert_eq!(net.reports(Health::Down), 28);
+}
+
+#[test]
+fn punctual_peers_bear_with_one_that_is_starved_and_still_notice_anothers_death_at_once() {
+    let mut net = Net::settled(29, 18);
+    for turn in 0..80 {
+        let wait = ms((turn * 25).min(1500));
+        net.pause(0, wait);
+        net.run(wait + ms(1));
+    }
+    assert_eq!(net.reports(Health::Down), 0);
+    net.kill(1);
+    net.pause(0, ms(1500));
+    net.run(ms(2000));
+    assert!((2..29).all(|n| net.health(n, 1) == Health::Down));
+}
+
+#[test]
 fn a_peer_that_is_cut_off_is_slower_to_accuse_but_does_and_recovers_when_the_cut_heals() {
     let mut net = Net::settled(12, 5);
     (1..12).for_each(|n| net.cut(0, n));

@@ -1,0 +1,42 @@
+//! How much time this peer has lately lost by not running.
+//!
+//! A peer that waits for its processor gives answers late, and reads them late. With the usual timeouts it would accuse
+//! and be accused, and scouts, handshakes, elections and copies would starve it further. So it tells its partners how
+//! much time it has lost in the last few seconds, and both ends wait that much longer. A healthy peer loses none, and
+//! its death is noticed as soon as ever.
+
+use std::time::Duration;
+
+use wire::Time;
+
+/// A timer may be this late on a healthy machine.
+const PUNCTUAL: Duration = Duration::from_millis(10);
+/// One pause counts for no more than this, however long it is: it does not show that there will be another.
+const MAX_LAPSE: Duration = Duration::from_secs(1);
+/// Lost time fades over about this long.
+const MEMORY: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub struct Lateness {
+    /// As it stood at `noted`.
+    lost: Duration,
+    noted: Time,
+}
+
+impl Lateness {
+    /// A timer that was `due` has yet to be seen to.
+    pub fn note(&mut self, now: Time, due: Time) {
+        let lapse = now - due.max(self.noted);
+        if lapse > PUNCTUAL {
+            (self.lost, self.noted) = (self.lost(now) + lapse.min(MAX_LAPSE), now);
+        }
+    }
+
+    pub fn lost(&self, now: Time) -> Duration {
+        if self.lost.is_zero() {
+            return Duration::ZERO;
+        }
+        let left = MEMORY.saturating_sub(now - self.noted);
+        self.lost * left.as_millis() as u32 / MEMORY.as_millis() as u32
+    }
+}
