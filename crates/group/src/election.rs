@@ -37,6 +37,8 @@ struct Adrift {
     /// When to stand, if a majority is in reach, or else to ask around.
     next: Time,
     in_reach: bool,
+    /// What `next` was made when it was last put off for the voters' lateness.
+    stretched: Time,
 }
 
 impl Candidacy {
@@ -58,6 +60,13 @@ impl Group {
     /// How many voters are not known to be down.
     pub fn voters_up(&self, peers: &impl Liveness) -> usize {
         self.roster().voters().filter(|voter| peers.standing(voter.contact.id) != Standing::Down).count()
+    }
+
+    /// That of the slowest voter who is not down. On healthy machines it is zero.
+    pub fn lateness(&self, peers: &impl Liveness) -> Duration {
+        let voters = self.roster().voters().map(|voter| voter.contact.id);
+        let up = voters.filter(|&voter| peers.standing(voter) != Standing::Down);
+        up.map(|voter| peers.lateness(voter)).max().unwrap_or_default()
     }
 
     /// Checks that the group is still as this member thinks. An idle group is otherwise silent, so call this after
@@ -107,18 +116,30 @@ impl Group {
         }
         let following = self.node.leader() != INVALID_ID;
         let in_reach = !following && self.can_stand(peers);
-        let turn = if in_reach { TURN * self.place_in_line(peers) } else { Duration::ZERO };
+        let place = if in_reach { self.place_in_line(peers) } else { 0 };
+        let (turn, lateness) = (TURN * place, if in_reach { self.lateness(peers) } else { Duration::ZERO });
         let Phase::Member(candidacy) = &mut self.phase else { return };
         if following {
             candidacy.adrift = None;
             return;
         }
 
-        let adrift = candidacy.adrift.get_or_insert(Adrift { since: now, attempts: 0, next: now + turn, in_reach });
+        let adrift = candidacy.adrift.get_or_insert(Adrift {
+            since: now,
+            attempts: 0,
+            next: now + turn,
+            in_reach,
+            stretched: Time::NEVER,
+        });
         if in_reach && !adrift.in_reach {
             (adrift.attempts, adrift.next) = (0, now + turn);
         }
         adrift.in_reach = in_reach;
+        // Among slow voters a campaign outlasts its turn, and each candidate would depose the one before.
+        if now >= adrift.next && adrift.next != adrift.stretched {
+            adrift.next += lateness * (2 + place);
+            adrift.stretched = adrift.next;
+        }
         if now < adrift.next {
             return;
         }
@@ -160,7 +181,13 @@ impl Group {
     pub(crate) fn give_way(&mut self, now: Time) {
         let Phase::Member(candidacy) = &mut self.phase else { return };
         let next = now + CAMPAIGN + CAMPAIGN * self.rng.u32(..100) / 100;
-        let adrift = candidacy.adrift.get_or_insert(Adrift { since: now, attempts: 0, next, in_reach: true });
+        let adrift = candidacy.adrift.get_or_insert(Adrift {
+            since: now,
+            attempts: 0,
+            next,
+            in_reach: true,
+            stretched: Time::NEVER,
+        });
         if adrift.in_reach {
             adrift.next = adrift.next.max(next);
         }

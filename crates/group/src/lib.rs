@@ -46,6 +46,10 @@ pub trait Liveness {
     fn standing(&self, peer: PeerId) -> Standing;
     /// Lower is a better coordinator. Peers need not agree exactly.
     fn cost(&self, peer: PeerId) -> u32;
+    /// How much longer than usual an exchange with it may take, because either end is short of processor time.
+    fn lateness(&self, _peer: PeerId) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

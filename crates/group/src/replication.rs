@@ -24,6 +24,8 @@ const SLOWEST_IMAGE_BYTES_A_SECOND: usize = 50_000;
 const STUCK: Duration = Duration::from_secs(30);
 /// A coordinator that commits nothing for this long resigns, whoever seems alive.
 const STALLED: Duration = Duration::from_secs(4);
+/// The times that a commit may wait for a processor: on the way out, at each end of a write, and on the way back.
+const LATE_STEPS: u32 = 4;
 /// Proposals wait during a handover, so one that does not go through is soon called off.
 const HANDOVER: Duration = Duration::from_millis(600);
 /// A member that lacks more entries than this is sent full messages, and so only that many at a time. A whole window of
@@ -119,6 +121,8 @@ impl Group {
     pub(crate) fn mind_members(&mut self, now: Time, peers: &impl Liveness) {
         let in_reach = self.voters_up(peers) >= self.roster().majority();
         let (last, committed) = (self.node.raft.raft_log.last_index(), self.node.raft.raft_log.committed);
+        let is_stalled = self.reign().and_then(|reign| reign.waiting).is_some_and(|(_, since)| now - since >= STALLED);
+        let patience = if is_stalled { STALLED + self.lateness(peers) * LATE_STEPS } else { STALLED };
         let Phase::Coordinating(reign) = &mut self.phase else { return };
 
         reign.waiting = match reign.waiting {
@@ -126,7 +130,7 @@ impl Group {
             Some((index, since)) if index == committed => Some((index, since)),
             _ => Some((committed, now)),
         };
-        reign.wake = reign.waiting.map_or(Time::NEVER, |(_, since)| since + STALLED);
+        reign.wake = reign.waiting.map_or(Time::NEVER, |(_, since)| since + patience);
         if !in_reach || now >= reign.wake {
             return self.resign();
         }

@@ -165,6 +165,11 @@ impl Links {
         self.table.get(peer)?.rtt.mean()
     }
 
+    /// How much longer than usual its answers may take, because it or this peer is short of processor time.
+    pub fn lateness(&self, now: Time, peer: PeerId) -> Duration {
+        self.table.find(peer).map_or(Duration::ZERO, |slot| self.allowance(now, slot))
+    }
+
     /// False while a third peer forwards for us.
     pub fn is_direct(&self, peer: PeerId) -> bool {
         self.table.get(peer).is_none_or(Link::is_direct)

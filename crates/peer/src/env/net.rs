@@ -241,6 +241,10 @@ impl Liveness for Peers<'_> {
         self.net.standing(peer)
     }
 
+    fn lateness(&self, peer: PeerId) -> std::time::Duration {
+        self.net.links.lateness(self.net.now, peer)
+    }
+
     fn cost(&self, peer: PeerId) -> u32 {
         self.cost_of(self.net.vitals(peer))
     }

@@ -45,6 +45,8 @@ const REGAUGING: Duration = Duration::from_secs(4);
 const CROWD_ROUND: Duration = Duration::from_secs(1);
 /// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
 const SETTLE_IN: Duration = Duration::from_secs(3);
+/// Among voters that are kept waiting this long, a handover would fail, and gain nothing if it did not.
+const TOO_LATE_TO_HAND_OVER: Duration = Duration::from_millis(300);
 
 pub(super) struct Keeper {
     cell: CellId,
@@ -262,6 +264,7 @@ impl Keeper {
                 Some(change) => _ = group.change(change),
                 None if self.compare
                     && net.now >= self.handover_at
+                    && group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER
                     && (crowd >= CROWD || self.coming(group).next().is_none()) =>
                 {
                     // A handover would only put off the coming of a recruit that is better still.
