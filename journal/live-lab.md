@@ -81,7 +81,7 @@ lab warns when its timings should not be believed.
 
 It also shows something about the peers: **starving them makes them work harder.** They take each other for dead, shed
 and copy. In a 20 s run in which the emulator fell 352 ms behind at p99, the median peer sent 331 packets a second and
-not 45, and there were 1,282 needless elections. Only time was lost.
+not 45, and there were 1,282 needless elections. Only time was lost. `peer-cost.md` has the cause and the mending.
 
 ## Mistakes of the lab's own, each of which made a sound world look broken
 

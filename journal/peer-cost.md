@@ -1,0 +1,87 @@
+# What a peer costs, and why starving it made it cost more
+
+## The problem
+
+One 32-core machine must hold 1,200 real peers. The first try, `evening --cell-kb 200`, never got going: the median peer
+sent 316 packets a second, there were 25,918 needless elections, the emulator dropped 27 of 66 million datagrams, and a
+real fsync took 393 ms at the median. So there were two questions: where a peer's CPU goes, and why overload feeds itself.
+
+Every live figure below is from a machine that was busy with other work, with the folders in memory and without LTO.
+`cpu_percent` moved by 40% between runs with that load, so **only two builds that ran at the same moment are compared.** Each
+pair was run once.
+
+## Where it goes
+
+The profile is flat: outside the kernel no function has 3%. A peer wakes about a hundred times a second with cold caches, and pays for
+each wake and for each library that the wake passes through. Of the time in its own binary, QUIC and its cryptography had
+40%, the async runtime 16%, and the links, groups, Raft, game and the rest of the core 22%.
+
+Datagrams that the mean peer sends in a second of the evening, counted in the simulator by what leads each:
+
+| | before, 400 peers | before, 1,200 | after, 200 |
+| --- | --- | --- | --- |
+| Nothing but an acknowledgment | **21.7** | 21.4 | **7.8** |
+| Appends and their answers | 26.1 | 24.9 | 26.5 |
+| Pings and pongs | 8.2 | 8.3 | 7.7 |
+| Actions, events and their echoes | 6.4 | 7.1 | 5.7 |
+| Copying | 3.3 | 2.2 | 3.1 |
+| First flights of handshakes | 1.6 | 1.7 | 1.2 |
+| The overlay | 1.5 | 1.4 | 1.5 |
+
+It also asks for 15 syncs a second, and dials 0.5 times, four fifths of those for the overlay.
+
+## What was tried
+
+| change | peers | `cpu_percent.p50` | `memory_mb.p50` | all packets | kept |
+| --- | --- | --- | --- | --- | --- |
+| Postcards (`00bcc46`) | 80 | 0.89 to **0.69** | 3.7 to 3.8 | 183,881 to 150,921 | yes |
+| The peer's own thread on `mio` (`24bdaa4`) | 70 | 0.77 to **0.70** | 3.8 to 4.1 | the same | yes |
+| mimalloc (`4c3ba6e`) | 60 | 0.64 to 0.62 | 4.0 to **21.1** | the same | no |
+
+**Postcards.** QUIC acknowledges even its datagrams, so an append and its answer were three packets. Probes now go beside
+the connection, under keys exported from its TLS session (`node/src/transport/postcard.rs`). So do short appends and their
+answers, in a group of seven or more and on a link that shows no loss: a majority does not wait for the unlucky member, and
+Raft mends it. Simulated at 400 peers for 60 s:
+
+| | `seen_ms` p50 / p99 / p999 | `cross_ms.p99` | `failover_ms.p99` | `packets_per_s` p50 / p99 |
+| --- | --- | --- | --- | --- |
+| before | 128 / 183 / 211 | 507 | 1,317 | 45.9 / 347 |
+| after | 128 / 178 / 194 | 469 | 1,293 | 41.4 / 273 |
+
+The median peer gains least, because it is coordinators that acknowledged. The simulator still agrees with real peers: at 80,
+43.8 packets a second against 46.2, and an `uplink_share.p50` of 0.0040 against 0.0043.
+
+QUIC's own extension for fewer acknowledgments was read and not built. quinn caps the delay at one round trip, a cell's next
+entry comes about ten round trips later, and the delay would be added to every recovery from a loss.
+
+## Starving
+
+Two worlds of 80 real peers, the old build and a new one, were pinned together to one core for at least 40 s, and then to four.
+
+| the new build | needless elections, old / new | `seen_ms.p99` in the last 10 s, old / new |
+| --- | --- | --- |
+| Links wait longer by what either end has lost to waiting for a processor | 278 / **725** | inf / 1,604 |
+| **Groups' timeouts too, and no handover for speed meanwhile** | 338 / **12** | 3,336 / 1,092 |
+
+In the second pair the repair backlog at the end was 63 against 23. While a world is starved its actions are still
+seconds late or refused: the change only stops it from making more work. A healthy peer loses no time, so nothing changes
+there. The price is that a starved peer's real death takes up to about nine seconds to notice, and that a member who has just
+been paused slows its groups' elections for a few seconds.
+
+## Wrong guesses
+
+- **"It is the allocator and the handshakes."** They led the profile of the overloaded machine, where they were a symptom. In a
+  healthy world signatures and key exchanges are about 3% of the binary's time.
+- **"A slow peer need only distrust its own timeouts."** That alone, at 120 peers on one core, gave 177 needless elections
+  where the old build had 127. A fair scheduler keeps the busy peers waiting and not the idle ones, so we think that the accusers
+  are punctual. A peer now tells its partners how late it is.
+- **"Starved peers take each other for dead."** They seldom did: about 100 verdicts in a run, real deaths included. The elections
+  came from coordinators who resigned after 4 s without a commit, and from candidates who deposed each other because a
+  campaign outlasted its half second.
+- **"Late answers may teach the round trip."** A world that had been starved then stayed slow to notice a death: 15 s
+  later, half of the partners missed one for over 2 s. Lateness is now taken off each sample.
+
+## Not measured
+
+1,200 peers after these changes, and whether a disk bears their 17,000 real syncs a second. Starting them one by one was
+not tried.
