@@ -13,6 +13,11 @@ Simulated, seed 1, two timed minutes. In two minutes there are only 15 joins at 
 | `home-routers`, after | 1,000 | 138 / 198 | 0.99991 | 662 | 1,188 | 74 |
 | `evening` (all open), before | 400 | 128 / 183 | 0.99990 | 495 | 883 | 79.5 |
 | `evening`, after | 400 | 128 / 182 | 0.99977 | 503 | 920 | 81 |
+| `evening`, seed 2, before | 400 | 126 / 172 | 0.99989 | 452 | 841 | 64.8 |
+| `evening`, seed 2, after | 400 | 126 / 174 | 0.99998 | 449 | 863 | 63.8 |
+| `home-routers` as it landed (`ddaaf0a`), seed 2, three minutes | 400 | 142 / 201 | 0.99985 | 800 | 2,152 | 72.5 |
+
+All rows but the last compare the first version of this work with the code just before it.
 
 Live, with 40 processes, cells of 100 KB and 40 timed seconds on a busy machine, every line held too: `seen_ms` 154 / 216.
 `crates/node/tests/routers` does it across the kernel's own NAT.
@@ -74,8 +79,16 @@ imitations on loopback, and never against a real router.
 - *The address from which a peer reaches its inviter is the one to give out.* A peer with both families gave out IPv6, and
   its friend had only IPv4. Found there too.
 
+## Faults behind routers
+
+The swarm's seeds 100 to 160, with 65% of the peers hidden and without the six founded worlds, all passed. Seeds up to 56, tried
+earlier, had six failures to recover and no broken promise. In four, nobody ever joined the founder, as must happen if it is
+hidden. In two, a newcomer came while every peer was down, and the invite that the lab then writes names no go-between. Both
+must be mended in the lab before the swarm can draw routers.
+
 ## Not done
 
+- A helper that lies can give a peer a wrong idea of its address and its router until its next trial, ten minutes later.
 - A contact has one address. A pair without a family in common needs a third peer with both, found by lot.
 - Two peers in one house talk through their router if it allows that, and otherwise through a third peer.
 - No ports are guessed, so a symmetric router and a port-restricted one never talk directly.
