@@ -21,6 +21,9 @@ use crate::{Class, Health, Links, Output};
 /// The scouts sent in each round after the first miss. If a peer has lost half its links, twelve scouts all fail one
 /// time in 4,000.
 const ROUNDS: [usize; 4] = [3, 0, 6, 3];
+/// The same for a stranger. Each of these scouts has to dial it, and if it is silent because too many are dialling it
+/// already, twelve more for each of them keep it so.
+const COLD_ROUNDS: [usize; 4] = [1, 0, 1, 1];
 /// The least time between rounds. Closer pings would be lost to one and the same burst.
 const MIN_GAP: Duration = Duration::from_millis(60);
 /// The least time from the first miss to a verdict: the routers at both ends may have filled, 200 ms each.
@@ -187,7 +190,9 @@ impl Links {
         } else if inquiry.excuses > 0 {
             (inquiry.excuses, inquiry.is_excused) = (inquiry.excuses - 1, true);
             (patience, 0)
-        } else if let Some(&scouts) = ROUNDS.get(inquiry.rounds) {
+        } else if let Some(&scouts) =
+            if inquiry.is_cold && inquiry.acquaintances.is_empty() { COLD_ROUNDS } else { ROUNDS }.get(inquiry.rounds)
+        {
             inquiry.rounds += 1;
             let is_last = inquiry.rounds == ROUNDS.len();
             // One miss may only mean that a stranger is far away.

@@ -166,9 +166,11 @@ impl Uplink {
         self.outputs.push_back(Output::Transmit { to, packet });
     }
 
-    /// A few handshakes are lost in the margin, but a crowd's would overflow the router.
+    /// A few handshakes are lost in the margin, but a crowd's would overflow the router. They hold back all but commits:
+    /// nothing limits how many there are, and a cell that commits nothing only brings more.
     pub fn count_handshake(&mut self, now: Time) {
-        self.router.pour(now, self.time_to_send(HANDSHAKE_BYTES), ROUTER_BRIM);
+        let room = PROMPT_LEVELS[0].saturating_sub(self.router.level(now));
+        self.router.pour(now, self.time_to_send(HANDSHAKE_BYTES).min(room), ROUTER_BRIM);
         self.gauge.count_sent(now, HANDSHAKE_BYTES, self.router.level(now));
     }
 
