@@ -61,6 +61,19 @@ whether it was dead. Now it answers *later*, and while a much stronger recruit i
 40 kbit/s and no more. That trades crossings for events: over five seeds the crowd's p99 went from 367-1,136 to 224-388 ms,
 and refused actions (nearly all of them crossings) from 8-179 to 2-35 a run.
 
+**Then checking who speaks for a cell undid it all** ([strangers.md](strangers.md)). In a world of 1,150, with 15 arrivals a
+second, the weak coordinator asked witnesses about every source, those sources lost their pings in its full router, and each
+sent twelve scouts, who all had to dial it. Six seeds, the first 22 s:
+
+| | refused actions | needless elections | the crowd's p99 |
+| --- | --- | --- | --- |
+| As it was | 492-935 | 3-14 | 15,584-inf |
+| Three scouts after a stranger, not twelve | 213-802 | 1-11 | 7,280-inf |
+| Handshakes never hold up a commit | 16-728 | 0 | 1,404-inf |
+| **An offer is put off before its source is checked; no searching while backed up** | 0-72 | 0 | 292-1,420 |
+
+The scarce thing at a weak host is handshakes: 2 Mbit/s is 160 a second, and nothing above the transport paces them.
+
 What happens when a crowd loses its coordinator is in [crowd-failover.md](crowd-failover.md).
 
 ## Two ways to spread events

@@ -416,6 +416,9 @@ impl Peer {
 
     /// The one gate for all that claims to speak for a cell.
     fn dispatch(&mut self, from: Contact, message: Message, body: Blob) {
+        if self.host.puts_off(&mut self.env, from, &message) {
+            return;
+        }
         let claimed = match &message {
             Message::Group(cell, message) => {
                 self.host.is_unheard_of(&self.env.net, *cell, from.id, message).then_some(*cell)

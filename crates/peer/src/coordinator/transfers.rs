@@ -10,7 +10,7 @@ use super::errands::Errand;
 use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
 use crate::cell::{Badge, Command, TransferNumber};
-use crate::message::{Answer, Word};
+use crate::message::{Answer, Hint, Message, Petition, Word};
 
 /// The source gives up after this long, so the player is back in play within five seconds.
 const GIVE_UP: Duration = Duration::from_secs(4);
@@ -31,8 +31,8 @@ pub(super) struct Crossing {
     action: Action,
     to: CellId,
     offer_at: Time,
-    /// The destination has put off the last offer. Doubting it would only add to its troubles.
-    heard: bool,
+    /// Offers since the destination last put one off. Doubting one that does so would only add to its troubles.
+    unanswered: u32,
     deadline: Time,
 }
 
@@ -66,7 +66,7 @@ impl Coordinator {
                 action,
                 to,
                 offer_at: now + OFFER_AGAIN,
-                heard: false,
+                unanswered: 1,
                 deadline: now + GIVE_UP,
             };
             self.offer(desk, &crossing);
@@ -105,11 +105,15 @@ impl Coordinator {
             if now >= crossing.deadline {
                 self.conclude(now, player, Some(Refusal::DestinationUnavailable));
             } else {
-                if !crossing.heard {
-                    desk.env.doubt(crossing.to);
+                match (crossing.unanswered, desk.env.routes.coordinator(crossing.to)) {
+                    (0, _) => {}
+                    (1, Some(coordinator)) => desk.env.net.check(coordinator),
+                    _ => desk.env.doubt(crossing.to),
                 }
                 self.offer(desk, crossing);
-                self.crossings.entry(player).and_modify(|it| (it.offer_at, it.heard) = (now + OFFER_AGAIN, false));
+                self.crossings
+                    .entry(player)
+                    .and_modify(|it| (it.offer_at, it.unanswered) = (now + OFFER_AGAIN, it.unanswered + 1));
             }
         }
         self.crossings.values().map(due).min().unwrap_or(Time::NEVER)
@@ -126,12 +130,8 @@ impl Coordinator {
     pub(super) fn on_word(&mut self, desk: &mut Desk, from: CellId, word: Word) {
         let now = desk.env.net.now;
         match word {
-            // Newcomers are let in no faster than they can be shown the cell. The source repeats its offer.
-            Word::Offer { player, .. } if !self.audience.is_enrolled(player.id) && self.is_swamped(desk) => {
-                self.send_word(desk, from, Word::Later(player.id));
-            }
             Word::Later(player) => {
-                self.crossings.get_mut(&player).filter(|it| it.to == from).into_iter().for_each(|it| it.heard = true);
+                self.crossings.get_mut(&player).filter(|it| it.to == from).into_iter().for_each(|it| it.unanswered = 0);
             }
             Word::Offer { player, id, vitals } => {
                 // The view, the mural and both handshakes then overlap the commits that follow.
@@ -181,6 +181,19 @@ impl Coordinator {
                 }
             }
         }
+    }
+
+    /// Newcomers are let in no faster than they can be shown the cell. Returns whether this one's offer was put off.
+    ///
+    /// It comes before anybody asks whether `teller` speaks for `source`, since that asking is a large part of the cost.
+    pub fn puts_off(&self, desk: &mut Desk, teller: Contact, source: CellId, player: PlayerId) -> bool {
+        let put_off = !self.audience.is_enrolled(player) && self.is_swamped(desk);
+        if put_off {
+            let hint = Hint { epoch: self.epoch, coordinator: Some(desk.env.net.me), ..Hint::default() };
+            let later = Petition::Word { from: self.cell, hint, word: Word::Later(player) };
+            desk.env.net.send(&teller, Message::Petition(source, later));
+        }
+        put_off
     }
 
     fn is_swamped(&self, desk: &Desk) -> bool {

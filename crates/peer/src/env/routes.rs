@@ -456,6 +456,10 @@ impl Routes {
         if net.now >= search.until {
             return self.end_search(net, cell);
         }
+        // The questions would only wait, and each would be a handshake more.
+        if net.now >= search.next && search.round > 0 && net.is_backed_up() {
+            search.next = net.now + ROUND;
+        }
         let due = net.now >= search.next;
         if due {
             // Idle curiosity begins with the coordinator alone.

@@ -23,7 +23,7 @@ use self::replica::{Fate, Replica};
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, State, tree};
 use crate::env::{Env, Net, Quest, Reader, Waiter};
-use crate::message::{Answer, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk};
+use crate::message::{Answer, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
 use crate::sizes::GROUP_SIZE;
 use crate::{Key, Unreadable};
 
@@ -203,6 +203,16 @@ impl Host {
         {
             self.on_where(env, from, cell, false, Index(0));
         }
+    }
+
+    /// Whether this is the offer of a player for whom there is no room just now, and has been answered so.
+    pub fn puts_off(&mut self, env: &mut Env, from: Contact, message: &Message) -> bool {
+        let Message::Petition(cell, Petition::Word { from: source, word: Word::Offer { player, .. }, .. }) = message
+        else {
+            return false;
+        };
+        let replica = self.replicas.get_mut(cell).filter(|replica| replica.is_coordinating_awake());
+        replica.and_then(|it| it.coordinate(env, |it, desk| it.puts_off(desk, from, *source, player.id))) == Some(true)
     }
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
