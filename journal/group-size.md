@@ -49,7 +49,7 @@ and more than one in a hundred had not finished when the run ended.
 
 We guessed that the slow repairs queue at newcomers, who are everybody's first choice. So we let a peer copy four cells at
 once instead of twelve, and kept the runners-up of each canvass in reserve. `repair_s.p99` stayed at 26.6 s, and we did not
-keep the change. The next suspect is the holders: a dead peer's cells all have the same few.
+keep the change. The next suspect is the holders: a dead peer's cells all have the same few. (It was: see `durability.md`.)
 
 ## What failed
 

@@ -17,7 +17,7 @@ first.
 
 - **The overlay only suggests.** A keeper looks up the cell's key, canvasses the 16 closest non-members, and invites the
   one with the lowest burden. Only the log makes a member.
-- **A cell being copied counts as six seats.** A newcomer has no load, so without this every keeper in its
+- **A cell being copied counts as six seats,** until its chunks are there. A newcomer has no load, so without this every keeper in its
   neighbourhood would pick it at once, and one dead peer's 90 MB would queue on one downlink.
 - **Holding the chunks beats any load.** Chunks outlive their replica by up to an hour, so a peer that was shed wrongly
   takes its seat again for the price of the image.
