@@ -30,7 +30,7 @@ pub(crate) struct Stays {
     pub micros: u64,
     /// How many began with a failure...
     pub falls: u64,
-    /// ...and how many failures those were. Groups share members, so one failure is a fall for many.
+    /// ...and at how many instants. Groups share members, so one death is a fall for many.
     pub blows: u64,
 }
 

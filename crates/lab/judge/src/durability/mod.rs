@@ -190,12 +190,13 @@ impl Evidence {
     }
 
     fn blows(&self, missing: usize) -> u64 {
-        // One failure may be counted at several strengths, so only the commonest is taken.
+        // One failure may be counted at several strengths, so only the commonest is taken. It must have a dead voter:
+        // one goodbye shrinks each of its groups at another instant, and would pass for dozens.
         let at = |voters| {
             let strength = Strength { voters, alive: GROUP_SIZE - missing };
             self.record.stays.iter().filter(|stay| stay.strength == strength).map(|stay| stay.blows).sum()
         };
-        (1..=GROUP_SIZE).map(at).max().unwrap_or(0)
+        (GROUP_SIZE - missing + 1..=GROUP_SIZE).map(at).max().unwrap_or(0)
     }
 
     fn depth(&self) -> usize {
@@ -251,7 +252,7 @@ mod tests {
 
     /// A million losses among 200,000 cells, and groups short of two voters for `short_s`.
     fn estimate(losses: Value, short_s: f64, blows: u64) -> Estimate {
-        let stay = |voters, cell_s, blows| json!({ "voters": voters, "alive": voters, "cell_s": cell_s, "falls": blows, "blows": blows });
+        let stay = |alive, cell_s, blows| json!({ "voters": 9, "alive": alive, "cell_s": cell_s, "falls": blows, "blows": blows });
         let stays = [stay(9, 4e8, 0), stay(8, 8e6, 20_000), stay(7, short_s, blows)];
         let exposure = json!({ "departures": 20_000, "freezes": 0, "unfilled": 0, "stays": stays, "losses": losses });
         let mut evidence = Evidence::default();

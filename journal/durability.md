@@ -1,0 +1,104 @@
+# Durability: how often does a cell freeze?
+
+**The problem.** A year of 200,000 cells loses 14 billion voters, and may freeze 20 cells. No run that we can afford freezes
+any, so the rate has to be worked out from what runs do show. All figures here are simulated, and from small runs of one seed.
+
+## The method
+
+The judge records, for every lost voter, how long it was dead and still counted, and how long its seat was empty. It also records
+the time that groups spent at each number of voters and of living voters (`exposure`, in [CHECKER.md](../docs/CHECKER.md)).
+`driftmoor-lab durability` then does three things.
+
+1. **A formula.** A seat is filled, held by a dead voter, or empty. With nine independent seats the chance of each state is a
+   multinomial, and the rate of freezes is the time spent one failure from the edge, times the chance of that failure.
+2. **The tail.** With independent seats only the mean repair would matter. But what delays one repair of a group delays its next. So
+   each recorded loss lends its pace to all nine seats, and the rates are averaged. A repair then counts by up to its sixth power.
+3. **The record.** Groups share members and uplinks. The formula is scaled to the time that groups really spent at the deepest
+   shortage that 20 separate deaths led to. If that factor grows with the shortage, it goes on growing.
+
+The low end of the range has independent seats. The high end lets the factor double with each further voter, the steepest that we
+have seen. Both add two standard errors, counted in departures of peers, not in losses of voters.
+
+## The check
+
+`scenarios/own/churn.toml` with five lengths of session: 150 peers, 750 cells, for 8, 10, 6, 5 and 3 minutes, before the change below.
+
+    driftmoor-lab durability --check A/report.json B/report.json ...
+
+| median session | within two | within one | **froze** | from its own record | from 124 s | from 58 s | from 39 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 124 s | 8 | 0 | **0** | 0.001 (0.0005 to 0.006) | | | |
+| 58 s | 291 | 0 | **0** | 0.13 (0.09 to 0.57) | 0.05 (0.03 to 0.34) | | |
+| 48 s | 340 | 16 | **0** | 0.16 (0.09 to 0.53) | 0.09 (0.04 to 0.59) | 0.22 (0.15 to 1) | |
+| 39 s | 916 | 84 | **10** | 15 (8 to 28) | 0.19 (0.1 to 1.4) | 0.53 (0.34 to 2.6) | |
+| 29 s | 1,133 | 201 | **56** | 42 (28 to 64) | 0.49 (0.25 to 3.9) | 1.4 (0.87 to 7.4) | 33 (18 to 63) |
+
+From a run's own record the estimate is within a factor of 1.5, but there the record reaches to the very edge. **From a run in which
+nothing froze it is 20 to 110 times too low, outside its own range.** The ten cells at 39 s froze within half a minute. The one that we
+traced was in a neighbourhood whose repairs had outrun its uplinks: 200 KB took six seconds to copy, and most candidates had no room.
+A milder run has no such collapse in it, and the formula does not invent one.
+
+That matters for the night. Its repairs take 0.9 Mbit/s of the mean uplink, just as at 58 s above, and the collapse came at 1.3. There was
+none in the 2,800 departures of three runs at 58 and 48 s, but a year of nights has 22 million. **The estimate is of freezes by bad luck
+at the measured pace. It excludes collapses and stalls too rare for the runs,** and outages of a whole provider.
+
+## A first estimate
+
+| | peers | departures | within two | frozen a year, of 200,000 |
+| --- | --- | --- | --- | --- |
+| `evening`, 15.8 hours a day | 400 | 84 | 0 | 0.011 (0.003 to 0.3) |
+| `storm`, once a day | 200 | 81 | 0 | 0.1 (0.025 to 3.4) |
+| `night` (15 minutes of it), 8 hours a day | 200 | 46 | 0 | 1.3 (0.015 to 140) |
+| **a year** | | | | **1.4 (0.04 to 150)** |
+
+Runs this small cannot tell whether the limit is met. The night is nearly all of it, and its groups were two voters short for twice as
+long as the formula says, on the evidence of seven deaths. If that doubling goes on with each voter, the night freezes 27 a year. A
+night at full size has 80 times the departures. The hours in which 32,000 peers dwindle to 8,000 are counted as evening.
+
+## Why repairs are slow, and what we changed
+
+Noticing is not the trouble: `shed_s` is 0.95 s at the median and 1.4 s at p99. Repairs wait for uplinks. A dead peer's cells all have the
+same dozen or so holders, and they send as fast as pacing lets them: 17 survivors copied 5.3 cells of 2 MB a second, which is 5 Mbit/s each.
+So the last of a peer's 90 MB takes about ten seconds, and a fuller peer's twenty. Only the order can be changed cheaply.
+
+Endangered cells were already copied first, but only once they had a recruit, and every candidate was full with twelve copies. Now a peer
+takes twelve more for each voter that a group lacks beyond the first, and a finished copy no longer holds a place. In the story
+`repairs.rs`, three of 20 peers with 225 cells each die within six seconds:
+
+| | until no cell is three short | two short after 60 s | in `night`: cell-seconds three short / two short |
+| --- | --- | --- | --- |
+| before | 75 s | 80 | 1,272 / 20,474 |
+| more room, and holders serve seven voters first | 30 s | 14 | 500 / 12,702 |
+| **more room, and holders serve six voters first** | **15 s** | 34 | 574 / 20,105 |
+
+We kept the last, since the later losses decide, though the night's 46 departures cannot tell the two apart. Three ranks at the holders
+might give the best of both. The estimate does not show the gain (1.0 a year before), because small runs never get deep enough.
+
+## Growth
+
+`scenarios/own/growth.toml --peers 5 --seek`: one founder, 500 peers, then 50. No violation, nothing froze, and all 1,674 cells that
+were born were found by a lookup at the end. `seen_ms.p99` was 175 ms. In an earlier run of it the fullest peer had 92 replicas at 500
+peers, where the median had 20, since seats move only when they must. At 50 peers it was 323 and 289. **Two lines are missed:**
+`cross_ms.p99` is 2,088 (1,500) and `saved_within_1s` 0.9974 (0.998). Slow crossings are commonest while the world is young, so we
+blame births, but have not traced them. Five actions were refused and three unanswered, of 410,000. In the last minute of shrinking, when
+a hundredth of the peers leave each second, `seen_ms.p99` passed 2 s in one step of 10 s.
+
+`scenarios/own/day.toml --peers 100 --duration 3h --seek` met every line, and all 500 cells were found. Median / largest:
+
+| hour | replicas | disk, MB | log, kB | contacts |
+| --- | --- | --- | --- | --- |
+| 0 | 49 / 61 | 100 / 123 | 151 / 193 | 46 / 50 |
+| 1 | 48 / 73 | 104 / 150 | 367 / 665 | 45 / 47 |
+| 2 | 49 / 72 | 102 / 154 | 516 / 883 | 45 / 47 |
+| 3 | 51 / 84 | 107 / 178 | 656 / 1,060 | 45 / 48 |
+
+The log has not levelled off. It grows by 3 kB a cell an hour, which matches what players carve: a cell's open page is part of its checkpoint
+until it is sealed at 64 KB. That should take about 20 hours, so only the whole day can show the bound.
+
+## Wrong guesses
+
+- **"The tail matters because it is long."** By itself it does not matter at all. It matters because it is shared.
+- **"The collapse is invitations that dead coordinators left behind."** They did hold places, and no longer do. Ten cells froze
+  all the same.
+- **"Failures can be counted as the instants at which groups fall."** One goodbye is shed at a different instant in each group, so 46
+  departures passed for 747, and the record was trusted where it rested on seven deaths. That gave the 27 above as the likely figure.
