@@ -98,6 +98,7 @@ traced them to a cause.
 | A crowd whose coordinator had died could keep a weak successor busy with knocks for ever. | A cell refusing actions for many minutes, with a majority up. | `evening` at 40,000 peers, and `peak`. | Eased, not cured: see `crowds.md`. |
 | A group's timeouts took no account of voters that wait for a processor, so starved coordinators resigned and candidates deposed each other. | An overloaded machine that stayed overloaded: 25,918 needless elections among 1,200 real peers. | A live run. | Peers tell each other how late they are, and wait for it (`peer-cost.md`). |
 | A group that was three voters short waited for a recruit like any other, since all were busy with twelve copies each. | Cells frozen at night that could have been saved. | The time that groups spent short, in `exposure`; `cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog`. | A peer has more room for an endangered cell. |
+| Whenever a cell woke, its replicas took its last tick for that of the time when they had been loaded. | A cell's clock leaping ahead by its host's whole uptime: regrowth and lapsed offers too soon. No promise. | Reading; `a_cell_that_sleeps_and_wakes_gains_no_time`. | The clock is set that way only once. |
 
 ## Found by the swarm on the way to 100,000 runs
 

@@ -102,7 +102,7 @@ All else is about 3 for the mean peer and 1 for the middle. A few well-placed pe
 More than a quarter of all packets only acknowledged. A longer delay cannot be asked of quinn, which caps it at the round trip, and would slow the repair of a
 loss. Probes and everyday replication have since gone beside QUIC, where nothing acknowledges them (00bcc46).
 
-## Memory is the limit that we miss
+## Memory was the limit that we missed
 
 A peer levels off at 1.8-1.9 MB, which is **about 75 GB** at 40,000. We had expected the simulator's disks to dominate. A heap profile put
 them under a fifth; most is the peer's own logs, `raft` nodes and chunk tables. 400 peers for 240 s, peak:
@@ -119,7 +119,7 @@ The last is a real trade-off of the peer's, more checkpoints and more images for
 We later took a checkpoint after 10 KB and 24 entries kept, once a coordinator kept more for whoever was behind (664 MB). The
 whole of `evening` at 40,000 peers then took **2.47 wall seconds for each simulated one**, on 26 threads of a machine that other
 work was using, and peaked at **88 GB**. It was at 67 GB after 100 s and grew through the run, so the extrapolation from 400 peers was
-too low. We have not found out what grows. Unloading the `raft` nodes of sleeping followers would save about a tenth.
+too low. [memory.md](memory.md) says what grew, and what we did about it.
 
 ## What the swarm can and cannot find
 

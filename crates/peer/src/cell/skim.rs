@@ -1,8 +1,8 @@
 //! Following a quiet cell without applying its entries.
 //!
-//! A follower shows its state to nobody, and a loaded state is five times the size of its checkpoint. So while a cell
-//! has only a few players, a follower keeps just the log, and applies it in one go when a checkpoint is due or when it
-//! is elected. Two things cannot wait so long: a crowd that forms, and a chunk that is sealed. A [`Skim`] looks
+//! A follower shows its state to nobody, and a loaded state is several times the size of its checkpoint. So while a
+//! cell has only a few players, a follower keeps just the log, and applies it in one go when a checkpoint is due or
+//! when it is elected. Two things cannot wait so long: a crowd that forms, and a chunk that is sealed. A [`Skim`] looks
 //! through each entry for what might lead to either.
 
 use rules::Action;
