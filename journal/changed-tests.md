@@ -21,6 +21,7 @@ who did not make the change checks it against the promises. These are those chec
 | In `a_birth_record_makes_nothing_of_a_wiped_or_former_member`, the former founders audit the parent before they are cut off. | Its check that the replay had seats prepared. | Yes. A peer now ignores a parent whose voters it does not know, so the replay no longer reached what the story is about. | **Not checked yet.** No assertion was changed. |
 | The story of a peer at its upload limit brings the judge up to date before it counts that peer's seats. | It failed once the world came into play within a second. | Yes. It counted no seats, and then waited for fewer. | **Not checked yet.** |
 | The story of a tree that outlives its coordinator lets a relay stop relaying if it has become a voter. | It failed as it was being written. | Yes. Members are excused from relaying on purpose. | **Not checked yet.** |
+| When a crowd has gone, a former relay may feed only the players of the cells that it coordinates, not any seven. | Three peers each coordinated four cells of two players, and so fed eight. | Yes. It counted the watchers of other cells. | **Not checked yet.** |
 
 ## Still looser than the promises
 

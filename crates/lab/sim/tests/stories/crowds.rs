@@ -157,6 +157,12 @@ fn when_the_crowd_has_gone_the_relays_are_let_go_and_the_group_comes_to_rest() {
     sim.run_for(secs(60));
     assert!(changes_of_coordinator(&sim, since) <= 1);
     assert_eq!(sim.voters(SQUARE).len(), 9);
-    assert!(relays.into_iter().all(|relay| sim.status(relay).feeding < 8));
+    let players: Vec<_> = sim.peers().collect();
+    for relay in relays {
+        // It may coordinate any number of small cells, and feeds nobody but their players.
+        let is_its_own = |player: &PeerNo| sim.cell_of(*player).and_then(|cell| sim.coordinator(cell)) == Some(relay);
+        let own = players.iter().copied().filter(|&player| player != relay).filter(is_its_own).count();
+        assert!(sim.status(relay).feeding as usize <= own, "{relay} still relays");
+    }
     sim.assert_promises_kept();
 }
