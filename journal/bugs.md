@@ -114,6 +114,13 @@ traced them to a cause.
 Seed 500869 was the lab's fault. A newcomer arrived while every peer was down, so the lab wrote it an invite, which named one
 peer. That peer then left for good, and nobody else had heard of the newcomer: see `changed-tests.md`.
 
+## Found by fuzzing
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| A record could give a replica the member id zero, which the `raft` crate asserts against. | A peer that panics at every start. | `records`; `a_record_that_gives_us_the_id_of_nobody_is_unreadable`. | The record is unreadable. |
+| A checkpoint could bring a cell's badge counter, or its version, to the top of its range. | A panic where overflow is checked, and a silent wrap in a release. | `records`. Two more such counts were then found by reading. | They wrap or saturate on purpose. |
+
 ## Found by thinking as an attacker
 
 [strangers.md](strangers.md) has the design. The stories are `strangers.rs` and `floods.rs`.
