@@ -22,6 +22,7 @@ who did not make the change checks it against the promises. These are those chec
 | The story of a peer at its upload limit brings the judge up to date before it counts that peer's seats. | It failed once the world came into play within a second. | Yes. It counted no seats, and then waited for fewer. | **Not checked yet.** |
 | The story of a tree that outlives its coordinator lets a relay stop relaying if it has become a voter. | It failed as it was being written. | Yes. Members are excused from relaying on purpose. | **Not checked yet.** |
 | When a crowd has gone, a former relay may feed only the players of the cells that it coordinates, not any seven. | Three peers each coordinated four cells of two players, and so fed eight. | Yes. It counted the watchers of other cells. | **Not checked yet.** |
+| The flood of the largest writings was allowed 450 ms, and a tenth of its lines over 300. | It failed as it was being written. | No. | **Undone:** it demands 300 ms again, and the largest writing went from 32 KB to 16. Tests that fill a cell write twice as many. |
 
 ## Still looser than the promises
 

@@ -41,8 +41,9 @@ pub const MAX_CHAT: usize = 64;
 
 /// Bytes in a building's inscription, which every watcher is sent.
 pub const MAX_INSCRIPTION: usize = 256;
-/// Bytes in one writing or one mural: an action must fit in a packet with room to spare.
-pub const MAX_DATA: usize = 32 << 10;
+/// Bytes in one writing or one mural: everybody's next action waits while it goes to eight followers, which takes a
+/// tenth of a second.
+pub const MAX_DATA: usize = 16 << 10;
 /// Bytes at which the open page is sealed. It is part of every checkpoint until then, and 35 bytes of every view after.
 pub const PAGE_BYTES: usize = 64 << 10;
 /// Bytes of sealed pages at which a logbook is full. Half an hour of the busiest festival writes about half of it.

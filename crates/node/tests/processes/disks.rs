@@ -53,7 +53,7 @@ pub async fn until_it_holds(world: &World, peer: usize, pages: &[ChunkRef]) {
 #[tokio::test]
 async fn a_cell_of_over_two_megabytes_is_copied_to_recruits_and_outlives_its_first_hosts() {
     let (mut world, _, cell) = small_world(2).await;
-    let written = fill_logbook(world.client(1), 80).await;
+    let written = fill_logbook(world.client(1), 160).await;
     let pages = pages(world.client(1), cell).await;
     assert!(pages.iter().map(|page| page.len).sum::<u32>() > 2 << 20);
 
@@ -70,7 +70,7 @@ async fn a_cell_of_over_two_megabytes_is_copied_to_recruits_and_outlives_its_fir
 #[tokio::test]
 async fn flipped_bits_in_chunks_are_never_served_and_are_mended_from_the_one_good_copy() {
     let (mut world, belongings, cell) = small_world(3).await;
-    let written = fill_logbook(world.client(0), 12).await;
+    let written = fill_logbook(world.client(0), 24).await;
     let pages = pages(world.client(0), cell).await;
     join_all((0..3).map(|peer| until_it_holds(&world, peer, &pages))).await;
 

@@ -29,7 +29,7 @@ async fn bytes_received(world: &World, peer: usize) -> f64 {
 async fn a_host_copies_a_cell_and_plays_on_within_its_upload_limit() {
     let mut world = World::empty();
     world.add(&["new", "--local", "--max-upload", "1mbit"]).await;
-    fill_logbook(world.client(0), 32).await;
+    fill_logbook(world.client(0), 64).await;
     let cell = fresh(world.client(0)).await.cell;
     let pages = pages(world.client(0), cell).await;
 

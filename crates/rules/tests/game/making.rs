@@ -134,7 +134,7 @@ fn all_that_is_written_can_be_read_back_from_sealed_pages_and_the_open_one() {
     let (mut island, mut written) = (Island::with(&[ADA]), Vec::new());
     for byte in 0..100 {
         island.gather(ADA, "floatstone");
-        let (inscription, data) = (data(MAX_INSCRIPTION, byte), data(20_000 + 99 * usize::from(byte), byte));
+        let (inscription, data) = (data(MAX_INSCRIPTION, byte), data(10_000 + 59 * usize::from(byte), byte));
         written.extend([inscription.clone(), data.clone()]);
         island.act(ADA, Action::Build { design: "cairn".parse().unwrap(), at: None, inscription }).unwrap();
         island.act(ADA, Action::Write { data }).unwrap();
@@ -144,7 +144,7 @@ fn all_that_is_written_can_be_read_back_from_sealed_pages_and_the_open_one() {
     let read: Vec<_> = pages.iter().flat_map(|page| read_page(page).unwrap()).map(|entry| entry.data).collect();
     assert!(read == written);
     assert!(island.chunks.iter().all(|(name, bytes)| *name == Blob::Bytes(bytes.clone()).name()));
-    assert!(wire::encode(&island.cell).len() < PAGE_BYTES + 2000, "2 MB were written, and are not in the state");
+    assert!(wire::encode(&island.cell).len() < PAGE_BYTES + 2000, "1 MB was written, and is not in the state");
 }
 
 #[test]

@@ -96,11 +96,7 @@ fn a_flood_of_long_writings_leaves_the_others_prompt() {
     assert_others_stay_prompt(200, writing(8 << 10));
 }
 
-/// This falls short of [`PROMPT`]: a single action of the largest size takes a fifth of a second to reach eight
-/// followers, and the entries behind it wait. `docs/SECURITY.md` says so.
 #[test]
-fn a_flood_of_the_largest_writings_is_let_in_one_at_a_time_and_seldom() {
-    let waits = waits_during_flood(100, writing(rules::limits::MAX_DATA));
-    let late = waits.iter().filter(|wait| **wait > PROMPT).count();
-    assert!(late * 10 <= waits.len() && waits.iter().all(|wait| *wait <= PROMPT * 3 / 2), "{waits:?}");
+fn a_flood_of_the_largest_writings_leaves_the_others_prompt() {
+    assert_others_stay_prompt(100, writing(rules::limits::MAX_DATA));
 }

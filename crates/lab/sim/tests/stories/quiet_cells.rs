@@ -12,7 +12,7 @@ fn a_chunk_that_a_short_entry_seals_is_soon_on_every_voters_disk() {
     let mut sim = Sim::story("");
     let (player, cell, _) = sim.guest();
     let data = |len| Data(vec![7; len].into());
-    for len in [MAX_DATA, PAGE_BYTES - MAX_DATA - 200] {
+    for len in [MAX_DATA, MAX_DATA, MAX_DATA, PAGE_BYTES - 3 * MAX_DATA - 200] {
         sim.saves(player, Action::Write { data: data(len) });
     }
     sim.run_for(secs(3));

@@ -149,8 +149,8 @@ fn recruits_take_their_seats_in_a_cell_whose_mural_never_stops_changing() {
 #[test]
 fn a_copy_gets_done_though_every_chunk_comes_later_than_it_was_waited_for() {
     let mut sim = founded(1, 1);
-    for page in 0..4 {
-        assert!(is_saved(sim.act(FOUNDER, Action::Write { data: Data(vec![page; 32_000].into()) })));
+    for page in 0..8 {
+        assert!(is_saved(sim.act(FOUNDER, Action::Write { data: Data(vec![page; 16_000].into()) })));
     }
     sim.run_for(secs(2));
     sim.condition(FOUNDER, |home| home.uplink_mbit = 0.12);
