@@ -1,0 +1,64 @@
+# Fuzzing
+
+## The problem
+
+Nothing from outside may panic a peer or exhaust its memory. A decoder alone is easy to fuzz, but little can go wrong in
+one that `serde` wrote. The danger is a message that decodes well and then meets the `raft` crate, or a cell's state, with a
+number that no honest peer would send. Random bytes never get there: they need the right member ids, epoch and nonces.
+
+## How it is done
+
+    cargo xtask fuzz [TARGET...] [--runs N] [--seconds S]
+
+**Tapes.** A peer repeats exactly, so all that one was given in a small world of four, played to it alone, brings it to
+the same state, with every nonce and seal still good. The fuzzer damages such tapes. The world is run afresh for each
+campaign, so the seeds follow every change of format. The kept corpus does not: after such a change, fuzz again.
+
+**libFuzzer on the stable compiler,** with overflow checks, and with a heap limit of 64 MB from the `cap` crate, since
+libFuzzer's own needs a sanitizer. An input that takes 20 s has hung. Our mutator knows postcard's numbers, and mends the
+length of the string round one. Where a file has checksums, the harness can add good ones.
+
+## Counts
+
+These are sums over several runs, during an hour in which the formats were still changing.
+
+| target | what gets the bytes | inputs | steps or records in them | edges |
+| --- | --- | --- | --- | --- |
+| `datagram` | the transport; for 14 million, a live connection too | 24.4 million | | 640 |
+| `stream` | the framing of packets | 10.1 million | | 82 |
+| `message` | the decoder of every peer message | 30.0 million | | 4,047 |
+| `json` | requests and replies | 10.1 million | | 3,723 |
+| `invite` | invites and exported keys | 11.0 million | | 575 |
+| `config` | `config.toml` | 10.1 million | | 2,172 |
+| `small-files` | the key, the profile and the mark | 10.1 million | | 513 |
+| `log` | the log's recovery | 10.1 million | | 703 |
+| `records` | a peer that starts from them, and the replay of a cell | 12.7 million | 85 million | 9,523 |
+| `link` | running links: frames, seals, reassembly | **6.2 million** | 190 million | 2,424 |
+| `peer` | a running peer: packets and requests | **2.0 million** | 88 million | 19,316 |
+
+The two tapes are short of ten million inputs, though far beyond ten million packets. Most steps of a tape are undamaged.
+`peer` was still finding new edges when it was stopped.
+
+## Found
+
+Three panics, all by `records`, and no hang or large allocation: a member id of zero, which `raft` asserts against, and two
+counters that overflowed. They are in `bugs.md`.
+
+So few made us doubt the harness. With two guards against `raft`'s assertions taken out, `peer` hit one in about ten
+seconds, and not the other in forty. So it can fail, and short runs prove little.
+
+## Speed
+
+Measured on a busy machine, so only the ratios mean much.
+
+| change | inputs a second |
+| --- | --- |
+| One engine for all targets has 97,538 counters to read after each input. With one for each, the linker drops the rest. Debug assertions went at the same time. | `stream`: 20,000 to 85,000 |
+| Tracing comparisons took over a quarter of `peer`'s time. It was turned off, and tapes got volleys of damaged steps. | `peer`: 470 to 690; `records`: 4,600 to 9,500 |
+
+## Not reached
+
+- What is inside a seal or a signed batch is only ever honest, since damage fails the check. The same frames and events are
+  fuzzed bare.
+- The world of four has no crowd, so no seed has relays.
+- The answers of a router, to UPnP or NAT-PMP, and HTTP itself, are left to the crates that parse them.
