@@ -23,6 +23,7 @@ who did not make the change checks it against the promises. These are those chec
 | The story of a tree that outlives its coordinator lets a relay stop relaying if it has become a voter. | It failed as it was being written. | Yes. Members are excused from relaying on purpose. | **Not checked yet.** |
 | When a crowd has gone, a former relay may feed only the players of the cells that it coordinates, not any seven. | Three peers each coordinated four cells of two players, and so fed eight. | Yes. It counted the watchers of other cells. | **Not checked yet.** |
 | The flood of the largest writings was allowed 450 ms, and a tenth of its lines over 300. | It failed as it was being written. | No. | **Undone:** it demands 300 ms again, and the largest writing went from 32 KB to 16. Tests that fill a cell write twice as many. |
+| Voters that ran by turns are also counted against a roster that the disks show within 2 s after the answer. | Swarm seed 611167. | Yes. A late acknowledgment committed a removal, which left seven voters, and four of those had written the action down. The disks showed the removal only after the answer. | **Not checked yet.** Only those who ran between the sending and the answer count, and only if they are in that roster. A first version also counted a change that ended the outage, which the test of a minority that shrinks itself rightly refused. |
 
 ## Still looser than the promises
 

@@ -39,7 +39,8 @@ pub(super) struct Reign {
 struct Shift {
     since: At,
     voters: Vec<Who>,
-    majority: usize,
+    /// All its voters, running or not.
+    roster: Vec<Who>,
 }
 
 #[derive(Debug, Default)]
@@ -114,14 +115,13 @@ impl Group {
     /// action down and stop, others start and do the same, and then it is rightly saved.
     pub fn ran_by_turns(&self, span: Range<At>) -> bool {
         let first = self.shifts.partition_point(|shift| shift.since <= span.start).saturating_sub(1);
-        let mut ran = BTreeSet::<Who>::new();
-        self.shifts[first..].iter().take_while(|shift| shift.since <= span.end).any(|shift| {
-            ran.extend(&shift.voters);
-            ran.len() >= shift.majority
-        })
+        let until = |end: At| self.shifts[first..].iter().take_while(move |shift| shift.since <= end);
+        let ran: BTreeSet<_> = until(span.end).flat_map(|shift| &shift.voters).collect();
+        // Those turns may also have committed a change of voters, which the disks show only later.
+        until(span.end + DISK_LAG)
+            .any(|shift| shift.roster.iter().filter(|voter| ran.contains(voter)).count() > shift.roster.len() / 2)
     }
 
-    /// If a real loss of majority ends now, says when it began.
     /// When an outage began, and each time in it that other voters came to be the ones running.
     pub fn turns(&self, outage: Range<At>) -> impl Iterator<Item = At> {
         let later = self.shifts[self.shifts.partition_point(|shift| shift.since <= outage.start)..].iter();
@@ -141,9 +141,10 @@ impl Group {
         let thawed = self.frozen_since.take_if(|_| !frozen).filter(|since| !imagined(*since));
         self.has_thawed |= thawed.is_some();
         if silenced {
-            let (voters, majority) = (self.working().map(|holder| holder.who).collect(), self.majority());
-            if self.shifts.last().is_none_or(|last| (&last.voters, last.majority) != (&voters, majority)) {
-                self.shifts.push(Shift { since: at, voters, majority });
+            let voters = self.working().map(|holder| holder.who).collect();
+            let roster = self.voters.iter().map(|(_, who)| *who).collect();
+            if self.shifts.last().is_none_or(|last| (&last.voters, &last.roster) != (&voters, &roster)) {
+                self.shifts.push(Shift { since: at, voters, roster });
             }
         }
         match (silenced, self.outages.last_mut().filter(|outage| outage.end == At::NEVER)) {

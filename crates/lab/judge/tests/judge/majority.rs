@@ -67,6 +67,23 @@ fn five_may_save_an_action_by_turns_but_only_after_it_was_sent() {
 }
 
 #[test]
+fn turns_count_among_the_voters_that_the_disks_show_just_after_the_answer() {
+    twins(&[MinorityWrite], |lab, wrong| {
+        lab.life(0..5, Life::Stopped);
+        mark_all(lab);
+        lab.wait(500);
+        let id = lab.send(ADA, &WALK);
+        lab.wait(100);
+        lab.life([5], Life::Stopped);
+        lab.wait(100);
+        lab.commit(ADA, HERE, id, &WALK);
+        lab.acknowledge(ADA, id, HERE);
+        lab.wait(10);
+        lab.holds(8, group(HERE, 5, if wrong { 1..9 } else { 2..9 }), true);
+    });
+}
+
+#[test]
 fn a_majority_is_of_the_voters_that_the_group_has_shrunk_to() {
     twins(&[MinorityWrite], |lab, wrong| {
         lab.holds(8, group(HERE, 5, if wrong { 0..9 } else { 4..9 }), true);
