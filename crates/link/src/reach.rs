@@ -21,7 +21,8 @@ use crate::{Links, Output};
 
 /// For each step of a trial: time for a handshake that loses its first packet.
 const STEP: Duration = Duration::from_secs(1);
-/// After a trial that showed nothing. It doubles, up to [`AGAIN`].
+/// After a trial that showed nothing. It grows by a third, up to [`AGAIN`]: for a peer that knows most
+/// others, most trials show nothing.
 const FIRST_GAP: Duration = Duration::from_millis(250);
 /// Routers and their rules change without notice.
 const AGAIN: Duration = Duration::from_secs(600);
@@ -195,7 +196,7 @@ impl Links {
         (outside.wake, outside.gap) = match (is_settled, is_progress) {
             (true, _) => (now + again, FIRST_GAP),
             (false, true) => (now + outside.gap.saturating_sub(2 * STEP), outside.gap),
-            (false, false) => (now + outside.gap, (2 * outside.gap).min(again)),
+            (false, false) => (now + outside.gap, (outside.gap * 4 / 3).min(again)),
         };
         let (before, reach) = (outside.reach, outside.verdict());
         outside.reach = reach;

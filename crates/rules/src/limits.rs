@@ -1,7 +1,7 @@
 //! Every cap and pace of the game. A change here is a change of rules: raise [`RULES_VERSION`].
 
 /// Raised whenever the same actions would give other events, or the same events another view.
-pub const RULES_VERSION: u16 = 1;
+pub const RULES_VERSION: u16 = 2;
 
 /// Present avatars beyond which a cell asks travellers to stay away: over four times the largest crowd planned for.
 pub const MAX_PRESENT: usize = 4096;

@@ -72,7 +72,7 @@ fn the_rules_do_not_change_without_their_fingerprint() {
     let (rules, story) = (format!("{:.8}", fingerprint()), format!("{:.8}", Hash::of(&encode(&islands))));
     assert_eq!(
         (rules.as_str(), story.as_str()),
-        ("aa5c2cc6", "be11ee17"),
+        ("6cc3dff0", "e1b29ec6"),
         "if only the second changed, raise RULES_VERSION. Then record both here"
     );
 }
