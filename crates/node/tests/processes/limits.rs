@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use api::{Limit, Outcome, Refusal};
 use client::{Action, Address, Client};
+use futures_util::future::join_all;
 use rules::limits::MAX_DATA;
 use tokio::io::AsyncReadExt;
 use wire::Data;
@@ -67,8 +68,10 @@ fn writing(number: u16) -> Data {
     Data(number.to_le_bytes().repeat(MAX_DATA / 2).into())
 }
 
-async fn assert_logbook_has(reader: &Client, writings: u16) {
-    let entries = rules::read_page(&logbook(reader, fresh(reader).await.cell).await).unwrap();
+/// Each once, and in order but for those that were sent `together`.
+async fn assert_logbook_has(reader: &Client, writings: u16, together: usize) {
+    let mut entries = rules::read_page(&logbook(reader, fresh(reader).await.cell).await).unwrap();
+    entries.chunks_mut(together).for_each(|round| round.sort_by_key(|entry| [entry.data.0[1], entry.data.0[0]]));
     assert!(entries.into_iter().map(|entry| entry.data).eq((0..writings).map(writing)));
 }
 
@@ -84,8 +87,11 @@ async fn a_host_whose_cell_outgrows_its_disk_limit_hands_it_on_and_plays_on() {
     world.join(0).await;
 
     let writings = (MAX_DISK / MAX_DATA as u64) as u16 + 20;
-    for number in 0..writings {
-        save(world.client(1), Action::Write { data: writing(number) }).await;
+    // One player alone is allowed too little to fill it soon.
+    let writers: Vec<_> = (1..10).map(|peer| world.client(peer)).collect();
+    for round in (0..writings).collect::<Vec<_>>().chunks(writers.len()) {
+        let actions = round.iter().map(|number| Action::Write { data: writing(*number) });
+        join_all(writers.iter().zip(actions).map(|(writer, action)| save(writer, action))).await;
     }
     eventually("the cell to be whole without it, and its chunks gone", async || {
         let (voters, status) = (fresh(world.client(1)).await.voters, world.client(0).status().await.ok()?);
@@ -93,7 +99,7 @@ async fn a_host_whose_cell_outgrows_its_disk_limit_hands_it_on_and_plays_on() {
         (gone && !status.disk_stalled && voters.len() == 9 && !voters.contains(&status.peer)).then_some(())
     })
     .await;
-    assert_logbook_has(world.client(0), writings).await;
+    assert_logbook_has(world.client(0), writings, writers.len()).await;
     let most = most();
     assert!((MAX_DISK / 3..=MAX_DISK).contains(&most), "{most}");
 }
@@ -120,5 +126,5 @@ async fn a_lone_host_at_its_disk_limit_refuses_to_write_more_says_why_and_goes_o
     world.kill(&[0]).await;
     world.start(0, &["run", "--max-disk", "1GB"]);
     save(&client, Action::Write { data: writing(saved) }).await;
-    assert_logbook_has(&client, saved + 1).await;
+    assert_logbook_has(&client, saved + 1, 1).await;
 }
