@@ -78,6 +78,7 @@ fn the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view() {
     // A relay that is recruited into the group is excused from relaying.
     let (after, voters) = (relays(&mut sim), sim.voters(SQUARE));
     assert!(before.iter().all(|relay| after.contains(relay) || voters.contains(relay)));
+    assert!(before.iter().any(|relay| after.contains(relay)), "nothing of the tree is left");
     sim.assert_promises_kept();
 }
 
