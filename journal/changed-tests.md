@@ -14,19 +14,38 @@ who did not make the change checks it against the promises. These are those chec
 | Pages still unread after those 90 s were passed over (298c131). | A cell might be too large to read in the time. | It could not fail there. | **Tightened:** they count as lost. |
 | The page's failover tests restart the player's own peer, if it was the coordinator that they killed (8102efb). | The trade never showed on a page whose peer stayed dead. | Yes. Nothing is promised to a player whose own peer is down. | **Sound.** The restart comes only after another peer has been elected, and both satchels and the ledger must still be exact. |
 | In the group's stories, a disk is proven only after a write since its machine booted (cdabe34). | Two coordinators in one epoch. | Yes. The harness gave a proof that no real peer can have. | **Sound.** `Peer::boot` starts a new lineage for an unproven disk and puts every doubt in the first batch, and the store keeps the mark only once that is synced. |
-| The swarm gives a new invite to a newcomer whose own leads to nobody. | Swarm seed 500869. | Yes. The newcomer had one address, whose peer had left for good, and nobody had its own. A real peer tells its player to ask for a new invite. | **Not checked yet.** It applies only to a peer that hosts nothing, is not in play, and knows no running peer that does, even by way of others. Recovery is still demanded of it, in the same time. |
-| The swarm demands no recovery of two rebooted voters whose logs hold the promotion of a third that has gone for good. | `failed/pair.toml`, from a harsher draw. | Yes. Both have the promotion, so it may be committed: they are two of three, a bare majority, which is promised to wait. | **Not checked yet.** It reads the promotion from their disks, and still wants one of them unconfirmed. |
-| An unmarked look is wrong only if the majority was still missing when it was answered. | A harsher draw: a look in transit was asked behind a partition, and answered after that had healed. | Yes. It was answered by a majority, and held all that was saved before it was asked for, which is still checked. | **Not checked yet.** |
-| The five seconds to the stale mark run from the last turn in which voters, running by turns, made up a majority. | A harsher draw: four voters wrote a knock down and were paused, three woke and did the same, and the view was shown as current. | Yes. The cell had committed, and promise 4 counts such voters together. | **Not checked yet.** Partitions get no such excuse. |
-| In `a_birth_record_makes_nothing_of_a_wiped_or_former_member`, the former founders audit the parent before they are cut off. | Its check that the replay had seats prepared. | Yes. A peer now ignores a parent whose voters it does not know, so the replay no longer reached what the story is about. | **Not checked yet.** No assertion was changed. |
-| The story of a peer at its upload limit brings the judge up to date before it counts that peer's seats. | It failed once the world came into play within a second. | Yes. It counted no seats, and then waited for fewer. | **Not checked yet.** |
-| The story of a tree that outlives its coordinator lets a relay stop relaying if it has become a voter. | It failed as it was being written. | Yes. Members are excused from relaying on purpose. | **Not checked yet.** |
-| When a crowd has gone, a former relay may feed only the players of the cells that it coordinates, not any seven. | Three peers each coordinated four cells of two players, and so fed eight. | Yes. It counted the watchers of other cells. | **Not checked yet.** |
-| The flood of the largest writings was allowed 450 ms, and a tenth of its lines over 300. | It failed as it was being written. | No. | **Undone:** it demands 300 ms again, and the largest writing went from 32 KB to 16. Tests that fill a cell write twice as many. |
-| Voters that ran by turns are also counted against a roster that the disks show within 2 s after the answer. | Swarm seed 611167. | Yes. A late acknowledgment committed a removal, which left seven voters, and four of those had written the action down. The disks showed the removal only after the answer. | **Not checked yet.** Only those who ran between the sending and the answer count, and only if they are in that roster. A first version also counted a change that ended the outage, which the test of a minority that shrinks itself rightly refused. |
+| The swarm gives a new invite to a newcomer whose own leads to nobody. | Swarm seed 500869. | Yes. The newcomer had one address, whose peer had left for good, and nobody had its own. A real peer tells its player to ask for a new invite. | **Right for that seed, but wider than it says.** Recovery is still demanded, in the same time, and no promise goes unchecked. But it is not only for newcomers: any restarted peer that hosts nothing qualifies, by its own word of whom it knows. See below. |
+| The swarm demands no recovery of two rebooted voters whose logs hold the promotion of a third that has gone for good. | `failed/pair.toml`, from a harsher draw. | Yes, where both have the promotion. It may be committed, and then they are two of three: a bare majority, which is promised to wait. | **Too lenient, not mended yet.** It is right where both logs hold the promotion, but one is enough for it, and that hides a real wait. See below. |
+| An unmarked look is wrong only if the majority was still missing when it was answered. | A harsher draw: a look in transit was asked behind a partition, and answered after that had healed. | Yes. It was answered by a majority, and held all that was saved before it was asked for, which is still checked. | **Sound.** The outage must have ended before the answer, the look must still hold all that was saved before it was asked for, and subscriptions gain nothing. |
+| The five seconds to the stale mark run from the last turn in which voters, running by turns, made up a majority. | A harsher draw: four voters wrote a knock down and were paused, three woke and did the same, and the view was shown as current. | Yes. The cell had committed, and promise 4 counts such voters together. | **Sound.** A turn is excused only if a majority ran within its own five seconds, so the last turn of an outage never is. Partitions get no such excuse. |
+| In `a_birth_record_makes_nothing_of_a_wiped_or_former_member`, the former founders audit the parent before they are cut off. | Its check that the replay had seats prepared. | Yes. A peer now ignores a parent whose voters it does not know, so the replay no longer reached what the story is about. | **Sound.** No assertion was changed, and the replay again reaches the rule that the story is about. |
+| The story of a peer at its upload limit brings the judge up to date before it counts that peer's seats. | It failed once the world came into play within a second. | Yes. It counted no seats, and then waited for fewer. | **Sound.** It still fails if it counts no seats. |
+| The story of a tree that outlives its coordinator lets a relay stop relaying if it has become a voter. | It failed as it was being written. | Yes. Members are excused from relaying on purpose. | **Right, but it could have passed with no relay left, so tightened:** one must still relay. |
+| When a crowd has gone, a former relay may feed only the players of the cells that it coordinates, not any seven. | Three peers each coordinated four cells of two players, and so fed eight. | Yes. It counted the watchers of other cells. | **Sound,** and stricter for a relay that coordinates little or nothing. |
+| The flood of the largest writings was allowed 450 ms, and a tenth of its lines over 300. | It failed as it was being written. | No. | **Undone:** it demands 300 ms again, and the largest writing went from 32 KB to 16. **Checked, sound:** the fault tests that fill a cell write as many bytes as before. One test of the rules writes half as much, which still seals many pages. |
+| Voters that ran by turns are also counted against a roster that the disks show within 2 s after the answer. | Swarm seed 611167. | Yes. A late acknowledgment committed a removal, which left seven voters, and four of those had written the action down. The disks showed the removal only after the answer. | **Accepted, with a narrow gap.** Only those who ran between the sending and the answer count, and only if they are in that roster. A first version also counted a change that ended the outage, which the test of a minority that shrinks itself rightly refused. The same minority still passes if it loses a voter within those 2 s. See below. |
+| Tests of the transport wait longer, since a connection idles out after 23 s, not 15 (00bcc46). | The timeout changed. | No, but it had the old timeout built in. | **Sound.** Simultaneous diallers talk for four thirds of the timeout, as before. Two more tests follow the constant, and the simulator's has the new number. No bound on delivery moved. |
+| The swarm stops asking whether a world is mended once it is (dce70f3). | It asked again for nothing. | No. | **Sound,** and the same test: no time passed after the first yes, and asking changes nothing. |
+| No two scribes write the same word (df3bdd2). | Two scribes can be one player in one logbook. | Yes. It took two honest writings for one applied twice. | **Sound.** Each saved word must still be there once and in order, and no refused one. |
+| The outside audit allows a scene an empty mural (190be22). | 52 and 28 scenes lacked theirs. | No. `PROTOCOL.md` allowed it only after the audit had found it (54be25f). | **A weaker promise, fairly checked.** None of the five is touched. Bytes are now held to their hash, which is stricter. An empty mural must be rare, never in the calm, and readable afterwards. |
+| Nine players fill the cell that outgrows a disk limit, not one (ceacd9d). | One alone is held to a rate. | It asked for no rate. | **Sound.** The same bytes, each writing once, and in order unless sent together. |
+| `scenarios/own/day.toml` allows 9,500 kB of log, not 4,000 (345314c). | Open pages grow for about 20 hours. | Not shown. No recorded run came near it. | **Loosened without need, not restored yet.** See below. |
+| The first check's own tightenings (dfd3c44, 14b7160, eafb5bd). | See above. | | **Sound.** Each only adds failures or restores a draw, and has a test of its own. |
+| The story of a lone peer at its disk limit paints 155 more murals. | It never had a mural collected: the few that it painted fitted among the spare chunks. | Yes. That part could not fail. | **Tightened,** by whoever checked the rows above. No assertion was changed. |
 
 ## Still looser than the promises
 
 - The checker cannot tell a reboot from a crash, so it excuses a bare majority without a coordinator after either. The
   group's stories, and the swarm's demand for recovery, do hold a bare majority to resuming after a crash.
 - An audit is not held to the last 2 s before it was asked for. No new actions are sent while a run settles.
+- **A group of two can wait for ever, and the swarm excuses it.** The coordinator writes down the promotion of a third,
+  which reaches nobody. It reboots, and the third never returns. The other voter's log shows that nothing was committed,
+  but the rebooted one was still unconfirmed after five minutes of a group's story. The waiver should want the promotion
+  in every serving voter's log.
+- The swarm's new invite could hide a returning peer that has forgotten its contacts, if it hosts nothing. It should be
+  only for a peer that has not been in play since its disk was last empty.
+- The checker believes any roster that the disks show within 2 s of an answer, or of a stale mark falling due, if even
+  that roster lacks a majority. It should believe one removal only, as no more can be under way at once.
+- The lab's players act on a scene whose mural has not come. A peer waits 1.2 s for it, so `join_ms` and `cross_ms` leave
+  out the rest of a slower one.
+- With 9,500 kB, `day` would pass if open pages grew all day at the measured 3 kB an hour and none were ever sealed.

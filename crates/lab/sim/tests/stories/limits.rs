@@ -68,17 +68,25 @@ fn a_cell_that_is_too_big_for_the_most_willing_peer_is_mended_by_another() {
 #[test]
 fn a_peer_that_nobody_can_replace_refuses_bulk_at_its_limit_but_nothing_else_and_collects_old_murals() {
     let (mut sim, peer) = (Sim::story("peers.online = 1\nworld.cells_per_peer = 1"), PeerNo(0));
-    let before = sim.status(peer).chunk_bytes;
-    let room = before + 2 * MB;
+    let room = sim.status(peer).chunk_bytes + 2 * MB;
     sim.limit(peer, disk(room));
     let refusal = (0..100).map(|number| sim.act(peer, mural(number))).find(|outcome| !is_saved(*outcome));
     assert_eq!(refusal, Some(Outcome::Refused { why: Refusal::Overloaded }));
-    assert!((before + 4 * MAX_DATA as u64..room).contains(&sim.status(peer).chunk_bytes));
+    assert!(sim.status(peer).chunk_bytes < room);
     assert!(is_saved(sim.say(peer, "words still fit")));
 
     sim.run_for(secs(40));
-    assert!(sim.status(peer).chunk_bytes <= before + MAX_DATA as u64, "only the last mural is kept");
+    assert!(sim.status(peer).chunk_bytes < room - MB);
     sim.saves(peer, mural(255));
+
+    // Those few fitted among its spare chunks. These come to more than all its room.
+    for number in 100..255 {
+        sim.run_for(secs(5));
+        sim.saves(peer, mural(number));
+        assert!(sim.status(peer).chunk_bytes < room);
+    }
+    sim.run_for(secs(40));
+    assert!(sim.status(peer).chunk_bytes < room - MB);
     sim.assert_promises_kept();
 }
 
