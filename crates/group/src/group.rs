@@ -11,7 +11,7 @@ use crate::log::Tip;
 use crate::message::Body;
 use crate::node::Node;
 use crate::ready::Held;
-use crate::records::{self, Pledges, Stored};
+use crate::records::{self, Pledges, Repute, Stored};
 use crate::replication::Reign;
 use crate::restart::{Confirmation, Lives};
 use crate::{Change, Checkpoint, ChunkList, Entry, Image, Liveness, Message, Notable, Output, Payload, Roster};
@@ -77,8 +77,11 @@ impl Group {
             // The next checkpoint erases the entries that the roster was brought up to date from.
             group.outputs.push(Output::Put(records::ROSTER, encode(&(me, group.roster()))));
         }
-        if !(group.pledged.confirmed && proven || planted.has(Bug::TrustOldDisk)) {
+        if !(group.pledged.repute == Repute::Confirmed && proven || planted.has(Bug::TrustOldDisk)) {
             group.unconfirm(now);
+        }
+        if group.pledged.repute == Repute::Refuted {
+            group.refute_disk();
         }
         group
     }

@@ -6,7 +6,7 @@ use wire::{Bug, Contact, Epoch, Index, MemberId, Time, encode};
 
 use crate::message::Body;
 use crate::records::{self, Pledges};
-use crate::{Change, Entry, Group, Message, Notable, Output, Payload, Role};
+use crate::{Change, Entry, Group, Message, Notable, Output, Payload};
 
 /// What waits for one write.
 pub(crate) struct Held {
@@ -26,8 +26,8 @@ impl Group {
 
     /// A higher commit index alone is not worth an fsync.
     fn has_new_pledges(&self) -> bool {
-        let Pledges { epoch, vote, committed: _, lives, confirmed } = &self.pledged;
-        (*epoch, *vote, lives, *confirmed) != (self.epoch(), self.vote(), &self.lives, self.role() != Role::Unconfirmed)
+        let Pledges { epoch, vote, committed: _, lives, repute } = &self.pledged;
+        (*epoch, *vote, lives, *repute) != (self.epoch(), self.vote(), &self.lives, self.repute())
     }
 
     /// Appends all outputs so far to `outputs`. The puts and erasures among them become the owner's write number
@@ -86,7 +86,7 @@ impl Group {
             vote: self.vote(),
             committed: Index(self.node.raft.raft_log.committed),
             lives: self.lives.clone(),
-            confirmed: self.role() != Role::Unconfirmed,
+            repute: self.repute(),
         }
     }
 

@@ -28,7 +28,16 @@ pub(crate) struct Pledges {
     pub vote: Option<MemberId>,
     pub committed: Index,
     pub lives: Lives,
-    pub confirmed: bool,
+    pub repute: Repute,
+}
+
+/// What is known of whether a member's disk is current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Repute {
+    Unconfirmed,
+    Confirmed,
+    /// Unconfirmed, and shown to be old or to have a twin. No restart may make it forget that.
+    Refuted,
 }
 
 /// A replica as read from its slots.
@@ -44,7 +53,7 @@ impl Stored {
     /// A replica that has promised nothing yet.
     pub fn fresh(me: MemberId, image: Image) -> Self {
         let (epoch, committed) = (image.tip().epoch, image.committed);
-        let pledges = Pledges { epoch, vote: None, committed, lives: Lives::default(), confirmed: true };
+        let pledges = Pledges { epoch, vote: None, committed, lives: Lives::default(), repute: Repute::Confirmed };
         Self { me, roster_written: image.roster.index, image, pledges }
     }
 

@@ -24,6 +24,7 @@ use crate::election::Candidacy;
 use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
+use crate::records::Repute;
 use crate::{Group, Image, Liveness, Message, Notable, Payload, Roster, Standing};
 
 /// Between rounds of asking. A voter that comes back is asked at once.
@@ -73,7 +74,7 @@ pub(crate) struct Confirmation {
     doubt: Doubt,
 }
 
-/// What is known of an unconfirmed member's disk. It is not written down, so a word lasts only until the next start.
+/// What is known of an unconfirmed member's disk. A word is not written down, and lasts only until the next start.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Doubt {
     Open,
@@ -120,6 +121,21 @@ impl Group {
                 true
             }
             _ => false,
+        }
+    }
+
+    /// Takes proof that a later copy of this disk has run, after which no word is taken until others have confirmed it.
+    pub fn refute_disk(&mut self) {
+        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+            confirmation.doubt = Doubt::Founded;
+        }
+    }
+
+    pub(crate) fn repute(&self) -> Repute {
+        match &self.phase {
+            Phase::Unconfirmed(confirmation) if confirmation.doubt == Doubt::Founded => Repute::Refuted,
+            Phase::Unconfirmed(_) => Repute::Unconfirmed,
+            _ => Repute::Confirmed,
         }
     }
 
@@ -255,7 +271,13 @@ impl Group {
             let needed = if place == 0 { roster.majority() } else { roster.voters().count().div_ceil(2) };
             answered.count() >= needed.min(witnesses.count())
         };
-        if rosters.iter().enumerate().all(vouched) {
+        // Two voters commit nothing without each other, so a change that the other lacks has not come into force.
+        let pair = rosters[0].voters().count() == 2 && rosters[0].get(me).is_some_and(|me| me.voter);
+        let other = confirmation.answers.iter().find(|it| rosters[0].get(it.member).is_some_and(|it| it.voter));
+        let may_be_in_force = |&(place, roster): &(usize, &Roster)| {
+            place == 0 || !pair || other.is_none_or(|other| other.tip.index >= roster.index)
+        };
+        if rosters.iter().enumerate().filter(may_be_in_force).all(vouched) {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch.0).fold(self.node.raft.term, u64::max);
             self.node.raft.become_follower(epoch, raft::INVALID_ID);
             // We may have voted in this epoch, and cannot know for whom.

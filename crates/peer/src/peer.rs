@@ -104,6 +104,9 @@ impl Peer {
             planted,
         };
         let mut host = Host::load(&mut env, cells, proven.is_some())?;
+        if mark.is_some() && proven.is_none() {
+            host.refute_disk();
+        }
         if matches!(origin, Origin::Found) && records.is_empty() {
             host.found(&mut env);
         }

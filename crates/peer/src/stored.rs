@@ -6,7 +6,7 @@ use wire::{Bytes, CellId, ChunkRef, Index, MemberId, PeerId, Planted, World};
 
 use crate::Key;
 use crate::cell::{Applied, State};
-use crate::env::PEER_SHELF;
+use crate::env::{PEER_SHELF, Record};
 
 /// A cell's group, as one replica last saw it committed. The one with the highest index is the truth.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +20,11 @@ pub struct Group {
 /// The record that is put whenever a replica learns of a change to its group, and erased with the replica.
 pub fn group_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: ROSTER }
+}
+
+/// The record that is put once the peer's player has been welcomed.
+pub fn whereabouts_key() -> Key {
+    Record::Whereabouts.key()
 }
 
 /// Reads a record, if it is a [`group_key`]'s: whose replica this is, and its group.

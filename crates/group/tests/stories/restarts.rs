@@ -299,3 +299,44 @@ fn a_change_that_was_applied_by_a_restart_outlasts_its_entry() {
     crew.restart("D");
     assert_eq!(crew.voters('D'), "ABCD");
 }
+
+#[test]
+fn a_word_that_was_refused_is_still_refused_after_a_restart() {
+    let mut crew = Crew::of("ABCDE");
+    let yesterday = crew.backup('C');
+    for _ in 0..2 {
+        crew.crash("C");
+        crew.reboot("C");
+        crew.assert_agreed("ABCDE");
+    }
+    crew.split("ABC");
+    crew.save("ABC", "saved");
+    crew.crash("CAB");
+    crew.heal();
+    crew.restore('C', yesterday);
+    crew.run_for(A_WHILE);
+    assert!(!crew.with_group('C', Group::take_owners_word));
+
+    crew.crash("C");
+    crew.restart("C");
+    crew.run_for(A_WHILE);
+    assert!(!crew.with_group('C', Group::take_owners_word));
+}
+
+#[test]
+fn two_voters_resume_though_one_has_rebooted_with_a_promotion_that_reached_nobody() {
+    let mut crew = Crew::of("AB");
+    crew.save("AB", "first");
+    let lead = crew.coordinator_among("AB");
+    let admit = crew.invite('C', seat('C'));
+    crew.change(lead, admit);
+    crew.rest();
+    crew.hold(|letter| letter.is("Append"));
+    assert!(crew.with_group(lead, |group| group.change(Change::Promote(seat('C')))));
+    crew.run_for(Duration::from_millis(200));
+    crew.crash(&format!("{lead}C"));
+    crew.release();
+    crew.reboot(&lead.to_string());
+    crew.run_for(A_WHILE);
+    crew.save("AB", "second");
+}

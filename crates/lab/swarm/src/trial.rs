@@ -145,7 +145,7 @@ fn marooned(sim: &mut Sim, running: &[PeerNo]) -> Vec<PeerNo> {
 }
 
 fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
-    sim.is_in_play(peer) || cells(sim).any(|cell| !sim.shelf(peer, cell).is_empty())
+    sim.is_in_play(peer) || sim.has_played(peer) || cells(sim).any(|cell| !sim.shelf(peer, cell).is_empty())
 }
 
 fn is_mended(sim: &Sim, running: &[PeerNo]) -> Result<(), String> {
@@ -185,7 +185,7 @@ fn is_beyond_help(sim: &mut Sim, cell: CellId) -> bool {
         let third = stored::promotion(&sim.shelf(*voter, cell)).map(|third| sim.number(third));
         third.is_some_and(|third| !sim.is_running(third) || sim.shelf(third, cell).is_empty())
     };
-    let bare = serving.len() == majority && (majority < sim.voters(cell).len() || serving.iter().any(lacks_third));
+    let bare = serving.len() == majority && (majority < sim.voters(cell).len() || serving.iter().all(lacks_third));
     serving.len() < majority || bare && serving.iter().any(|voter| is_unconfirmed(sim, *voter, cell))
 }
 

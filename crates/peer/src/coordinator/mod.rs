@@ -204,8 +204,9 @@ impl Coordinator {
             if desk.env.planted.has(Bug::ServeLaggingView) && passport.login == login {
                 return self.welcome(desk, player, login, asked, roster);
             }
-            let is_in =
-                passport.login == login && passport.addr == player.addr && desk.state.game.is_present(player.id);
+            let is_in = passport.login == login
+                && desk.state.contact(player.id) == Some(player)
+                && desk.state.game.is_present(player.id);
             return match is_in {
                 true => self.ask(now, player, Question::Knock { login, asked, roster }),
                 false => self.submit(now, Command::Login { player, login, asked }),

@@ -356,6 +356,11 @@ impl Host {
         cells
     }
 
+    /// The mark is of a later copy of this folder.
+    pub fn refute_disk(&mut self) {
+        self.touch_where(|_| true, |replica| replica.group.refute_disk());
+    }
+
     pub fn on_routed(&mut self, env: &mut Env, cell: CellId) {
         self.touch_where(Replica::is_coordinating_awake, |replica| {
             replica.coordinate(env, |coordinator, desk| coordinator.on_routed(desk, cell));

@@ -117,8 +117,11 @@ impl Group {
         let first = self.shifts.partition_point(|shift| shift.since <= span.start).saturating_sub(1);
         let until = |end: At| self.shifts[first..].iter().take_while(move |shift| shift.since <= end);
         let ran: BTreeSet<_> = until(span.end).flat_map(|shift| &shift.voters).collect();
-        // Those turns may also have committed a change of voters, which the disks show only later.
+        // Those turns may also have committed the removal of one voter, which the disks show only later.
+        let shown = until(span.end).last().map_or(&[][..], |shift| &shift.roster[..]);
+        let is_next = |roster: &[_]| roster.len() + 1 == shown.len() && roster.iter().all(|it| shown.contains(it));
         until(span.end + DISK_LAG)
+            .filter(|shift| shift.since <= span.end || is_next(&shift.roster))
             .any(|shift| shift.roster.iter().filter(|voter| ran.contains(voter)).count() > shift.roster.len() / 2)
     }
 

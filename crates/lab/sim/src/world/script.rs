@@ -319,6 +319,12 @@ impl Sim {
         self.judge.voters(cell).into_iter().map(|id| self.number(id)).collect()
     }
 
+    /// Whether this peer's disk remembers that its player has been in a cell.
+    pub fn has_played(&self, peer: PeerNo) -> bool {
+        let wanted = stored::whereabouts_key();
+        self.engine.host(peer).disk.contents.shelf(wanted.shelf).iter().any(|(key, _)| *key == wanted)
+    }
+
     /// What is durable of this cell on this peer's disk, for [`peer::stored`] to read.
     pub fn shelf(&self, peer: PeerNo, cell: CellId) -> Vec<(Key, Bytes)> {
         self.engine.host(peer).disk.contents.shelf(stored::group_key(cell).shelf)
