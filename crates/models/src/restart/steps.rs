@@ -167,7 +167,12 @@ impl Restarts {
 
     fn confirm(&self, new: &mut Process) -> Option<()> {
         let Role::Unconfirmed { accepted, best, epoch } = new.role else { return None };
-        let configurations = if self.has(Guard::LaterConfigurations) { usize::MAX } else { 1 };
+        // Two voters commit nothing without each other, so changes beyond the other's log are not in force.
+        let applied = self.configurations_of(new)[0];
+        let is_pair = applied.len() == 2 && applied.contains(X) && applied.count(|voter| accepted.contains(voter)) == 1;
+        let reach = if is_pair { best.1.clamp(new.commit, new.log.len()) } else { new.log.len() };
+        let later = usize::from(new.log.at(reach).changes - new.log.at(new.commit).changes);
+        let configurations = 1 + if self.has(Guard::LaterConfigurations) { later } else { 0 };
         let is_enough = |(place, &voters): (usize, &Members)| {
             voters.count(|voter| accepted.contains(voter)) >= self.needed(voters, place > 0)
         };
