@@ -95,7 +95,7 @@ traced them to a cause.
 | what was wrong | what it could have caused | what found it | the fix |
 | --- | --- | --- | --- |
 | Making room for a watcher could make that watcher a relay, above the place that it was then hung in. | A circle in the relay tree, and **a crowd's coordinator in an endless loop**. | `peak` at 1,200 peers, which hung; `whatever_happens_to_it_it_stays_a_tree`. | Nothing is hung beneath itself. |
-| A crowd whose coordinator had died could keep a weak successor busy with knocks for ever. | A cell refusing actions for many minutes, with a majority up. | `evening` at 40,000 peers, and `peak`. | Eased, not cured: see `crowds.md`. |
+| A crowd whose coordinator had died could keep a weak successor busy with knocks for ever. | A cell refusing actions for many minutes, with a majority up. | `evening` at 40,000 peers, and `peak`. | See `crowd-failover.md`. |
 | A group's timeouts took no account of voters that wait for a processor, so starved coordinators resigned and candidates deposed each other. | An overloaded machine that stayed overloaded: 25,918 needless elections among 1,200 real peers. | A live run. | Peers tell each other how late they are, and wait for it (`peer-cost.md`). |
 | A group that was three voters short waited for a recruit like any other, since all were busy with twelve copies each. | Cells frozen at night that could have been saved. | The time that groups spent short, in `exposure`; `cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog`. | A peer has more room for an endangered cell. |
 | Whenever a cell woke, its replicas took its last tick for that of the time when they had been loaded. | A cell's clock leaping ahead by its host's whole uptime: regrowth and lapsed offers too soon. No promise. | Reading; `a_cell_that_sleeps_and_wakes_gains_no_time`. | The clock is set that way only once. |
@@ -139,3 +139,15 @@ peer. That peer then left for good, and nobody else had heard of the newcomer: s
 | --- | --- | --- | --- |
 | An open peer whose address had changed took itself to be hidden, and in a small world stayed so. | A world with no go-between, though one peer could have served. | `crates/node/tests/routers` | Only a private address suggests a NAT, and a symmetric peer's getting through proves a peer open. |
 | A peer with both IP families gave out only its IPv6 address. | An invite that a friend with IPv4 could not use. | The same. | It gives out IPv4 if it has a route. |
+
+## Found under crowds, and by a second reader
+
+| what was wrong | what it could have caused | what found it | the fix |
+| --- | --- | --- | --- |
+| A parent sent a child all that it lacked at once, and a coordinator answered every repeat. | A crowd that never came back from a stumble. | Killing the coordinator of 900. | `crowd-failover.md`. |
+| Each peer that could not reach a stranger had twelve others dial it. | A weak host kept silent by handshakes, and needless elections. | A crowd arriving at twice the festival's rate. | `crowds.md`. |
+| Any invited peer could make itself the source of a player's events. | **Events shown that never happened.** | Reading. | Only a known voter may. |
+| An uplink that was full from the start was never measured. | Nothing paced, for ever. | The story of the upload limit. | `pacing.md`. |
+| A disk that had been shown to be old forgot that at its next start. | With a false word from its owner, **a second history** where the documents promised a refusal. | A reader, who then told it as a story. | It is written down, and a mark that refutes the folder counts too. |
+| One of two voters rebooted with a promotion that had reached nobody, and waited for the third. | A cell frozen with both voters up. The swarm had been taught to excuse it. | The same reader, checking that change to the swarm. | A change that the other of two lacks is not in force. |
+| A knock did not bring a new go-between into the passport. | A hidden player called the wrong way after a failover. | Reading. | It does. |

@@ -33,19 +33,13 @@ who did not make the change checks it against the promises. These are those chec
 | The first check's own tightenings (dfd3c44, 14b7160, eafb5bd). | See above. | | **Sound.** Each only adds failures or restores a draw, and has a test of its own. |
 | The story of a lone peer at its disk limit paints 155 more murals. | It never had a mural collected: the few that it painted fitted among the spare chunks. | Yes. That part could not fail. | **Tightened,** by whoever checked the rows above. No assertion was changed. |
 
+What the second check asked for was done in `1fa1bc3`: the waiver for a pair wants the promotion in both logs, a new invite goes
+only to a peer that has never been in play, the checker believes one late removal and no more, and `day` has its first limit back.
+
 ## Still looser than the promises
 
 - The checker cannot tell a reboot from a crash, so it excuses a bare majority without a coordinator after either. The
   group's stories, and the swarm's demand for recovery, do hold a bare majority to resuming after a crash.
 - An audit is not held to the last 2 s before it was asked for. No new actions are sent while a run settles.
-- **A group of two can wait for ever, and the swarm excuses it.** The coordinator writes down the promotion of a third,
-  which reaches nobody. It reboots, and the third never returns. The other voter's log shows that nothing was committed,
-  but the rebooted one was still unconfirmed after five minutes of a group's story. The waiver should want the promotion
-  in every serving voter's log.
-- The swarm's new invite could hide a returning peer that has forgotten its contacts, if it hosts nothing. It should be
-  only for a peer that has not been in play since its disk was last empty.
-- The checker believes any roster that the disks show within 2 s of an answer, or of a stale mark falling due, if even
-  that roster lacks a majority. It should believe one removal only, as no more can be under way at once.
 - The lab's players act on a scene whose mural has not come. A peer waits 1.2 s for it, so `join_ms` and `cross_ms` leave
   out the rest of a slower one.
-- With 9,500 kB, `day` would pass if open pages grew all day at the measured 3 kB an hour and none were ever sealed.

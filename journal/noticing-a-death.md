@@ -57,6 +57,13 @@ undo.
   17% loss each way all five direct pings are sometimes lost too. A verdict now waits for a round of pings that did not
   meet a full router, five times at most.
 
+## The slow failovers
+
+At 40,000 peers one failover in a hundred took over 2.2 s, and they came by peer: all seven cells of one coordinator took 2.5 to 2.9 s.
+That is what the fallback adds up to when the partners are late. A player missed its coordinator after 0.5 s, but told the members only
+after its own verdict, and they then held a trial of their own. It now tells them at its first miss. We did not trace those runs, and small
+worlds do not show the tail, so only the full-size figure in `docs/PERFORMANCE.md` says whether this was the cause.
+
 ## What is left
 
 - No false Down in these runs is not none. Before that last fix, 4 of 100 runs with six overflowing routers had one. One

@@ -81,7 +81,12 @@ been paused slows its groups' elections for a few seconds.
 - **"Late answers may teach the round trip."** A world that had been starved then stayed slow to notice a death: 15 s
   later, half of the partners missed one for over 2 s. Lateness is now taken off each sample.
 
-## Not measured
+## 1,200 peers, afterwards
 
-1,200 peers after these changes, and whether a disk bears their 17,000 real syncs a second. Starting them one by one was
-not tried.
+The same command as at the top, on a real disk, at `31406eb`: `seen_ms.p99` 190, no violation and no needless election. The median peer
+took 0.89% of a core, and the machine was about 55% busy. Starting them all at once still saturates it for a minute, and it now comes
+out of that by itself. The disk is the limit: a real fsync took 41 ms at p99, the lab says not to trust the timings, and
+`failover_ms.p99` was 2,231.
+
+1,200 peers need some twenty cores, not twelve. The mean peer costs more than the median one, and the lab's links and bots cost a
+third as much again. Pinned to fourteen, five worlds of 1,200 peers in all never got going.

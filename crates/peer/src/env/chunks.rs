@@ -38,6 +38,8 @@ pub(crate) struct Chunks {
     readers: Map<Hash, Vec<Reader>>,
     /// The most endangered cell first.
     copies: Vec<Copy>,
+    /// Whether a chunk that a copy lacks may have been unpinned. Looking at them all is most of the work in a storm.
+    recount: bool,
     asked: Vec<Ask>,
     shunned: Vec<(PeerId, Time)>,
     wake: Option<Time>,
@@ -140,6 +142,7 @@ impl Chunks {
     }
 
     pub fn unpin(&mut self, now: Time, chunks: &[ChunkRef]) {
+        self.recount |= !chunks.is_empty();
         for ChunkRef { hash, .. } in chunks {
             // A count that has hit its ceiling is no longer known, so it never falls.
             if let Some(chunk) = self.known.get_mut(hash).filter(|chunk| chunk.pins < u16::MAX) {
@@ -203,6 +206,7 @@ impl Chunks {
             chunk.presence = Presence::Stored;
             self.stored_bytes += u64::from(chunk.len);
             self.set_aside(net.now, hash);
+            self.copies.iter_mut().for_each(|copy| copy.missing.retain(|chunk| chunk.hash != hash));
             self.tend(net);
         }
     }
@@ -253,6 +257,7 @@ impl Chunks {
         // Among equals, what is nearly done is finished first.
         let need = |copy: &Copy| (copy.holders.len(), copy.missing.len());
         self.copies.insert(self.copies.partition_point(|other| need(other) <= need(&copy)), copy);
+        self.recount = true;
         self.tend(net);
     }
 
@@ -299,8 +304,9 @@ impl Chunks {
         let known = &self.known;
         let presence =
             |chunk: &ChunkRef| known.get(&chunk.hash).filter(|chunk| chunk.pins > 0).map(|chunk| chunk.presence);
+        let recount = std::mem::take(&mut self.recount);
         self.copies.retain_mut(|copy| {
-            copy.missing.retain(|chunk| presence(chunk).is_some_and(|presence| presence != Presence::Stored));
+            copy.missing.retain(|chunk| !recount || presence(chunk).is_some());
             net.signals.extend(copy.missing.is_empty().then_some(Signal::Copied(copy.cell)));
             !copy.missing.is_empty()
         });
