@@ -151,3 +151,4 @@ peer. That peer then left for good, and nobody else had heard of the newcomer: s
 | A disk that had been shown to be old forgot that at its next start. | With a false word from its owner, **a second history** where the documents promised a refusal. | A reader, who then told it as a story. | It is written down, and a mark that refutes the folder counts too. |
 | One of two voters rebooted with a promotion that had reached nobody, and waited for the third. | A cell frozen with both voters up. The swarm had been taught to excuse it. | The same reader, checking that change to the swarm. | A change that the other of two lacks is not in force. |
 | A knock did not bring a new go-between into the passport. | A hidden player called the wrong way after a failover. | Reading. | It does. |
+| A crowd's smoothed growth was rounded so that it never fell to zero, and a watcher was recruited by what it had said on entering but dropped by what it said now. | Ten players taken for a crowd for good, and one peer admitted and removed every second. | Swarm seed 12386. | It decays, and both go by the links' figures. |

@@ -245,7 +245,7 @@ impl Audience {
         self.complaints.clear();
         // Those whom a new coordinator inherits are no growth.
         let grown = if self.reviews > 1 { self.len() as isize - self.growth.0 as isize } else { 0 };
-        self.growth = (self.len(), self.growth.1 + 2 * grown - self.growth.1 / 8);
+        self.growth = (self.len(), self.growth.1 * 7 / 8 + 2 * grown);
         // Until the roll has been called, the relays look idle. And a cell that has been slowed down looks cheap.
         if self.roll.is_empty() {
             roster.members.iter().for_each(|member| self.tree.excuse(member.contact.id));

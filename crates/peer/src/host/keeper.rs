@@ -162,7 +162,8 @@ impl Keeper {
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let to_beat = rivals.last().copied().unwrap_or(0);
         let outsiders = coordinator.candidates().filter(|(contact, _)| self.is_eligible(net, group, *contact));
-        let costed = outsiders.map(|(contact, vitals)| (peers.cost_of(vitals), contact));
+        // What it said on entering may be out of date, and it will keep or lose its seat by what the links say.
+        let costed = outsiders.map(|(it, vitals)| (peers.cost_of(net.links.vitals(it.id).unwrap_or(vitals)), it));
         let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
         if let Some((_, contact)) = best.filter(|(cost, _)| cost + margin(coordinator.crowd()) + WORTH_A_SEAT < to_beat)
         {
