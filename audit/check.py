@@ -10,12 +10,13 @@ import re
 from collections import Counter
 
 import chunks
+import limits
 import record
 import safety
 import service
 from history import History
 
-CHECKS = safety.CHECKS + chunks.CHECKS + service.CHECKS
+CHECKS = safety.CHECKS + chunks.CHECKS + service.CHECKS + limits.CHECKS
 SHOWN = 3
 
 

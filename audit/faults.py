@@ -22,11 +22,19 @@ def fault(function):
     return function
 
 
-def busy_group(world, rng):
-    """The voters of one of the busiest cells: its coordinator, then the rest in a random order."""
+def busy_cell(world, rng):
     crowd = Counter(p.player.at[0] for p in world.peers if p.player.at and p.player.at[0] in world.groups)
-    coordinator, *rest = world.groups[rng.choice(crowd.most_common(3))[0]]
+    return rng.choice(crowd.most_common(3))[0]
+
+
+def voters_of(world, cell, rng):
+    """Its coordinator, then the rest in a random order."""
+    coordinator, *rest = world.groups[cell]
     return [coordinator, *random.Random(rng.random()).sample(rest, len(rest))]
+
+
+def busy_group(world, rng):
+    return voters_of(world, busy_cell(world, rng), rng)
 
 
 async def kill(peers, number=signal.SIGKILL):
@@ -51,13 +59,17 @@ def apart(one, other):
 
 
 @contextlib.contextmanager
-def outage(world, *sides, notice_s=0):
-    """Tells the checker that, for this long, peers can work only with those on their own side."""
-    groups = {cell: [p.name for p in voters] for cell, voters in world.groups.items()}
+def outage(world, *sides, notice_s=0, voteless=None, cells=None):
+    """Tells the checker that, for this long, peers can work only with those on their own side.
+
+    `voteless` is a rebooted peer, which plays but counts for no majority. `cells` are those whose voters are still known.
+    """
+    known = {cell: voters for cell, voters in world.groups.items() if cells is None or cell in cells}
+    groups = {cell: ["unconfirmed" if p is voteless else p.name for p in voters] for cell, voters in known.items()}
     world.recorder.note("outage", sides=[[p.name for p in side] for side in sides], groups=groups, notice_s=notice_s)
     for side in sides:
         for peer in side:
-            peer.player.lure = [c for c, voters in world.groups.items() if len(set(voters) & set(side)) < MAJORITY]
+            peer.player.lure = [c for c, voters in known.items() if len(set(voters) & set(side) - {voteless}) < MAJORITY]
     yield
     world.recorder.note("outage_over")
     for peer in world.peers:
@@ -284,6 +296,33 @@ async def flaky(world, rng):
         world.network(pairs + [(b, a) for a, b in pairs], noise=0.05)
         await sleep(rng.uniform(1, 3))
     world.network()
+
+
+@fault
+async def dwindle(world, rng):
+    """All but three crash, slowly enough for their groups to shed them one by one."""
+    victims = rng.sample(world.peers, len(world.peers) - 3)
+    world.recorder.note("dwindle", cells=sorted(world.groups))
+    for peer in victims:
+        await peer.end()
+        await sleep(rng.uniform(0.8, 1.8))
+        await world.statuses()
+    world.recorder.note("dwindle_over")
+    start(victims)
+
+
+@fault
+async def flood(world, rng):
+    """Two players send far more at once than a peer keeps open, and one's coordinator crashes in the midst of it."""
+    cell = busy_cell(world, rng)
+    coordinator = world.groups[cell][0]
+    nearest = sorted(others(world, [coordinator]), key=lambda p: not p.player.at or p.player.at[0] != cell)
+    for peer in nearest[:2]:
+        peer.player.burst(120)
+    await sleep(rng.uniform(0, 0.1))
+    await coordinator.end()
+    await sleep(3)
+    coordinator.start()
 
 
 @fault

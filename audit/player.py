@@ -16,6 +16,7 @@ action_ids, tags, connections = itertools.count(1), itertools.count(1), itertool
 UNDER_WAY = 4
 MOST_BUILDINGS = 6  # Far from any cap, so that no chest crumbles with things in it.
 HOT_CELLS = 3
+LONGEST = 16_000  # The largest writing, by docs/SECURITY.md.
 MURAL_TRIES = 60  # A second apart, so as to outlast any fault.
 MIX = {
     "gather": 22, "craft": 9, "build": 4, "drop": 4, "pick_up": 6, "put": 5, "take": 5, "offer": 5, "accept": 8,
@@ -36,7 +37,8 @@ class Player:
         self.mirror = self.at = self.nodes = None
         self.seen, self.kinds = {}, {}
         self.actions, self.under_way, self.in_doubt, self.decided, self.questions = {}, set(), set(), [], {}
-        self.last_saved = 0
+        self.last_saved, self.saved_in = 0, {}
+        self.floods = None  # The cell whose logbook it is to fill.
         self.fetching = set()  # The murals that came empty, and are being read.
         self.playing = self.restless = True
         self.lure = []  # Cells that the driver has just frozen, and wants players to try for.
@@ -66,6 +68,11 @@ class Player:
         if self.socket and action_id not in self.under_way:
             self.under_way.add(action_id)
             self.send({"type": "act", "id": action_id, "action": self.actions[action_id], "retry": True})
+
+    def burst(self, count):
+        for _ in range(count if self.socket and self.mirror else 0):
+            self._act()
+            self.ask("look")
 
     async def _stay_connected(self):
         while True:
@@ -117,6 +124,8 @@ class Player:
                 self._saw(*self.at)
         elif m["type"] == "outcome":
             self._outcome(m["id"], split(m["outcome"])[0])
+            if (cell := split(m["outcome"])[1].get("cell")) is not None:
+                self.saved_in[cell] = max(m["id"], self.saved_in.get(cell, 0))
         elif (future := self.questions.pop(m.get("tag"), None)) and not future.done():
             future.set_result(m)
 
@@ -170,6 +179,9 @@ class Player:
 
     def _act(self):
         action_id, fields = next(action_ids), None
+        if self.floods is not None and self.rng.random() < 0.8:
+            data = encode((marker(action_id) + self.rng.randbytes(LONGEST))[:LONGEST])
+            name, fields = ("write", {"data": data}) if self.at[0] == self.floods else ("sail", {"cell": self.floods})
         while fields is None:
             (name,) = self.rng.choices(list(MIX), MIX.values())
             fields = self._choose(name, action_id)

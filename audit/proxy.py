@@ -2,7 +2,10 @@
 
 Peer i listens on NET.i:LISTEN and advertises NET.i:PUBLIC, which the proxy holds. A packet from i to j's public address
 is passed to j from i's public address, so no peer ever learns a way round. Orders come as JSON lines on standard input,
-each replacing the last, and are confirmed with a line on standard output. The proxy ends when its input does.
+each replacing the last unless it is empty, and are confirmed with a line on standard output, which has the bytes that
+each peer has sent. The proxy ends when its input does.
+
+A hidden peer is behind a port-restricted router: it gets packets only from where it has lately sent some.
 """
 
 import heapq
@@ -13,10 +16,13 @@ import select
 import socket
 import sys
 import time
+from collections import Counter
 
 # Below every system's range of ephemeral ports, so that nobody takes one while its peer is down.
 LISTEN, PUBLIC, HTTP = 4100, 4101, 4102
 ADDRESSES = 80
+HEADERS = 28  # Of IPv4 and UDP.
+MAPPING_S = 30
 
 
 def main(net, seed):
@@ -32,6 +38,7 @@ def main(net, seed):
         poller.register(s, select.EPOLLIN)
     poller.register(0, select.EPOLLIN)
     cuts, noise, held, pending = set(), 0, [], b""
+    hidden, mappings, sent = set(), {}, Counter()
 
     def deliver(source, target, data):
         try:
@@ -48,15 +55,21 @@ def main(net, seed):
                     return
                 *lines, pending = (pending + more).split(b"\n")
                 for order in map(json.loads, lines):
-                    cuts, noise = set(map(tuple, order["cuts"])), order["noise"]
-                    print(flush=True)
+                    if order:
+                        cuts, noise, hidden = set(map(tuple, order["cuts"])), order["noise"], set(order["hidden"])
+                    print(json.dumps(sent), flush=True)
                 continue
             s, target = by_fd[fd]
             for _ in range(64):
                 try:
-                    data, (source, _) = s.recvfrom(65536)
+                    data, (source, port) = s.recvfrom(65536)
                 except OSError:
                     break
+                sent[source] += len(data) + HEADERS
+                if source in hidden and port == LISTEN:
+                    mappings[source, target] = time.monotonic() + MAPPING_S
+                if target in hidden and (port != LISTEN or mappings.get((target, source), 0) < time.monotonic()):
+                    continue
                 if source not in sockets or (source, target) in cuts:
                     continue
                 luck = rng.random() / noise if noise else 3

@@ -19,9 +19,11 @@ import urllib.request
 from pathlib import Path
 
 import check
+import door
 import proxy
 import ws
 from faults import FAULTS
+from owners import LAST
 from record import Recorder
 from world import Stuck, World, within
 
@@ -101,8 +103,9 @@ async def read_back(players, recorder, cells):
 
 
 async def play(world, options):
-    schedule = options.faults or random.Random(options.seed).sample(list(FAULTS), len(FAULTS))
+    schedule = options.faults or sorted(random.Random(options.seed).sample(list(FAULTS), len(FAULTS)), key=LAST.__contains__)
     world.recorder.note("run", seed=options.seed, peers=options.peers, schedule=schedule)
+    healed = True
     try:
         await world.add("new", "--local", f"--cells={options.cells}")
         while len(world.peers) < options.peers:
@@ -120,9 +123,12 @@ async def play(world, options):
             await world.settle()
     except Stuck as why:
         world.recorder.note("stuck", why=str(why))
+        healed = False
     players = [peer.player for peer in world.peers]
     await stop_playing(players, world.recorder)
     await read_back(players, world.recorder, options.cells)
+    if healed:
+        await door.try_everything(world)
 
 
 async def drive(options, root):
@@ -159,10 +165,13 @@ def main():
         options.binary = REPOSITORY / "target/release/driftmoor"
     with tempfile.TemporaryDirectory(prefix="driftmoor-audit-") as root:
         root = Path(root)
-        asyncio.run(drive(options, root))
         code = 2
         try:
+            asyncio.run(drive(options, root))
             code = check.report(root / "record.jsonl.gz")
+        except (KeyboardInterrupt, asyncio.CancelledError):
+            code = 0  # Nothing is kept, unless that was asked for.
+            raise
         finally:
             if code or options.out:
                 out = options.out or REPOSITORY / "out" / f"audit-{options.seed}"

@@ -12,6 +12,7 @@ OUTCOME_S = 15  # "About ten seconds"; `driftmoor act --help` puts a number on i
 STALE_S = 5
 REFUSAL_S = 5
 REMEMBERED = 40
+FEWEST_VOTERS = 5
 OWN_CROSSING_S = 2  # docs/SCENARIOS.md does not time what a player does this soon after setting out.
 
 
@@ -98,6 +99,20 @@ def subscriptions_are_marked_stale(h):
                     yield f"frozen cell {cell} stayed unmarked for {took:.1f} s", begin, since, until
 
 
+def stale_marks_are_lifted(h):
+    """In the healed world, every player who is still there is shown a cell as current again."""
+    stretches = list(unmarked_stretches(h))
+    for begin, end in zip(h.notes["last_retries"], h.notes["final"]):
+        current = {since["peer"] for _, since, until in stretches if begin["i"] < until["i"]}
+        for number, entries in h.connections.items():
+            subscribed = any(e["m"]["type"] == "subscribe" and e["i"] < begin["i"] for e in entries)
+            if subscribed and not h.notes["stuck"] and end["i"] < h.closed.get(number, h.entries[-1])["i"]:
+                h.examined["stale_marks_are_lifted"] += 1
+                if entries[0]["peer"] not in current:
+                    told = [e for e in entries if e["m"]["type"] in ("view", "stale", "waiting")]
+                    yield f"{entries[0]['peer']} is still shown no current cell", *told[-1:], end
+
+
 def hopeless_crossings_are_refused(h):
     """Sailing from a working cell to a frozen one is refused within five seconds."""
     stretches = list(unmarked_stretches(h))
@@ -139,6 +154,18 @@ def goodbyes_hand_over(h):
                 yield f"{begin['peer']} still has its seat in cell {cell['cell']}: {cell}", begin, reply
 
 
+def groups_keep_five(h):
+    """While peers only crash, no group that was whole shrinks below five voters."""
+    for begin, end in h.spans("dwindle"):
+        for q in h.questions.values():
+            if q.reply and "status" in q.reply["m"] and begin["i"] < q.reply["i"] < end["i"]:
+                for cell in q.reply["m"]["status"]["hosted"]:
+                    if cell["role"] == "coordinator" and cell["cell"] in begin["cells"]:
+                        h.examined["groups_keep_five"] += len(cell["voters"]) <= FEWEST_VOTERS
+                        if len(cell["voters"]) < FEWEST_VOTERS:
+                            yield f"cell {cell['cell']} is down to {len(cell['voters'])} voters", begin, q.reply
+
+
 def recovers(h):
     """After each fault every player plays again and every group is whole. No peer ends unasked. Every cell can be audited."""
     h.examined["recovers"] += len(h.notes["healed"])
@@ -178,5 +205,6 @@ def the_door_is_as_described(h):
 
 CHECKS = [
     seen_promptly, everything_is_answered, recent_retries_get_their_outcome, subscriptions_are_marked_stale,
-    hopeless_crossings_are_refused, goodbyes_hand_over, recovers, the_door_is_as_described,
+    stale_marks_are_lifted, hopeless_crossings_are_refused, goodbyes_hand_over, groups_keep_five, recovers,
+    the_door_is_as_described,
 ]  # fmt: skip

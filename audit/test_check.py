@@ -69,10 +69,13 @@ class Story:
         self.t += 8
         self.note("outage_over")
         self.note("healed")
+        self.got(1, "lifted", type="stale", cell=1, why=None)
 
         self.note("twin", old="p2", new="p3")
         self.connect(3, "p3", "B")
+        self.note("resuming", cell=0, why="the owner vouched")
         self.act(3, 10, {"walk": {"to": 1}}, {"walked": {"who": 1, "to": 1}}, player="B")
+        self.note("resuming_over")
         self.answer(2, 11, {"walk": {"to": 2}}, {"refused": {"why": "playing_elsewhere"}})
         self.note("twin_over")
         self.note("goodbye", peer="x", key="X")
@@ -80,6 +83,19 @@ class Story:
         hosted = {"cell": 0, "role": "coordinator", "epoch": 1, "coordinator": "A", "voters": ["A", "B"]}
         self.ask(1, "status", "status", status={"hosted": [hosted]})
         self.note("goodbye_over")
+
+        self.note("dwindle", cells=[0])
+        self.ask(1, "status", "small group", status={"hosted": [{**hosted, "voters": list("ABCDE")}]})
+        self.note("dwindle_over")
+        self.note("disk_limit", peer="p1", bytes=100)
+        self.note("folders", sizes={"p1": 10, "p2": 10})
+        self.note("folders", sizes={"p1": 100, "p2": 200})
+        self.note("disk_limit_over")
+        self.note("upload_limit", peer="p1", bits_per_s=800)
+        self.t += 2
+        self.note("uploaded", peer="p1", bytes=300)
+        self.note("upload_limit_over")
+        self.note("tried", peer="p1", what="saying 241 bytes", want="against_rules", got="against_rules")
 
         self.note("last_retries")
         self.answer(1, 6, {"say": {"text": "hi"}}, {"saved": {"cell": 0, "version": 6}}, "retry 6")
@@ -222,6 +238,13 @@ DOCTORED = {
     "a_cell_that_never_answers": ("recovers", "[1]", "remove", "audit 1"),
     "a_world_that_stays_down": ("recovers", "did not recover", "add", None, {"k": "stuck", "why": "p1 has saved nothing"}),
     "a_crash": ("recovers", "by itself", "add", None, {"k": "died", "peer": "p1", "code": 101}),
+    "a_group_of_four": ("groups_keep_five", "4 voters", "set", "small group", "status.hosted.0.voters", list("ABCD")),
+    "a_mark_that_stays": ("stale_marks_are_lifted", "p1 is still", "remove", "lifted"),
+    "a_word_that_wakes_nothing": ("bare_majorities_resume", "saved nothing", "set", "outcome 10", "outcome", "unknown"),
+    "a_save_in_another_cell_than_the_one_that_waits": ("bare_majorities_resume", "cell 1", "set", "resuming", "cell", 1),
+    "a_folder_over_its_limit": ("folders_keep_their_limit", "101 bytes", "set", "folders", "sizes.p1", 101),
+    "an_upload_over_its_limit": ("uploads_keep_their_limit", "p1 sent", "set", "uploaded", "bytes", 301),
+    "a_cap_that_is_not_kept": ("things_are_as_described", "241", "set", "tried", "got", "saved"),
     "an_open_door": ("the_door_is_as_described", "wrong token", "set", "knock", "got", 101),
     "a_changed_token": ("the_door_is_as_described", "changed", "add", None, {"k": "open", "c": 9, "peer": "p1", "url": "other"}),
 }  # fmt: skip

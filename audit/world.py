@@ -1,6 +1,7 @@
 """Real peers on loopback, each with a player, behind the proxy; and the ways to hurt one."""
 
 import asyncio
+import contextlib
 import ctypes
 import json
 import os
@@ -50,7 +51,7 @@ class Peer:
         self.world, self.name, self.host = world, f"p{number}", f"{world.net}.{number}"
         self.folder, self.marks = world.root / self.name, world.root / f"{self.name}.marks"
         self.log = world.root / "logs" / f"{self.name}.log"
-        self.process = None
+        self.process, self.advertises = None, True
         self.player = Player(self, world.recorder, world.seed, world.rate)
 
     def url(self):
@@ -62,18 +63,40 @@ class Peer:
     def note(self, kind, **fields):
         self.world.recorder.note(kind, peer=self.name, **fields)
 
+    def tried(self, what, want, got):
+        self.note("tried", what=what, want=want, got=got)
+
+    async def command(self, *words, given="", exits=None):
+        """Runs the command line on this folder, and returns what it printed. `exits` are the codes that it may end with."""
+        command = [self.world.binary, f"--dir={self.folder}", *words]
+        done = await asyncio.to_thread(subprocess.run, command, input=given, capture_output=True, text=True, timeout=RECOVERY_S)
+        if exits:
+            got = done.returncode in exits or f"{done.returncode}, {done.stderr[-200:]}"
+            self.tried(f"`{' '.join(words)}` exits with one of {exits}", True, got)
+        return done.stdout
+
+    def files(self):
+        """(path, stat) of the folder and all in it, but for what the peer removes meanwhile."""
+        for path in [self.folder, *self.folder.rglob("*")]:
+            with contextlib.suppress(FileNotFoundError):
+                yield path, path.stat()
+
+    def folder_size(self):
+        """A file counts for its length or for its blocks, whichever is less."""
+        return sum(min(stat.st_size, 512 * stat.st_blocks) for path, stat in self.files() if not path.is_dir())
+
     def addresses(self):
         ports = {"listen": proxy.LISTEN, "advertise": proxy.PUBLIC, "http": proxy.HTTP}
-        return [f"--{option}={self.host}:{port}" for option, port in ports.items()]
+        return [f"--{option}={self.host}:{port}" for option, port in ports.items() if self.advertises or option != "advertise"]
 
-    def start(self, *command):
+    def start(self, *command, options=()):
         """With no command it comes back, on the addresses that it is to remember."""
         command = [*command, *self.addresses()] if command else ["run"]
         self.marks.mkdir(exist_ok=True)
         self.note("start", command=command[0])
         with open(self.log, "a") as log:
             print(f"--- started at {self.world.recorder.now()} s", file=log, flush=True)
-            options = [f"--dir={self.folder}", f"--marks={self.marks}", "--log-format=json"]
+            options = [*options, f"--dir={self.folder}", f"--marks={self.marks}", "--log-format=json", "--map-port=never"]
             self.process = spawn([self.world.binary, *command, *options], stdout=subprocess.DEVNULL, stderr=log)
 
     def send_signal(self, number):
@@ -145,13 +168,18 @@ class World:
             process.kill()
             process.wait()
 
-    def network(self, cuts=(), noise=0):
-        """`cuts` are pairs (from, to) of peers. The order is in force when this returns."""
-        order = {"cuts": [(a.host, b.host) for a, b in cuts], "noise": noise}
+    def _order(self, **order):
         self.proxy.stdin.write(json.dumps(order).encode() + b"\n")
         self.proxy.stdin.flush()
-        self.proxy.stdout.readline()
-        self.recorder.note("network", cuts=[f"{a.name}>{b.name}" for a, b in cuts], noise=noise)
+        return json.loads(self.proxy.stdout.readline())
+
+    def uploaded(self, peer):
+        return self._order().get(peer.host, 0)
+
+    def network(self, cuts=(), noise=0, hidden=()):
+        """`cuts` are pairs (from, to) of peers. The order is in force when this returns."""
+        self._order(cuts=[(a.host, b.host) for a, b in cuts], noise=noise, hidden=[p.host for p in hidden])
+        self.recorder.note("network", cuts=[f"{a.name}>{b.name}" for a, b in cuts], noise=noise, hidden=[p.name for p in hidden])
 
     def new_peer(self):
         self.everybody.append(Peer(self, len(self.everybody) + 1))
