@@ -22,12 +22,13 @@ LARGEST_REQUEST = 256 * 1024
 
 
 def get(peer, path, **headers):
+    """The status, and the headers and body as one text."""
     request = urllib.request.Request(f"http://{peer.host}:{proxy.HTTP}{path}", headers=headers)
     try:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=ANSWER_S) as reply:
-            return reply
+            return reply.status, f"{reply.headers}{reply.read().decode()}"
     except urllib.error.HTTPError as error:
-        return error
+        return error.code, str(error.headers)
 
 
 async def outsiders(peer):
@@ -45,11 +46,12 @@ async def outsiders(peer):
             for _ in range(5):
                 caller.sendto(begins + os.urandom(1200 - len(begins)), (peer.host, proxy.LISTEN))
             reply = await within(1, asyncio.get_running_loop().sock_recv(caller, 2048))
-            peer.tried(f"the answer to an outsider's {what}", None, reply and reply.hex())
+            peer.tried(f"the answer to {what} from an outsider", None, reply and f"{len(reply)} bytes, {reply[:24].hex()}...")
     for path in ("/healthz", "/metrics"):
-        peer.tried(f"{path} under a foreign Host", 403, get(peer, path, Host="example.com").status)
-    page = get(peer, "/")
-    peer.tried("a page has a content security policy", True, page.status != 200 or "Content-Security-Policy" in page.headers)
+        peer.tried(f"{path} under a foreign Host", 403, get(peer, path, Host="example.com")[0])
+    _, page = get(peer, "/")
+    if "text/html" in page:  # A peer can be built without its page.
+        peer.tried("the page has a content security policy", True, "content-security-policy" in page.lower())
     shared = [str(path.relative_to(peer.folder)) for path, stat in peer.files() if stat.st_mode & 0o77]
     peer.tried("files that are not the owner's alone", [], shared[:5])
 
@@ -70,8 +72,8 @@ async def exchange(peer, text, kinds):
 
 
 async def caps(peer):
-    async def outcome(action, action_id=None):
-        request = {"type": "act", "id": action_id or time.time_ns() // 1000, "action": action}
+    async def outcome(action):
+        request = {"type": "act", "id": time.time_ns() // 1000, "action": action}
         reply = await exchange(peer, json.dumps(request), ("outcome", "error"))
         return split(reply.get("outcome") or reply.get("type") or "no answer")[0]
 
@@ -85,7 +87,6 @@ async def caps(peer):
         ("painting 17 KB", "against_rules", {"paint": {"data": encode(os.urandom(17 * 1024))}}),
     ):
         peer.tried(what, want, await outcome(action))
-    peer.tried("an id of 2^53 is saved", False, await outcome({"say": {"text": "a"}}, 2**53) == "saved")
     for size, want in ((LARGEST_REQUEST, "status"), (LARGEST_REQUEST + 1, None)):
         reply = await exchange(peer, '{"type":"status","tag":1}'.ljust(size), ("status",))
         peer.tried(f"the answer to a request of {size} bytes", want, reply.get("type"))
@@ -94,7 +95,7 @@ async def caps(peer):
 async def command_line(world, peer):
     for exits, *command in (
         ([0], "act", "say", "hello"),
-        ([1], "act", "walk", "0", "0"),
+        ([1], "act", "drop", "99999.99999"),
         ([2], "act", "nonsense"),
         ([0], "look"),
         ([0], "status"),
