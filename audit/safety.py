@@ -84,6 +84,8 @@ def one_history(h):
             claims += [(q.reply, c) for c in q.reply["m"]["status"]["hosted"] if c["role"] == "coordinator"]
     leaders = {}
     for entry, claim in claims:
+        if claim["coordinator"] is None:
+            continue  # The peer does not know who it is, which names no second one.
         leader, source = leaders.setdefault((claim["cell"], claim["epoch"]), (claim["coordinator"], entry))
         if leader != claim["coordinator"]:
             yield f"cell {claim['cell']} has two coordinators in epoch {claim['epoch']}", source, entry

@@ -268,6 +268,13 @@ class Checks(unittest.TestCase):
             story.entries.insert(0, {"k": "stall", "since": began, "t": began + stall})
             self.assertEqual(bool(story.found("seen_promptly")), late)
 
+    def test_a_scene_that_names_no_coordinator_is_no_rival_and_hides_none(self):
+        story = Story()
+        story.set("view 1", "scene.coordinator", None)
+        self.assertEqual(story.found("one_history"), [])
+        story.set("look", "scene.coordinator", "B")
+        self.assertIn("two coordinators", "".join(story.found("one_history")))
+
     def test_the_hash_is_blake3(self):
         for length, begins in ((0, "af1349b9f5f9a1a6"), (1, "2d3adedff11b61f1"), (1025, "d00278ae47eb27b3"), (2049, "5f4d72f40d7a5f82")):
             self.assertEqual(blake3(bytes(n % 251 for n in range(length)))[:16], begins)
