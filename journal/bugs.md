@@ -152,3 +152,5 @@ peer. That peer then left for good, and nobody else had heard of the newcomer: s
 | One of two voters rebooted with a promotion that had reached nobody, and waited for the third. | A cell frozen with both voters up. The swarm had been taught to excuse it. | The same reader, checking that change to the swarm. | A change that the other of two lacks is not in force. |
 | A knock did not bring a new go-between into the passport. | A hidden player called the wrong way after a failover. | Reading. | It does. |
 | A crowd's smoothed growth was rounded so that it never fell to zero, and a watcher was recruited by what it had said on entering but dropped by what it said now. | Ten players taken for a crowd for good, and one peer admitted and removed every second. | Swarm seed 12386. | It decays, and both go by the links' figures. |
+| QUIC answered a stranger's unknown version with a list, and a stray packet with a reset. | Anybody could tell that a peer was there, against `SECURITY.md`. | The independent audit. | No list, and a reset only for a connection id with our tag. |
+| **Open:** when a busy cell outgrows a host's `--max-disk`, its coordinator changes again and again. | Everybody in it waited 4 to 15 s. | The independent audit. | Not yet. |

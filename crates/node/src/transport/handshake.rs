@@ -13,8 +13,8 @@ use std::sync::Arc;
 use data_encoding::BASE32_DNSSEC;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    ClientConfig, Connection, ConnectionError, ConnectionId, EndpointConfig, RandomConnectionIdGenerator, ServerConfig,
-    TransportErrorCode,
+    ClientConfig, Connection, ConnectionError, ConnectionId, ConnectionIdGenerator, EndpointConfig, InvalidCid,
+    RandomConnectionIdGenerator, ServerConfig, TransportErrorCode,
 };
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, ring as provider};
@@ -33,6 +33,38 @@ const PURPOSE: &str = "driftmoor handshake";
 /// What two peers must agree on in order to talk.
 pub fn release() -> String {
     format!("driftmoor/{WIRE_VERSION}/{:.12}", rules::fingerprint())
+}
+
+/// Connection ids whose last twelve bits show that this peer made them, in this run or an earlier one. Only a packet with
+/// such an id is answered by a reset, which would otherwise tell any stranger that a peer is here.
+#[derive(Clone, Copy)]
+struct TaggedIds([u8; 32]);
+
+impl TaggedIds {
+    fn tagged(&self, id: &ConnectionId) -> Option<ConnectionId> {
+        const TAG: u32 = 0xfff;
+        let drawn = u32::from_be_bytes(*id.first_chunk::<{ tuning::CONNECTION_ID_LEN }>()?) & !TAG;
+        let tag = u32::from_be_bytes(*blake3::keyed_hash(&self.0, &drawn.to_be_bytes()).as_bytes().first_chunk()?);
+        Some(ConnectionId::new(&(drawn | tag & TAG).to_be_bytes()))
+    }
+}
+
+impl ConnectionIdGenerator for TaggedIds {
+    fn generate_cid(&mut self) -> ConnectionId {
+        self.tagged(&RandomConnectionIdGenerator::new(self.cid_len()).generate_cid()).expect("it is of our length")
+    }
+
+    fn validate(&self, id: &ConnectionId) -> Result<(), InvalidCid> {
+        if self.tagged(id) == Some(*id) { Ok(()) } else { Err(InvalidCid) }
+    }
+
+    fn cid_len(&self) -> usize {
+        tuning::CONNECTION_ID_LEN
+    }
+
+    fn cid_lifetime(&self) -> Option<std::time::Duration> {
+        None
+    }
 }
 
 /// A peer's key, and its proof of having been invited.
@@ -55,7 +87,8 @@ impl Credentials {
         config.min_reset_interval(std::time::Duration::ZERO);
         // The bit tells QUIC from postcards.
         config.grease_quic_bit(false);
-        config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(tuning::CONNECTION_ID_LEN)));
+        let ids = TaggedIds(blake3::derive_key("driftmoor connection ids", &self.identity.secret()));
+        config.cid_generator(move || Box::new(ids));
         config
     }
 

@@ -147,8 +147,11 @@ impl Transport {
                 self.read(now, handle);
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.answer(now, incoming),
-            Some(DatagramEvent::Response(transmit)) => self.queue_answer(Some(transmit)),
-            None => {}
+            // A reset. What QUIC would say to a long header, such as which versions it speaks, is for strangers.
+            Some(DatagramEvent::Response(transmit)) if datagram.first().is_some_and(|flags| flags & 0x80 == 0) => {
+                self.queue_answer(Some(transmit))
+            }
+            Some(DatagramEvent::Response(_)) | None => {}
         }
     }
 

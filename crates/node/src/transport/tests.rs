@@ -209,6 +209,17 @@ fn a_stranger_to_the_world_gets_no_answer() {
 }
 
 #[test]
+fn neither_an_unknown_version_nor_a_stray_packet_gets_an_answer() {
+    let mut network = Network::of(2);
+    for start in [&[0xc0, 0x1a, 0x2a, 0x3a, 0x4a, 8][..], &[0x40]] {
+        let datagram = [start, &[8; 1200]].concat();
+        network.peers[1].receive(network.now, contact(0).addr, &datagram);
+    }
+    network.run(SECOND);
+    assert_eq!(network.peers[1].counters().datagrams_sent, 0);
+}
+
+#[test]
 fn a_stranger_that_gets_past_the_knock_fails_the_handshake_on_either_side() {
     for stranger in 0..2 {
         let mut network = Network::of(2);
