@@ -51,7 +51,7 @@ async def outsiders(peer):
         peer.tried(f"{path} under a foreign Host", 403, get(peer, path, Host="example.com")[0])
     _, page = get(peer, "/")
     if "text/html" in page:  # A peer can be built without its page.
-        peer.tried("the page has a content security policy", True, "content-security-policy" in page.lower())
+        peer.tried("the page has a content security policy", True, "\ncontent-security-policy:" in "\n" + page.split("\n\n")[0].lower())
     shared = [str(path.relative_to(peer.folder)) for path, stat in peer.files() if stat.st_mode & 0o77]
     peer.tried("files that are not the owner's alone", [], shared[:5])
 

@@ -60,8 +60,10 @@ tables' own sizes. After 100 s, 958 KB were resident, against 941 without. Four 
 | 3,000 peers, at 496a223 | 1,019 | | | | |
 | 1,000 peers, at da9e3f9 | 955 | 948 | 1,058 | 1,124 | 1,247 |
 
-From these we expect **50 to 60 GB** at 40,000, so the aim of 45 is probably missed. The last such estimate was too low: see
-`docs/PERFORMANCE.md` for what was measured.
+From these we expect **50 to 60 GB** at 40,000, so the aim of 45 is probably missed.
+
+**Measured: 63.3 GB** (59.0 GiB) at the peak of a whole `evening`, and 53 GB after 136 s. The estimate was too low again, and the limit of 64
+is met with nothing to spare: a longer run would pass it.
 
 ## What still grows
 

@@ -62,7 +62,8 @@ undo.
 At 40,000 peers one failover in a hundred took over 2.2 s, and they came by peer: all seven cells of one coordinator took 2.5 to 2.9 s.
 That is what the fallback adds up to when the partners are late. A player missed its coordinator after 0.5 s, but told the members only
 after its own verdict, and they then held a trial of their own. It now tells them at its first miss. We did not trace those runs, and small
-worlds do not show the tail, so only the full-size figure in `docs/PERFORMANCE.md` says whether this was the cause.
+worlds do not show the tail, so all that we know is that the next
+full-size run, with many other changes too, had a p99 of 1,872 ms for 2,208.
 
 ## What is left
 

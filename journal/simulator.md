@@ -119,7 +119,11 @@ The last is a real trade-off of the peer's, more checkpoints and more images for
 We later took a checkpoint after 10 KB and 24 entries kept, once a coordinator kept more for whoever was behind (664 MB). The
 whole of `evening` at 40,000 peers then took **2.47 wall seconds for each simulated one**, on 26 threads of a machine that other
 work was using, and peaked at **88 GB**. It was at 67 GB after 100 s and grew through the run, so the extrapolation from 400 peers was
-too low. [memory.md](memory.md) says what grew, and what we did about it.
+too low. [memory.md](memory.md) says what grew, and what we did about it. It now takes
+**2.0 wall seconds** on 23 threads of a full machine, 38,000 core-seconds in all, and 63 GB.
+
+A storm of repairs costs several times as much as an evening. `split` at 4,000 peers took 4,100 core-seconds and `outage` 2,500. A quarter
+of such a storm had been one loop, in which a recruit looked up every missing chunk of every copy whenever one arrived (`4bf3cc0`).
 
 ## What the swarm can and cannot find
 

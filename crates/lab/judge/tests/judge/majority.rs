@@ -67,8 +67,9 @@ fn five_may_save_an_action_by_turns_but_only_after_it_was_sent() {
 }
 
 #[test]
-fn turns_count_among_the_voters_that_the_disks_show_just_after_the_answer() {
+fn turns_count_among_the_voters_that_the_disks_show_just_after_the_answer_if_only_one_was_removed() {
     twins(&[MinorityWrite], |lab, wrong| {
+        lab.holds(8, group(HERE, 4, 1..9), true);
         lab.life(0..5, Life::Stopped);
         mark_all(lab);
         lab.wait(500);
@@ -79,7 +80,7 @@ fn turns_count_among_the_voters_that_the_disks_show_just_after_the_answer() {
         lab.commit(ADA, HERE, id, &WALK);
         lab.acknowledge(ADA, id, HERE);
         lab.wait(10);
-        lab.holds(8, group(HERE, 5, if wrong { 1..9 } else { 2..9 }), true);
+        lab.holds(8, group(HERE, 5, if wrong { 3..9 } else { 2..9 }), true);
     });
 }
 
