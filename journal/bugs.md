@@ -153,6 +153,7 @@ peer. That peer then left for good, and nobody else had heard of the newcomer: s
 | A knock did not bring a new go-between into the passport. | A hidden player called the wrong way after a failover. | Reading. | It does. |
 | A crowd's smoothed growth was rounded so that it never fell to zero, and a watcher was recruited by what it had said on entering but dropped by what it said now. | Ten players taken for a crowd for good, and one peer admitted and removed every second. | Swarm seed 12386. | It decays, and both go by the links' figures. |
 | QUIC answered a stranger's unknown version with a list, and a stray packet with a reset. | Anybody could tell that a peer was there, against `SECURITY.md`. | The independent audit. | No list, and a reset only for a connection id with our tag. |
+| A coordinator greeted a restarted member with one heartbeat, and did not mind if it was lost. | A sleeping cell that counted an empty disk as a voter for minutes. | Swarm seed 46741. | The member is chased until it answers. |
 | **Open:** when a busy cell outgrows a host's `--max-disk`, its coordinator changes again and again. | Everybody in it waited 4 to 15 s. | The independent audit. | Not yet. |
 
 ## Open: a removal that only the dead knew to be committed

@@ -83,6 +83,8 @@ impl Group {
     pub fn greet(&mut self, peer: PeerId) {
         let Some(member) = self.roster().on_peer(peer).map(|member| member.id) else { return };
         if self.node.is_leader() {
+            // It now owes us an answer, and is chased for it: this heartbeat may be lost, and an idle group sends no other.
+            self.node.raft.mut_prs().get_mut(member.0).into_iter().for_each(|progress| progress.committed_index = 0);
             self.heartbeat(member);
         } else if self.node.leader() == member.0 {
             self.tell(member, Body::Hail { committed: self.committed() });

@@ -66,21 +66,36 @@ fn five_may_save_an_action_by_turns_but_only_after_it_was_sent() {
     });
 }
 
+/// Four voters run, and save an action by turns. Just afterwards the disks show that the group was these.
+fn save_by_turns_of_four(lab: &mut Lab, shown: std::ops::Range<u8>) {
+    lab.life(0..5, Life::Stopped);
+    mark_all(lab);
+    lab.wait(500);
+    let id = lab.send(ADA, &WALK);
+    lab.wait(100);
+    lab.life([5], Life::Stopped);
+    lab.wait(100);
+    lab.commit(ADA, HERE, id, &WALK);
+    lab.acknowledge(ADA, id, HERE);
+    lab.wait(10);
+    lab.holds(8, group(HERE, 5, shown), true);
+}
+
 #[test]
-fn turns_count_among_the_voters_that_the_disks_show_just_after_the_answer_if_only_one_was_removed() {
+fn turns_count_among_the_voters_that_the_disks_show_just_after_the_answer() {
+    twins(&[MinorityWrite], |lab, wrong| {
+        if !wrong {
+            lab.holds(8, group(HERE, 4, 1..9), true);
+        }
+        save_by_turns_of_four(lab, if wrong { 1..9 } else { 2..9 });
+    });
+}
+
+#[test]
+fn they_do_so_only_if_one_voter_was_removed_and_not_two() {
     twins(&[MinorityWrite], |lab, wrong| {
         lab.holds(8, group(HERE, 4, 1..9), true);
-        lab.life(0..5, Life::Stopped);
-        mark_all(lab);
-        lab.wait(500);
-        let id = lab.send(ADA, &WALK);
-        lab.wait(100);
-        lab.life([5], Life::Stopped);
-        lab.wait(100);
-        lab.commit(ADA, HERE, id, &WALK);
-        lab.acknowledge(ADA, id, HERE);
-        lab.wait(10);
-        lab.holds(8, group(HERE, 5, if wrong { 3..9 } else { 2..9 }), true);
+        save_by_turns_of_four(lab, if wrong { 3..9 } else { 2..9 });
     });
 }
 
