@@ -158,7 +158,7 @@ peer. That peer then left for good, and nobody else had heard of the newcomer: s
 
 ## Open: a removal that only the dead knew to be committed
 
-The swarm finds it about once in 15,000 runs. A coordinator commits the removal of a voter, and dies for good before any survivor has
+The swarm found it twice in the last 55,000 runs. A coordinator commits the removal of a voter, and dies for good before any survivor has
 heard that it is committed. A roster takes effect when it is applied, so the survivors go by the one before, in which they are too few.
 
 | seed | the survivors | by the dead coordinator's roster | by theirs |
@@ -173,3 +173,9 @@ survivor's log. We think that nothing is lost, and have not shown it by reviving
 It is a real window, a round trip or so at each shed. Either a voter must count the latest roster in its log, as in the Raft paper and not
 in the `raft` crate, or the promise must say that a group has shrunk only once its survivors know. The first needs the model checked anew.
 Both seeds still fail, and become tests with the fix.
+
+## Open: seed 61425
+
+`stuck_transfer`: an avatar has departed for a living cell and never arrives. Its source has no coordinator at the end, after many
+reboots and two emptied disks. We have not found out whether that cell is rightly waiting and the checker wrong to call the transfer
+stuck, or whether it should have resumed.
