@@ -204,15 +204,20 @@ fn a_bare_majority_resumes_once_each_rebooted_member_has_its_owners_word() {
     crew.assert_agreed("ABC");
 }
 
+/// So that the others know a later life of it than any that an earlier copy of its disk could begin.
+fn reboot_twice(crew: &mut Crew, member: &str) {
+    for _ in 0..2 {
+        crew.crash(member);
+        crew.reboot(member);
+        crew.assert_agreed("ABCDE");
+    }
+}
+
 #[test]
 fn an_owners_word_is_not_taken_for_a_disk_that_the_others_know_to_be_old() {
     let mut crew = Crew::of("ABCDE");
     let yesterday = crew.backup('C');
-    for _ in 0..2 {
-        crew.crash("C");
-        crew.reboot("C");
-        crew.assert_agreed("ABCDE");
-    }
+    reboot_twice(&mut crew, "C");
     crew.crash("CAB");
     crew.restore('C', yesterday);
     // The word comes before the others have told it of the lives that it has forgotten, and again after.
@@ -304,11 +309,7 @@ fn a_change_that_was_applied_by_a_restart_outlasts_its_entry() {
 fn a_word_that_was_refused_is_still_refused_after_a_restart() {
     let mut crew = Crew::of("ABCDE");
     let yesterday = crew.backup('C');
-    for _ in 0..2 {
-        crew.crash("C");
-        crew.reboot("C");
-        crew.assert_agreed("ABCDE");
-    }
+    reboot_twice(&mut crew, "C");
     crew.split("ABC");
     crew.save("ABC", "saved");
     crew.crash("CAB");
