@@ -114,6 +114,17 @@ traced them to a cause.
 Seed 500869 was the lab's fault. A newcomer arrived while every peer was down, so the lab wrote it an invite, which named one
 peer. That peer then left for good, and nobody else had heard of the newcomer: see `changed-tests.md`.
 
+Seed 61425 looked like a fault of transfers, and was one more removal that only the dead knew to be committed. Its source's coordinator
+shed the second of two dead voters, and lost its disk 143 ms after the commit. The five survivors had rebooted before they heard of that,
+so they waited as a bare majority of eight, with a newcomer's delivery still open. The checker counted five of seven.
+
+Two suspicions of the checker were then tried. It does not report `lost_ack` for a bare majority that rightly waits: 144 directed runs
+(5, 9 and 12 peers, idle and busy, the coordinator or a follower rebooted) were all clean, and in seed 23118 it went by another roster
+than the survivors. It does report `stuck_transfer` for a newcomer who is bound for an unborn cell whose parent is frozen at the end. That
+takes an invite which names an unborn cell, from an inviter who does not answer. Real invites name a born cell or the middle, which is born
+with the founder's avatar, seconds before the swarm's first fault. So the check was left as strict as it is, and
+`newcomers_bound_for_an_unborn_cell_land_there_once_its_frozen_parent_resumes` shows that such a wait ends.
+
 ## Found by fuzzing
 
 | what was wrong | what it could have caused | what found it | the fix |
@@ -173,9 +184,3 @@ survivor's log. We think that nothing is lost, and have not shown it by reviving
 It is a real window, a round trip or so at each shed. Either a voter must count the latest roster in its log, as in the Raft paper and not
 in the `raft` crate, or the promise must say that a group has shrunk only once its survivors know. The first needs the model checked anew.
 Both seeds still fail, and become tests with the fix.
-
-## Open: seed 61425
-
-`stuck_transfer`: an avatar has departed for a living cell and never arrives. Its source has no coordinator at the end, after many
-reboots and two emptied disks. We have not found out whether that cell is rightly waiting and the checker wrong to call the transfer
-stuck, or whether it should have resumed.

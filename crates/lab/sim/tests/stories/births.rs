@@ -1,11 +1,12 @@
 //! A cell has one beginning, whatever the network and the disks do.
 
 use driftmoor_sim::Sim;
+use peer::genesis::home_of;
 use peer::stored;
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
-use wire::CellId;
+use wire::{CellId, Invite};
 
 use crate::telling::{Telling, is_saved, secs};
 
@@ -101,5 +102,33 @@ fn a_birth_record_makes_nothing_of_a_wiped_or_former_member() {
     sim.mend(cut);
     assert_meet_in(&mut sim, cell, [PeerNo(0), founders[0]]);
     assert!(sim.look(founders[0]).view.chat.iter().any(|line| line.text == "first!"));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn newcomers_bound_for_an_unborn_cell_land_there_once_its_frozen_parent_resumes() {
+    let (mut sim, unborn) = young_world();
+    // Their homes must have been born, or they would wait before they had avatars.
+    for cell in (0..sim.population().world().cells).map(CellId).filter(|cell| *cell != unborn) {
+        sim.audit_of(PeerNo(0), cell);
+    }
+    sim.run_for(secs(10));
+    // An inviter who ran would tell them of a better cell than the invite does.
+    let absent = sim.majority_of(CellId(0), &[]);
+    let invite = Invite { cell: unborn, ..sim.invite(absent[0]) };
+    absent.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+    let newcomers = [(); 3].map(|()| sim.join_with(invite.clone()));
+    sim.run_for(secs(30));
+    assert_eq!(holders(&sim, unborn), []);
+    let world = *sim.population().world();
+    let has_departed = |newcomer: &PeerNo| {
+        let home = home_of(&world, sim.id(*newcomer));
+        let mut audits = sim.peers().filter_map(|peer| stored::audit(&world, &sim.shelf(peer, home)));
+        audits.any(|(_, audit)| audit.outbound.iter().any(|transfer| transfer.to == unborn))
+    };
+    assert!(newcomers.iter().any(has_departed));
+
+    absent.iter().for_each(|peer| sim.restart(*peer));
+    sim.within(30, "they land", |sim| newcomers.iter().all(|it| sim.cell_of(*it) == Some(unborn)));
     sim.assert_promises_kept();
 }
