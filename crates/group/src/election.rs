@@ -13,7 +13,7 @@ use wire::{Epoch, MemberId, PeerId, Time};
 use crate::group::Phase;
 use crate::message::Body;
 use crate::replication::Reign;
-use crate::{Group, Liveness, Member, Notable, Output, Standing};
+use crate::{Group, Liveness, Member, Notable, Output, Roster, Standing};
 
 /// Between one voter's turn and the next: long enough for a trial and a real vote to reach the next in line.
 const TURN: Duration = Duration::from_millis(250);
@@ -47,6 +47,10 @@ impl Candidacy {
     }
 }
 
+fn voters_up(roster: &Roster, peers: &impl Liveness) -> usize {
+    roster.voters().filter(|voter| peers.standing(voter.contact.id) != Standing::Down).count()
+}
+
 impl Group {
     /// Since when this member has had no coordinator, or has been unconfirmed.
     pub fn adrift_since(&self) -> Option<Time> {
@@ -59,7 +63,13 @@ impl Group {
 
     /// How many voters are not known to be down.
     pub fn voters_up(&self, peers: &impl Liveness) -> usize {
-        self.roster().voters().filter(|voter| peers.standing(voter.contact.id) != Standing::Down).count()
+        voters_up(self.roster(), peers)
+    }
+
+    /// Whether they are a majority, of the roster or of one that this member may go ahead by.
+    pub fn has_majority_up(&self, peers: &impl Liveness) -> bool {
+        let suffices = |roster: &Roster| voters_up(roster, peers) >= roster.majority();
+        suffices(self.roster()) || !self.is_established() && self.roster_ahead().is_some_and(|ahead| suffices(&ahead))
     }
 
     /// That of the slowest voter who is not down. On healthy machines it is zero.
@@ -158,13 +168,27 @@ impl Group {
             let patience = (CAMPAIGN * 2u32.pow(adrift.attempts.min(4))).min(MAX_CAMPAIGN);
             adrift.attempts += 1;
             adrift.next = now + patience + patience * self.rng.u32(..100) / 100;
+            let attempts = adrift.attempts;
+            self.choose_electorate(attempts, peers);
             self.node.campaign().expect("a campaign can always be begun");
         }
     }
 
     fn can_stand(&self, peers: &impl Liveness) -> bool {
+        self.could_win(self.roster(), peers) || self.roster_ahead().is_some_and(|ahead| self.could_win(&ahead, peers))
+    }
+
+    fn could_win(&self, roster: &Roster, peers: &impl Liveness) -> bool {
         let fit = |me: &Member| me.voter && peers.standing(me.contact.id) == Standing::Up;
-        self.roster().get(self.me).is_some_and(fit) && self.voters_up(peers) >= self.roster().majority()
+        roster.get(self.me).is_some_and(fit) && voters_up(roster, peers) >= roster.majority()
+    }
+
+    /// A peer that is up may have lost its disk or be unconfirmed. So if both rosters seem to do, they take turns.
+    fn choose_electorate(&mut self, attempt: u32, peers: &impl Liveness) {
+        let is_due = attempt.is_multiple_of(2) || !self.could_win(self.roster(), peers);
+        let ahead = self.roster_ahead().filter(|ahead| is_due && self.could_win(ahead, peers));
+        self.step_down();
+        self.count_by(&ahead.unwrap_or_else(|| self.roster().clone()));
     }
 
     /// Whether this member would be the first to stand if the coordinator went.
@@ -199,6 +223,9 @@ impl Group {
         let epoch = self.epoch();
         if let Phase::Member(candidacy) = &mut self.phase {
             candidacy.invited = Some(epoch);
+        }
+        if self.node.raft.state == StateRole::Follower {
+            self.count_by(&self.roster().clone());
         }
         self.give_way(now);
     }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use raft::StateRole;
-use raft::eraftpb::ConfChange;
 use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time, encode};
 
 use crate::election::Candidacy;
@@ -14,7 +13,7 @@ use crate::ready::Held;
 use crate::records::{self, Pledges, Repute, Stored};
 use crate::replication::Reign;
 use crate::restart::{Confirmation, Lives};
-use crate::{Change, Checkpoint, ChunkList, Entry, Image, Liveness, Message, Notable, Output, Payload, Roster};
+use crate::{Checkpoint, ChunkList, Entry, Image, Liveness, Message, Notable, Output, Roster};
 
 /// Entries kept for a member that is catching up, lest it need image after image: a minute of a crowd's.
 const MAX_KEPT: u64 = 2400;
@@ -162,45 +161,15 @@ impl Group {
         self.node.raft.state == StateRole::Leader && self.node.raft.lead_transferee.is_none()
     }
 
-    /// A change may be in force before it is applied here: it is an earlier coordinator's, or our own disk is slow.
-    /// Meanwhile Raft would commit by a majority of the roster before, which need not be one of the cell's group.
-    fn lags_behind_change(&self) -> bool {
-        let in_force = if self.is_established() { self.committed().index } else { self.tip().index };
-        let mut unapplied = self.node.store().after(self.applied()).take_while(|(index, _)| *index <= in_force);
-        unapplied.any(|(_, entry)| matches!(entry.payload, Payload::Change(_)))
-    }
-
     /// Appends `data`. It is committed at the returned index unless this member's epoch ends first.
     pub fn propose(&mut self, data: Bytes) -> Option<Index> {
         (self.is_open() && self.node.propose(Vec::new(), data.into()).is_ok()).then(|| self.tip().index)
-    }
-
-    /// Whether a change would be taken now: the last is done, and this epoch has committed an entry.
-    pub fn can_change(&self) -> bool {
-        self.is_open() && !self.node.raft.has_pending_conf() && self.is_established()
     }
 
     /// Whether this member coordinates, and has handed its owner every entry of earlier epochs.
     pub fn is_established(&self) -> bool {
         self.node.raft.state == StateRole::Leader
             && self.node.raft.raft_log.term(self.applied().0) == Ok(self.epoch().0)
-    }
-
-    /// Whether a learner's admission is proposed and not yet applied.
-    pub fn is_admitting(&self) -> bool {
-        let admits =
-            |entry: &Entry| matches!(&entry.payload, Payload::Change(change) if matches!(**change, Change::Admit(..)));
-        let unwritten = self.node.raft.raft_log.unstable_entries();
-        self.node.store().after(self.applied()).any(|(_, entry)| admits(entry))
-            || unwritten.iter().any(|entry| admits(&Entry::from_raft(entry)))
-    }
-
-    /// Proposes a change. A coordinator does not remove itself: it hands over, and its successor does.
-    pub fn change(&mut self, change: Change) -> bool {
-        self.can_change()
-            && change != Change::Remove(self.me)
-            && self.roster().after(Index(0), change).is_some()
-            && self.node.propose_conf_change(encode(&change).into(), ConfChange::default()).is_ok()
     }
 
     /// Records the owner's state as of [`applied`](Self::applied), and frees all but `keep` entries before that. The
@@ -245,7 +214,7 @@ impl Group {
         match self.phase {
             Phase::Unconfirmed(_) => Role::Unconfirmed,
             _ if self.node.is_leader() => Role::Coordinator,
-            _ if self.node.is_voter() => Role::Follower,
+            _ if self.roster().get(self.me).is_some_and(|me| me.voter) => Role::Follower,
             _ => Role::Learner,
         }
     }

@@ -6,7 +6,7 @@
 //! * **No ticks, no heartbeats.** An idle group has no timer. The owner says who is alive ([`Liveness`]), and
 //!   [`election`] turns that into campaigns. [`replication`] chases only members that are behind.
 //! * **Members are seats, not peers.** A [`MemberId`] is drawn at random by its holder and dies with its replica, so a
-//!   peer that lost its disk is simply no member. Membership changes one seat at a time ([`Change`]).
+//!   peer that lost its disk is simply no member. Membership changes one seat at a time ([`change`]).
 //! * **A restart proves nothing.** Unless the owner can show that the disk is current, a replica is *unconfirmed*
 //!   until the others have vouched for it ([`restart`]).
 //! * **A snapshot is an [`Image`]:** the last checkpoint and the entries since. The checkpoint only names its bulk
@@ -20,6 +20,7 @@
 //! carry out the [`Output`]s. Tell [`Group::written`] when a write is durable: until then the group holds back
 //! whatever vouches for it.
 
+mod change;
 mod checkpoint;
 mod election;
 mod group;

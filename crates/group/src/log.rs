@@ -21,7 +21,7 @@ pub struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Payload {
-    /// The owner's. Empty in the entry that opens an epoch.
+    /// The owner's. Empty in the entry that opens an epoch, and in one that keeps two changes apart.
     Data(Bytes),
     /// Boxed, since it is rare and would double the size of every entry.
     Change(Box<Change>),

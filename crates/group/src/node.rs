@@ -73,10 +73,6 @@ impl Node {
         self.ask(|node| node.raft.state == StateRole::Leader, |_| false)
     }
 
-    pub fn is_voter(&self) -> bool {
-        self.ask(|node| node.raft.promotable(), |parked| parked.log.roster.get(parked.me).is_some_and(|me| me.voter))
-    }
-
     pub fn term(&self) -> u64 {
         self.ask(|node| node.raft.term, |parked| parked.log.epoch)
     }

@@ -1,12 +1,12 @@
 //! Turning Raft's progress into writes, messages and committed entries, with nothing said before it is durable.
 
-use raft::eraftpb::{self, ConfChange, ConfChangeType, MessageType};
+use raft::eraftpb::{self, MessageType};
 use raft::{StateRole, Storage};
 use wire::{Bug, Contact, Epoch, Index, MemberId, Time, encode};
 
 use crate::message::Body;
 use crate::records::{self, Pledges};
-use crate::{Change, Entry, Group, Message, Notable, Output, Payload};
+use crate::{Entry, Group, Message, Notable, Output, Payload};
 
 /// What waits for one write.
 pub(crate) struct Held {
@@ -146,38 +146,5 @@ impl Group {
             self.apply_change(now, index, **change);
         }
         self.outputs.push(Output::Committed(index, entry));
-    }
-
-    fn apply_change(&mut self, now: Time, index: Index, change: Change) {
-        let Some(roster) = self.roster().after(index, change) else { return };
-        let before = std::mem::replace(&mut self.node.mut_store().roster, roster);
-        self.outputs.push(Output::Put(records::ROSTER, encode(&(self.me, self.roster()))));
-        self.outputs.push(Output::RosterChanged);
-
-        let (change_type, member) = match change {
-            Change::Admit(member, _) => (ConfChangeType::AddLearnerNode, member),
-            Change::Promote(member) => (ConfChangeType::AddNode, member),
-            Change::Remove(member) => (ConfChangeType::RemoveNode, member),
-            Change::Readdress(..) => return,
-        };
-        let step = ConfChange { change_type, node_id: member.0, ..Default::default() };
-        self.node.apply_conf_change(&step).expect("Raft's roster is the same as ours, which took the change");
-
-        let coordinating = self.node.raft.state == StateRole::Leader;
-        match change {
-            Change::Admit(..) if coordinating => self.send_image(now, member),
-            // A coordinator can inherit its own removal, and Raft would go on leading without a seat. The replica is
-            // kept until others say `Removed`: before that, it may be the only one that knows.
-            Change::Remove(_) if member == self.me => self.step_down(),
-            Change::Remove(_) => {
-                self.lives.forget(|id| id == member);
-                self.on_disclaimer(member, self.epoch());
-                if let Some(removed) = before.get(member).filter(|_| coordinating) {
-                    // Like all in the outbox this waits for our write, so we never need its vote again.
-                    self.outbox.push((removed.contact, self.envelope(member, self.epoch(), self.dismissal())));
-                }
-            }
-            _ => {}
-        }
     }
 }

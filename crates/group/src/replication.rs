@@ -5,6 +5,7 @@ use std::time::Duration;
 use raft::{ProgressState, SnapshotStatus, StateRole};
 use wire::{Epoch, Index, MemberId, Time};
 
+use crate::change::Spacing;
 use crate::group::Phase;
 use crate::message::Body;
 use crate::node::MAX_IN_FLIGHT;
@@ -36,6 +37,7 @@ const CATCHING_UP: usize = 2;
 pub(crate) struct Reign {
     pub epoch: Epoch,
     pub wake: Time,
+    pub spacing: Spacing,
     since: Time,
     /// The commit index, while entries wait behind it, and since when.
     waiting: Option<(u64, Time)>,
@@ -58,8 +60,8 @@ struct Debt {
 
 impl Reign {
     pub fn new(now: Time, epoch: Epoch) -> Self {
-        let (debts, vacant) = (Vec::new(), Vec::new());
-        Self { epoch, wake: now, since: now, waiting: None, handover_ends: now, debts, vacant }
+        let (spacing, debts, vacant) = Default::default();
+        Self { epoch, wake: now, spacing, since: now, waiting: None, handover_ends: now, debts, vacant }
     }
 
     fn debt(&mut self, now: Time, member: MemberId) -> &mut Debt {
@@ -111,7 +113,7 @@ impl Group {
         self.reign()?.debts.iter().filter_map(progress).map(|it| Index(it.matched.max(it.pending_snapshot))).min()
     }
 
-    fn reign(&self) -> Option<&Reign> {
+    pub(crate) fn reign(&self) -> Option<&Reign> {
         match &self.phase {
             Phase::Coordinating(reign) => Some(reign),
             _ => None,
@@ -119,7 +121,8 @@ impl Group {
     }
 
     pub(crate) fn mind_members(&mut self, now: Time, peers: &impl Liveness) {
-        let in_reach = self.voters_up(peers) >= self.roster().majority();
+        self.resume_change();
+        let in_reach = self.has_majority_up(peers);
         let (last, committed) = (self.node.raft.raft_log.last_index(), self.node.raft.raft_log.committed);
         let is_stalled = self.reign().and_then(|reign| reign.waiting).is_some_and(|(_, since)| now - since >= STALLED);
         let patience = if is_stalled { STALLED + self.lateness(peers) * LATE_STEPS } else { STALLED };
@@ -147,7 +150,8 @@ impl Group {
         reign.vacant.retain(|&member| roster.get(member).is_some());
         let (mut chase, mut windows) = (Vec::new(), Vec::new());
         for member in roster.members.iter().filter(|member| member.id != self.me) {
-            let progress = self.node.raft.prs().get(member.id.0).expect("Raft tracks every member");
+            // One that was elected ahead has done with the member that is being removed.
+            let Some(progress) = self.node.raft.prs().get(member.id.0) else { continue };
             let reached = (progress.matched, progress.committed_index);
             let window = if last - reached.0.min(last) > FAR_BEHIND { CATCHING_UP } else { MAX_IN_FLIGHT };
             let settled = reached.0 == last && reached.1 >= committed;

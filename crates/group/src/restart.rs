@@ -25,7 +25,7 @@ use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
 use crate::records::Repute;
-use crate::{Group, Image, Liveness, Message, Notable, Payload, Roster, Standing};
+use crate::{Group, Image, Liveness, Message, Notable, Roster, Standing};
 
 /// Between rounds of asking. A voter that comes back is asked at once.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -253,7 +253,7 @@ impl Group {
     }
 
     fn weigh_answers(&mut self, now: Time) {
-        let (rosters, tip, me) = (self.rosters(), self.tip(), self.me);
+        let (rosters, ahead, tip, me) = (self.rosters(), self.roster_ahead(), self.tip(), self.me);
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if let Some(best) = confirmation.answers.iter().copied().filter(|a| a.tip > tip).max_by_key(|a| a.tip) {
             if confirmation.fetching.is_none() {
@@ -262,22 +262,24 @@ impl Group {
             }
             return;
         }
+        let is_witness = |id| id != me || confirmation.doubt == Doubt::Waived;
+        let has_answered = |id| id == me || confirmation.answers.iter().any(|answer| answer.member == id);
+        let answered = |roster: &Roster| roster.voters().filter(|it| is_witness(it.id) && has_answered(it.id)).count();
         let vouched = |(place, roster): (usize, &Roster)| {
-            let witnesses = roster.voters().filter(|voter| voter.id != me || confirmation.doubt == Doubt::Waived);
-            let has_answered = |id| id == me || confirmation.answers.iter().any(|answer| answer.member == id);
-            let answered = witnesses.clone().filter(|voter| has_answered(voter.id));
             // Half of the voters meet every majority. The applied roster needs a whole one, which also meets those of
             // the roster before it, whom we no longer know.
             let needed = if place == 0 { roster.majority() } else { roster.voters().count().div_ceil(2) };
-            answered.count() >= needed.min(witnesses.count())
+            answered(roster) >= needed.min(roster.voters().filter(|voter| is_witness(voter.id)).count())
         };
+        // A whole majority of the logged roster meets those of the applied one, and any before that is out of use.
+        let vouched_ahead = ahead.is_some_and(|ahead| answered(&ahead) >= ahead.majority());
         // Two voters commit nothing without each other, so a change that the other lacks has not come into force.
         let pair = rosters[0].voters().count() == 2 && rosters[0].get(me).is_some_and(|me| me.voter);
         let other = confirmation.answers.iter().find(|it| rosters[0].get(it.member).is_some_and(|it| it.voter));
         let may_be_in_force = |&(place, roster): &(usize, &Roster)| {
             place == 0 || !pair || other.is_none_or(|other| other.tip.index >= roster.index)
         };
-        if rosters.iter().enumerate().filter(may_be_in_force).all(vouched) {
+        if vouched_ahead || rosters.iter().enumerate().filter(may_be_in_force).all(vouched) {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch.0).fold(self.node.raft.term, u64::max);
             self.node.raft.become_follower(epoch, raft::INVALID_ID);
             // We may have voted in this epoch, and cannot know for whom.
@@ -285,17 +287,5 @@ impl Group {
             self.phase = Phase::Member(Candidacy::default());
             self.note(Notable::Confirmed);
         }
-    }
-
-    /// Every roster that may be in force: the applied one, and those that later entries would make.
-    fn rosters(&self) -> Vec<Roster> {
-        let log = self.node.store();
-        let mut rosters = vec![log.roster.clone()];
-        for (index, entry) in log.after(log.applied) {
-            if let Payload::Change(change) = &entry.payload {
-                rosters.extend(rosters.last().and_then(|roster| roster.after(index, **change)));
-            }
-        }
-        rosters
     }
 }

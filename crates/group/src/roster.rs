@@ -56,6 +56,10 @@ impl Roster {
         self.voters().count() / 2 + 1
     }
 
+    pub(crate) fn has_voters_of(&self, other: &Self) -> bool {
+        self.voters().map(|voter| voter.id).eq(other.voters().map(|voter| voter.id))
+    }
+
     /// Whether Raft can run on it. A roster from the network or the disk is checked before use.
     pub fn is_sound(&self) -> bool {
         let distinct = |(at, member): (usize, &Member)| {

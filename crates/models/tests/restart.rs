@@ -11,7 +11,7 @@ const FOUR: Members = Members::of(&[0, 1, 2, 3]);
 const FIVE: Members = Members::of(&[0, 1, 2, 3, 4]);
 
 const fn vote(candidate: ProcessId, voter: ProcessId, epoch: u8) -> Step {
-    Step::Vote { candidate, voter, epoch }
+    Step::Vote { candidate, voter, epoch, ahead: false }
 }
 
 /// Member 1 is the coordinator in every opening.
@@ -23,7 +23,11 @@ const fn commit(index: u8) -> Step {
     Step::Commit { coordinator: 1, index }
 }
 
-const PROPOSE: Step = Step::ProposeChange { coordinator: 1 };
+const fn propose(configuration: u8) -> Step {
+    Step::ProposeChange { coordinator: 1, configuration }
+}
+
+const ENTRY: Step = Step::ProposeEntry { coordinator: 1 };
 
 const fn scene(configurations: &'static [Members], opening: &'static [Step]) -> Restarts {
     Restarts { configurations, opening, last_epoch: 2, appends: Appends::AnyPart, without: None }
@@ -40,19 +44,38 @@ const FOUR_SHED_ONE: Restarts = Restarts { appends: Appends::Whole, ..scene(&[FO
 #[rustfmt::skip]
 const SHEDDING: &[Step] = &[
     vote(1, 2, 1), vote(1, 3, 1), append(0, 1), append(2, 1), append(3, 1), append(4, 1), commit(1),
-    PROPOSE, append(2, 2), append(3, 2), commit(2),
+    propose(1), append(2, 2), append(3, 2), commit(2),
 ];
 const FIVE_SHED_ONE: Restarts = Restarts { appends: Appends::Whole, ..scene(&[FIVE, FOUR], SHEDDING) };
 const FIVE_SHED_THE_RESTARTED: Restarts =
     Restarts { configurations: &[FIVE, Members::of(&[1, 2, 3, 4])], ..FIVE_SHED_ONE };
 
 /// Member 0 has missed two changes.
+#[rustfmt::skip]
 const TWO_PROMOTIONS: Restarts = Restarts {
     appends: Appends::Whole,
-    ..scene(
-        &[THREE, FOUR, FIVE],
-        &[vote(1, 2, 1), PROPOSE, append(2, 2), commit(2), PROPOSE, append(2, 3), append(3, 3), commit(3)],
-    )
+    ..scene(&[THREE, FOUR, FIVE], &[
+        vote(1, 2, 1), append(2, 1), commit(1), propose(1), append(2, 2), commit(2),
+        ENTRY, append(2, 3), append(3, 3), commit(3), propose(2), append(2, 4), append(3, 4), commit(4),
+    ])
+};
+
+/// The second change is still to come. Two majorities of five and of three need not meet.
+const FIVE_SHED_TWO: Restarts = Restarts { configurations: &[FIVE, FOUR, THREE], ..FIVE_SHED_ONE };
+/// The second change is only in the coordinator's log.
+#[rustfmt::skip]
+const THREE_GAIN_TWO: Restarts = Restarts {
+    opening: &[
+        vote(1, 2, 1), append(2, 1), commit(1), propose(1), append(0, 2), commit(2),
+        ENTRY, append(2, 3), append(3, 3), commit(3), propose(2),
+    ],
+    ..TWO_PROMOTIONS
+};
+/// Two coordinators may each shed another voter, and neither's change need be committed.
+const FOUR_SHED_EITHER: Restarts = Restarts {
+    last_epoch: 3,
+    appends: Appends::Whole,
+    ..scene(&[FOUR, THREE, Members::of(&[0, 1, 3])], &[vote(1, 2, 1), vote(1, 3, 1)])
 };
 
 /// Figure 8 of the Raft paper: member 4 has a dead entry of epoch 2, and member 0 only a committed one of epoch 1.
@@ -83,6 +106,17 @@ fn a_group_that_grows_keeps_one_history() {
     verify(TWO_BECOME_THREE);
     verify(THREE_BECOME_FOUR);
     verify(TWO_PROMOTIONS);
+}
+
+#[test]
+fn candidates_that_go_by_different_rosters_keep_one_history() {
+    verify(FOUR_SHED_EITHER);
+    verify(THREE_GAIN_TWO);
+}
+
+#[test]
+fn a_group_that_sheds_twice_keeps_one_history() {
+    verify(FIVE_SHED_TWO);
 }
 
 #[test]
@@ -126,6 +160,18 @@ fn without_adopting_a_log_with_care_the_history_forks() {
 fn without_giving_up_the_highest_epoch_a_member_votes_twice() {
     needs(Guard::AdoptEpoch, THREE_VOTERS, ONE_COORDINATOR);
     needs(Guard::AlreadyVoted, THREE_VOTERS, ONE_COORDINATOR);
+}
+
+#[test]
+fn a_candidate_may_go_ahead_only_if_changes_are_kept_apart() {
+    needs(Guard::EntryBetweenChanges, FIVE_SHED_TWO, ONE_COORDINATOR);
+    needs(Guard::OwnEntryFirst, FOUR_SHED_EITHER, NOTHING_LOST);
+    needs(Guard::PairsStayBehind, TWO_BECOME_THREE, NOTHING_LOST);
+}
+
+#[test]
+fn half_of_a_logged_roster_cannot_confirm_a_member() {
+    needs(Guard::FullMajorityAhead, FIVE_SHED_ONE, ONE_COORDINATOR);
 }
 
 /// The limit of the rule: there are too few others to ask.

@@ -244,3 +244,63 @@ fn a_coordinator_whose_disk_lags_behind_a_change_saves_nothing_under_the_roster_
     crew.heal();
     crew.assert_agreed("ABCD");
 }
+
+/// A commits this change, and goes for good before anybody has heard so.
+fn die_having_committed(crew: &mut Crew, change: Change) {
+    crew.rest();
+    let before = crew.group('A').roster().index;
+    assert!(crew.with_group('A', |group| group.change(change)));
+    crew.hold(|letter| letter.from == 'A');
+    crew.until("A has applied it", |crew| crew.group('A').roster().index > before);
+    crew.run_for(Duration::from_millis(100));
+    crew.crash("A");
+    crew.release();
+    assert_eq!(crew.group('B').roster().index, before);
+}
+
+#[test]
+fn a_majority_that_only_the_dead_knew_of_carries_on() {
+    let mut crew = Crew::of("ABCD");
+    crew.crash("D");
+    die_having_committed(&mut crew, Change::Remove(seat('D')));
+    crew.assert_agreed("BC");
+    assert_eq!(crew.voters('B'), "ABC");
+}
+
+#[test]
+fn a_learner_whose_promotion_only_the_dead_knew_of_counts() {
+    let mut crew = Crew::of("ABCD");
+    let admission = crew.invite('E', seat('E'));
+    crew.change('A', admission);
+    crew.crash("D");
+    crew.run_for(Duration::from_secs(5));
+    die_having_committed(&mut crew, Change::Promote(seat('E')));
+    crew.assert_agreed("BCE");
+}
+
+#[test]
+fn rebooted_voters_confirm_each_other_by_a_roster_that_only_the_dead_knew_of() {
+    let mut crew = Crew::of("ABCDEF");
+    crew.crash("F");
+    die_having_committed(&mut crew, Change::Remove(seat('F')));
+    crew.crash("BCDE");
+    crew.reboot("BCDE");
+    assert_eq!(crew.voters('B'), "ABCDEF");
+    crew.assert_agreed("BCDE");
+}
+
+#[test]
+fn a_second_removal_waits_until_the_first_can_no_longer_be_overlooked() {
+    let mut crew = Crew::of("ABCDE");
+    crew.rest();
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('E')))));
+    crew.until("A has applied it", |crew| crew.group('A').can_change());
+    // C, D and E still go by five, and are a majority of them. A and B would be one of three.
+    crew.hold(|letter| (letter.from <= 'B') != (letter.to <= 'B'));
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('D')))));
+    crew.run_for(Duration::from_millis(100));
+    crew.split("AB");
+    crew.release();
+    crew.run_for(Duration::from_secs(30));
+    assert!("AB".chars().all(|name| crew.role(name) != Role::Coordinator && crew.voters(name) == "ABCD"));
+}

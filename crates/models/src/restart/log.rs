@@ -3,7 +3,7 @@
 /// A seat in the group.
 pub type MemberId = usize;
 pub const MEMBERS: usize = 5;
-const MAX_LEN: usize = 5;
+const MAX_LEN: usize = 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Members(u8);
@@ -28,6 +28,10 @@ impl Members {
         self.0.count_ones() as usize
     }
 
+    pub(super) fn is_next_to(self, other: Self) -> bool {
+        (self.0 ^ other.0).count_ones() == 1
+    }
+
     pub(super) fn iter(self) -> impl Iterator<Item = MemberId> {
         (0..MEMBERS).filter(move |&member| self.contains(member))
     }
@@ -45,8 +49,8 @@ impl Members {
 pub(super) struct Entry {
     /// Zero where there is no entry.
     pub epoch: u8,
-    /// How many changes of membership the log holds up to and including this entry.
-    pub changes: u8,
+    /// The place of the latest configuration up to and including this entry.
+    pub configuration: u8,
 }
 
 /// Entries count from 1.
@@ -83,7 +87,7 @@ impl Log {
     }
 
     pub fn bytes(&self) -> [u8; MAX_LEN] {
-        self.0.map(|entry| entry.epoch << 4 | entry.changes)
+        self.0.map(|entry| entry.epoch << 4 | entry.configuration)
     }
 
     pub fn starts_with(&self, other: &Self) -> bool {

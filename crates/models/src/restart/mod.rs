@@ -1,7 +1,9 @@
 //! A member comes back on an old disk while its group sheds and promotes voters.
 //!
-//! The group runs Raft, and a change of membership takes effect when it is applied. At any moment the disk of member
-//! [`X`] may be copied, and a second process, [`NEW`], may start from that copy at any later moment. The first process
+//! The group runs Raft. A change of membership takes effect when it is applied, but a candidate may choose to go *ahead*,
+//! by the change in its log that it does not know to be committed.
+//!
+//! At any moment the disk of member [`X`] may be copied, and a second process, [`NEW`], may start from that copy at any later moment. The first process
 //! is free to stop or to run on, so this one fault covers a reboot, an old backup and a twin.
 //!
 //! The new process is *unconfirmed*. It asks the others to accept its new life, adopts the best log among them, and
@@ -52,12 +54,20 @@ pub enum Guard {
     AdoptEpoch,
     /// It counts as having voted in that epoch.
     AlreadyVoted,
+    /// To be confirmed by a logged configuration alone, it needs a whole majority of that one.
+    FullMajorityAhead,
+    /// A coordinator commits an entry of its own before it proposes a change.
+    OwnEntryFirst,
+    /// Once it has applied a change, it commits a later entry before it proposes the next.
+    EntryBetweenChanges,
+    /// Neither of two voters goes ahead.
+    PairsStayBehind,
 }
 
 /// One bounded scene: a scripted opening, and then everything that can happen.
 #[derive(Clone, Copy)]
 pub struct Restarts {
-    /// The voters at first, and after each change that a coordinator may propose.
+    /// The voters at first, and others. A coordinator may propose any later one that differs from its own by one voter.
     pub configurations: &'static [Members],
     /// The disk may be copied before, within or after it.
     pub opening: &'static [Step],
@@ -83,6 +93,7 @@ pub enum Step {
         candidate: ProcessId,
         voter: ProcessId,
         epoch: u8,
+        ahead: bool,
     },
     /// The follower takes the coordinator's log and commit index up to this index, and acknowledges.
     Append {
@@ -95,6 +106,11 @@ pub enum Step {
         index: u8,
     },
     ProposeChange {
+        coordinator: ProcessId,
+        configuration: u8,
+    },
+    /// The entry that must come between two changes.
+    ProposeEntry {
         coordinator: ProcessId,
     },
     CopyDisk,
@@ -115,10 +131,20 @@ enum Role {
     Follower,
     Candidate {
         votes: Members,
+        ahead: bool,
     },
     Coordinator {
         matched: [u8; MEMBERS],
+        ahead: bool,
+        /// It proposes no change until it has committed the entry at this index.
+        fence: u8,
     },
+}
+
+impl Role {
+    fn is_ahead(self) -> bool {
+        matches!(self, Self::Candidate { ahead: true, .. } | Self::Coordinator { ahead: true, .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -179,11 +205,14 @@ impl Model for Restarts {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for (id, process) in state.processes.iter().enumerate().filter(|(_, process)| process.takes_part()) {
             let others = (0..=NEW).filter(|&other| other != id && state.processes[other].takes_part());
-            for epoch in process.epoch..=self.last_epoch {
-                steps.extend(others.clone().map(|voter| Step::Vote { candidate: id, voter, epoch }));
+            for (epoch, ahead) in (process.epoch..=self.last_epoch).flat_map(|epoch| [(epoch, false), (epoch, true)]) {
+                steps.extend(others.clone().map(|voter| Step::Vote { candidate: id, voter, epoch, ahead }));
             }
             if process.is_coordinator() {
-                steps.push(Step::ProposeChange { coordinator: id });
+                steps.extend(
+                    self.successors(process).map(|to| Step::ProposeChange { coordinator: id, configuration: to }),
+                );
+                steps.push(Step::ProposeEntry { coordinator: id });
                 let first = if self.appends == Appends::Whole { process.log.len() } else { 1 };
                 for index in first..=process.log.len() {
                     steps.push(Step::Commit { coordinator: id, index });
@@ -219,9 +248,9 @@ impl Model for Restarts {
                 state.processes.iter().filter(is_later).all(|it| it.log.starts_with(&state.history))
             }),
             sometimes("the restarted member is elected", |_, state| state.processes[NEW].is_coordinator()),
-            sometimes("the restarted member applies every change", |model, state| {
+            sometimes("the restarted member applies the last configuration", |model, state| {
                 let new = &state.processes[NEW];
-                new.takes_part() && usize::from(new.committed().last().changes) + 1 == model.configurations.len()
+                new.takes_part() && usize::from(new.committed().last().configuration) + 1 == model.configurations.len()
             }),
         ]
     }

@@ -21,10 +21,13 @@ impl Process {
 impl Restarts {
     pub(super) fn take(&self, state: &mut State, step: Step) -> Option<()> {
         match step {
-            Step::Vote { candidate, voter, epoch } => self.vote(state, candidate, voter, epoch),
+            Step::Vote { candidate, voter, epoch, ahead } => self.vote(state, candidate, voter, epoch, ahead),
             Step::Append { coordinator, follower, index } => self.append(state, coordinator, follower, index),
             Step::Commit { coordinator, index } => self.commit(state, coordinator, index),
-            Step::ProposeChange { coordinator } => self.propose_change(&mut state.processes[coordinator]),
+            Step::ProposeChange { coordinator, configuration } => {
+                self.propose_change(&mut state.processes[coordinator], configuration)
+            }
+            Step::ProposeEntry { coordinator } => self.propose_entry(&mut state.processes[coordinator]),
             Step::CopyDisk => self.copy_disk(state),
             Step::Ask(answerer) => self.ask(state, answerer),
             Step::Adopt(donor) => self.adopt(state, donor),
@@ -36,13 +39,37 @@ impl Restarts {
         self.without != Some(guard)
     }
 
+    /// Those whose votes and acknowledgments it counts.
     fn voters(&self, process: &Process) -> Members {
-        self.configurations[usize::from(process.log.at(process.commit).changes)]
+        let index = if process.role.is_ahead() { process.log.len() } else { process.commit };
+        self.configurations[usize::from(process.log.at(index).configuration)]
     }
 
-    /// The applied configuration, and those after it in the log.
-    fn configurations_of(&self, process: &Process) -> &[Members] {
-        &self.configurations[process.log.at(process.commit).changes.into()..=process.log.last().changes.into()]
+    /// The applied configuration, and those after it in the log up to `index`.
+    fn configurations_to(&self, process: &Process, index: u8) -> Vec<Members> {
+        let at = |index| self.configurations[usize::from(process.log.at(index).configuration)];
+        let mut configurations: Vec<_> = (process.commit..=index.max(process.commit)).map(at).collect();
+        configurations.dedup();
+        configurations
+    }
+
+    fn configurations_of(&self, process: &Process) -> Vec<Members> {
+        self.configurations_to(process, process.log.len())
+    }
+
+    /// The logged configuration, if it may go by that.
+    fn ahead(&self, process: &Process) -> Option<Members> {
+        let [applied, logged] = self.configurations_of(process)[..] else { return None };
+        (applied.len() > 2 || !self.has(Guard::PairsStayBehind)).then_some(logged)
+    }
+
+    /// The places of the configurations that may follow the last in its log.
+    pub(super) fn successors(&self, process: &Process) -> impl Iterator<Item = u8> {
+        let last = process.log.last().configuration;
+        let is_next = move |&place: &u8| {
+            self.configurations[usize::from(place)].is_next_to(self.configurations[usize::from(last)])
+        };
+        (last + 1..self.configurations.len() as u8).filter(is_next)
     }
 
     /// Carries a message's crash vector. The old life's messages are dropped wherever the new one is known, and it
@@ -59,34 +86,36 @@ impl Restarts {
     fn learn_of_new_life(&self, process: &mut Process) {
         if !std::mem::replace(&mut process.knows_new_life, true) && self.has(Guard::VoidOldLife) {
             match &mut process.role {
-                Role::Coordinator { matched } => matched[X] = 0,
+                Role::Coordinator { matched, .. } => matched[X] = 0,
                 Role::Candidate { .. } => process.role = Role::Follower,
                 _ => {}
             }
         }
     }
 
-    fn vote(&self, state: &mut State, candidate: ProcessId, voter: ProcessId, epoch: u8) -> Option<()> {
+    fn vote(&self, state: &mut State, candidate: ProcessId, voter: ProcessId, epoch: u8, ahead: bool) -> Option<()> {
         let (asker, asked) = (state.processes[candidate], state.processes[voter]);
-        let voters = self.voters(&asker);
-        require(voters.contains(member(candidate)) && voters.contains(member(voter)))?;
         require(epoch > asked.epoch || (epoch == asked.epoch && !asked.has_voted))?;
         require(asker.log.position() >= asked.log.position())?;
-        require(epoch > asker.epoch || matches!(asker.role, Role::Candidate { .. }))?;
+        require(epoch > asker.epoch || matches!(asker.role, Role::Candidate { ahead: begun, .. } if begun == ahead))?;
+        require(!ahead || self.ahead(&asker).is_some())?;
         if epoch > asker.epoch {
-            let role = Role::Candidate { votes: Members::of(&[member(candidate)]) };
+            let role = Role::Candidate { votes: Members::of(&[member(candidate)]), ahead };
             state.processes[candidate] = Process { role, epoch, has_voted: true, ..asker };
         }
+        let voters = self.voters(&state.processes[candidate]);
+        require(voters.contains(member(candidate)) && voters.contains(member(voter)))?;
         state.processes[voter] = Process { role: Role::Follower, epoch, has_voted: true, ..asked };
         self.carry(state, candidate, voter)?;
         self.carry(state, voter, candidate)?;
 
         let asker = &mut state.processes[candidate];
-        if let Role::Candidate { votes } = &mut asker.role {
+        if let Role::Candidate { votes, .. } = &mut asker.role {
             *votes = votes.with(member(voter));
             if voters.has_majority(|voter| votes.contains(voter)) {
-                asker.role = Role::Coordinator { matched: [0; MEMBERS] };
                 asker.log.push(Entry { epoch, ..asker.log.last() });
+                let fence = if self.has(Guard::OwnEntryFirst) { asker.log.len() } else { 0 };
+                asker.role = Role::Coordinator { matched: [0; MEMBERS], ahead, fence };
                 state.elected[usize::from(epoch)] += 1;
             }
         }
@@ -106,16 +135,20 @@ impl Restarts {
             receiver.log = entries;
         }
         receiver.commit = receiver.commit.max(sender.commit.min(index));
-        let Role::Coordinator { matched } = &mut state.processes[coordinator].role else { return None };
+        let Role::Coordinator { matched, .. } = &mut state.processes[coordinator].role else { return None };
         matched[member(follower)] = matched[member(follower)].max(index);
         Some(())
     }
 
     fn commit(&self, state: &mut State, coordinator: ProcessId, index: u8) -> Option<()> {
         let process = &mut state.processes[coordinator];
-        let Role::Coordinator { matched } = process.role else { return None };
+        let Role::Coordinator { matched, .. } = process.role else { return None };
         require(index > process.commit && process.log.at(index).epoch == process.epoch)?;
         require(self.voters(process).has_majority(|voter| voter == member(coordinator) || matched[voter] >= index))?;
+        if process.log.at(index).configuration != process.log.at(process.commit).configuration {
+            let fence = if self.has(Guard::EntryBetweenChanges) { process.log.len() + 1 } else { 0 };
+            process.role = Role::Coordinator { matched, ahead: false, fence };
+        }
         process.commit = index;
         if !self.voters(process).contains(member(coordinator)) {
             process.role = Role::Follower;
@@ -126,10 +159,17 @@ impl Restarts {
         Some(())
     }
 
-    fn propose_change(&self, process: &mut Process) -> Option<()> {
-        let changes = process.log.last().changes + 1;
-        require(self.configurations_of(process).len() == 1 && usize::from(changes) < self.configurations.len())?;
-        process.log.push(Entry { epoch: process.epoch, changes });
+    fn propose_change(&self, process: &mut Process, configuration: u8) -> Option<()> {
+        let Role::Coordinator { fence, .. } = process.role else { return None };
+        require(self.configurations_of(process).len() == 1 && (fence == 0 || process.commit >= fence))?;
+        process.log.push(Entry { epoch: process.epoch, configuration });
+        Some(())
+    }
+
+    fn propose_entry(&self, process: &mut Process) -> Option<()> {
+        let Role::Coordinator { fence, .. } = process.role else { return None };
+        require(process.log.len() < fence && self.successors(process).next().is_some())?;
+        process.log.push(process.log.last());
         Some(())
     }
 
@@ -170,13 +210,16 @@ impl Restarts {
         // Two voters commit nothing without each other, so changes beyond the other's log are not in force.
         let applied = self.configurations_of(new)[0];
         let is_pair = applied.len() == 2 && applied.contains(X) && applied.count(|voter| accepted.contains(voter)) == 1;
-        let reach = if is_pair { best.1.clamp(new.commit, new.log.len()) } else { new.log.len() };
-        let later = usize::from(new.log.at(reach).changes - new.log.at(new.commit).changes);
-        let configurations = 1 + if self.has(Guard::LaterConfigurations) { later } else { 0 };
-        let is_enough = |(place, &voters): (usize, &Members)| {
-            voters.count(|voter| accepted.contains(voter)) >= self.needed(voters, place > 0)
+        let reach = if is_pair { best.1.min(new.log.len()) } else { new.log.len() };
+        let in_force = self.configurations_to(new, if self.has(Guard::LaterConfigurations) { reach } else { 0 });
+        let answers = |voters: Members| voters.count(|voter| accepted.contains(voter));
+        let by_all =
+            in_force.iter().enumerate().all(|(place, &voters)| answers(voters) >= self.needed(voters, place > 0));
+        let needed_ahead = |voters: Members| {
+            if self.has(Guard::FullMajorityAhead) { voters.len() / 2 + 1 } else { voters.len().div_ceil(2) }
         };
-        require(self.configurations_of(new).iter().take(configurations).enumerate().all(is_enough))?;
+        let by_logged = self.ahead(new).is_some_and(|logged| answers(logged) >= needed_ahead(logged));
+        require(by_all || by_logged)?;
         require(new.log.position() >= best || !self.has(Guard::AdoptLog))?;
         let epoch = if self.has(Guard::AdoptEpoch) { epoch } else { new.log.last().epoch };
         new.follow(epoch.max(new.epoch));

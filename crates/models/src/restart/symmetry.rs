@@ -8,14 +8,17 @@ use super::{NEW, Process, Role, State, X};
 impl State {
     pub(super) fn forget_what_cannot_matter(&mut self) {
         for (id, Process { role, epoch, log, commit, .. }) in self.processes.iter_mut().enumerate() {
-            if let Role::Coordinator { matched } = role {
+            if let Role::Coordinator { matched, fence, .. } = role {
+                if *commit >= *fence {
+                    *fence = 0;
+                }
                 // An acknowledgment serves only to commit a new entry of the coordinator's own epoch.
                 for index in matched.iter_mut().filter(|index| **index <= *commit || log.at(**index).epoch != *epoch) {
                     *index = 0;
                 }
             } else if id != X && id != NEW {
                 // A bystander's commit index serves only to say which configuration it has applied.
-                while *commit > 0 && log.at(*commit - 1).changes == log.at(*commit).changes {
+                while *commit > 0 && log.at(*commit - 1).configuration == log.at(*commit).configuration {
                     *commit -= 1;
                 }
             }
@@ -52,7 +55,9 @@ impl Process {
     fn outline(&self) -> [u8; 16] {
         let Self { role, epoch, has_voted, log, commit, knows_new_life } = *self;
         let (best, heard) = if let Role::Unconfirmed { best, epoch, .. } = role { (best, epoch) } else { ((0, 0), 0) };
-        let fields = [role.rank(), epoch, has_voted.into(), commit, knows_new_life.into(), best.0, best.1, heard];
+        let fence = if let Role::Coordinator { fence, .. } = role { fence } else { 0 };
+        let flags = u8::from(has_voted) | u8::from(knows_new_life) << 1 | u8::from(role.is_ahead()) << 2;
+        let fields = [role.rank(), epoch, flags, commit, fence, best.0, best.1, heard];
         let mut outline = [0; 16];
         outline.iter_mut().zip(fields.into_iter().chain(log.bytes())).for_each(|(byte, field)| *byte = field);
         outline
@@ -72,10 +77,10 @@ impl Role {
 
     fn regard_for(self, member: usize) -> u8 {
         match self {
-            Self::Unconfirmed { accepted: members, .. } | Self::Candidate { votes: members } => {
+            Self::Unconfirmed { accepted: members, .. } | Self::Candidate { votes: members, .. } => {
                 members.contains(member).into()
             }
-            Self::Coordinator { matched } => matched[member],
+            Self::Coordinator { matched, .. } => matched[member],
             Self::Stopped | Self::Follower => 0,
         }
     }

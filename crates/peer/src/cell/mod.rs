@@ -257,7 +257,7 @@ impl State {
     }
 
     pub fn apply(&mut self, world: &World, planted: Planted, entry: &group::Entry, out: &mut Applied) {
-        // The entry that opens an epoch is empty, and does not decode.
+        // The group's own entries are empty, and do not decode.
         let group::Payload::Data(data) = &entry.payload else { return };
         let Ok(Proposal { tick, commands }) = decode(data) else { return };
         let setting = &mut Setting { world, planted, out };

@@ -190,7 +190,7 @@ impl Net {
             coordinator: group.coordinator().map(|coordinator| self.freshen(coordinator)),
             roster: roster.index,
             voters: roster.voters().map(|voter| self.freshen(voter.contact)).collect(),
-            stranded: group.voters_up(&Peers { net: self, crowd: 0 }) < roster.majority(),
+            stranded: !group.has_majority_up(&Peers { net: self, crowd: 0 }),
         }
     }
 

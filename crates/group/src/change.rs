@@ -1,0 +1,137 @@
+//! Changing the roster, and whose votes count meanwhile.
+//!
+//! The `raft` crate goes by a roster once it is known to be committed. But a coordinator may commit a change and die
+//! with that knowledge, and those who are left may be a majority of the new roster and not of the old. So a candidate
+//! may also go *ahead*, by the change in its log, as the Raft paper has it.
+//!
+//! Either majority will do, because those of neighbouring rosters overlap. Rosters that are two changes apart must then
+//! never be in use at once, and a change needs no commit to come into use. So between two changes of voters a
+//! coordinator commits an entry. Whoever has that entry knows the first change to be committed, and whoever lacks it can
+//! no longer be elected. An admission serves, and so a plain repair costs no more.
+
+use raft::eraftpb::{ConfChange, ConfChangeType};
+use wire::{Index, MemberId, Time, encode};
+
+use crate::group::Phase;
+use crate::records::ROSTER;
+use crate::{Change, Entry, Group, Output, Payload, Roster};
+
+/// What keeps a coordinator's changes of voters apart.
+#[derive(Default)]
+pub(crate) struct Spacing {
+    /// The end of the log when the last was applied. The next waits for a later entry to be committed.
+    fence: Index,
+    waiting: Option<Box<Change>>,
+}
+
+impl Group {
+    /// Whether a change would be taken now: the last is done, and this epoch has committed an entry.
+    pub fn can_change(&self) -> bool {
+        let is_clear = self.reign().is_some_and(|reign| reign.spacing.waiting.is_none());
+        is_clear && self.is_open() && !self.node.raft.has_pending_conf() && self.is_established()
+    }
+
+    /// Proposes a change, at once or after one more commit. A coordinator does not remove itself: it hands over, and its
+    /// successor does.
+    pub fn change(&mut self, change: Change) -> bool {
+        let allowed = self.can_change() && change != Change::Remove(self.me);
+        let Some(next) = self.roster().after(Index(0), change).filter(|_| allowed) else { return false };
+        let (applied, tip, same_voters) = (self.applied(), self.tip().index, next.has_voters_of(self.roster()));
+        let Phase::Coordinating(reign) = &mut self.phase else { return false };
+        if same_voters || applied > reign.spacing.fence {
+            return self.node.propose_conf_change(encode(&change).into(), ConfChange::default()).is_ok();
+        }
+        reign.spacing.waiting = Some(Box::new(change));
+        tip > reign.spacing.fence || self.node.propose(Vec::new(), Vec::new()).is_ok()
+    }
+
+    /// Proposes the change that waited for a commit, if that has come.
+    pub(crate) fn resume_change(&mut self) {
+        let applied = self.applied();
+        let Phase::Coordinating(reign) = &mut self.phase else { return };
+        if let Some(change) = reign.spacing.waiting.take_if(|_| applied > reign.spacing.fence) {
+            self.change(*change);
+        }
+    }
+
+    /// Whether a learner's admission is proposed and not yet applied.
+    pub fn is_admitting(&self) -> bool {
+        let admits =
+            |entry: &Entry| matches!(&entry.payload, Payload::Change(change) if matches!(**change, Change::Admit(..)));
+        let unwritten = self.node.raft.raft_log.unstable_entries();
+        self.node.store().after(self.applied()).any(|(_, entry)| admits(entry))
+            || unwritten.iter().any(|entry| admits(&Entry::from_raft(entry)))
+    }
+
+    /// A change may be in force before it is applied here: it is an earlier coordinator's, or our own disk is slow.
+    /// Meanwhile Raft would commit by a majority of the roster before, which need not be one of the cell's group.
+    pub(crate) fn lags_behind_change(&self) -> bool {
+        let in_force = if self.is_established() { self.committed().index } else { self.tip().index };
+        let mut unapplied = self.node.store().after(self.applied()).take_while(|(index, _)| *index <= in_force);
+        unapplied.any(|(_, entry)| matches!(entry.payload, Payload::Change(_)))
+    }
+
+    /// Every roster that may be in force: the applied one, and those that later entries would make.
+    pub(crate) fn rosters(&self) -> Vec<Roster> {
+        let log = self.node.store();
+        let mut rosters = vec![log.roster.clone()];
+        for (index, entry) in log.after(log.applied) {
+            if let Payload::Change(change) = &entry.payload {
+                rosters.extend(rosters.last().and_then(|roster| roster.after(index, **change)));
+            }
+        }
+        rosters
+    }
+
+    /// The other voters that this member may go by. Two never do: the restart rule counts on their needing each other.
+    pub(crate) fn roster_ahead(&self) -> Option<Roster> {
+        let [applied, logged] = <[Roster; 2]>::try_from(self.rosters()).ok()?;
+        let is_stored = self.node.raft.raft_log.unstable_entries().is_empty();
+        (is_stored && applied.voters().count() > 2 && !logged.has_voters_of(&applied)).then_some(logged)
+    }
+
+    /// Has Raft count by this roster. It matters only to candidates and coordinators, so a follower may keep any.
+    pub(crate) fn count_by(&mut self, roster: &Roster) {
+        let tracker = self.node.raft.prs();
+        let counted = |id: u64| tracker.get(id).map(|_| tracker.conf().voters().contains(id));
+        let amiss = roster.members.iter().filter(|member| counted(member.id.0) != Some(member.voter));
+        let kind = |voter| if voter { ConfChangeType::AddNode } else { ConfChangeType::AddLearnerNode };
+        let mut steps: Vec<_> = amiss.map(|member| (kind(member.voter), member.id.0)).collect();
+        let gone = tracker.iter().filter(|(id, _)| roster.get(MemberId(**id)).is_none());
+        steps.extend(gone.map(|(id, _)| (ConfChangeType::RemoveNode, *id)));
+        // Additions come first, so that there is always a voter.
+        steps.sort_by_key(|&(kind, id)| (kind != ConfChangeType::AddNode, id));
+        for (change_type, node_id) in steps {
+            let step = ConfChange { change_type, node_id, ..Default::default() };
+            self.node.apply_conf_change(&step).expect("each step changes one member, and leaves a voter");
+        }
+    }
+
+    pub(crate) fn apply_change(&mut self, now: Time, index: Index, change: Change) {
+        let Some(roster) = self.roster().after(index, change) else { return };
+        let before = std::mem::replace(&mut self.node.mut_store().roster, roster.clone());
+        self.outputs.push(Output::Put(ROSTER, encode(&(self.me, &roster))));
+        self.outputs.push(Output::RosterChanged);
+        self.count_by(&roster);
+
+        let (coordinating, tip) = (self.node.is_leader(), self.tip().index);
+        if let (false, Phase::Coordinating(reign)) = (roster.has_voters_of(&before), &mut self.phase) {
+            reign.spacing.fence = tip;
+        }
+        match change {
+            Change::Admit(member, _) if coordinating => self.send_image(now, member),
+            // A coordinator can inherit its own removal, and Raft would go on leading without a seat. The replica is
+            // kept until others say `Removed`: before that, it may be the only one that knows.
+            Change::Remove(member) if member == self.me => self.step_down(),
+            Change::Remove(member) => {
+                self.lives.forget(|id| id == member);
+                self.on_disclaimer(member, self.epoch());
+                if let Some(removed) = before.get(member).filter(|_| coordinating) {
+                    // Like all in the outbox this waits for our write, so we never need its vote again.
+                    self.outbox.push((removed.contact, self.envelope(member, self.epoch(), self.dismissal())));
+                }
+            }
+            _ => {}
+        }
+    }
+}
