@@ -90,6 +90,14 @@ impl Group {
         (is_stored && applied.voters().count() > 2 && !logged.has_voters_of(&applied)).then_some(logged)
     }
 
+    /// The roster that a new coordinator has just committed, until its disk has that. Nothing is applied meanwhile, so that
+    /// nobody is told of a commit by fewer than a majority of the last roster on any disk.
+    pub(crate) fn unrecorded_roster(&self) -> Option<Roster> {
+        let is_new = self.node.is_leader() && !self.is_established();
+        let roster = is_new.then(|| self.roster_ahead())?.filter(|roster| roster.index <= self.committed().index)?;
+        (self.pledged.committed < roster.index || !self.held.is_empty()).then_some(roster)
+    }
+
     /// Has Raft count by this roster. It matters only to candidates and coordinators, so a follower may keep any.
     pub(crate) fn count_by(&mut self, roster: &Roster) {
         let tracker = self.node.raft.prs();

@@ -21,7 +21,9 @@ pub(crate) struct Held {
 impl Group {
     /// Whether there is anything to [`flush`](Self::flush).
     pub fn has_news(&self) -> bool {
-        !self.outputs.is_empty() || !self.outbox.is_empty() || self.node.has_ready() || self.has_new_pledges()
+        let is_ready =
+            || self.node.has_ready() && self.unrecorded_roster().is_none_or(|it| self.pledged.committed < it.index);
+        !self.outputs.is_empty() || !self.outbox.is_empty() || is_ready() || self.has_new_pledges()
     }
 
     /// A higher commit index alone is not worth an fsync.
@@ -36,6 +38,11 @@ impl Group {
         let mut prompt = Vec::new();
         let mut ready = None;
         while self.node.has_ready() {
+            if let Some(roster) = self.unrecorded_roster() {
+                let record = Output::Put(records::ROSTER, encode(&(self.me, &roster)));
+                self.outputs.extend((self.pledged.committed < roster.index).then_some(record));
+                break;
+            }
             ready = Some(self.take_ready(now, &mut prompt));
         }
 

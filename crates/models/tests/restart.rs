@@ -72,10 +72,14 @@ const THREE_GAIN_TWO: Restarts = Restarts {
     ..TWO_PROMOTIONS
 };
 /// Two coordinators may each shed another voter, and neither's change need be committed.
+#[rustfmt::skip]
 const FOUR_SHED_EITHER: Restarts = Restarts {
     last_epoch: 3,
     appends: Appends::Whole,
-    ..scene(&[FOUR, THREE, Members::of(&[0, 1, 3])], &[vote(1, 2, 1), vote(1, 3, 1)])
+    ..scene(&[FOUR, THREE, Members::of(&[0, 1, 3])], &[
+        vote(1, 2, 1), vote(1, 3, 1), append(0, 1), append(2, 1), append(3, 1), commit(1), propose(1),
+        vote(3, 0, 2), vote(3, 2, 2),
+    ])
 };
 
 /// Figure 8 of the Raft paper: member 4 has a dead entry of epoch 2, and member 0 only a committed one of epoch 1.

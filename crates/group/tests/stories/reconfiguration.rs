@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use driftmoor_group::records::{ROSTER, read_roster};
 use driftmoor_group::{Change, Notable, Role};
 use wire::{MemberId, Time};
 
@@ -303,4 +304,18 @@ fn a_second_removal_waits_until_the_first_can_no_longer_be_overlooked() {
     crew.release();
     crew.run_for(Duration::from_secs(30));
     assert!("AB".chars().all(|name| crew.role(name) != Role::Coordinator && crew.voters(name) == "ABCD"));
+}
+
+#[test]
+fn half_of_a_group_finishes_a_logged_removal_and_says_nothing_until_that_is_on_disk() {
+    let mut crew = Crew::of("ABCD");
+    crew.hold(|letter| letter.to >= 'C');
+    crew.propose('A', "by two of three");
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('D')))));
+    crew.run_for(Duration::from_millis(100));
+    crew.crash("CD");
+    crew.until("it is saved", |crew| crew.is_saved("by two of three"));
+    let voters_on_disk = |name| read_roster(&crew.backup(name)[&ROSTER]).unwrap().1.voters().count();
+    assert!(['A', 'B'].map(voters_on_disk).contains(&3));
+    crew.assert_agreed("AB");
 }

@@ -143,7 +143,9 @@ impl Group {
         }
         let thawed = self.frozen_since.take_if(|_| !frozen).filter(|since| !imagined(*since));
         self.has_thawed |= thawed.is_some();
-        if silenced {
+        // A removal that ends an outage was committed by those who ran in it, like one that does not.
+        let ends_by_change = self.changed == at && self.outages.last().is_some_and(|outage| outage.end == At::NEVER);
+        if silenced || ends_by_change {
             let voters = self.working().map(|holder| holder.who).collect();
             let roster = self.voters.iter().map(|(_, who)| *who).collect();
             if self.shifts.last().is_none_or(|last| (&last.voters, &last.roster) != (&voters, &roster)) {

@@ -100,6 +100,23 @@ fn they_do_so_only_if_one_voter_was_removed_and_not_two() {
 }
 
 #[test]
+fn half_of_a_group_may_save_an_action_only_together_with_the_removal_that_makes_it_a_majority() {
+    // The voters that the disks then show, and how long after the answer: two removals, or one that is late.
+    for guilty in [(3..9, 500), (2..9, 2500)] {
+        twins(&[MinorityWrite], |lab, wrong| {
+            lab.holds(8, group(HERE, 4, 1..9), true);
+            lab.life(0..5, Life::Stopped);
+            mark_all(lab);
+            lab.wait(3000);
+            lab.act(ADA, &WALK);
+            let (shown, after) = if wrong { guilty.clone() } else { (2..9, 500) };
+            lab.wait(after);
+            lab.holds(8, group(HERE, 5, shown), true);
+        });
+    }
+}
+
+#[test]
 fn a_majority_is_of_the_voters_that_the_group_has_shrunk_to() {
     twins(&[MinorityWrite], |lab, wrong| {
         lab.holds(8, group(HERE, 5, if wrong { 0..9 } else { 4..9 }), true);
