@@ -165,22 +165,5 @@ with the founder's avatar, seconds before the swarm's first fault. So the check 
 | A crowd's smoothed growth was rounded so that it never fell to zero, and a watcher was recruited by what it had said on entering but dropped by what it said now. | Ten players taken for a crowd for good, and one peer admitted and removed every second. | Swarm seed 12386. | It decays, and both go by the links' figures. |
 | QUIC answered a stranger's unknown version with a list, and a stray packet with a reset. | Anybody could tell that a peer was there, against `SECURITY.md`. | The independent audit. | No list, and a reset only for a connection id with our tag. |
 | A coordinator greeted a restarted member with one heartbeat, and did not mind if it was lost. | A sleeping cell that counted an empty disk as a voter for minutes. | Swarm seed 46741. | The member is chased until it answers. |
+| A coordinator committed a change of voters, and died for good before anybody knew. | A cell frozen with a majority running. | Swarm seeds 23118, 38388 and 61425. | Survivors may go by the change in their logs: `roster-ahead.md`. |
 | **Open:** when a busy cell outgrows a host's `--max-disk`, its coordinator changes again and again. | Everybody in it waited 4 to 15 s. | The independent audit. | Not yet. |
-
-## Open: a removal that only the dead knew to be committed
-
-The swarm found it twice in the last 55,000 runs. A coordinator commits the removal of a voter, and dies for good before any survivor has
-heard that it is committed. A roster takes effect when it is applied, so the survivors go by the one before, in which they are too few.
-
-| seed | the survivors | by the dead coordinator's roster | by theirs |
-| --- | --- | --- | --- |
-| 38388 | 4, with their marks | a majority of 7 | half of 8 |
-| 23118 | 5, all rebooted | more than a bare majority of 7 | a bare majority of 8, which waits for one more |
-
-The cell stays frozen and marked stale, against promise 4 as the checker reads it. In 23118 the checker also reports `lost_ack`, because it
-takes the cell for alive and audits only what the disks know to be committed: version 424 of 428, with five more entries in every
-survivor's log. We think that nothing is lost, and have not shown it by reviving the cell.
-
-It is a real window, a round trip or so at each shed. Either a voter must count the latest roster in its log, as in the Raft paper and not
-in the `raft` crate, or the promise must say that a group has shrunk only once its survivors know. The first needs the model checked anew.
-Both seeds still fail, and become tests with the fix.

@@ -34,6 +34,7 @@ who did not make the change checks it against the promises. These are those chec
 | The story of a lone peer at its disk limit paints 155 more murals. | It never had a mural collected: the few that it painted fitted among the spare chunks. | Yes. That part could not fail. | **Tightened,** by whoever checked the rows above. No assertion was changed. |
 | The audit's `one_history` passes over a scene that names no coordinator. Three of its new trials were dropped or replaced: an action id of 2^53, `act walk 0 0`, and the page's security policy where no page is served. | They failed as they were being written, the first on seed 22. | Yes. None of it had been promised. | **Sound,** but the policy was then looked for in the page's body too, and is now a header again. A binary without its page is passed over in silence. |
 | The checker's test of turns among voters that the disks show late has one removal, where it had two. | The checker now believes only one, as the second check asked, so the test failed. | Yes. It let four of nine shrink their group to seven. That is now its guilty twin. | **Sound, but it had lost a case,** one late removal that leaves no majority, which is back. |
+| A removal that the disks show within two seconds counts for an answer also where it ends the outage. | Swarm seed 662, in which three of six finished a logged removal. The peer was mended for that, but `live` reads disks late. | Yes. It already allowed this where the smaller group still had no majority. | Not checked yet. |
 
 What the second check asked for was done in `1fa1bc3`: the waiver for a pair wants the promotion in both logs, a new invite goes
 only to a peer that has never been in play, the checker believes one late removal and no more, and `day` has its first limit back.

@@ -4,7 +4,7 @@ Both protocols were written down as rules before any code, and `crates/models` c
 
     cargo test -p driftmoor-models -- --nocapture     # prints the states and every counterexample
 
-It takes 17 s on 32 cores, and about three minutes of CPU. The holes below were first suspected while writing the rules
+It takes about a minute and a half on 32 cores. The holes below were first suspected while writing the rules
 out as a model, and then confirmed by the checker. Each is now a guard, with a test that fails without it.
 
 ## Holes in the rules as first written
@@ -35,14 +35,16 @@ second process started from it while the first runs on.
 | --- | --- | --- |
 | three voters | 3 | 0.23 M |
 | five voters | 2 | 2.2 M |
-| four shed one (whole appends) | 2 | 2.6 M |
-| five shed one; five shed X (from the commit of the change on, whole appends) | 2 | 0.42 M; 0.33 M |
-| two become three | 3 | 0.45 M |
-| three become four (from the first election on) | 2 | 1.5 M |
-| three become five while X is away (whole appends) | 2 | 1.2 M |
+| four shed one (whole appends) | 2 | 2.4 M |
+| five shed one; five shed X (from the commit of the change on, whole appends) | 2 | 0.54 M; 0.42 M |
+| five shed two (the same) | 2 | 10 M |
+| four shed either of two (from the second election on, whole appends) | 3 | 3.2 M |
+| two become three | 3 | 0.30 M |
+| three become four (from the first election on) | 2 | 1.7 M |
+| three become five, while X is away; with the second change in one log (whole appends) | 2 | 2.3 M; 16 M |
 | figure 8, five voters | 3 scripted, 1 more | 1.1 M |
 
-Run once, and too slow to keep: five shed one with three epochs holds in 30 M states, with partial appends in 2.8 M, and
+A candidate may go by the change in its log: `roster-ahead.md` has the four guards of that. Run once before it could, and too slow to keep: five shed one with three epochs holds in 30 M states, with partial appends in 2.8 M, and
 from the proposal on in 6.6 M. From the proposal on *and* with partial appends, it was stopped at 16 M with no failure.
 
 | guard removed | what happens |

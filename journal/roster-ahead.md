@@ -1,0 +1,47 @@
+# Whose votes count while a roster changes
+
+**The problem.** The `raft` crate goes by a roster once it is known to be committed. Two swarm runs in 55,000 ended with a cell frozen for
+good although a majority of its group was running. In both, the coordinator had committed a removal and died before telling anybody.
+
+| seed | the survivors | by the dead coordinator's roster | by theirs |
+| --- | --- | --- | --- |
+| 38388 | 4, with their marks | a majority of 7 | half of 8 |
+| 23118 | 5, all rebooted | more than a bare majority of 7 | a bare majority of 8, which waits for one more |
+
+A promotion has the same window: five of nine, with the new voter among them, are four of eight.
+
+## Options
+
+1. **Say that a group has shrunk only once its survivors know,** and teach the checker that. No code in the peer, but a weaker promise 4, and
+   the coordinator would go on acknowledging by a majority of a roster that is by that definition not yet the group. Not done.
+2. **Go by the latest roster in the log, as the Raft paper does.** This only moves the window. Four of seven voters that hold a promotion which
+   was never committed would need five of eight. Reasoned, not built.
+3. **Let a candidate choose either.** Majorities of neighbouring rosters overlap, so we first took this for free. It is not: the model breaks
+   it in four steps. Five voters shed one, and the coordinator proposes to shed another. It goes ahead by three and is elected by two, while the
+   other three, who do not know that the first change is committed, elect one of their own by five.
+4. **Either, with changes kept apart.** Between two changes of voters a coordinator commits one more entry. Who has it knows that the first
+   change is committed, and who lacks it cannot be elected. **Chosen:** `group/src/change.rs`.
+
+A repair is a removal, an admission and a promotion, so the admission is that entry and nothing is added. Two removals in a row cost one
+more commit. Against that, a removal now protects a group from the moment that it is logged.
+
+## What the model found
+
+`crates/models` lets every candidate choose, and has four new guards. Each has a test that fails without it.
+
+| guard removed | what happens |
+| --- | --- |
+| an entry between changes | Two coordinators in one epoch, as above. |
+| a coordinator commits an entry of its own first | Two of four shed one voter and the other two another, and both pairs elect. It is the known bug of single-server changes. The code always had the guard, and the model had not needed it. |
+| a whole majority of the logged roster to confirm a restart | An old disk votes twice in one epoch. |
+| neither of two voters goes ahead | The restart rule counts on two voters committing nothing without each other. One of them and a third commit, and the other alone confirms an old disk. |
+
+So one case is left: two voters promote a third, and the coordinator dies for good as the only one who knows.
+
+## What it changed that we had not meant to
+
+Exactly half of a group can now carry on, if its coordinator had logged a removal: three of six finish it, and are three of five. Those three cannot tell
+that from the case above, and the other three can elect nobody. Within 1,500 runs the checker took this for a write without a majority (seed 662). The
+new coordinator's disk was full for 0.4 s, so its players were answered before any disk showed the smaller roster. A coordinator that commits a
+change which it has inherited now writes the roster down before it applies anything. The live lab reads disks late, so the checker was changed too: see
+`changed-tests.md`.
