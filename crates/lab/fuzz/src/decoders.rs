@@ -8,7 +8,7 @@ use data_encoding::BASE32_DNSSEC;
 use node::transport::{Transport, frame};
 use wire::{Blob, Hash, Invite, Lane, Packet};
 
-use crate::peers;
+use crate::peers::{self, documented};
 use crate::tape::{IDENTITIES, contact};
 
 fn transport(peer: usize) -> Transport {
@@ -76,12 +76,6 @@ pub fn message(input: &[u8]) {
 pub fn json(input: &[u8]) {
     let _ = serde_json::from_slice::<Request>(input);
     let _ = serde_json::from_slice::<Reply>(input);
-}
-
-/// The examples in the protocol's document, which has every kind of action.
-pub fn documented(prompt: &str) -> Vec<Vec<u8>> {
-    let lines = include_str!("../../../../docs/PROTOCOL.md").lines();
-    lines.filter_map(|line| Some(line.strip_prefix(prompt)?.into())).collect()
 }
 
 pub fn jsons() -> Vec<Vec<u8>> {

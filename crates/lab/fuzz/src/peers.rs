@@ -207,7 +207,7 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
         company.run_for(4000);
     });
     // The founder is alone again, and its client asks for all that the protocol's document does.
-    for requests in crate::decoders::documented("    > ").chunks(4) {
+    for requests in documented("    > ").chunks(4) {
         story.disks = Default::default();
         story.scene(&[0], |company| {
             for request in requests {
@@ -258,7 +258,7 @@ pub fn run_records(input: &[u8]) {
 pub fn record_seeds() -> Vec<Vec<u8>> {
     let mut alone = Story::default();
     let mut seeds = Vec::new();
-    let requests = crate::decoders::documented("    > ");
+    let requests = documented("    > ");
     for (requests, rest) in requests.chunks(3).zip([200, 12_000].into_iter().cycle()) {
         alone.scene(&[0], |company| {
             company.run_for(1000);
@@ -271,4 +271,10 @@ pub fn record_seeds() -> Vec<Vec<u8>> {
     let shelves = |disk: &Disk| [0, 1, u32::MAX].map(|shelf| disk.records.shelf(shelf));
     let shelves = STORY.starts.iter().chain(&seeds).flat_map(shelves);
     shelves.map(|shelf| shelf.iter().map(spell).collect::<Vec<_>>().join(NEXT)).collect()
+}
+
+/// The examples in the protocol's document, which has every kind of action.
+pub fn documented(prompt: &str) -> Vec<Vec<u8>> {
+    let lines = include_str!("../../../../docs/PROTOCOL.md").lines();
+    lines.filter_map(|line| Some(line.strip_prefix(prompt)?.into())).collect()
 }

@@ -11,7 +11,7 @@ use wire::{CellId, Map};
 use crate::at::{At, Who};
 use crate::exposure::Exposure;
 use crate::histogram::Histogram;
-use crate::violation::{Violation, Violations};
+use crate::violation::{Violation, Violations, name_of};
 
 /// One step of the timeline.
 pub(crate) const STEP: Duration = Duration::from_secs(10);
@@ -187,7 +187,7 @@ impl Tally {
     }
 
     pub fn reason(&mut self, heading: &str, name: &impl Serialize, more: u64) {
-        *self.reasons.entry((heading.to_owned(), crate::report::name_of(name))).or_default() += more;
+        *self.reasons.entry((heading.to_owned(), name_of(name))).or_default() += more;
     }
 
     pub fn slow(&mut self, list: Slow, laggard: Laggard) {

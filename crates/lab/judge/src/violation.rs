@@ -47,7 +47,7 @@ impl Kind {
 
 impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&crate::report::name_of(self))
+        f.pad(&name_of(self))
     }
 }
 
@@ -117,4 +117,9 @@ impl Violations {
         all.sort_by_key(Violation::proven);
         all
     }
+}
+
+/// The name that a variant without fields has in JSON.
+pub(crate) fn name_of(variant: &impl Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or("other").to_owned()
 }

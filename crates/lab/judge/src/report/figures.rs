@@ -2,13 +2,13 @@
 
 use serde_json::{Value, json};
 
-use super::{Findings, name_of};
+use super::Findings;
 use crate::at::At;
 use crate::exposure::{Exposure, Stays, Strength};
 use crate::histogram::Histogram;
 use crate::setup::{Machine, Mode, Setup};
 use crate::tally::{Company, Count, Gauge, Laggard, Measure, STEP, Span, Tally};
-use crate::violation::{Kind, Violation};
+use crate::violation::{Kind, Violation, name_of};
 
 /// The figures of one step of the timeline, or of all steps together.
 struct Sheet<'a> {

@@ -153,8 +153,3 @@ fn proof(violation: &Violation) -> Value {
     let Violation { kind, cell, what, .. } = violation;
     json!({ "kind": kind, "cell": cell, "what": what, "proof": violation.proof().collect::<Vec<_>>() })
 }
-
-/// The name that a variant without fields has in JSON.
-pub(crate) fn name_of(variant: &impl Serialize) -> String {
-    json!(variant).as_str().unwrap_or("other").to_owned()
-}

@@ -52,7 +52,8 @@ impl Report {
 
     fn table(&self, out: &mut String) -> fmt::Result {
         let (setup, show) = (&self.setup, |path: &str| brief(self.figure(path)));
-        let (mode, digest) = (super::name_of(&setup.mode), self.json["run"]["digest"].as_str().unwrap_or_default());
+        let (mode, digest) =
+            (crate::violation::name_of(&setup.mode), self.json["run"]["digest"].as_str().unwrap_or_default());
         writeln!(out, "{} ({mode}): {} peers, seed {}, digest {digest}\n", setup.scenario, setup.peers, setup.seed)?;
         writeln!(out, "{:<18}{:>11}{:>9}{:>9}{:>9}{:>9}", "", "count", "p50", "p99", "p999", "max")?;
         let has_crowd = self.figure("crowd_seen_ms.count") > Some(0.0);

@@ -4,21 +4,11 @@ use std::time::Duration;
 
 use wire::Time;
 
-use super::roster::Process;
+use super::roster::{Affliction, Process};
 use super::who::share_of;
 use super::{Arrival, Crowd, Director, Groups, Occasion, Order, Task};
-use crate::scenario::{Degradation, DiskFate, Event, Kind, Offset};
+use crate::scenario::{DiskFate, Event, Kind};
 use crate::{Conditions, Cut, CutId, PeerNo, Shape, dice};
-
-/// Something that changes a peer's [`Conditions`] for a while.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Affliction {
-    /// A crowd's host has this uplink, be it better or worse than its own.
-    Uplink(f64),
-    Degraded(Degradation),
-    DiskFull,
-    Clock(Offset, f64),
-}
 
 impl Director {
     pub(super) fn begin(&mut self, index: usize, round: u64, groups: &dyn Groups) {

@@ -6,8 +6,18 @@ use std::ops::{Index, IndexMut};
 use wire::{Rng, Time};
 
 use super::Occasion;
-use super::events::Affliction;
 use crate::PeerNo;
+use crate::scenario::{Degradation, Offset};
+
+/// Something that changes a peer's [`Conditions`](crate::Conditions) for a while.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Affliction {
+    /// A crowd's host has this uplink, be it better or worse than its own.
+    Uplink(f64),
+    Degraded(Degradation),
+    DiskFull,
+    Clock(Offset, f64),
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Process {
