@@ -45,3 +45,9 @@ that from the case above, and the other three can elect nobody. Within 1,500 run
 new coordinator's disk was full for 0.4 s, so its players were answered before any disk showed the smaller roster. A coordinator that commits a
 change which it has inherited now writes the roster down before it applies anything. The live lab reads disks late, so the checker was changed too: see
 `changed-tests.md`.
+
+## Aiming at the window
+
+Ordinary seeds hit it a few times in 100,000, so a clean run of them says little. We took the scenarios that had hit it (seeds 23118, 38388, 61425
+and 662, and `failed/goodbyes.toml` from a harsher draw), moved each fault by up to 300 ms, swapped some crashes and reboots, and gave most a new
+seed. Before the change 10 of 385 such runs failed. After it none of 3,640 did.
