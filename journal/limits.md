@@ -21,6 +21,7 @@ the log's slack, and a record counts four times, since a log grows to twice its 
 | spare chunks over half of what is free below 70% | erases them after 30 s, not an hour |
 | 70% | declines seats |
 | 80% | asks to be replaced in its heaviest cells, three at a time |
+| 88%, spare chunks included | warns the coordinators of its cells. One that has heard so from too many refuses actions over 2 KB, or the first would hold up all that follow |
 | 95%, spare chunks included | ignores entries and images over 2 KB, refuses such actions, and hands over coordination |
 
 Being replaced reuses the keeper's way with a group that has drifted: recruit a tenth voter, and then remove one. Ignoring

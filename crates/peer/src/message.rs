@@ -280,6 +280,8 @@ pub(crate) enum OfferTalk {
     },
     /// Unasked, from a member at its owner's limit: put somebody else in my place. Repeated for as long as it stands.
     Retiring,
+    /// The same, from one that is about to ignore long entries: do not count on me for those.
+    Brimful,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

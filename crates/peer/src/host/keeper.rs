@@ -12,6 +12,7 @@ use overlay::{Key, LookupId};
 use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
 use super::heir::NEEDS_AN_HEIR;
+use super::strained::{STRAINED_COST, Strained};
 use crate::coordinator::Coordinator;
 use crate::env::{Env, Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
@@ -58,6 +59,8 @@ pub(super) struct Keeper {
     drifted: bool,
     /// The last member to ask to be replaced, and when it did.
     retiring: Option<(PeerId, Time)>,
+    /// Members that have lately said that they are at their owners' limits.
+    pub strained: Strained,
     /// How far a lookup reached, by our own neighbourhood, when we last suspected that the world had outgrown the group.
     reach_checked: u64,
     rounds: u32,
@@ -96,6 +99,7 @@ impl Keeper {
             recruits,
             drifted: false,
             retiring: None,
+            strained: Strained::default(),
             reach_checked: u64::MAX,
             rounds: 0,
             compare: false,
@@ -227,6 +231,7 @@ impl Keeper {
         if matches!(offer, OfferTalk::Retiring) {
             self.retiring = Some((from.id, now));
         }
+        self.strained.hear(now, from.id, &offer);
         if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
             && let Some(at) = unanswered.iter().position(|&candidate| candidate == from.id)
         {
@@ -307,7 +312,9 @@ impl Keeper {
                 && net.standing(voter.contact.id) == Standing::Up
                 && group.keeps_up(net.now, voter.id)
         };
-        let best = group.roster().voters().filter(fit).map(|voter| (peers.cost(voter.contact.id), voter.id)).min();
+        // One at its owner's limit would only hand it on again.
+        let cost = |peer| if self.strained.has(net.now, peer) { STRAINED_COST } else { peers.cost(peer) };
+        let best = group.roster().voters().filter(fit).map(|voter| (cost(voter.contact.id), voter.id)).min();
         if let Some((_, voter)) = best.filter(|&(cost, _)| good_enough(cost)) {
             group.hand_over(net.now, voter);
         }

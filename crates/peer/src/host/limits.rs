@@ -2,7 +2,8 @@
 //!
 //! As its room fills, a peer first *declines* new seats. Then it *retires* from some: their coordinators add a tenth
 //! voter and only then remove this one, so no group is ever short for its sake. Where nobody can take its place it stays,
-//! and at the *brim* it takes no more bulk: it ignores long entries, as if they were lost, and refuses long actions.
+//! and at the *brim* it takes no more bulk: it ignores long entries, as if they were lost, and refuses long actions. It
+//! warns its coordinators beforehand, who refuse long actions too once a majority would not take them.
 //! Nothing that it has acknowledged is given up until the group has removed it.
 //!
 //! `journal/limits.md` says why. Without a limit, nothing here does anything.
@@ -15,6 +16,7 @@ use wire::{CellId, ChunkRef, Time};
 
 use super::Host;
 use super::replica::Replica;
+use super::strained::STRAINED_COST;
 use crate::Limits;
 use crate::env::{Chunks, Env, Net};
 use crate::message::{Message, OfferTalk, Petition};
@@ -23,6 +25,7 @@ use crate::sizes::GROUP_SIZE;
 /// Percentages of the room. The gaps let cells grow while others are handed on, and keep seats from going to and fro.
 const DECLINE: u64 = 70;
 const RETIRE: u64 = 80;
+const WARN: u64 = 88;
 const BRIM: u64 = 95;
 /// A log grows to twice its records, and compacting it takes a second file.
 const LOG_COPIES: u64 = 4;
@@ -98,15 +101,19 @@ impl Host {
         more > BULK as u64 && self.is_brimful(&env.chunks, more)
     }
 
-    /// If so, somebody with more room had better coordinate.
+    /// If it is this peer that has none, somebody with more had better coordinate.
     pub(super) fn has_no_room_for_petition(&mut self, env: &mut Env, cell: CellId, petition: &Petition) -> bool {
-        let (Some(_), Petition::Act { action, .. }) = (self.allowance.limits.disk, petition) else { return false };
-        let coordinating = self.replicas.get(&cell).is_some_and(|replica| replica.keeper.is_some());
-        let refused = coordinating && wire::encoded_len(action) > BULK && self.is_brimful(&env.chunks, 0);
-        if refused {
+        let Petition::Act { action, .. } = petition else { return false };
+        let replica = (wire::encoded_len(action) > BULK).then(|| self.replicas.get(&cell)).flatten();
+        let Some(Replica { keeper: Some(keeper), group, .. }) = replica.map(Box::as_ref) else { return false };
+        if keeper.strained.would_stall(env.net.now, group.roster()) {
+            return true;
+        }
+        let is_brimful = self.is_brimful(&env.chunks, 0);
+        if is_brimful {
             self.hand_over(&env.net, cell);
         }
-        refused
+        is_brimful
     }
 
     /// Once in each round of chores.
@@ -116,6 +123,12 @@ impl Host {
             let vitals = env.net.links.own_vitals();
             let strained = vitals.spare_kbit < vitals.uplink_kbit / STRAINED.0;
             *strained_rounds = if strained { strained_rounds.saturating_add(1) } else { 0 };
+        }
+        if self.is_filled(&env.chunks, WARN, 0) {
+            for replica in self.replicas.values().filter(|replica| replica.crowd() > 0) {
+                let Some(coordinator) = replica.group.coordinator() else { continue };
+                env.net.send(&coordinator, Message::Offer(replica.cell, OfferTalk::Brimful));
+            }
         }
         for cell in self.too_heavy(&env.chunks).into_iter().chain(self.too_busy()) {
             match self.replicas[&cell].group.coordinator() {
@@ -159,7 +172,7 @@ impl Host {
         }
         self.allowance.hand_over_at = net.now + HAND_OVER_AGAIN;
         if let Some(Replica { keeper: Some(keeper), group, .. }) = self.touch(cell) {
-            keeper.hand_over(net, group, 0, |_| true);
+            keeper.hand_over(net, group, 0, |cost| cost < STRAINED_COST);
         }
     }
 
@@ -177,7 +190,11 @@ impl Host {
     }
 
     /// Spare chunks count here, since they cannot be erased at once.
+    fn is_filled(&self, chunks: &Chunks, percent: u64, more: u64) -> bool {
+        self.allowance.limits.disk.is_some() && self.is_over(chunks, percent, chunks.footprint().1 + more)
+    }
+
     fn is_brimful(&self, chunks: &Chunks, more: u64) -> bool {
-        self.is_over(chunks, BRIM, chunks.footprint().1 + more)
+        self.is_filled(chunks, BRIM, more)
     }
 }

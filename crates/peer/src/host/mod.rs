@@ -6,6 +6,7 @@ mod keeper;
 mod limits;
 mod replica;
 mod seats;
+mod strained;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -288,6 +289,7 @@ impl Host {
             OfferTalk::Woken { child } => {
                 replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
             }
+            OfferTalk::Retiring | OfferTalk::Brimful if replica.group.roster().on_peer(from.id).is_none() => {}
             offer => replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, from, offer.clone())),
         }
     }

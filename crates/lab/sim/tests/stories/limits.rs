@@ -91,6 +91,26 @@ fn a_peer_that_nobody_can_replace_refuses_bulk_at_its_limit_but_nothing_else_and
 }
 
 #[test]
+fn a_cell_that_outgrows_most_of_its_hosts_refuses_long_writings_and_keeps_up_with_all_else() {
+    for roomy in [0, 4] {
+        let (mut sim, cell) = (Sim::story("peers.online = 10\nworld.cells_per_peer = 0.1"), CellId(0));
+        let voters = sim.voters(cell);
+        let room = sim.status(voters[0]).chunk_bytes + 4 * MB;
+        sim.all_but(&voters[..roomy]).into_iter().for_each(|peer| sim.limit(peer, disk(room)));
+        let (writer, talker) = (voters[0], voters[8]);
+        let mut writings = Vec::new();
+        for number in 0..=255 {
+            writings.push(sim.send(writer, Action::Write { data: Data(vec![number; MAX_DATA].into()) }));
+            sim.gets_through(2, talker);
+            sim.run_for(secs(1));
+        }
+        let last = sim.outcome(writer, writings[240]);
+        assert_eq!(last, Some(Outcome::Refused { why: Refusal::Overloaded }));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
 fn with_no_limit_an_old_mural_is_kept_for_an_hour_and_then_collected() {
     let keys = "peers.online = 1\nworld.cells_per_peer = 1\nduration = '2h'";
     let (mut sim, peer) = (Sim::story(keys), PeerNo(0));
