@@ -147,7 +147,10 @@ pub(crate) enum Word {
         room: bool,
     },
     /// The offer was heard, but too many are arriving: make it again.
-    Later(PlayerId),
+    Later {
+        player: PlayerId,
+        wait_ms: u16,
+    },
     Deliver(Box<Delivery>),
     Delivered(TransferNumber),
     /// To an avatar's home.

@@ -28,6 +28,9 @@ pub(super) const KNOCK_BYTES: usize = 400;
 /// The share of the uplink that calling the roll may take, in percent, and how much of that may go at once.
 const ROLL_SHARE: u64 = 45;
 const ROLL_BURST: Duration = Duration::from_millis(100);
+/// What an offer that is put off costs, with its acknowledgments, and the share that repeats of such offers may take.
+const PUT_OFF_BYTES: usize = 250;
+const PUT_OFF_SHARE: u64 = 3;
 /// How far the cell may run ahead of its share before it lets nobody in, and before it slows down.
 const SWAMPED: Duration = Duration::from_millis(60);
 const BURST: Duration = Duration::from_millis(150);
@@ -45,13 +48,15 @@ pub(super) struct Budget {
     sent_by: Time,
     /// The same for calling the roll.
     called_by: Time,
+    /// The same for the offers that have been told when to come again.
+    turns_end: Time,
     /// When each player who has lately sent a bulky action may send the next.
     bulky: Map<PlayerId, Time>,
 }
 
 impl Budget {
     pub fn new(now: Time) -> Self {
-        Self { proposed: now, spaced_until: now, sent_by: now, called_by: now, bulky: Map::default() }
+        Self { proposed: now, spaced_until: now, sent_by: now, called_by: now, turns_end: now, bulky: Map::default() }
     }
 
     pub fn last_proposal(&self) -> Time {
@@ -73,6 +78,16 @@ impl Budget {
         let handshake = if net.links.is_warm(net.now, player) { 0 } else { HANDSHAKE_BYTES };
         self.called_by = self.called_by.max(net.now) + time_to_send(net, handshake + KNOCK_BYTES, ROLL_SHARE);
         self.charge(net, handshake + PACKET_OVERHEAD);
+    }
+
+    /// How long an offer that is put off should wait. Thousands that all came again at once would leave room for nothing else.
+    /// One that would give up before its turn takes none.
+    pub fn next_turn(&mut self, net: &Net, patience: Duration) -> Duration {
+        let wait = self.turns_end - net.now;
+        if wait < patience {
+            self.turns_end = net.now + wait + time_to_send(net, PUT_OFF_BYTES, PUT_OFF_SHARE);
+        }
+        wait.min(patience)
     }
 
     /// An entry of `bytes` goes to `members`, and its events will go to `children` of the `watchers`.

@@ -130,8 +130,11 @@ impl Coordinator {
     pub(super) fn on_word(&mut self, desk: &mut Desk, from: CellId, word: Word) {
         let now = desk.env.net.now;
         match word {
-            Word::Later(player) => {
-                self.crossings.get_mut(&player).filter(|it| it.to == from).into_iter().for_each(|it| it.unanswered = 0);
+            Word::Later { player, wait_ms } => {
+                if let Some(crossing) = self.crossings.get_mut(&player).filter(|it| it.to == from) {
+                    crossing.unanswered = 0;
+                    crossing.offer_at = crossing.offer_at.max(now + Duration::from_millis(wait_ms.into()));
+                }
             }
             Word::Offer { player, id, vitals } => {
                 // The view, the mural and both handshakes then overlap the commits that follow.
@@ -186,11 +189,12 @@ impl Coordinator {
     /// Newcomers are let in no faster than they can be shown the cell. Returns whether this one's offer was put off.
     ///
     /// It comes before anybody asks whether `teller` speaks for `source`, since that asking is a large part of the cost.
-    pub fn puts_off(&self, desk: &mut Desk, teller: Contact, source: CellId, player: PlayerId) -> bool {
+    pub fn puts_off(&mut self, desk: &mut Desk, teller: Contact, source: CellId, player: PlayerId) -> bool {
         let put_off = !self.audience.is_enrolled(player) && self.is_swamped(desk);
         if put_off {
             let hint = Hint { epoch: self.epoch, coordinator: Some(desk.env.net.me), ..Hint::default() };
-            let later = Petition::Word { from: self.cell, hint, word: Word::Later(player) };
+            let wait_ms = self.budget.next_turn(&desk.env.net, GIVE_UP).as_millis() as u16;
+            let later = Petition::Word { from: self.cell, hint, word: Word::Later { player, wait_ms } };
             desk.env.net.send(&teller, Message::Petition(source, later));
         }
         put_off
