@@ -319,3 +319,39 @@ fn half_of_a_group_finishes_a_logged_removal_and_says_nothing_until_that_is_on_d
     assert!(['A', 'B'].map(voters_on_disk).contains(&3));
     crew.assert_agreed("AB");
 }
+
+#[test]
+fn a_log_that_is_fetched_while_it_is_being_written_comes_with_all_that_its_holder_knows_to_be_committed() {
+    let mut crew = Crew::of("ABCDE");
+    crew.crash("C");
+    crew.save("A", "news");
+    crew.rest();
+    // C is vouched for by all, by D first, and so asks for D's log.
+    crew.hold(|letter| letter.to == 'C');
+    crew.reboot("C");
+    crew.run_for(Duration::from_millis(100));
+    let mut answers = crew.release();
+    answers.sort_by_key(|letter| letter.from != 'D');
+    crew.hold(|letter| matches!(letter.to, 'C' | 'D') || letter.is("Removed"));
+    answers.into_iter().filter(|letter| letter.is("Vouch")).for_each(|letter| crew.deliver(letter));
+
+    // D hears at once of E's removal, of the entry that keeps it from the next change, and that C wants its log.
+    crew.change('A', Change::Remove(seat('E')));
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('D')))));
+    crew.run_for(Duration::from_millis(100));
+    let mut late: Vec<_> = crew.held.extract_if(.., |letter| letter.to == 'D').collect();
+    late.sort_by_key(|letter| letter.is("Fetch"));
+    late.into_iter().for_each(|letter| crew.deliver(letter));
+    crew.run_for(Duration::from_millis(100));
+
+    // A and B have the second removal, and are two of three. C must not take C, D and E for three of five.
+    let fetched = crew.release().into_iter().find(|letter| letter.is("Fetched")).expect("D has sent its log");
+    crew.hold(|letter| letter.is("Hail") || letter.is("Removed"));
+    crew.split("AB");
+    crew.deliver(fetched);
+    crew.run_for(Duration::from_secs(10));
+    assert_eq!(crew.voters('C'), "ABCD");
+    crew.release();
+    crew.heal();
+    crew.assert_agreed("ABC");
+}
