@@ -19,6 +19,7 @@ bug, and then wrote the story that showed it.
 | A removed member erased its replica on one member's word, and that member came back with an old disk. | An even group frozen for good after a power cut. | The random story, seeds 13522 and 19785. | It takes the word of two. |
 | An epoch of 2⁶⁴ − 1 overflowed at the next campaign, and an append after "epoch 0" matched entries that were not there. | Any former member could make a peer panic. | `a_stranger_who_knows_the_member_ids_causes_no_panic`: 33 of 1,500 rounds. | Messages are checked for sound numbers. |
 | An unconfirmed member wanted a whole majority of a roster that was only proposed, too. | A cell with six of its nine voters up stayed frozen after a power cut that had caught a shedding under way. | `cells_that_lost_their_majority_together_…`, on 2 of 30 other seeds. | Half of a later roster is enough, which the model confirms. |
+| A log that was fetched in the middle of a write came with its unwritten entries, but with the commit index of those that were applied. | A restarted member that went by a roster two changes old: **two coordinators in one epoch**. | Reading the code against the model's `AdoptCommit`; `a_log_that_is_fetched_while_it_is_being_written_…`. 30,000 random stories missed it. | An image says all that its holder knows to be committed. |
 
 The random story also once showed two coordinators in one epoch. That was the harness, which let a peer prove a disk that it
 had not yet written to. It shows that the mark must be kept only after the write that records the doubt.

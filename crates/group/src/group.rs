@@ -13,7 +13,7 @@ use crate::ready::Held;
 use crate::records::{self, Pledges, Repute, Stored};
 use crate::replication::Reign;
 use crate::restart::{Confirmation, Lives};
-use crate::{Checkpoint, ChunkList, Entry, Image, Liveness, Message, Notable, Output, Roster};
+use crate::{Checkpoint, ChunkList, Entry, Image, Liveness, Message, Notable, Output, Payload, Roster};
 
 /// Entries kept for a member that is catching up, lest it need image after image: a minute of a crowd's.
 const MAX_KEPT: u64 = 2400;
@@ -281,6 +281,15 @@ impl Group {
         if let Some(first) = unwritten.first() {
             image.entries.truncate((first.index - image.checkpoint.index.0 - 1) as usize);
             image.entries.extend(unwritten.iter().map(Entry::from_raft));
+        }
+        // Nothing is applied before it is on our disk. But whoever takes an entry that follows a change must learn, as we
+        // did, that the change is committed.
+        image.committed = self.committed().index;
+        let entries = (image.checkpoint.index.0 + 1..=image.committed.0).map(Index).zip(&image.entries);
+        for (index, entry) in entries.filter(|(index, _)| *index > self.applied()) {
+            if let Payload::Change(change) = &entry.payload {
+                image.roster = image.roster.after(index, **change).unwrap_or(image.roster);
+            }
         }
         image
     }
