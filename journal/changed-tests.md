@@ -34,7 +34,7 @@ who did not make the change checks it against the promises. These are those chec
 | The story of a lone peer at its disk limit paints 155 more murals. | It never had a mural collected: the few that it painted fitted among the spare chunks. | Yes. That part could not fail. | **Tightened,** by whoever checked the rows above. No assertion was changed. |
 | The audit's `one_history` passes over a scene that names no coordinator. Three of its new trials were dropped or replaced: an action id of 2^53, `act walk 0 0`, and the page's security policy where no page is served. | They failed as they were being written, the first on seed 22. | Yes. None of it had been promised. | **Sound,** but the policy was then looked for in the page's body too, and is now a header again. A binary without its page is passed over in silence. |
 | The checker's test of turns among voters that the disks show late has one removal, where it had two. | The checker now believes only one, as the second check asked, so the test failed. | Yes. It let four of nine shrink their group to seven. That is now its guilty twin. | **Sound, but it had lost a case,** one late removal that leaves no majority, which is back. |
-| A removal that the disks show within two seconds counts for an answer also where it ends the outage. | Swarm seed 662, in which three of six finished a logged removal. The peer was mended for that, but `live` reads disks late. | Yes. It already allowed this where the smaller group still had no majority. | **Accepted, but a little less strict, and needed only in `live`.** The old check was wrong only where disks are read late, which is reasoned and not seen. In the simulator it had found a real fault. It now excuses exactly half of an even group, if all of them ran between the sending and the answer and one of the others is shown removed within 2 s. Fewer than half, two removals, or the removal of one who ran are still convicted, and partitions gain nothing. See below. |
+| A removal that the disks show within two seconds counts for an answer also where it ends the outage. | Swarm seed 662, in which three of six finished a logged removal. The peer was mended for that, but `live` reads disks late. | Yes. It already allowed this where the smaller group still had no majority. | **Accepted, but a little less strict, and needed only in `live`.** The old check was wrong only where disks are read late, which is reasoned and not seen. In the simulator it had found a real fault. It now excuses exactly half of an even group, if all of them ran between the sending and the answer and one of the others is shown removed within 2 s. Fewer than half, two removals, or the removal of one who ran are still convicted, and partitions gain nothing. **As the checker asked, it is now for `live` alone,** and the simulator is as strict as before. |
 
 What the second check asked for was done in `1fa1bc3`: the waiver for a pair wants the promotion in both logs, a new invite goes
 only to a peer that has never been in play, the checker believes one late removal and no more, and `day` has its first limit back.
@@ -44,9 +44,8 @@ still ends with member 0 two changes behind, and `AdoptCommit` must still be nee
 
 ## Still looser than the promises
 
-- The checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its
-  majority, or that answered up to 2 s before any disk had the smaller roster, as in seed 662. The simulator needs no such
-  excuse, and gets it too. Only the group's story `half_of_a_group_finishes_a_logged_removal_…` now holds a peer to writing first.
+- In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its
+  majority, or that answered up to 2 s before any disk had the smaller roster, as in seed 662.
   The same half's stale mark could pass up to 2 s late, if the view is not checked before the removal shows.
 - The checker cannot tell a reboot from a crash, so it excuses a bare majority without a coordinator after either. The
   group's stories, and the swarm's demand for recovery, do hold a bare majority to resuming after a crash.

@@ -74,6 +74,18 @@ sent twelve scouts, who all had to dial it. Six seeds, the first 22 s:
 
 The scarce thing at a weak host is handshakes: 2 Mbit/s is 160 a second, and nothing above the transport paces them.
 
+## Three thousand, at fifty a second
+
+The cell held 3,000 players well once they were in, and collapsed while they came: the uplink of its coordinator went to saying *later*.
+Some 1,500 waiting cells each offered twice a second, the answers queued in front of the log's entries, and whoever got none began
+to doubt and to dial. Now a *later* says how long to wait. The turns are spaced so that repeated offers take 3% of the uplink, and one
+whose turn would come after its four seconds is not repeated at all. Simulated, 3,100 peers:
+
+| | refused actions | needless elections | the crowd's p50, p99 |
+| --- | --- | --- | --- |
+| Before, seed 1, at two commits | 32,754; 57,887 | 1; 1 | 260, inf; 1,676, inf |
+| **With turns,** seeds 1 and 2 | 1,038; 421 | 0; 0 | 248, 2,312; 227, 652 |
+
 What happens when a crowd loses its coordinator is in [crowd-failover.md](crowd-failover.md).
 
 ## Two ways to spread events

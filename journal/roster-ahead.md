@@ -38,6 +38,13 @@ more commit. Against that, a removal now protects a group from the moment that i
 
 So one case is left: two voters promote a third, and the coordinator dies for good as the only one who knows.
 
+## What the model could not find
+
+It applies what is committed at once. The code applies nothing before it is on disk, and a member that was asked for its log in between sent a
+change and the entry after it without saying that the first was committed. So who had that entry did *not* always know, and a reader with fresh
+eyes made two coordinators of it, with one plain reboot. The hole was older than this change, and 31,500 random runs of the group and some
+100,000 of the swarm had missed it. An image now carries all that its holder knows to be committed.
+
 ## What it changed that we had not meant to
 
 Exactly half of a group can now carry on, if its coordinator had logged a removal: three of six finish it, and are three of five. Those three cannot tell

@@ -72,7 +72,7 @@ impl Judge {
         Ok(Self {
             now: At(0),
             happenings: Vec::new(),
-            hosts: Hosts::new(setup.share.is_some()),
+            hosts: Hosts::new(setup.share.is_some(), setup.mode),
             sample: setup.share.map(|share| Sample::new(share, setup.peers)),
             players: Players::new(shards as usize, tally().timed),
             cells: (0..shards).map(|_| cell::Shard::new(tally())).collect(),

@@ -131,7 +131,7 @@ impl Group {
         [outage.start].into_iter().chain(later.map(|shift| shift.since).take_while(move |since| *since < outage.end))
     }
 
-    pub fn track_majority(&mut self, at: At) -> Option<At> {
+    pub fn track_majority(&mut self, at: At, reads_late: bool) -> Option<At> {
         let imagined = |since: At| self.changed == at && at < since + DISK_LAG;
         let (frozen, silenced) = (self.spare_voters().is_none(), self.working().count() < self.majority());
         self.has_begun |= !frozen;
@@ -143,9 +143,9 @@ impl Group {
         }
         let thawed = self.frozen_since.take_if(|_| !frozen).filter(|since| !imagined(*since));
         self.has_thawed |= thawed.is_some();
-        // A removal that ends an outage was committed by those who ran in it, like one that does not.
+        // A removal that ends an outage is on a disk before anybody is answered, but we may see it only afterwards.
         let ends_by_change = self.changed == at && self.outages.last().is_some_and(|outage| outage.end == At::NEVER);
-        if silenced || ends_by_change {
+        if silenced || ends_by_change && reads_late {
             let voters = self.working().map(|holder| holder.who).collect();
             let roster = self.voters.iter().map(|(_, who)| *who).collect();
             if self.shifts.last().is_none_or(|last| (&last.voters, &last.roster) != (&voters, &roster)) {

@@ -23,6 +23,7 @@ use wire::{CellId, Map, MemberId, PeerId};
 
 use crate::at::{At, Who};
 use crate::fact::{Happening, HostFact, Life, Voters};
+use crate::setup::Mode;
 use crate::tally::{Count, Gauge, Laggard, Measure, Slow, Tally};
 
 /// For this long after a pause, a cut or an outage, a coordinator may still be deposed because of it.
@@ -56,6 +57,8 @@ struct Host {
 pub(crate) struct Hosts {
     /// Set when most peers are on other machines. Questions are then answered as well as may be, and nothing is judged.
     partial: bool,
+    /// Set when disks are real, and so are read some time after they are written.
+    reads_late: bool,
     hosts: Map<Who, Host>,
     groups: Map<CellId, Group>,
     cuts: Cuts,
@@ -73,8 +76,8 @@ pub(crate) struct Hosts {
 }
 
 impl Hosts {
-    pub fn new(partial: bool) -> Self {
-        Self { partial, ..Self::default() }
+    pub fn new(partial: bool, mode: Mode) -> Self {
+        Self { partial, reads_late: mode == Mode::Live, ..Self::default() }
     }
 
     pub fn happen(&mut self, at: At, happening: &Happening, tally: &mut Tally) {
@@ -286,7 +289,7 @@ impl Hosts {
             end_repairs(at, cell, group, tally);
         }
         let was_frozen = group.frozen_since.is_some();
-        count_freeze(group.track_majority(at), tally);
+        count_freeze(group.track_majority(at, self.reads_late), tally);
         let mut peril = std::mem::take(&mut group.peril);
         peril.follow(at, cell, group, self.running, &mut self.blows, tally);
         group.peril = peril;

@@ -231,7 +231,7 @@ fn merge_cells(samples: &mut [Sample], tally: &mut Tally) -> BTreeMap<CellId, Ce
 }
 
 fn replay_hosts(samples: &mut [Sample], tally: &mut Tally) -> Hosts {
-    let mut hosts = Hosts::new(false);
+    let mut hosts = Hosts::new(false, crate::Mode::Live);
     for (group, bytes) in samples.iter().flat_map(|sample| &sample.seeds) {
         hosts.seed(At(0), group, *bytes, tally);
     }

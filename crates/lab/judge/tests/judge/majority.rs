@@ -2,7 +2,7 @@
 
 use api::{Reply, Request, Staleness};
 use driftmoor_judge::Kind::*;
-use driftmoor_judge::{CutKind, Happening, Life};
+use driftmoor_judge::{CutKind, Happening, Life, Mode, Setup};
 use peer::Note;
 use wire::Epoch;
 
@@ -99,21 +99,27 @@ fn they_do_so_only_if_one_voter_was_removed_and_not_two() {
     });
 }
 
+/// Four of eight save an action. So much later the disks show that the group was these.
+fn save_by_half(lab: &mut Lab, shown: std::ops::Range<u8>, after_ms: u64) {
+    lab.holds(8, group(HERE, 4, 1..9), true);
+    lab.life(0..5, Life::Stopped);
+    mark_all(lab);
+    lab.wait(3000);
+    lab.act(ADA, &WALK);
+    lab.wait(after_ms);
+    lab.holds(8, group(HERE, 5, shown), true);
+}
+
 #[test]
-fn half_of_a_group_may_save_an_action_only_together_with_the_removal_that_makes_it_a_majority() {
-    // The voters that the disks then show, and how long after the answer: two removals, or one that is late.
-    for guilty in [(3..9, 500), (2..9, 2500)] {
-        twins(&[MinorityWrite], |lab, wrong| {
-            lab.holds(8, group(HERE, 4, 1..9), true);
-            lab.life(0..5, Life::Stopped);
-            mark_all(lab);
-            lab.wait(3000);
-            lab.act(ADA, &WALK);
-            let (shown, after) = if wrong { guilty.clone() } else { (2..9, 500) };
-            lab.wait(after);
-            lab.holds(8, group(HERE, 5, shown), true);
-        });
-    }
+fn half_of_a_group_may_save_an_action_only_with_a_removal_that_is_on_disk() {
+    twins(&[MinorityWrite], |lab, wrong| save_by_half(lab, 2..9, if wrong { 500 } else { 0 }));
+}
+
+#[test]
+fn real_disks_may_show_one_such_removal_two_seconds_late() {
+    let live = || Setup { mode: Mode::Live, ..Lab::setup() };
+    twins_in(live(), &[MinorityWrite], |lab, wrong| save_by_half(lab, if wrong { 3..9 } else { 2..9 }, 500));
+    twins_in(live(), &[MinorityWrite], |lab, wrong| save_by_half(lab, 2..9, if wrong { 2500 } else { 500 }));
 }
 
 #[test]
