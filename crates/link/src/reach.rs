@@ -53,6 +53,8 @@ pub struct Outside {
     pub wake: Time,
     gap: Duration,
     doubted_at: Option<Time>,
+    /// When to take up a doubt that came too soon after the last.
+    doubt_due: Time,
     helping: Bucket,
 }
 
@@ -77,6 +79,7 @@ impl Outside {
             wake: Time::NEVER,
             gap: FIRST_GAP,
             doubted_at: None,
+            doubt_due: Time::NEVER,
             helping: Bucket::default(),
         }
     }
@@ -135,15 +138,19 @@ impl Links {
     pub(crate) fn doubt_reach(&mut self, now: Time) {
         let outside = &mut self.outside;
         if let Some(next) = outside.doubted_at.map(|at| at + MIN_DOUBT_GAP).filter(|&next| now < next) {
-            outside.wake = outside.wake.min(next);
+            (outside.doubt_due, outside.wake) = (next, outside.wake.min(next));
         } else if outside.listening.is_some() {
             (outside.doubted_at, outside.sighting, outside.is_fickle) = (Some(now), None, None);
             outside.score = if outside.reach.is_hidden() { -1 } else { 0 };
             (outside.step, outside.wake, outside.gap) = (Step::Resting, now, FIRST_GAP);
+            outside.doubt_due = Time::NEVER;
         }
     }
 
     pub(crate) fn tend_trial(&mut self, now: Time) {
+        if now >= self.outside.doubt_due {
+            self.doubt_reach(now);
+        }
         match self.outside.step {
             Step::Resting => self.begin_trial(now),
             Step::Asked(_) => self.end_trial(now, 0),
@@ -185,7 +192,8 @@ impl Links {
     }
 
     fn end_trial(&mut self, now: Time, points: i8) {
-        let points = if self.lets_in_the_symmetric(now) { 1 } else { points };
+        // That shows that we are open, but not where we are.
+        let points = if self.outside.sighting.is_some() && self.lets_in_the_symmetric(now) { 1 } else { points };
         let is_stranded = self.outside.score + points <= HIDDEN && self.outside.via.is_none();
         let again = self.jittered(if is_stranded { AGAIN_IF_STRANDED } else { AGAIN });
         let outside = &mut self.outside;
@@ -198,6 +206,7 @@ impl Links {
             (false, true) => (now + outside.gap.saturating_sub(2 * STEP), outside.gap),
             (false, false) => (now + outside.gap, (outside.gap * 4 / 3).min(again)),
         };
+        outside.wake = outside.wake.min(outside.doubt_due);
         let (before, reach) = (outside.reach, outside.verdict());
         outside.reach = reach;
         // No address behind a symmetric router is better than another.

@@ -88,3 +88,20 @@ fn a_strangers_call_shows_whether_a_peer_is_open_and_an_acquaintances_shows_noth
         assert_eq!([0, 1].map(|n| net.nodes[n].links.own_vitals().reach), expected);
     }
 }
+
+#[test]
+fn a_peer_learns_its_new_address_at_whichever_moment_of_a_trial_it_moves() {
+    for moment in 0..40 {
+        let mut net = Net::strangers(6, moment, Tuning::default());
+        net.form((2..6).collect());
+        net.form(vec![0, 2, 3]);
+        net.run(ms(5000));
+        let old = net.nodes[0].contact.addr;
+        net.with(0, |links, now| links.listen_at(now, old));
+        net.run(ms(10 * moment));
+        net.nodes[0].contact.addr.set_port(old.port() + 100);
+        [2, 3].into_iter().for_each(|partner| net.send(0, partner, Class::Commit, "hello", Blob::default()));
+        net.run(ms(30_000));
+        assert_eq!(net.nodes[0].links.own_contact(), Some(net.nodes[0].contact), "after {moment}0 ms");
+    }
+}
