@@ -49,6 +49,10 @@ def judge(h):
             print(f"  * {what[:600]} (during or after: {h.fault_at(evidence[-1])})")
             for entry in evidence[:8]:
                 print(f"      {brief(entry)}")
+    for line in limits.measured(h):
+        print(line)
+    for note in h.notes["not_checked"]:
+        print(f"NOT CHECKED: {note['what']}")
     print(f"\n{total} violations")
     return 1 if total else 0
 

@@ -52,6 +52,8 @@ async def outsiders(peer):
     _, page = get(peer, "/")
     if "text/html" in page:  # A peer can be built without its page.
         peer.tried("the page has a content security policy", True, "\ncontent-security-policy:" in "\n" + page.split("\n\n")[0].lower())
+    else:
+        peer.note("not_checked", what="the page's content security policy, since this binary serves no page")
     shared = [str(path.relative_to(peer.folder)) for path, stat in peer.files() if stat.st_mode & 0o77]
     peer.tried("files that are not the owner's alone", [], shared[:5])
 

@@ -179,10 +179,16 @@ async def upload_limit(world, rng):
 async def disk_limit(world, rng):
     """All but four get the least disk allowed, half by `config.toml`, and everybody fills one cell's logbook.
 
-    Seats can be handed on at first, and then nobody is left to take them.
+    Seats can be handed on at first, and then nobody is left to take them. One more peer joins first, and is limited
+    too. Its player only talks in that cell, so its lines never wait behind a long writing of its own.
     """
     cell = busy_cell(world, rng)
-    limited = others(world, rng.sample(world.peers, MINORITY))
+    unlimited, flooders = rng.sample(world.peers, MINORITY), list(world.peers)
+    await world.add()
+    bystander = world.peers[-1]
+    bystander.player.chats, bystander.player.restless = cell, False
+    await world.settle()
+    limited = others(world, unlimited)
     await kill(limited)
     for number, peer in enumerate(limited):
         peer.note("disk_limit", bytes=LEAST_DISK)
@@ -190,7 +196,8 @@ async def disk_limit(world, rng):
         if number % 2:
             (peer.folder / "config.toml").write_text(f'max-disk = "{size}"\n')
         peer.start(options=[] if number % 2 else [f"--max-disk={size}"])
-    for peer in world.peers:
+    bystander.note("bystander", cell=cell)
+    for peer in flooders:
         peer.player.floods = cell
     deadline = time.monotonic() + FLOOD_S
     while time.monotonic() < deadline:
@@ -199,7 +206,7 @@ async def disk_limit(world, rng):
         await asyncio.gather(world.statuses(), sleep(1))
     world.recorder.note("disk_limit_over")
     for peer in world.peers:
-        peer.player.floods = None
+        peer.player.floods = peer.player.chats = None
     await kill(limited)
     for peer in limited:
         (peer.folder / "config.toml").unlink(missing_ok=True)

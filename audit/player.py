@@ -39,6 +39,7 @@ class Player:
         self.actions, self.under_way, self.in_doubt, self.decided, self.questions = {}, set(), set(), [], {}
         self.last_saved, self.saved_in = 0, {}
         self.floods = None  # The cell whose logbook it is to fill.
+        self.chats = None  # The cell in which it is to do nothing but talk.
         self.fetching = set()  # The murals that came empty, and are being read.
         self.playing = self.restless = True
         self.lure = []  # Cells that the driver has just frozen, and wants players to try for.
@@ -182,6 +183,8 @@ class Player:
         if self.floods is not None and self.rng.random() < 0.8:
             data = encode((marker(action_id) + self.rng.randbytes(LONGEST))[:LONGEST])
             name, fields = ("write", {"data": data}) if self.at[0] == self.floods else ("sail", {"cell": self.floods})
+        elif self.chats is not None:
+            name, fields = ("say", {"text": f"audit {action_id}"}) if self.at[0] == self.chats else ("sail", {"cell": self.chats})
         while fields is None:
             (name,) = self.rng.choices(list(MIX), MIX.values())
             fields = self._choose(name, action_id)

@@ -38,7 +38,7 @@ def main(net, seed):
         poller.register(s, select.EPOLLIN)
     poller.register(0, select.EPOLLIN)
     cuts, noise, held, pending = set(), 0, [], b""
-    hidden, mappings, sent = set(), {}, Counter()
+    hidden, mappings, sent, lags = set(), {}, Counter(), {}
 
     def deliver(source, target, data):
         try:
@@ -57,6 +57,7 @@ def main(net, seed):
                 for order in map(json.loads, lines):
                     if order:
                         cuts, noise, hidden = set(map(tuple, order["cuts"])), order["noise"], set(order["hidden"])
+                        lags = order["lags"]
                     print(json.dumps(sent), flush=True)
                 continue
             s, target = by_fd[fd]
@@ -73,7 +74,9 @@ def main(net, seed):
                 if source not in sockets or (source, target) in cuts:
                     continue
                 luck = rng.random() / noise if noise else 3
-                if luck >= 2:
+                if lag := lags.get(source) or lags.get(target):
+                    heapq.heappush(held, (time.monotonic() + lag, source, target, data))
+                elif luck >= 2:
                     deliver(source, target, data)
                 elif luck >= 1:  # Late, and half of those twice; below 1 it is lost.
                     if luck >= 1.5:

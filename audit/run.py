@@ -21,6 +21,7 @@ from pathlib import Path
 import check
 import door
 import proxy
+import shedding  # noqa: F401 (it adds to FAULTS)
 import ws
 from faults import FAULTS
 from owners import LAST

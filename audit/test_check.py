@@ -90,6 +90,11 @@ class Story:
         self.note("disk_limit", peer="p1", bytes=100)
         self.note("folders", sizes={"p1": 10, "p2": 10})
         self.note("folders", sizes={"p1": 100, "p2": 200})
+        self.note("bystander", peer="p1", cell=1)
+        self.answer(1, 12, {"say": {"text": "one"}}, {"saved": {"cell": 1, "version": 2}})
+        self.answer(3, 13, {"write": {"data": encode(marker(13) + bytes(3000))}}, {"refused": {"why": "overloaded"}})
+        self.answer(1, 14, {"say": {"text": "two"}}, {"saved": {"cell": 1, "version": 3}})
+        self.versions[1] = 3
         self.note("disk_limit_over")
         self.note("upload_limit", peer="p1", bits_per_s=800)
         self.t += 2
@@ -243,6 +248,9 @@ DOCTORED = {
     "a_word_that_wakes_nothing": ("bare_majorities_resume", "saved nothing", "set", "outcome 10", "outcome", "unknown"),
     "a_save_in_another_cell_than_the_one_that_waits": ("bare_majorities_resume", "cell 1", "set", "resuming", "cell", 1),
     "a_folder_over_its_limit": ("folders_keep_their_limit", "101 bytes", "set", "folders", "sizes.p1", 101),
+    "a_short_action_that_waits_at_full_hosts": ("short_actions_pass_full_hosts", "after 2.1 s", "delay", "outcome 14", 2.1),
+    "a_short_action_refused_at_full_hosts": ("short_actions_pass_full_hosts", "overloaded", "set", "outcome 14", "outcome", {"refused": {"why": "overloaded"}}),
+    "a_bystander_who_never_gets_a_word_in": ("short_actions_pass_full_hosts", "no line", "set", "bystander", "cell", 0),
     "an_upload_over_its_limit": ("uploads_keep_their_limit", "p1 sent", "set", "uploaded", "bytes", 301),
     "a_cap_that_is_not_kept": ("things_are_as_described", "241", "set", "tried", "got", "saved"),
     "an_open_door": ("the_door_is_as_described", "wrong token", "set", "knock", "got", 101),
@@ -274,6 +282,28 @@ class Checks(unittest.TestCase):
         self.assertEqual(story.found("one_history"), [])
         story.set("look", "scene.coordinator", "B")
         self.assertIn("two coordinators", "".join(story.found("one_history")))
+
+    def test_only_a_writing_that_was_under_way_excuses_a_wait_at_full_hosts(self):
+        line, writing, refusal = {"say": {"text": "x"}}, {"write": {"data": encode(bytes(3000))}}, {"refused": {"why": "overloaded"}}
+        for before, outcome, complaints in ((saved(0, 1), saved(0, 2), 0), (saved(0, 1), "unknown", 0), (saved(0, 1), refusal, 1), (refusal, saved(0, 2), 1)):
+            story = Story()
+            story.note("bystander", peer="p3", cell=0)
+            story.answer(3, 20, line, saved(0, 1))
+            story.answer(1, 21, writing, before)
+            story.send(1, type="act", id=22, action=writing)
+            story.send(3, type="act", id=23, action=line)
+            story.t += 9
+            story.got(1, None, type="outcome", id=22, outcome=outcome)
+            story.got(3, None, type="outcome", id=23, outcome=saved(0, 3))
+            story.note("disk_limit_over")
+            self.assertEqual(len(story.found("short_actions_pass_full_hosts")), complaints)
+
+    def test_what_could_not_be_checked_is_said(self):
+        story = Story()
+        story.note("not_checked", what="the page's policy")
+        with contextlib.redirect_stdout(io.StringIO()) as output:
+            check.judge(History(story.entries))
+        self.assertIn("NOT CHECKED: the page's policy", output.getvalue())
 
     def test_the_hash_is_blake3(self):
         for length, begins in ((0, "af1349b9f5f9a1a6"), (1, "2d3adedff11b61f1"), (1025, "d00278ae47eb27b3"), (2049, "5f4d72f40d7a5f82")):

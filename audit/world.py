@@ -176,10 +176,12 @@ class World:
     def uploaded(self, peer):
         return self._order().get(peer.host, 0)
 
-    def network(self, cuts=(), noise=0, hidden=()):
-        """`cuts` are pairs (from, to) of peers. The order is in force when this returns."""
-        self._order(cuts=[(a.host, b.host) for a, b in cuts], noise=noise, hidden=[p.host for p in hidden])
-        self.recorder.note("network", cuts=[f"{a.name}>{b.name}" for a, b in cuts], noise=noise, hidden=[p.name for p in hidden])
+    def network(self, cuts=(), noise=0, hidden=(), lags=None):
+        """`cuts` are pairs (from, to) of peers, and `lags` the seconds that a peer's line takes. In force on return."""
+        lags = {p.host: seconds for p, seconds in (lags or {}).items()}
+        self._order(cuts=[(a.host, b.host) for a, b in cuts], noise=noise, hidden=[p.host for p in hidden], lags=lags)
+        cuts = [f"{a.name}>{b.name}" for a, b in cuts]
+        self.recorder.note("network", cuts=cuts, noise=noise, hidden=[p.name for p in hidden], lags=lags)
 
     def new_peer(self):
         self.everybody.append(Peer(self, len(self.everybody) + 1))
