@@ -60,6 +60,12 @@ within 0.5 s of each other, and mostly within 0.2 s.
 3. **176 of 13,696 scenes came without their mural's bytes.** PROTOCOL.md allows that, and the audit's
    `chunks_are_what_was_stored` does not, so `merge.py` exited with 1 on both sound worlds. It reported nothing else.
 
+## Again, on `da229cf`
+
+The same machines and players, after the changes to rosters and images. One world had six cuts on fast disks and then five on disks of 100
+operations a second: one machine, four (twice), five (twice), nine (twice) and all thirteen (four times). **31,773 actions were acknowledged and none is
+missing,** and every other check that the record could exercise held. After a cut of all, the slowest player had saved again 4.3 s after its restart.
+
 ## To repeat it
 
 On each machine, with its own number `N`. `RECORDS` must outlast the cut, so with real plugs put it on a network share
