@@ -168,4 +168,5 @@ with the founder's avatar, seconds before the swarm's first fault. So the check 
 | A coordinator greeted a restarted member with one heartbeat, and did not mind if it was lost. | A sleeping cell that counted an empty disk as a voter for minutes. | Swarm seed 46741. | The member is chased until it answers. |
 | A coordinator committed a change of voters, and died for good before anybody knew. | A cell frozen with a majority running. | Swarm seeds 23118, 38388 and 61425. | Survivors may go by the change in their logs: `roster-ahead.md`. |
 | A doubt of its own address that came during a trial was forgotten when the trial ended. And a partner behind a symmetric router settled a trial in which nobody had answered. | An open peer that gave out its old address for ten minutes. | The test across the kernel's NAT, on a starved machine. Both causes come from reading, and a story shows the first. | The doubt is kept, and a trial is settled only by a sighting. |
-| When a busy cell outgrew most of its hosts' `--max-disk`, its coordinator proposed a long entry that they ignored, and nothing after it could be committed. | Everybody in it waited 4 to 15 s, under one coordinator after another. | The independent audit. | Members warn their coordinator, who then refuses long actions and hands over to none of them. |
+| When a busy cell outgrew most of its hosts' `--max-disk`, its coordinator proposed a long entry that they ignored, and nothing after it could be committed. | Everybody in it waited 4 to 15 s, under one coordinator after another. | The independent audit. | Members tell their coordinator how much more they will take, and it refuses the rest. A plain warning (`3da55cc`) had still stalled three runs of five: see `limits.md`. |
+| A retry of an older crossing went ahead of a newer one, with four seconds of its own. | A crossing to a frozen cell not refused in 7.3 s. | The fourth audit. | A crossing carries the longest wait of those behind it. |

@@ -21,11 +21,15 @@ the log's slack, and a record counts four times, since a log grows to twice its 
 | spare chunks over half of what is free below 70% | erases them after 30 s, not an hour |
 | 70% | declines seats |
 | 80% | asks to be replaced in its heaviest cells, three at a time |
-| 88%, spare chunks included | warns the coordinators of its cells. One that has heard so from too many refuses actions over 2 KB, or the first would hold up all that follow |
+| up to 88%, spare chunks included | offers what is left to the coordinators of its cells. They count it down, and refuse actions over 2 KB that a majority has no room for |
 | 95%, spare chunks included | ignores entries and images over 2 KB, refuses such actions, and hands over coordination |
 
 Being replaced reuses the keeper's way with a group that has drifted: recruit a tenth voter, and then remove one. Ignoring
 a message is what a network does anyway, so neither step needed a new argument for safety.
+
+But a long entry that a majority ignores holds up all that follow it. Our first cure was a warning at 88% (`3da55cc`). It passed our story, and failed the
+audit's thirteen writers in three runs of five, with up to 20 s in which nothing was saved: once a host had collected its spare chunks, they filled it again between two warnings. With the
+room counted down, the longest wait of a short action in three runs of that fault was 0.05, 0.13 and 1.0 s.
 
 **The uplink** has its wall in front of the socket (`node/src/throttle.rs`), which QUIC's own packets and detours pass
 like all others. The peer measures it as it would a slow line, so coordination and relaying already avoid it. What

@@ -283,8 +283,10 @@ pub(crate) enum OfferTalk {
     },
     /// Unasked, from a member at its owner's limit: put somebody else in my place. Repeated for as long as it stands.
     Retiring,
-    /// The same, from one that is about to ignore long entries: do not count on me for those.
-    Brimful,
+    /// The same, from one whose disk is filling: count on me for so many more bytes of long entries.
+    Room {
+        bytes: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! As its room fills, a peer first *declines* new seats. Then it *retires* from some: their coordinators add a tenth
 //! voter and only then remove this one, so no group is ever short for its sake. Where nobody can take its place it stays,
 //! and at the *brim* it takes no more bulk: it ignores long entries, as if they were lost, and refuses long actions. It
-//! warns its coordinators beforehand, who refuse long actions too once a majority would not take them.
+//! tells its coordinators beforehand how much room is left, and they refuse what a majority would not take.
 //! Nothing that it has acknowledged is given up until the group has removed it.
 //!
 //! `journal/limits.md` says why. Without a limit, nothing here does anything.
@@ -25,10 +25,12 @@ use crate::sizes::GROUP_SIZE;
 /// Percentages of the room. The gaps let cells grow while others are handed on, and keep seats from going to and fro.
 const DECLINE: u64 = 70;
 const RETIRE: u64 = 80;
-const WARN: u64 = 88;
+const OFFERED: u64 = 88;
 const BRIM: u64 = 95;
 /// A log grows to twice its records, and compacting it takes a second file.
 const LOG_COPIES: u64 = 4;
+/// More than a cell can write before it would hear of it. A peer with this much room says nothing of it.
+const AMPLE: u64 = 16 << 20;
 /// A canvass does not say how big its cell is.
 const USUAL_CELL: u64 = 2 << 20;
 /// Cells that proved too big. A peer with few seats wins every canvass, and would keep those from being repaired.
@@ -104,9 +106,10 @@ impl Host {
     /// If it is this peer that has none, somebody with more had better coordinate.
     pub(super) fn has_no_room_for_petition(&mut self, env: &mut Env, cell: CellId, petition: &Petition) -> bool {
         let Petition::Act { action, .. } = petition else { return false };
-        let replica = (wire::encoded_len(action) > BULK).then(|| self.replicas.get(&cell)).flatten();
-        let Some(Replica { keeper: Some(keeper), group, .. }) = replica.map(Box::as_ref) else { return false };
-        if keeper.strained.would_stall(env.net.now, group.roster()) {
+        let bytes = wire::encoded_len(action);
+        let replica = (bytes > BULK).then(|| self.replicas.get_mut(&cell)).flatten();
+        let Some(Replica { keeper: Some(keeper), group, .. }) = replica.map(Box::as_mut) else { return false };
+        if !keeper.strained.take_room(env.net.now, group.roster(), bytes as u32) {
             return true;
         }
         let is_brimful = self.is_brimful(&env.chunks, 0);
@@ -124,18 +127,25 @@ impl Host {
             let strained = vitals.spare_kbit < vitals.uplink_kbit / STRAINED.0;
             *strained_rounds = if strained { strained_rounds.saturating_add(1) } else { 0 };
         }
-        if self.is_filled(&env.chunks, WARN, 0) {
-            for replica in self.replicas.values().filter(|replica| replica.crowd() > 0) {
-                let Some(coordinator) = replica.group.coordinator() else { continue };
-                env.net.send(&coordinator, Message::Offer(replica.cell, OfferTalk::Brimful));
-            }
-        }
+        self.tell_room(env, |_| true);
         for cell in self.too_heavy(&env.chunks).into_iter().chain(self.too_busy()) {
             match self.replicas[&cell].group.coordinator() {
                 Some(coordinator) if coordinator.id == env.net.me.id => self.hand_over(&env.net, cell),
                 Some(coordinator) => env.net.send(&coordinator, Message::Offer(cell, OfferTalk::Retiring)),
                 None => {}
             }
+        }
+    }
+
+    /// Shares out the room that is left among the cells that have players, and tells the coordinators of those `wanted`.
+    pub(super) fn tell_room(&self, env: &mut Env, wanted: impl Fn(CellId) -> bool) {
+        let Some(offered) = self.share(OFFERED) else { return };
+        let busy = || self.replicas.values().filter(|replica| replica.crowd() > 0);
+        let free = offered.saturating_sub(self.needed(&env.chunks) + env.chunks.footprint().1);
+        let bytes = free / LOG_COPIES / busy().count().max(1) as u64;
+        for replica in busy().filter(|replica| bytes < AMPLE && wanted(replica.cell)) {
+            let Some(coordinator) = replica.group.coordinator() else { continue };
+            env.net.send(&coordinator, Message::Offer(replica.cell, OfferTalk::Room { bytes: bytes as u32 }));
         }
     }
 
@@ -190,11 +200,7 @@ impl Host {
     }
 
     /// Spare chunks count here, since they cannot be erased at once.
-    fn is_filled(&self, chunks: &Chunks, percent: u64, more: u64) -> bool {
-        self.allowance.limits.disk.is_some() && self.is_over(chunks, percent, chunks.footprint().1 + more)
-    }
-
     fn is_brimful(&self, chunks: &Chunks, more: u64) -> bool {
-        self.is_filled(chunks, BRIM, more)
+        self.allowance.limits.disk.is_some() && self.is_over(chunks, BRIM, chunks.footprint().1 + more)
     }
 }

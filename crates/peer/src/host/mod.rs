@@ -185,7 +185,11 @@ impl Host {
             }
         }
         if let Some(replica) = self.touch(cell) {
+            let epoch = replica.group.coordinator().map(|_| replica.group.epoch());
             replica.step(env, from, message);
+            if replica.group.coordinator().map(|_| replica.group.epoch()) != epoch {
+                self.tell_room(env, |it| it == cell);
+            }
         }
     }
 
@@ -289,7 +293,7 @@ impl Host {
             OfferTalk::Woken { child } => {
                 replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
             }
-            OfferTalk::Retiring | OfferTalk::Brimful if replica.group.roster().on_peer(from.id).is_none() => {}
+            OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.roster().on_peer(from.id).is_none() => {}
             offer => replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, from, offer.clone())),
         }
     }

@@ -1,4 +1,7 @@
-//! What a coordinator has heard from members that are at their owners' limits.
+//! What a coordinator has heard from members that are near their owners' limits.
+//!
+//! A long entry that most voters ignore is never committed, and nor is any after it. So each says how much more it will
+//! take, and the coordinator counts that down. A mere warning came too late: writers can fill a disk between two.
 
 use std::time::Duration;
 
@@ -9,34 +12,51 @@ use crate::message::OfferTalk;
 
 /// A member repeats itself every second for as long as it is so.
 const HEEDED_FOR: Duration = Duration::from_secs(4);
-/// As a coordinator, such a member is a last resort.
+/// As a coordinator, a member that is retiring or full is a last resort.
 pub(super) const STRAINED_COST: u32 = u32::MAX / 2;
 
 #[derive(Default)]
-pub(super) struct Strained(Vec<Complaint>);
+pub(super) struct Strained {
+    retiring: Vec<(PeerId, Time)>,
+    credits: Vec<Credit>,
+}
 
-struct Complaint {
+struct Credit {
     member: PeerId,
-    is_brimful: bool,
+    bytes: u32,
     until: Time,
 }
 
 impl Strained {
     pub fn hear(&mut self, now: Time, member: PeerId, talk: &OfferTalk) {
-        let is_brimful = matches!(talk, OfferTalk::Brimful);
-        if is_brimful || matches!(talk, OfferTalk::Retiring) {
-            self.0.retain(|it| now < it.until && (it.member, it.is_brimful) != (member, is_brimful));
-            self.0.push(Complaint { member, is_brimful, until: now + HEEDED_FOR });
+        match *talk {
+            OfferTalk::Retiring => {
+                self.retiring.retain(|&(other, until)| now < until && other != member);
+                self.retiring.push((member, now + HEEDED_FOR));
+            }
+            OfferTalk::Room { bytes } => {
+                self.credits.retain(|credit| now < credit.until && credit.member != member);
+                self.credits.push(Credit { member, bytes, until: now + HEEDED_FOR });
+            }
+            _ => {}
         }
     }
 
     pub fn has(&self, now: Time, member: PeerId) -> bool {
-        self.0.iter().any(|it| it.member == member && now < it.until)
+        self.retiring.iter().any(|&(it, until)| it == member && now < until) || self.lacks(now, member, 1)
     }
 
-    /// Whether too few voters would take a long entry. It would never be committed, and nor would any after it.
-    pub fn would_stall(&self, now: Time, roster: &Roster) -> bool {
-        let is_brimful = |peer| self.0.iter().any(|it| it.member == peer && it.is_brimful && now < it.until);
-        roster.voters().filter(|voter| !is_brimful(voter.contact.id)).count() < roster.majority()
+    /// Takes room for a long action, unless too few voters have that much.
+    pub fn take_room(&mut self, now: Time, roster: &Roster, bytes: u32) -> bool {
+        let fits =
+            roster.voters().filter(|voter| !self.lacks(now, voter.contact.id, bytes)).count() >= roster.majority();
+        if fits {
+            self.credits.iter_mut().for_each(|credit| credit.bytes = credit.bytes.saturating_sub(bytes));
+        }
+        fits
+    }
+
+    fn lacks(&self, now: Time, member: PeerId, bytes: u32) -> bool {
+        self.credits.iter().any(|credit| credit.member == member && now < credit.until && credit.bytes < bytes)
     }
 }

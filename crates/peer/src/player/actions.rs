@@ -139,7 +139,9 @@ impl Actions {
 
         let (mut wake, mut spoke) = (self.open.values().map(|open| open.deadline).min().unwrap_or(Time::NEVER), false);
         let Ok((cell, login)) = way else { return (wake, spoke) };
-        let mut crossings = 0;
+        // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
+        let deadlines = self.open.values().filter(|open| open.action.is_crossing()).map(|open| open.deadline);
+        let (mut crossings, most_pressing) = (0, deadlines.min());
         for (&id, open) in &mut self.open {
             // The avatar is in play until it departs, but a second crossing starts from where the first ends.
             let crossing = open.action.is_crossing();
@@ -148,7 +150,8 @@ impl Actions {
                 continue;
             }
             if open.sent.is_none_or(|sent| now >= sent + open.patience) {
-                let waited_ms = (DEADLINE - (open.deadline - now)).as_millis() as u16;
+                let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline);
+                let waited_ms = (DEADLINE - (deadline - now)).as_millis() as u16;
                 let act =
                     Petition::Act { login, id, action: open.action.clone(), signature: open.signature, waited_ms };
                 let left = env.petition(cell, act);

@@ -100,7 +100,11 @@ fn a_cell_that_outgrows_most_of_its_hosts_refuses_long_writings_and_keeps_up_wit
         let (writer, talker) = (voters[0], voters[8]);
         let mut writings = Vec::new();
         for number in 0..=255 {
-            writings.push(sim.send(writer, Action::Write { data: Data(vec![number; MAX_DATA].into()) }));
+            let writing = || Action::Write { data: Data(vec![number; MAX_DATA].into()) };
+            writings.push(sim.send(writer, writing()));
+            if number % 16 == 0 {
+                sim.all_but(&[writer, talker]).into_iter().for_each(|other| _ = sim.send(other, writing()));
+            }
             sim.gets_through(2, talker);
             sim.run_for(secs(1));
         }

@@ -8,6 +8,7 @@ use peer::Rare;
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
+use wire::ActionId;
 
 use crate::telling::{Journey, Telling, is_saved, secs};
 
@@ -44,6 +45,25 @@ fn a_player_whose_destination_cannot_answer_is_back_in_play_within_five_seconds_
     assert_eq!(sim.whereabouts(&journey), journey.from);
     sim.travel(journey.traveller, journey.to);
     sim.assert_promises_kept();
+}
+
+#[test]
+fn the_five_seconds_do_not_begin_again_behind_an_older_crossing_that_is_sent_later() {
+    let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 1");
+    let journey = sim.journey();
+    sim.destinations_majority(&journey).iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+    sim.gets_through(6, journey.traveller);
+    let act = |id| Request::Act { id: ActionId(id), action: journey.crossing.clone(), retry: false };
+
+    sim.request(journey.traveller, act(1002));
+    sim.run_for(secs(2));
+    sim.request(journey.traveller, act(1001));
+    // The next coordinator hears of the older one first.
+    let leaver = sim.coordinator(journey.from).filter(|it| *it != journey.traveller).unwrap();
+    sim.leave(leaver);
+    sim.run_for(secs(1));
+    let refused = Outcome::Refused { why: Refusal::DestinationUnavailable };
+    assert_eq!(sim.outcome(journey.traveller, ActionId(1002)), Some(refused));
 }
 
 #[test]
