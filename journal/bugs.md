@@ -169,4 +169,5 @@ with the founder's avatar, seconds before the swarm's first fault. So the check 
 | A coordinator committed a change of voters, and died for good before anybody knew. | A cell frozen with a majority running. | Swarm seeds 23118, 38388 and 61425. | Survivors may go by the change in their logs: `roster-ahead.md`. |
 | A doubt of its own address that came during a trial was forgotten when the trial ended. And a partner behind a symmetric router settled a trial in which nobody had answered. | An open peer that gave out its old address for ten minutes. | The test across the kernel's NAT, on a starved machine. Both causes come from reading, and a story shows the first. | The doubt is kept, and a trial is settled only by a sighting. |
 | When a busy cell outgrew most of its hosts' `--max-disk`, its coordinator proposed a long entry that they ignored, and nothing after it could be committed. | Everybody in it waited 4 to 15 s, under one coordinator after another. | The independent audit. | Members tell their coordinator how much more they will take, and it refuses the rest. A plain warning (`3da55cc`) had still stalled three runs of five: see `limits.md`. |
+| Removed members that had never heard so were witnesses against the only voter left. | **A cell with one copy that nobody could enter,** for a minute or for good, after everybody had said goodbye and come back. | The fourth audit. | A defunct host yields: see `strangers.md`. |
 | A retry of an older crossing went ahead of a newer one, with four seconds of its own. | A crossing to a frozen cell not refused in 7.3 s. | The fourth audit. | A crossing carries the longest wait of those behind it. |

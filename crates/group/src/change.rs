@@ -121,6 +121,7 @@ impl Group {
         self.outputs.push(Output::Put(ROSTER, encode(&(self.me, &roster))));
         self.outputs.push(Output::RosterChanged);
         self.count_by(&roster);
+        self.vacated = 0;
 
         let (coordinating, tip) = (self.node.is_leader(), self.tip().index);
         if let (false, Phase::Coordinating(reign)) = (roster.has_voters_of(&before), &mut self.phase) {

@@ -42,6 +42,8 @@ pub struct Group {
     strangers: Vec<(MemberId, Contact)>,
     /// The first to say that this member has been removed.
     dismissed_by: Option<MemberId>,
+    /// A bit for each place in the roster whose peer has said that it has no such seat.
+    pub(crate) vacated: u32,
     pub(crate) rng: Rng,
     pub(crate) planted: Planted,
 }
@@ -69,6 +71,7 @@ impl Group {
             outputs: Vec::new(),
             strangers: Vec::new(),
             dismissed_by: None,
+            vacated: 0,
             rng,
             planted,
         };
@@ -120,10 +123,10 @@ impl Group {
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
             Body::Vouch { tip, .. } => self.on_vouch(now, &message, tip),
             Body::Fetched(image) => self.on_fetched(now, from, message.epoch, *image),
+            Body::Vacant => self.on_vacant(from),
             _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
             Body::Hail { .. } => self.on_hail(from),
             Body::NotCoordinating => self.on_disclaimer(from, message.epoch),
-            Body::Vacant => self.on_vacant(from),
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
             Body::Canvass { trial: true, .. } if self.turns_down_trial(from, message.epoch, peers) => {}
@@ -306,7 +309,7 @@ impl Group {
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..u64::MAX));
         self.outputs.extend(stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)));
         self.outputs.extend([Output::Reset, Output::RosterChanged]);
-        self.pledged = stored.pledges;
+        (self.pledged, self.vacated) = (stored.pledges, 0);
         self.node = Node::new(self.me, stored.image, epoch, vote);
         self.held.iter_mut().for_each(|held| held.ready = None);
     }
@@ -343,6 +346,13 @@ impl Group {
             // Without a coordinator, it asks around.
             self.on_disclaimer(teller, self.epoch());
         }
+    }
+
+    /// Whether this member's roster can never have a majority again, or is known to have been replaced. Most likely the
+    /// group has gone on without it. If not, this replica is among the last copies of a frozen cell.
+    pub fn is_defunct(&self) -> bool {
+        let seated = self.roster().members.iter().enumerate().filter(|(place, _)| self.vacated >> place & 1 == 0);
+        self.dismissed_by.is_some() || seated.filter(|(_, member)| member.voter).count() < self.roster().majority()
     }
 
     /// A coordinator speaks for two once another voter has the roster, or if there is no other.

@@ -113,6 +113,7 @@ impl Message {
             (Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::Hail { .. }, false) => {
                 Body::Vacant
             }
+            (Body::Canvass { .. } | Body::Confirm, false) => Body::Vacant,
             _ => return None,
         };
         Some(self.answer(body))

@@ -226,6 +226,7 @@ impl Group {
     }
 
     pub(crate) fn on_vacant(&mut self, member: MemberId) {
+        self.vacated |= self.roster().members.iter().position(|it| it.id == member).map_or(0, |place| 1 << place);
         match &mut self.phase {
             Phase::Coordinating(reign) if !reign.vacant.contains(&member) => reign.vacant.push(member),
             _ => self.on_disclaimer(member, self.epoch()),

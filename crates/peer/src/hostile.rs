@@ -60,7 +60,7 @@ pub enum Demand {
 impl Peer {
     pub fn lie(&mut self, victim: Contact, cell: CellId, lie: Lie) {
         let (me, world, epoch) = (self.env.net.me, self.env.net.world, Epoch(1 << 40));
-        let hint = |voters| Hint { epoch, coordinator: Some(me), roster: Index(1 << 40), voters, stranded: false };
+        let hint = |voters| Hint { epoch, coordinator: Some(me), roster: Index(1 << 40), voters, ..Hint::default() };
         let word = |to, word| Message::Petition(to, Petition::Word { from: cell, hint: hint(vec![me]), word });
         let (number, far) = (TransferNumber::FIRST, |cell| Whereabouts { cell, crossings: 1 << 40 });
         let message = match lie {

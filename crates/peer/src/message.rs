@@ -68,8 +68,18 @@ pub(crate) struct Hint {
     /// The index of the roster that `voters` come from.
     pub roster: Index,
     pub voters: Vec<Contact>,
-    /// The member who said this cannot reach a majority.
-    pub stranded: bool,
+    pub footing: Footing,
+}
+
+/// What the teller makes of the roster that it names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Footing {
+    #[default]
+    Firm,
+    /// It cannot reach a majority of these voters.
+    Stranded,
+    /// Nor will it ever, since too many have given up their seats. So it is no witness against a later roster.
+    Defunct,
 }
 
 impl Hint {
@@ -84,6 +94,14 @@ impl Hint {
     /// The same, from somebody who does not claim to host the cell.
     pub fn into_hearsay(self) -> Self {
         Self { roster: Index(0), ..self }
+    }
+
+    pub fn is_stranded(&self) -> bool {
+        self.footing != Footing::Firm
+    }
+
+    pub fn is_defunct(&self) -> bool {
+        self.footing == Footing::Defunct
     }
 
     pub fn names(&self, peer: PeerId) -> bool {

@@ -7,7 +7,7 @@ use link::{Class, Condition, Health, Links, Vitals};
 use overlay::{Key, LookupId, Overlay};
 use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
 
-use crate::message::{Answer, ChunkTalk, FeedTalk, Hint, Message, Petition, SeatTalk};
+use crate::message::{Answer, ChunkTalk, FeedTalk, Footing, Hint, Message, Petition, SeatTalk};
 use crate::{Effect, Note, Rare};
 
 /// A message longer than this would hold up others on a slow uplink, so it is paced.
@@ -190,7 +190,11 @@ impl Net {
             coordinator: group.coordinator().map(|coordinator| self.freshen(coordinator)),
             roster: roster.index,
             voters: roster.voters().map(|voter| self.freshen(voter.contact)).collect(),
-            stranded: !group.has_majority_up(&Peers { net: self, crowd: 0 }),
+            footing: match group.has_majority_up(&Peers { net: self, crowd: 0 }) {
+                _ if group.coordinator().is_none() && group.is_defunct() => Footing::Defunct,
+                true => Footing::Firm,
+                false => Footing::Stranded,
+            },
         }
     }
 

@@ -266,7 +266,12 @@ impl Routes {
         }
         if hint.roster >= route.hint.roster && hint.roster > Index(0) {
             (route.vouched_until, route.missed) = (net.now + VOUCHED_FOR, None);
-            route.search.iter_mut().for_each(|search| search.answered = search.round + 1);
+            // After a defunct host's word, only a lookup can find where the group has gone.
+            route
+                .search
+                .iter_mut()
+                .filter(|_| !hint.is_defunct())
+                .for_each(|search| search.answered = search.round + 1);
         }
         self.merge(net, cell, teller, hint);
         let known = self.routes.get(&cell).filter(|route| net.now < route.vouched_until);
@@ -315,7 +320,7 @@ impl Routes {
                 (known.roster, known.voters) = (hint.roster, hint.voters);
                 known.voters.truncate(group::Roster::MAX);
             }
-            known.stranded = hint.stranded;
+            known.footing = hint.footing;
         }
         if before.1 == Some(teller) && !firsthand && hint.epoch >= known.epoch {
             known.coordinator = None;
@@ -366,7 +371,8 @@ impl Routes {
     /// A lookup for the cell has ended. `met` says whether anybody at all answered it.
     pub fn weigh_lone_witnesses(&mut self, net: &mut Net, cell: CellId, met: bool) {
         let Some(route) = self.routes.get_mut(&cell) else { return };
-        if let Some(witnesses) = route.witnesses.as_mut().filter(|_| met && net.now >= route.vouched_until) {
+        let is_open = net.now >= route.vouched_until || route.hint.is_defunct() || route.hint.voters.is_empty();
+        if let Some(witnesses) = route.witnesses.as_mut().filter(|_| met && is_open) {
             let sound = witnesses.unopposed(net.now);
             if !sound.is_empty() {
                 self.believe(net, cell, sound);

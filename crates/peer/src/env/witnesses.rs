@@ -61,7 +61,7 @@ impl Witnesses {
         self.heard.push(new);
         self.take(|witness, all| {
             let seconds = |other: &Testimony| other.near && other.teller != witness.teller && other.names(witness);
-            witness.near && all.iter().any(seconds)
+            witness.near && all.iter().any(seconds) && !all.iter().any(|other| witness.yields_to(other))
         })
     }
 
@@ -71,7 +71,7 @@ impl Witnesses {
         self.heard.retain(|old| now < old.until);
         self.lookups = if self.heard.is_empty() { 0 } else { self.lookups.saturating_add(1) };
         let patient = self.lookups >= LOOKUPS_UNOPPOSED;
-        self.take(|witness, all| patient && all.iter().all(|other| other.names(witness)))
+        self.take(|witness, all| patient && all.iter().all(|other| other.names(witness) || other.yields_to(witness)))
     }
 
     /// If any is `sound`, the case is closed.
@@ -86,6 +86,11 @@ impl Witnesses {
 }
 
 impl Testimony {
+    /// Those who left without hearing of their removal would otherwise vouch for each other for ever.
+    fn yields_to(&self, other: &Self) -> bool {
+        self.hint.is_defunct() && self.hint.roster < other.hint.roster && !other.hint.is_defunct()
+    }
+
     fn names(&self, other: &Self) -> bool {
         self.hint.names(other.teller.id)
     }

@@ -225,7 +225,7 @@ impl Replica {
             epoch: hint.epoch,
             version: state.version,
             tick: state.game.tick(),
-            stale: Some(if hint.stranded { Staleness::NoMajority } else { Staleness::OutOfTouch }),
+            stale: Some(if hint.is_stranded() { Staleness::NoMajority } else { Staleness::OutOfTouch }),
             coordinator: hint.coordinator.map(|coordinator| coordinator.id),
             voters: hint.voters.iter().map(|voter| voter.id).collect(),
             view: state.game.view(),

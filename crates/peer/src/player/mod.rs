@@ -297,7 +297,7 @@ impl Player {
             }
             _ => None,
         });
-        let stranded = self.cell().and_then(|cell| env.routes.hint(cell)).is_some_and(|hint| hint.stranded);
+        let stranded = self.cell().and_then(|cell| env.routes.hint(cell)).is_some_and(|hint| hint.is_stranded());
         let lapse = if stranded { Staleness::NoMajority } else { Staleness::OutOfTouch };
 
         if let Place::In(visit) = &mut self.place {

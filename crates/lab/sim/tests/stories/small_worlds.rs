@@ -2,8 +2,8 @@
 
 use driftmoor_sim::Sim;
 use rules::Action;
-use stage::PeerNo;
 use stage::scenario::DiskFate;
+use stage::{Order, PeerNo};
 use wire::{CellId, Data};
 
 use crate::telling::{Telling, is_saved, secs};
@@ -156,4 +156,25 @@ fn a_copy_gets_done_though_every_chunk_comes_later_than_it_was_waited_for() {
     sim.condition(FOUNDER, |home| home.uplink_mbit = 0.12);
     sim.join(FOUNDER);
     sim.within(150, "the recruit votes", |sim| sim.voters(CellId(0)).len() == 2);
+}
+
+/// Most leave before they hear of their removal, and the last one out is a voter whom they never knew.
+#[test]
+fn groups_are_soon_whole_after_everybody_has_said_a_hasty_goodbye_and_come_back() {
+    for seed in 0..16 {
+        let mut sim = Sim::story(&format!("seed = {seed}\npeers.online = 16\nworld.cells_per_peer = 2"));
+        let peers: Vec<_> = sim.peers().collect();
+        for &peer in &peers {
+            sim.obey(Order::Terminate(peer));
+            _ = sim.run_until(secs(1) * (2 + (seed + peer.0) % 8) / 10, |sim| !sim.is_running(peer));
+            sim.obey(Order::Vanish(peer));
+        }
+        for &peer in peers.iter().rev() {
+            sim.restart(peer);
+            sim.run_for(secs(1) / 4);
+        }
+        let cells = sim.population().world().cells;
+        sim.within(30, "every group is whole", |sim| (0..cells).all(|cell| sim.voters(CellId(cell)).len() >= 9));
+        sim.assert_promises_kept();
+    }
 }
