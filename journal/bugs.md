@@ -171,3 +171,14 @@ with the founder's avatar, seconds before the swarm's first fault. So the check 
 | When a busy cell outgrew most of its hosts' `--max-disk`, its coordinator proposed a long entry that they ignored, and nothing after it could be committed. | Everybody in it waited 4 to 15 s, under one coordinator after another. | The independent audit. | Members tell their coordinator how much more they will take, and it refuses the rest. A plain warning (`3da55cc`) had still stalled three runs of five: see `limits.md`. |
 | Removed members that had never heard so were witnesses against the only voter left. | **A cell with one copy that nobody could enter,** for a minute or for good, after everybody had said goodbye and come back. | The fourth audit. | A defunct host yields: see `strangers.md`. |
 | A retry of an older crossing went ahead of a newer one, with four seconds of its own. | A crossing to a frozen cell not refused in 7.3 s. | The fourth audit. | A crossing carries the longest wait of those behind it. |
+
+## Open
+
+- **Scenes without their mural, just after many peers restart at once.** The audit allows 1% and finds about 3% in its `disk_limit` fault. `read` gets the
+  mural, as PROTOCOL.md says. In one record the gap ended 3 s after the restart, which is how long a parent waits before it serves a child again
+  (`SERVE_AGAIN`), so we suspect that the first copy reaches a watcher that is not ready for it.
+- **A world that is short of processor time does not come back by itself.** 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer
+  their audit when the players had stopped (`results/starved-live-1200.json`). On 32 cores they meet every line. Players' machines do not share processors, but a
+  rung of many peers to a machine must leave room.
+- **A stale host whose fellows never come back** can still speak against a lone voter: see `strangers.md`.
+- **A port-restricted peer took itself for open** after a partner had moved, once, in the test across the kernel's NAT. Not looked into.

@@ -62,7 +62,7 @@ tables' own sizes. After 100 s, 958 KB were resident, against 941 without. Four 
 
 From these we expect **50 to 60 GB** at 40,000, so the aim of 45 is probably missed.
 
-**Measured: 63.3 GB** (59.0 GiB) at the peak of a whole `evening`, and 53 GB after 136 s. The estimate was too low again, and the limit of 64
+**Measured: 63.3 GB** (59.0 GiB), and later 63.7, at the peak of a whole `evening`, and 53 GB after 136 s. The estimate was too low again, and the limit of 64
 is met with nothing to spare: a longer run would pass it.
 
 ## What still grows
