@@ -174,6 +174,9 @@ with the founder's avatar, seconds before the swarm's first fault. So the check 
 
 ## Open
 
+- **Swarm seed 79938,** the one failure in seeds 1 to 100,000 at `6bb990f`: a cell does not recover, and no promise is reported broken. Of its six voters one was
+  wiped, and one came back on a backup from before its present seat. The other four are a bare majority with a rebooted member, which waits as GUARANTEES.md says.
+  The swarm's `serving` counts the backup as a fifth, because it does not compare member ids. So the test seems wrong. Changing it needs a second reader, and the seed then becomes a test.
 - **Scenes without their mural, just after many peers restart at once.** The audit allows 1% and finds about 3% in its `disk_limit` fault. `read` gets the
   mural, as PROTOCOL.md says. In one record the gap ended 3 s after the restart, which is how long a parent waits before it serves a child again
   (`SERVE_AGAIN`), so we suspect that the first copy reaches a watcher that is not ready for it.
