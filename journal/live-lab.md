@@ -106,7 +106,21 @@ Copying crawled, and the audit's reads ran into the peer's own 12 s deadline at 
 `vanished`. A guess, not tested: bulk traffic backs off when delay
 rises, and takes a late emulator for a full queue. Repeat the last run on a quiet machine to tell.
 
+## What a live run needs of its machine
+
+We took it that a live run could share its machine, since its peers are mostly idle. That holds for 200 and 400 peers with their folders in
+memory, and not otherwise. All four runs are `evening`, and their reports are in `results/`.
+
+| peers | folders | beside it | links late, p99 | real fsync, p99 | `seen_ms.p99` |
+| --- | --- | --- | --- | --- | --- |
+| 400 | on disk | simulations and two live worlds | 21 ms | 918 ms | 2,264 |
+| 400 | in memory | a simulation on 21 threads | 16 ms | | 190 |
+| 1,200, cells of 200 KB | in memory | simulations on 12 cores | 815 ms | | inf, and 5,992 violations: the audit went unanswered |
+| 1,200, cells of 200 KB | in memory | nothing | no warning | | 177 |
+
+The lab warned in the first three. We did not find out why the disk was so slow: an earlier run of 400 on it had a p99 of 186.
+
 ## Not measured
 
-1,200 real peers, and more than one real machine. Copying 2 MB cells, which crawled on a starved machine, was later as fast as in
+The lab on more than one real machine, and so the size of its parts at 40,000 peers, for which `checker.md` has only an extrapolation. Copying 2 MB cells, which crawled on a starved machine, was later as fast as in
 `sim` on a calm one, at 200 and at 400 peers (`../docs/PERFORMANCE.md`).

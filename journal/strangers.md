@@ -56,7 +56,8 @@ With the gate, the allowances and the share for long actions switched off, 14 of
   Those who left before hearing of their removal then spoke against it, and for each other, for ever. With goodbyes cut off after 0.2 to 0.9 s, 13 of 16 simulated
   worlds of 16 peers had a cell that was still short after two minutes, with one voter and no way in. A host now knows that it is *defunct* once it has been told of its removal, or
   too many of its fellows say that their seats are gone, and yields to a later roster. That alone took up to 92 s, since two defunct hosts still closed the
-  case by naming each other. Without that, all 16 are whole in 10 to 14 s. Fellows who never come back say nothing, so a stale host can still hold out if most of its roster is gone for good.
+  case by naming each other. Our first try at showing the bug let every goodbye run its two seconds, and all 24 worlds were whole in 7 to 11 s. With the
+  second rule too, all 16 are whole in 10 to 14 s. Fellows who never come back say nothing, so a stale host can still hold out if most of its roster is gone for good.
 - **That a group could screen unknown members in the same way.** A new voter with the best log, and two laggards who
   witness each other's old roster, would never elect anybody. So they are screened only while there is a coordinator.
 - **That being a voter is enough.** Every peer is a voter of some cell, and the player took an outcome from any cell.
