@@ -86,15 +86,16 @@ pub struct Counters {
 
 impl Transport {
     pub fn new(identity: &Identity, world: &World) -> anyhow::Result<Self> {
-        Self::of_release(identity, world, handshake::release())
+        Self::of_release(identity, world, handshake::release(), None)
     }
 
-    fn of_release(identity: &Identity, world: &World, release: String) -> anyhow::Result<Self> {
+    /// QUIC skips packet numbers and changes keys at random, which costs a datagram now and then. Tests fix the `seed`.
+    fn of_release(identity: &Identity, world: &World, release: String, seed: Option<[u8; 32]>) -> anyhow::Result<Self> {
         let credentials = Credentials::new(identity, world);
         let (dial_config, answer_config) = credentials.configs(&release)?;
         Ok(Self {
             me: identity.id(),
-            endpoint: Endpoint::new(credentials.endpoint_config().into(), Some(Arc::new(answer_config)), false, None),
+            endpoint: Endpoint::new(credentials.endpoint_config().into(), Some(Arc::new(answer_config)), false, seed),
             credentials,
             admission: world.admission,
             doorstep: Doorstep::default(),

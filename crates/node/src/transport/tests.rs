@@ -38,7 +38,9 @@ struct Network {
 
 impl Network {
     fn of(count: usize) -> Self {
-        let peers = (0..count).map(|peer| Transport::new(&identity(peer), &world()).unwrap()).collect();
+        let seeded =
+            |peer| Transport::of_release(&identity(peer), &world(), handshake::release(), Some([peer as u8; 32]));
+        let peers = (0..count).map(|peer| seeded(peer).unwrap()).collect();
         let (got, rng) = (vec![Vec::new(); count], Rng::with_seed(1));
         Self { now: Instant::now(), peers, in_flight: VecDeque::new(), got, loss: 0.0, rng }
     }
@@ -255,7 +257,7 @@ fn a_stale_address_does_not_hold_up_a_fresh_one() {
 #[test]
 fn peers_of_different_releases_both_say_so() {
     let mut network = Network::of(2);
-    network.peers[0] = Transport::of_release(&identity(0), &world(), "driftmoor/0/older".into()).unwrap();
+    network.peers[0] = Transport::of_release(&identity(0), &world(), "driftmoor/0/older".into(), None).unwrap();
     network.say(0, 1, 1);
     network.run(SECOND);
     assert!(network.peers.iter().all(|peer| peer.complained.is_some() && peer.counters().handshakes == 0));
