@@ -57,8 +57,6 @@ pub(super) struct Keeper {
     recruits: Vec<Recruit>,
     /// Whether to take a recruit beyond a whole group, because too few members are near the key.
     drifted: bool,
-    /// The last member to ask to be replaced, and when it did.
-    retiring: Option<(PeerId, Time)>,
     /// Members that have lately said that they are at their owners' limits.
     pub strained: Strained,
     /// How far a lookup reached, by our own neighbourhood, when we last suspected that the world had outgrown the group.
@@ -98,7 +96,6 @@ impl Keeper {
             fruitless: 0,
             recruits,
             drifted: false,
-            retiring: None,
             strained: Strained::default(),
             reach_checked: u64::MAX,
             rounds: 0,
@@ -228,9 +225,6 @@ impl Keeper {
 
     pub fn on_offer(&mut self, env: &mut Env, from: Contact, offer: OfferTalk) {
         let now = env.net.now;
-        if matches!(offer, OfferTalk::Retiring) {
-            self.retiring = Some((from.id, now));
-        }
         self.strained.hear(now, from.id, &offer);
         if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
             && let Some(at) = unanswered.iter().position(|&candidate| candidate == from.id)
@@ -367,7 +361,7 @@ impl Keeper {
     }
 
     fn retiring(&self, net: &Net, group: &Group) -> Option<MemberId> {
-        let (peer, _) = self.retiring.filter(|&(_, asked)| net.now - asked < RECRUIT_SILENCE)?;
+        let (peer, _) = self.strained.last_to_retire().filter(|&(_, asked)| net.now - asked < RECRUIT_SILENCE)?;
         group.roster().on_peer(peer).map(|member| member.id)
     }
 

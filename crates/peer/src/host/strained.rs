@@ -17,6 +17,7 @@ pub(super) const STRAINED_COST: u32 = u32::MAX / 2;
 
 #[derive(Default)]
 pub(super) struct Strained {
+    /// Who has asked to be replaced, and when. The latest is last.
     retiring: Vec<(PeerId, Time)>,
     credits: Vec<Credit>,
 }
@@ -31,8 +32,8 @@ impl Strained {
     pub fn hear(&mut self, now: Time, member: PeerId, talk: &OfferTalk) {
         match *talk {
             OfferTalk::Retiring => {
-                self.retiring.retain(|&(other, until)| now < until && other != member);
-                self.retiring.push((member, now + HEEDED_FOR));
+                self.retiring.retain(|&(other, asked)| now < asked + HEEDED_FOR && other != member);
+                self.retiring.push((member, now));
             }
             OfferTalk::Room { bytes } => {
                 self.credits.retain(|credit| now < credit.until && credit.member != member);
@@ -42,8 +43,12 @@ impl Strained {
         }
     }
 
+    pub fn last_to_retire(&self) -> Option<(PeerId, Time)> {
+        self.retiring.last().copied()
+    }
+
     pub fn has(&self, now: Time, member: PeerId) -> bool {
-        self.retiring.iter().any(|&(it, until)| it == member && now < until) || self.lacks(now, member, 1)
+        self.retiring.iter().any(|&(it, asked)| it == member && now < asked + HEEDED_FOR) || self.lacks(now, member, 1)
     }
 
     /// Takes room for a long action, unless too few voters have that much.
