@@ -252,8 +252,11 @@ impl Feeds {
     }
 
     fn keep_mural(&mut self, cell: CellId, contents: Blob) {
-        self.murals.retain(|(of, ..)| *of != cell);
-        self.murals.push_front((cell, contents.name().hash, contents));
+        // A short mural may overtake a long one, or the snapshot that names it. So the one on show stays too.
+        let shown = self.mirror(cell).and_then(|mirror| mirror.view.mural).map(|mural| mural.hash);
+        let hash = contents.name().hash;
+        self.murals.retain(|&(of, kept, _)| of != cell || Some(kept) == shown && kept != hash);
+        self.murals.push_front((cell, hash, contents));
         // Those of cells with a feed stay.
         let mut spare = 0;
         self.murals.retain(|(of, ..)| {

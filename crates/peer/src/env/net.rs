@@ -7,7 +7,7 @@ use link::{Class, Condition, Health, Links, Vitals};
 use overlay::{Key, LookupId, Overlay};
 use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
 
-use crate::message::{Answer, ChunkTalk, FeedTalk, Footing, Hint, Message, Petition, SeatTalk};
+use crate::message::{Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
 use crate::{Effect, Note, Rare};
 
 /// A message longer than this would hold up others on a slow uplink, so it is paced.
@@ -212,7 +212,6 @@ fn class_of(message: &Message) -> Class {
         Message::Group(_, message) if message.is_urgent() => Class::Vote,
         Message::Group(..) | Message::Petition(_, Petition::Act { .. } | Petition::Word { .. }) => Class::Commit,
         Message::Petition(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
-        Message::Feed(_, FeedTalk::Mural) => Class::View,
         Message::Feed(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) => Class::Repair,
         Message::Overlay(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,

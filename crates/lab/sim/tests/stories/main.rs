@@ -8,6 +8,7 @@ mod disks;
 mod floods;
 mod interrupted_crossings;
 mod limits;
+mod murals;
 mod outages;
 mod quiet_cells;
 mod repairs;
