@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 use rules::Place;
 use serde::{Deserialize, Serialize};
-use wire::{CellId, PeerId, Time};
+use wire::{CellId, MemberId, PeerId, Time};
 
 use crate::at::{At, Who};
 use crate::cell;
@@ -121,6 +121,14 @@ impl Judge {
     /// The cell's voters, as the disks have them.
     pub fn voters(&self, cell: CellId) -> Vec<PeerId> {
         self.keys(self.hosts.voters(cell))
+    }
+
+    /// The member that this voter is. A peer that leaves a group and joins it again is another member.
+    pub fn seat(&self, cell: CellId, voter: PeerId) -> Option<MemberId> {
+        self.hosts
+            .voters(cell)
+            .find(|who| self.hosts.key(*who) == Some(voter))
+            .and_then(|who| self.hosts.seat(cell, who))
     }
 
     /// The cell's coordinator, if it is running.

@@ -171,7 +171,9 @@ fn cells(sim: &Sim) -> impl Iterator<Item = CellId> {
 fn serving(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
     let votes = |(member, group): (MemberId, stored::Group)| group.voters.iter().any(|(voter, _)| *voter == member);
     let holds = |voter: &PeerNo| {
-        sim.shelf(*voter, cell).iter().filter_map(|(key, value)| stored::group(*key, value)).any(votes)
+        let replica = sim.shelf(*voter, cell).iter().find_map(|(key, value)| stored::group(*key, value));
+        // A backup may be of an earlier seat.
+        replica.filter(|(member, _)| sim.seat(cell, *voter) == Some(*member)).is_some_and(votes)
     };
     sim.voters(cell).into_iter().filter(|voter| sim.is_running(*voter)).filter(holds).collect()
 }

@@ -185,6 +185,10 @@ impl Hosts {
         self.groups.get(&cell).into_iter().flat_map(|group| group.voters.iter().map(|(_, who)| *who))
     }
 
+    pub fn seat(&self, cell: CellId, who: Who) -> Option<MemberId> {
+        self.groups.get(&cell)?.voters.iter().find(|(_, voter)| *voter == who).map(|(member, _)| *member)
+    }
+
     /// Who was last elected, unless it has since stepped down or been restarted.
     pub fn coordinator(&self, cell: CellId) -> Option<Who> {
         let reign = self.groups.get(&cell)?.reign.as_ref().filter(|reign| reign.ended_while_fit.is_none())?;

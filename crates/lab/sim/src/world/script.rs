@@ -21,7 +21,7 @@ use stage::scenario::{Direction, DiskFate, Session, Span};
 use stage::{
     Arrival, Conditions, Cut, CutId, Move, Order, Overrides, PeerNo, Population, Scenario, Shape, Sight, judging,
 };
-use wire::{ActionId, Bytes, CellId, Contact, Invite, Packet, PeerId, Planted, Time};
+use wire::{ActionId, Bytes, CellId, Contact, Invite, MemberId, Packet, PeerId, Planted, Time};
 
 use super::{Options, Sim};
 use crate::{Transcript, Verdict, address};
@@ -317,6 +317,10 @@ impl Sim {
     /// As of a second ago at most; call [`judge`](Self::judge) first to have them as of now.
     pub fn voters(&self, cell: CellId) -> Vec<PeerNo> {
         self.judge.voters(cell).into_iter().map(|id| self.number(id)).collect()
+    }
+
+    pub fn seat(&self, cell: CellId, voter: PeerNo) -> Option<MemberId> {
+        self.judge.seat(cell, self.id(voter))
     }
 
     /// Whether this peer's disk remembers that its player has been in a cell.
