@@ -34,6 +34,7 @@ who did not make the change checks it against the promises. These are those chec
 | The story of a lone peer at its disk limit paints 155 more murals. | It never had a mural collected: the few that it painted fitted among the spare chunks. | Yes. That part could not fail. | **Tightened,** by whoever checked the rows above. No assertion was changed. |
 | The audit's `one_history` passes over a scene that names no coordinator. Three of its new trials were dropped or replaced: an action id of 2^53, `act walk 0 0`, and the page's security policy where no page is served. | They failed as they were being written, the first on seed 22. | Yes. None of it had been promised. | **Sound,** but the policy was then looked for in the page's body too, and is now a header again. A binary without its page is passed over in silence. |
 | The checker's test of turns among voters that the disks show late has one removal, where it had two. | The checker now believes only one, as the second check asked, so the test failed. | Yes. It let four of nine shrink their group to seven. That is now its guilty twin. | **Sound, but it had lost a case,** one late removal that leaves no majority, which is back. |
+| The swarm does not count a backup of an earlier seat as a serving voter (d52aa33). | Swarm seed 79938. Of cell 3's six voters one was wiped, one rebooted, and one came back on a disk from before it was shed and recruited again. | Yes. That disk is another member's and cannot vote, so the four left are a bare majority with a rebooted member, which is promised to wait, and `status` says so. With an empty disk in its place the old test passed the same wait. | **Sound.** Without any one of the three faults the cell elects and the world recovers. Such a backup no longer makes a group whole either, which is stricter. Recovery is waived in 3 of the 300 seeds, and was in 4 at `6bb990f`. The waiver still does not ask why a voter lacks its seat, so it would also excuse a peer that lost one by a bug of its own. |
 | A removal that the disks show within two seconds counts for an answer also where it ends the outage. | Swarm seed 662, in which three of six finished a logged removal. The peer was mended for that, but `live` reads disks late. | Yes. It already allowed this where the smaller group still had no majority. | **Accepted, but a little less strict, and needed only in `live`.** The old check was wrong only where disks are read late, which is reasoned and not seen. In the simulator it had found a real fault. It now excuses exactly half of an even group, if all of them ran between the sending and the answer and one of the others is shown removed within 2 s. Fewer than half, two removals, or the removal of one who ran are still convicted, and partitions gain nothing. **As the checker asked, it is now for `live` alone,** and the simulator is as strict as before. |
 
 What the second check asked for was done in `1fa1bc3`: the waiver for a pair wants the promotion in both logs, a new invite goes
