@@ -83,6 +83,13 @@ test("keys walk, and with Shift they cross", async () => {
   await expect.poll(() => peer.actions.at(-1)?.action).toEqual({ cross: { direction: "north" } });
 });
 
+test("the names of players who stand together do not cover each other", async () => {
+  for (const digit of ["2", "3"]) peer.arrive(ME.replaceAll("1", digit), `Neighbour ${digit}`, { x: 128, y: 128 });
+  const boxes = () => page.locator(".tag bdi").evaluateAll((all) => all.map((it) => it.getBoundingClientRect()));
+  const apart = (all: DOMRect[]) => all.filter((a) => all.every((b) => a === b || Math.abs(a.y - b.y) > a.height - 1));
+  await expect.poll(async () => apart(await boxes())).toHaveLength(3);
+});
+
 test("names, chat and writing are shown as text, never as markup", async () => {
   const [name, text] = ["<img class=evil>", '<img class=evil src=x onerror="throw 1"><u class=evil>hi</u>'];
   peer.arrive(ME.replaceAll("1", "2"), name);

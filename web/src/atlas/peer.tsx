@@ -78,12 +78,13 @@ function repair({ cell, role, voters, voters_up, learners }: Hosted): [Tone, str
 export function Repairs({ watch, status }: Props) {
   const copying = status.copying.map((cell): [Tone, string] => ["calm", `Cell ${cell}: copying its chunks`]);
   const repairs = [...copying, ...status.hosted.map(repair).filter((it) => it !== undefined)];
+  const frozen = repairs.filter(([tone]) => tone === "bad").length;
   return (
     <section>
       <h2>
         Repairs <small>of the groups that this peer is in</small>
       </h2>
-      <Figures of={{ "under way": repairs.length, "voters recruited while you watched": watch.recruited }} />
+      <Figures of={{ "under way": repairs.length - frozen, frozen, "recruits since you came": watch.recruited }} />
       <ul class="list">
         {repairs.map(([tone, words]) => (
           <li class={tone}>{words}</li>
@@ -109,7 +110,7 @@ export function Latency({ watch: { reads }, status }: Props) {
   return (
     <section>
       <h2>
-        Latency <small>of a fresh read of this cell</small>
+        Latency <small>of fresh reads here, for a minute</small>
       </h2>
       <Figures of={{ latest: ms(reads.at(-1)), median: ms(median), worst: ms(worst) }} />
       <svg class="trace" viewBox={`0 0 ${SAMPLES} 1`} preserveAspectRatio="none">
@@ -182,7 +183,7 @@ export function Uplink({ watch, status }: Props) {
       </h2>
       <Figures
         of={{
-          "in use": `${total.toFixed(1)} kbit/s`,
+          "in use": rates.length ? `${total.toFixed(1)} kbit/s` : "–",
           capacity: kbit ? `${(kbit / 1000).toFixed(1)} Mbit/s` : "not gauged",
         }}
       />

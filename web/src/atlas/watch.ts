@@ -42,9 +42,9 @@ export class Watch {
   /** Kilobits a second, by kind. */
   rates(): [string, number][] {
     const [first, last] = [this.sent[0], this.sent.at(-1)];
-    if (!first || !last) return [];
+    if (!first || !last || first === last) return [];
     const rate = (kind: string, bytes: number) =>
-      (Math.max(0, bytes - (first.bytes[kind] ?? 0)) * 8) / (last.at - first.at || 1);
+      (Math.max(0, bytes - (first.bytes[kind] ?? 0)) * 8) / (last.at - first.at);
     return Object.entries(last.bytes).map(([kind, bytes]) => [kind, rate(kind, bytes)]);
   }
 

@@ -90,7 +90,7 @@ function Proposal({ game }: Props) {
           <Stacks
             kinds={want}
             verb="Do without"
-            empty="The first four grow here"
+            empty="Choose what you want for it"
             onPick={(kind) => setWant(less(want, kind))}
           />
           <Stacks kinds={wishes} verb="Ask for" onPick={(kind) => setWant(more(want, kind))} />

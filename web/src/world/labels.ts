@@ -9,6 +9,8 @@ import type { Crowd, Walker } from "./crowd";
 const [ALL_NAMED_UP_TO, NEAREST, MAX_SPEAKING, MAX_FLOATING] = [24, 8, 5, 12];
 const CHOOSE_EVERY_MS = 300;
 const SPEECH_MS = 6000;
+/** About the size of a name, in the world's pixels. Measuring it would lay the page out in the middle of a frame. */
+const NAME = { height: 22, letter: 8 };
 
 export class Labels {
   pointedAt: Walker | undefined;
@@ -71,6 +73,7 @@ export class Labels {
       const [bubble, text] = [tag.querySelector("q")!, this.speech.get(walker.player)?.text ?? ""];
       if (bubble.textContent !== text) bubble.textContent = text;
     }
+    stack(this.tags);
   }
 
   private tag(walker: Walker): HTMLElement {
@@ -91,4 +94,20 @@ function legible(walkers: Walker[]): Walker[] {
     if (!chosen.some(covers) && chosen.push(walker) === NEAREST) break;
   }
   return chosen;
+}
+
+/** Lifts each name above those that it would cover. The nearest to the viewer stay where they are. */
+function stack(tags: Map<Walker, HTMLElement>): void {
+  const walkers = [...tags.keys()].filter(({ sprite }) => !sprite.destroyed);
+  const placed: { x: number; y: number; width: number }[] = [];
+  for (const walker of walkers.sort((a, b) => b.sprite.zIndex - a.sprite.zIndex)) {
+    const { x, zIndex } = walker.sprite;
+    const box = { x, y: zIndex, width: NAME.height + NAME.letter * walker.name.length };
+    for (const other of placed.sort((a, b) => b.y - a.y)) {
+      const covers = 2 * Math.abs(other.x - x) < other.width + box.width && Math.abs(other.y - box.y) < NAME.height;
+      if (covers) box.y = other.y - NAME.height;
+    }
+    placed.push(box);
+    tags.get(walker)!.style.setProperty("--lift", `${box.y - zIndex}px`);
+  }
 }
