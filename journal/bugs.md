@@ -171,15 +171,15 @@ with the founder's avatar, seconds before the swarm's first fault. So the check 
 | When a busy cell outgrew most of its hosts' `--max-disk`, its coordinator proposed a long entry that they ignored, and nothing after it could be committed. | Everybody in it waited 4 to 15 s, under one coordinator after another. | The independent audit. | Members tell their coordinator how much more they will take, and it refuses the rest. A plain warning (`3da55cc`) had still stalled three runs of five: see `limits.md`. |
 | Removed members that had never heard so were witnesses against the only voter left. | **A cell with one copy that nobody could enter,** for a minute or for good, after everybody had said goodbye and come back. | The fourth audit. | A defunct host yields: see `strangers.md`. |
 | A retry of an older crossing went ahead of a newer one, with four seconds of its own. | A crossing to a frozen cell not refused in 7.3 s. | The fourth audit. | A crossing carries the longest wait of those behind it. |
+| A mural was paced like a copy however short it was, while its view went at once. | 3% of scenes without their mural, just after many peers had restarted. | The fourth audit. We guessed that the first copy reached a watcher that was not ready, since one gap lasted as long as `SERVE_AGAIN`. A trace showed it sent at once, and queued for over a second. | Its length decides, as a view's does. Now 4 scenes in 11,894. |
+
+Two failures were the tests' own. Swarm seed 79938 is in `changed-tests.md`. A test of the transport counted datagrams, and got one more in 5 runs of 300,
+since QUIC draws random numbers of its own. It is now seeded.
 
 ## Open
 
-- **Swarm seed 79938,** the one failure in seeds 1 to 100,000 at `6bb990f`: a cell does not recover, and no promise is reported broken. Of its six voters one was
-  wiped, and one came back on a backup from before its present seat. The other four are a bare majority with a rebooted member, which waits as GUARANTEES.md says.
-  The swarm's `serving` counts the backup as a fifth, because it does not compare member ids. So the test seems wrong. Changing it needs a second reader, and the seed then becomes a test.
-- **Scenes without their mural, just after many peers restart at once.** The audit allows 1% and finds about 3% in its `disk_limit` fault. `read` gets the
-  mural, as PROTOCOL.md says. In one record the gap ended 3 s after the restart, which is how long a parent waits before it serves a child again
-  (`SERVE_AGAIN`), so we suspect that the first copy reaches a watcher that is not ready for it.
+- **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.
+  A watcher that taps again while one is on its way may be sent it twice.
 - **A world that is short of processor time does not come back by itself.** 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer
   their audit when the players had stopped (`results/starved-live-1200.json`). On 32 cores they meet every line. Players' machines do not share processors, but a
   rung of many peers to a machine must leave room.

@@ -3,7 +3,7 @@
 **The problem.** Killing a process loses no write, so a peer that never synced would pass the audit. The lab drops
 unsynced writes, but by our own model of a disk. We wanted the real binary on a real file system.
 
-**The result.** In 21 cuts under load, 50,560 actions were acknowledged and **none is missing**. With fsync turned off,
+**The result.** In the first 21 cuts under load, 50,560 actions were acknowledged and **none is missing**. With fsync turned off,
 one cut lost 1,271 of 4,692, and the checker said so.
 
 ## The set-up
@@ -65,6 +65,8 @@ within 0.5 s of each other, and mostly within 0.2 s.
 The same machines and players, after the changes to rosters and images. One world had six cuts on fast disks and then five on disks of 100
 operations a second: one machine, four (twice), five (twice), nine (twice) and all thirteen (four times). **31,773 actions were acknowledged and none is
 missing,** and every other check that the record could exercise held. After a cut of all, the slowest player had saved again 4.3 s after its restart.
+
+The same cuts on `4a344d7`: **30,401 acknowledged and none missing,** no other violation, and 4.3 s again.
 
 ## To repeat it
 
