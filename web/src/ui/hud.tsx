@@ -54,13 +54,12 @@ export function Hud({ game }: Props) {
 }
 
 function Place({ game }: Props) {
-  const { cell, view, voters } = game.scene;
+  const { cell, view } = game.scene;
   return (
     <header class="place" data-cell={cell}>
       <h1>{islandName(game.world, cell)}</h1>
       <p>
-        {biomeInfo(view.biome).name} · cell {cell} · {view.present} here · {voters.length}{" "}
-        {voters.length === 1 ? "host" : "hosts"}
+        {biomeInfo(view.biome).name} · cell {cell} · {view.present} here
       </p>
     </header>
   );
