@@ -90,7 +90,7 @@ function Proposal({ game }: Props) {
           <Stacks
             kinds={want}
             verb="Do without"
-            empty="Choose one. The first four grow here"
+            empty="Pick. The first four grow here"
             onPick={(kind) => setWant(less(want, kind))}
           />
           <Stacks kinds={wishes} verb="Ask for" onPick={(kind) => setWant(more(want, kind))} />
