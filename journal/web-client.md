@@ -77,6 +77,16 @@ any of it.
 - The guide in `docs/EXTENDING.md` was followed in a fresh clone, as far as both compilers. That found one file more
   than it named, an exhaustive `match` in the bot, which now lets new actions pass.
 
+## A second look at every screen
+
+`npm run screens` pictures them at 1280x720 and 1920x1080. We also followed the first goals from a fresh clone, by their hints, and pressed each of the
+atlas's buttons. The clone took 1 minute 55 to reach a world, on a busy machine that had the crates already. Three things were wrong:
+
+- **The heading counted the cell's hosts,** and said 8 when there had long been 9. No event tells of a change to the group. Only the atlas, which asks, shows it now.
+- **The atlas counted frozen cells as repairs under way.**
+- **Names covered each other** wherever players stood together, which is at every node. They are now stacked. Measuring them for that laid the page out within a
+  frame, and took the p99 of 900 avatars to 12.3 ms. With their size guessed from their length it is 4.9 to 6.1 ms of CPU in three runs, and at most 6.7.
+
 ## Not done
 
 There is no sound and no layout for a phone. Goals are kept in the browser, so another browser starts them again. The
