@@ -186,3 +186,4 @@ since QUIC draws random numbers of its own. It is now seeded.
 - **A stale host whose fellows never come back** can still speak against a lone voter: see `strangers.md`.
 - **A port-restricted peer took itself for open** after a partner had moved, once, in the test across the kernel's NAT. Not looked into.
 - **900 players who all start in one cell at the same instant** were still slow 50 s later (simulated, `seen_ms.p50` 1,304 with one seed and 259 with another), with no promise broken: see `etcd.md`.
+  The coordinator learns a watcher's uplink only when it knocks, and never again once it relays, so one that was unmeasured stays a weak relay for good. That is from reading, and untested.
