@@ -55,6 +55,20 @@ Runs this small cannot tell whether the limit is met. The night is nearly all of
 long as the formula says, on the evidence of seven deaths. If that doubling goes on with each voter, the night freezes 27 a year. A
 night at full size has 80 times the departures. The hours in which 32,000 peers dwindle to 8,000 are counted as evening.
 
+## From runs of full size
+
+Two evenings of 40,000 peers, a night of 8,000, and a storm that still has only 2,000:
+
+| | departures | within two | within one | frozen a year, of 200,000 |
+| --- | --- | --- | --- | --- |
+| `evening` | 17,886 | 46 | 0 | 0.026 (0.016 to 0.085) |
+| `storm` | 767 | 1 | 0 | 0.053 (0.035 to 0.45) |
+| `night` | 3,545 | 26 | 0 | 5.8 (0.083 to 61) |
+| **a year** | | | | **5.9 (0.13 to 61)** |
+
+The doubling that we feared is not there: three voters short, the night's groups spent 1.1 times what the formula says. But **84% of its figure comes from
+its slowest thousandth of repairs,** and ten seats that were never filled are not counted at all. So those are what to mend, before the size of a group.
+
 ## Why repairs are slow, and what we changed
 
 Noticing is not the trouble: `shed_s` is 0.95 s at the median and 1.4 s at p99. Repairs wait for uplinks. A dead peer's cells all have the
