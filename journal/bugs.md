@@ -178,6 +178,9 @@ since QUIC draws random numbers of its own. It is now seeded.
 
 ## Open
 
+- **At night a recruit can fetch every chunk and never be ready.** Its groups stay a voter short for minutes, and choose it again after giving it up, since it has the fewest seats.
+  No data was lost, but such repairs are most of the estimate of frozen cells. `sim scenarios/night.toml --peers 600 --seed 2` shows it: peer 11 has been sent all 138 chunks that it asked for
+  by 1,463 s, and says `Copying` for six cells for five minutes. We guessed that small copies starve large ones, and that erasing an old disk holds up the writes. The trace and the disk's model bear out neither.
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.
   A watcher that taps again while one is on its way may be sent it twice.
 - **A world that is short of processor time does not come back by itself.** 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer

@@ -67,7 +67,7 @@ Two evenings of 40,000 peers, a night of 8,000, and a storm that still has only 
 | **a year** | | | | **5.9 (0.13 to 61)** |
 
 The doubling that we feared is not there: three voters short, the night's groups spent 1.1 times what the formula says. But **84% of its figure comes from
-its slowest thousandth of repairs,** and ten seats that were never filled are not counted at all. So those are what to mend, before the size of a group.
+its slowest thousandth of repairs,** and ten seats that were never filled are not counted at all. So those are what to mend, before the size of a group: one cause is in [bugs.md](bugs.md).
 
 ## Why repairs are slow, and what we changed
 
@@ -94,7 +94,7 @@ might give the best of both. The estimate does not show the gain (1.0 a year bef
 were born were found by a lookup at the end. `seen_ms.p99` was 175 ms. In an earlier run of it the fullest peer had 92 replicas at 500
 peers, where the median had 20, since seats move only when they must. At 50 peers it was 323 and 289. **Two lines are missed:**
 `cross_ms.p99` is 2,088 (1,500) and `saved_within_1s` 0.9974 (0.998). Slow crossings are commonest while the world is young, so we
-blame births, but have not traced them. Five actions were refused and three unanswered, of 410,000. In the last minute of shrinking, when
+blame births, but have not traced them. At `4a344d7` it is 2,656 and 0.9970, and `join_ms.p99` misses too, at 5,152 (5,000). Five actions were refused and three unanswered, of 410,000. In the last minute of shrinking, when
 a hundredth of the peers leave each second, `seen_ms.p99` passed 2 s in one step of 10 s.
 
 `scenarios/own/day.toml --peers 100 --duration 3h --seek` met every line, and all 500 cells were found. Median / largest:

@@ -85,7 +85,7 @@ atlas's buttons. The clone took 1 minute 55 to reach a world, on a busy machine 
 - **The heading counted the cell's hosts,** and said 8 when there had long been 9. No event tells of a change to the group. Only the atlas, which asks, shows it now.
 - **The atlas counted frozen cells as repairs under way.**
 - **Names covered each other** wherever players stood together, which is at every node. They are now stacked. Measuring them for that laid the page out within a
-  frame, and took the p99 of 900 avatars to 12.3 ms. With their size guessed from their length it is 4.9 to 6.1 ms of CPU in three runs, and at most 6.7.
+  frame, and took the p99 of 900 avatars to 12.3 ms. With their size guessed from their length it is 4.9 to 6.1 ms of CPU in three runs, and at most 6.7. With cores to spare, the wall clock agreed: 5.3 at p99, and at most 7.1.
 
 ## Not done
 
