@@ -178,9 +178,10 @@ since QUIC draws random numbers of its own. It is now seeded.
 
 ## Open
 
-- **At night a recruit can fetch every chunk and never be ready.** Its groups stay a voter short for minutes, and choose it again after giving it up, since it has the fewest seats.
-  No data was lost, but such repairs are most of the estimate of frozen cells. `sim scenarios/night.toml --peers 600 --seed 2` shows it: peer 11 has been sent all 138 chunks that it asked for
-  by 1,463 s, and says `Copying` for six cells for five minutes. We guessed that small copies starve large ones, and that erasing an old disk holds up the writes. The trace and the disk's model bear out neither.
+- **The simulated disk goes idle after erasing a chunk,** until something else stirs its peer: an erase gives no input, and `Host::react` then returns before `Disk::start`.
+  A peer that comes back with an old disk erases thousands, so what it copies next is not stored for minutes, and its groups stay a voter short. In
+  `sim scenarios/night.toml --peers 600 --seed 2`, peer 11 has 8,237 jobs queued at 1,459 s, and says `Copying` for six cells for five minutes. It makes simulated repairs slower
+  than they should be, and probably inflates the estimate of frozen cells. Mending it changes the digests of kept runs. We had guessed that small copies starve large ones.
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.
   A watcher that taps again while one is on its way may be sent it twice.
 - **A world that is short of processor time does not come back by itself.** 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer
