@@ -138,8 +138,8 @@ impl Disk {
         }
     }
 
-    /// Completes what is due, and tells the peer through `inputs`.
-    pub fn finish(&mut self, now: Time, tell: Listener, inputs: &mut Vec<Input>) {
+    /// Completes what is due, tells the peer through `inputs`, and goes on with the next.
+    pub fn finish(&mut self, now: Time, conditions: &Conditions, tell: Listener, inputs: &mut Vec<Input>) {
         if let Some((_, count)) = self.work.syncing.take_if(|(at, _)| *at <= now) {
             let Batch { seq, mark, .. } = self.work.batches[count - 1];
             self.commit(count, tell);
@@ -160,6 +160,7 @@ impl Disk {
         while let Some((_, input)) = self.work.reads.pop_front_if(|(at, _)| *at <= now) {
             inputs.push(input);
         }
+        self.start(now, conditions);
     }
 
     /// The process is gone. With [`DiskFate::Kept`] the machine lives on, and finishes the write that it was given,

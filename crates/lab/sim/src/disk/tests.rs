@@ -28,8 +28,7 @@ impl Bench {
 
     fn next_written(&mut self) -> (u64, u64) {
         let (now, mut inputs) = (self.disk.next_wake(), Vec::new());
-        self.disk.finish(now, &mut |_, _| {}, &mut inputs);
-        self.disk.start(now, &self.conditions);
+        self.disk.finish(now, &self.conditions, &mut |_, _| {}, &mut inputs);
         let [Input::Written { seq }] = inputs[..] else { panic!("{inputs:?}") };
         (now.0 / 1000, seq)
     }
@@ -40,6 +39,19 @@ fn batches_that_come_during_an_fsync_share_the_next() {
     let mut bench = Bench::new();
     (2..=4).for_each(|seq| bench.write(20 + seq, seq));
     assert_eq!([bench.next_written(), bench.next_written()], [(32, 2), (42, 4)]);
+}
+
+#[test]
+fn a_chunk_that_waits_behind_erasures_is_stored_though_they_tell_the_peer_nothing() {
+    let (Bench { mut disk, conditions }, mut inputs) = (Bench::new(), Vec::new());
+    let (now, blob) = (Time(20_000), Blob::Bytes(Bytes::from_static(b"a page")));
+    (0..3).for_each(|n| disk.submit(now, ChunkJob::Erase(Hash::of(&[n]))));
+    disk.submit(now, ChunkJob::Store(blob.name(), blob));
+    disk.start(now, &conditions);
+    while disk.next_wake() < Time::NEVER {
+        disk.finish(disk.next_wake(), &conditions, &mut |_, _| {}, &mut inputs);
+    }
+    assert!(matches!(inputs[..], [Input::ChunkStored(_)]));
 }
 
 #[test]

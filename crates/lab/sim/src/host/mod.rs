@@ -201,6 +201,7 @@ impl Host {
             let Self { disk, shelves, recorder, inputs, .. } = self;
             disk.finish(
                 context.now,
+                self.line.link.conditions(),
                 &mut |change, contents| shelves.note(context.now, change, contents, recorder),
                 inputs,
             );
