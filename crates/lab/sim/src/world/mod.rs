@@ -45,6 +45,8 @@ pub struct Sim {
     judge: Judge,
     next_feed: Time,
     next_meter: Time,
+    /// Cells whose coordinators have fallen silent since the last feed, and in which nobody probes.
+    unprobed: Vec<(CellId, PeerNo)>,
     /// The first failure to record, which is told at the end.
     failure: Result<(), judge::Error>,
     spent: Spent,
@@ -67,6 +69,7 @@ impl Sim {
             judge: Judge::new(setup, options.record.as_deref())?,
             next_feed: Time(0) + FEED_EVERY,
             next_meter: Time(scenario.timed_from().0 % METER_EVERY.as_micros() as u64),
+            unprobed: Vec::new(),
             failure: Ok(()),
             spent: Spent { began, setting_up: Duration::ZERO, judging: Duration::ZERO },
             population,
@@ -108,6 +111,7 @@ impl Sim {
             if now == self.next_feed {
                 self.next_feed += FEED_EVERY;
                 self.feed();
+                self.probe_the_rest();
             }
             let groups = judging::JudgedGroups { judge: &self.judge, numbers: &self.engine.network.numbers };
             self.director.advance(now, &groups).into_iter().for_each(|order| self.obey(order));

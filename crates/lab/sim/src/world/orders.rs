@@ -3,6 +3,7 @@
 use peer::Origin;
 use stage::scenario::DiskFate;
 use stage::{Arrival, Order, PeerNo, judging};
+use wire::CellId;
 
 use super::Sim;
 use crate::disk::Disk;
@@ -84,13 +85,27 @@ impl Sim {
             return;
         }
         for cell in self.judge.coordinated_by(self.id(peer)) {
-            let mut players = self.judge.players_in(cell).into_iter().map(|id| self.engine.network.numbers[&id]);
-            let able = |other: &PeerNo| {
-                *other != peer && self.engine.host(*other).is_running() && self.cell_of(*other) == Some(cell)
-            };
-            if let Some(prober) = players.find(able) {
-                self.engine.with(prober, |host, context| host.player.probe(context.now));
+            if !self.probe(cell, peer) {
+                self.unprobed.push((cell, peer));
             }
         }
+    }
+
+    /// The judge has just been fed, and so knows of the players who had come into a cell in the moment before its
+    /// coordinator fell silent. It times those failovers too.
+    pub(super) fn probe_the_rest(&mut self) {
+        for (cell, coordinator) in std::mem::take(&mut self.unprobed) {
+            self.probe(cell, coordinator);
+        }
+    }
+
+    /// Returns whether there was a player to do it.
+    fn probe(&mut self, cell: CellId, coordinator: PeerNo) -> bool {
+        let mut players = self.judge.players_in(cell).into_iter().map(|id| self.engine.network.numbers[&id]);
+        let able = |other: &PeerNo| {
+            *other != coordinator && self.engine.host(*other).is_running() && self.cell_of(*other) == Some(cell)
+        };
+        let prober = players.find(able);
+        prober.inspect(|&prober| self.engine.with(prober, |host, context| host.player.probe(context.now))).is_some()
     }
 }
