@@ -111,22 +111,10 @@ impl Report {
 
 #[cfg(test)]
 mod tests {
-    use stage::{Director, Group, Groups, Order, Population};
-    use wire::{CellId, Time};
+    use stage::{Director, NoGroups, Order, Population};
+    use wire::Time;
 
     use super::*;
-
-    struct NoGroups;
-
-    impl Groups for NoGroups {
-        fn occupied(&self) -> Vec<CellId> {
-            Vec::new()
-        }
-
-        fn group(&self, _: CellId) -> Group {
-            Group::default()
-        }
-    }
 
     #[test]
     fn a_crowd_that_gathers_has_the_homes_of_etcds_players_before_it_is_timed() {

@@ -3,7 +3,6 @@
 //! A turn takes in everything that is ready, flushes the peer once, and sends. It never waits in order to batch: when
 //! the peer is idle a turn handles one input at once, and under load the batches grow by themselves.
 
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -12,33 +11,19 @@ use store::Disk;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep_until;
-use wire::{Blob, Map, Reach, Time};
+use wire::{Blob, Map, Time};
 
-use crate::http::Outbox;
 use crate::logging::LogFormat;
+use crate::mail::{MAX_TURN, Mail, Outbox};
 use crate::sockets::Udp;
 use crate::throttle::Throttle;
-use crate::transport::{Counters, MTU, Transport};
+use crate::transport::{MTU, Transport};
 use crate::waiting::Waiting;
 
-/// Inputs of each kind in one turn, so that a flood of one starves neither the other nor the timers.
-const MAX_TURN: usize = 512;
 /// The peer says goodbye sooner than this. Should it not, the process still ends within the promised two seconds.
 const LEAVE_WITHIN: Duration = Duration::from_millis(1900);
 /// The longest sleep, where nothing has asked to be woken.
 const NAP: Duration = Duration::from_secs(60);
-
-/// What other tasks and threads tell the event loop.
-pub enum Mail {
-    Input(Input),
-    ClientCame(ClientId, Outbox),
-    Counters(oneshot::Sender<Counters>),
-    Reach(oneshot::Sender<(Reach, SocketAddr)>),
-}
-
-pub fn mailbox() -> (mpsc::Sender<Mail>, mpsc::Receiver<Mail>) {
-    mpsc::channel(MAX_TURN)
-}
 
 /// The peer's own time.
 #[derive(Clone, Copy)]

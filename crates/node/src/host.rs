@@ -15,7 +15,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use wire::{Admission, Hash, Identity, Invite, Map, Planted, World};
 
-use crate::event_loop::{self, Clock, EventLoop, Mail};
+use crate::event_loop::{self, Clock, EventLoop};
+use crate::mail::{self, Mail};
 use crate::options::{Options, Upload};
 use crate::sockets::{self, Udp};
 use crate::throttle::Throttle;
@@ -66,7 +67,7 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", &identity.secret())));
     let address = Address { http, token };
 
-    let (mail, mailbox) = event_loop::mailbox();
+    let (mail, mailbox) = mail::mailbox();
     let marks = options.marks.or_else(MarkFile::default_dir);
     let (disk, contents) = once_there_is_room(|| {
         folder.save_identity(&identity)?;

@@ -14,6 +14,7 @@ mod event_loop;
 mod host;
 mod http;
 mod logging;
+mod mail;
 mod options;
 mod port_mapping;
 mod sockets;

@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use wire::is_local;
 
-use crate::event_loop::Mail;
+use crate::mail::Mail;
 
 /// Short, so that a peer which has gone leaves no port open for long. It is renewed when half has passed.
 const LEASE: Duration = Duration::from_secs(20 * 60);

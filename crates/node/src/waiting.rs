@@ -12,7 +12,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use tokio::sync::mpsc::Receiver;
 
-use crate::event_loop::Mail;
+use crate::mail::Mail;
 use crate::sockets::Udp;
 
 const DATAGRAMS: Token = Token(0);

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use stage::{Director, Group, Groups, Order, Page, PeerNo, Population, StartingWorld};
+use stage::{Director, NoGroups, Order, Page, PeerNo, Population, StartingWorld};
 use store::{Chunks, Profile, Seed};
 use wire::{Blob, CellId, Invite, Time};
 
@@ -94,7 +94,7 @@ impl Rehearsal {
         let mut idle = BTreeSet::new();
         let first = running.len() as u64;
         let mut most = Self { peers: population.scenario().peers.online, first, processes: first, idle_folders: 0 };
-        for order in Director::new(population).advance(Time::NEVER, &Unknown) {
+        for order in Director::new(population).advance(Time::NEVER, &NoGroups) {
             match order {
                 Order::Start { peer, .. } => {
                     most.peers = most.peers.max(peer.0 + 1);
@@ -109,19 +109,6 @@ impl Rehearsal {
             most.idle_folders = most.idle_folders.max(idle.len() as u64);
         }
         most
-    }
-}
-
-/// Groups before there are any.
-struct Unknown;
-
-impl Groups for Unknown {
-    fn occupied(&self) -> Vec<CellId> {
-        Vec::new()
-    }
-
-    fn group(&self, _: CellId) -> Group {
-        Group::default()
     }
 }
 

@@ -16,7 +16,7 @@ mod population;
 pub mod scenario;
 mod start;
 
-pub use director::{Arrival, Crowd, Director, GRACE, Group, Groups, Order};
+pub use director::{Arrival, Crowd, Director, GRACE, Group, Groups, NoGroups, Order};
 pub use net::{Conditions, Copies, Cut, CutId, Cuts, Endpoint, HomeLink, Path, Router, Shape, UDP_OVERHEAD};
 pub use player::{Move, Player, Sight};
 pub use population::{PeerNo, Place, Popularity, Population, Traits};

@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::oneshot;
 
 use super::clients::Clients;
-use crate::event_loop::Mail;
+use crate::mail::Mail;
 use crate::transport::Counters;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";

@@ -12,11 +12,10 @@ use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Router, middleware};
 use clients::Clients;
-pub use clients::Outbox;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-use crate::event_loop::Mail;
+use crate::mail::Mail;
 
 pub async fn serve(listener: TcpListener, token: String, mail: mpsc::Sender<Mail>) {
     let router = Router::new()

@@ -11,7 +11,8 @@ use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::clients::{Clients, Queued, Visit};
+use super::clients::{Clients, Visit};
+use crate::mail::Queued;
 
 /// Several times the longest action, a mural in base64.
 const MAX_REQUEST: usize = 256 << 10;

@@ -9,7 +9,6 @@ use std::time::Duration;
 use api::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
 use wire::{CellId, Epoch, Tick, Time, Version};
 
-use super::visit::departs;
 use crate::env::{Mirror, Net};
 use crate::{ClientId, Effect, Rare};
 
@@ -277,4 +276,8 @@ fn is_behind(showing: &Showing, seen: &[Position]) -> bool {
 
 fn reply(net: &mut Net, client: ClientId, reply: Reply) {
     net.effects.push(Effect::Reply(client, reply));
+}
+
+pub(super) fn departs(committed: &api::Committed, who: wire::PlayerId) -> bool {
+    matches!(committed.event, rules::Event::Departed { player, .. } if player == who)
 }

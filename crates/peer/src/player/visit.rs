@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use api::{Scene, Staleness};
 use rules::{Event, Satchel, Slot};
-use wire::{ActionId, Blob, CellId, Data, PlayerId, Tick, Time, Version};
+use wire::{ActionId, Blob, CellId, Data, Tick, Time, Version};
 
 use super::actions::Actions;
-use super::viewers::Viewers;
+use super::viewers::{Viewers, departs};
 use crate::env::{Feeds, Mirror, Net};
 use crate::message::{Hint, Welcome};
 
@@ -116,10 +116,6 @@ impl Visit {
             last_action,
         }
     }
-}
-
-pub(super) fn departs(committed: &api::Committed, who: PlayerId) -> bool {
-    matches!(committed.event, Event::Departed { player, .. } if player == who)
 }
 
 /// Whether all that a newcomer must see has arrived.

@@ -8,8 +8,9 @@ use peer::genesis::GROUP_SIZE;
 use wire::{Epoch, Index, MemberId};
 
 use super::State;
-use super::peril::Peril;
+use super::peril::{Exposed, Peril};
 use crate::at::{At, Who};
+use crate::exposure::Strength;
 use crate::fact::Voters;
 
 /// A group acts on a change of its voters before any disk shows it, and the lab reads disks later still. So a loss of
@@ -159,5 +160,23 @@ impl Group {
             _ => {}
         }
         thawed
+    }
+}
+
+impl Exposed for Group {
+    fn strength(&self) -> Strength {
+        Strength { voters: self.voters.len(), alive: self.alive() }
+    }
+
+    fn counts(&self, who: Who) -> bool {
+        self.voters.iter().any(|(_, voter)| *voter == who)
+    }
+
+    fn is_served_by(&self, who: Who) -> bool {
+        self.working().any(|holder| holder.who == who)
+    }
+
+    fn whole_copies(&self) -> usize {
+        self.sound()
     }
 }

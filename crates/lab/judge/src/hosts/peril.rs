@@ -3,10 +3,18 @@
 use peer::genesis::{GROUP_SIZE, SHED_FLOOR};
 use wire::{CellId, Map};
 
-use super::group::Group;
 use crate::at::{At, Who};
 use crate::exposure::{Rung, Strength};
 use crate::tally::{Laggard, Measure, Slow, Tally};
+
+/// A group, as far as its peril goes.
+pub(super) trait Exposed {
+    fn strength(&self) -> Strength;
+    fn counts(&self, who: Who) -> bool;
+    fn is_served_by(&self, who: Who) -> bool;
+    /// How many of its voters have every byte.
+    fn whole_copies(&self) -> usize;
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Peril {
@@ -44,8 +52,16 @@ impl Peril {
     }
 
     /// Takes note of any change to the group, in a world of `peers`.
-    pub fn follow(&mut self, at: At, cell: CellId, group: &Group, peers: usize, blows: &mut Blows, tally: &mut Tally) {
-        let strength = Strength { voters: group.voters.len(), alive: group.alive() };
+    pub fn follow(
+        &mut self,
+        at: At,
+        cell: CellId,
+        group: &impl Exposed,
+        peers: usize,
+        blows: &mut Blows,
+        tally: &mut Tally,
+    ) {
+        let strength = group.strength();
         if strength != self.strength {
             self.end_stay(at, tally);
             if strength.alive < self.strength.alive && tally.timed.contains(&at) {
@@ -60,8 +76,8 @@ impl Peril {
         }
         for loss in &mut self.losses {
             // The smallest group keeps its dead on purpose, which says nothing of how fast they were noticed.
-            let due = strength.voters > SHED_FLOOR && group.voters.iter().any(|(_, voter)| *voter == loss.who);
-            let dead = group.working().all(|holder| holder.who != loss.who);
+            let due = strength.voters > SHED_FLOOR && group.counts(loss.who);
+            let dead = !group.is_served_by(loss.who);
             match loss.stage {
                 Stage::Leaving if !due => loss.stage = Stage::Shed(None),
                 Stage::Leaving if dead => loss.stage = Stage::Counted(at),
@@ -70,7 +86,7 @@ impl Peril {
             }
         }
         // How long a frozen cell waits is the effect of its freezing, and must not pass for the cause.
-        let empty = if strength.margin() == 0 { 0 } else { GROUP_SIZE.min(peers).saturating_sub(group.sound()) };
+        let empty = if strength.margin() == 0 { 0 } else { GROUP_SIZE.min(peers).saturating_sub(group.whole_copies()) };
         let filled = self.losses.len().saturating_sub(empty);
         self.losses.drain(..filled).for_each(|loss| loss.end(at, cell, tally));
     }

@@ -14,7 +14,7 @@ mod who;
 
 use std::collections::BTreeMap;
 
-pub use order::{Arrival, Crowd, GRACE, Group, Groups, Order};
+pub use order::{Arrival, Crowd, GRACE, Group, Groups, NoGroups, Order};
 use roster::Roster;
 use wire::{CellId, Time};
 

@@ -100,3 +100,16 @@ pub trait Groups {
     fn occupied(&self) -> Vec<CellId>;
     fn group(&self, cell: CellId) -> Group;
 }
+
+/// For reading a schedule before there is a world.
+pub struct NoGroups;
+
+impl Groups for NoGroups {
+    fn occupied(&self) -> Vec<CellId> {
+        Vec::new()
+    }
+
+    fn group(&self, _: CellId) -> Group {
+        Group::default()
+    }
+}
