@@ -16,7 +16,7 @@ use super::strained::{STRAINED_COST, Strained};
 use crate::coordinator::Coordinator;
 use crate::env::{Env, Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
-use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
+use crate::sizes::{ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
 
 /// After a start, how long a member that has not been heard yet is waited for. The whole world may be starting.
 const STARTING_UP: Duration = Duration::from_secs(20);
@@ -25,6 +25,10 @@ const CANVASS: Duration = Duration::from_millis(400);
 /// After a search that found nobody. It doubles, up to the limit.
 const SEARCH_AGAIN: Duration = Duration::from_millis(500);
 const SLOWEST_SEARCH: Duration = Duration::from_secs(8);
+/// Lookups for recruits that one peer has under way, and for groups in danger. One death may leave it a hundred groups to
+/// mend, and so many queries would wait for the uplink until they were overdue, and be repeated.
+const LOOKUPS_AT_ONCE: (usize, usize) = (8, 16);
+const NEXT_TURN: Duration = Duration::from_millis(100);
 const INVITE_AGAIN: Duration = Duration::from_secs(3);
 /// A recruit that has not answered for this long, or has not finished in this long, is given up.
 const RECRUIT_SILENCE: Duration = Duration::from_secs(7);
@@ -130,6 +134,7 @@ impl Keeper {
         if !self.recruits.is_empty()
             || !matches!(self.search, Search::NotBefore(_))
             || group.roster().members.len() != GROUP_SIZE
+            || !may_look(net, group)
         {
             return;
         }
@@ -381,6 +386,10 @@ impl Keeper {
                 return *until;
             }
             Search::Looking(_) => return Time::NEVER,
+            Search::NotBefore(time) if !may_look(net, group) => {
+                *time = net.now + NEXT_TURN;
+                return *time;
+            }
             Search::NotBefore(_) => {
                 // In a world no bigger than the group there is nobody to look for, until somebody joins.
                 let known =
@@ -444,6 +453,12 @@ impl Keeper {
         let replace = if self.recruits.len() < before { now } else { Time::NEVER };
         self.recruits.iter().map(|recruit| recruit.invite_at).fold(replace, Time::min)
     }
+}
+
+fn may_look(net: &Net, group: &Group) -> bool {
+    let under_way = net.quests.values().filter(|quest| matches!(quest, Quest::Recruits(_))).count();
+    let endangered = group.voters_up(&Peers { net, crowd: 0 }) <= ENDANGERED;
+    under_way == 0 || under_way < if endangered { LOOKUPS_AT_ONCE.1 } else { LOOKUPS_AT_ONCE.0 } && !net.is_backed_up()
 }
 
 enum Loss {
