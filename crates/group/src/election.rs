@@ -103,6 +103,13 @@ impl Group {
         }
     }
 
+    /// Acts as if the coordinator were down, until it is next heard. It is deposed only if a majority does the same.
+    pub fn disown_coordinator(&mut self) {
+        if self.node.raft.state == StateRole::Follower {
+            self.node.raft.leader_id = INVALID_ID;
+        }
+    }
+
     /// Keeps the phase in step with Raft.
     pub(crate) fn track_role(&mut self, now: Time) {
         let (leading, epoch) = (self.node.is_leader(), self.epoch());

@@ -3,6 +3,10 @@
 //! Two things would cost a successor more than its uplink has: a snapshot for every watcher that missed the old
 //! coordinator's last events, and a handshake with every player. So each follower of a crowd keeps the last few seconds
 //! of events, and the first in line keeps a connection open to every player, and its figure for its uplink fresh.
+//!
+//! A crowd can also bury its coordinator alive: an uplink that has shrunk is filled by the mere acknowledgments of the
+//! players' repeats. It then still answers a probe now and then, but nothing gets out to say that it has resigned. So the
+//! followers count on a crowd's log to move, and *disown* a coordinator under whom it has stopped.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +23,10 @@ pub(super) const NEEDS_AN_HEIR: usize = 48;
 /// Each player is probed once in this long, which is a little less than a connection lasts unused.
 const ROUND: Duration = Duration::from_secs(10);
 const STEP: Duration = Duration::from_millis(100);
+/// Twice the longest that a watched cell goes without an entry, and less than a crowd waits before it asks around.
+const BURIED: Duration = Duration::from_secs(2);
+/// Any word from it makes us follow it again. This often is enough for an election, and is no burden if the fault is ours.
+const DISOWN_AGAIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Heir {
@@ -28,6 +36,8 @@ pub(super) struct Heir {
     round: Vec<PlayerId>,
     stride: usize,
     step_at: Time,
+    /// The epoch in which the log last moved, and when to disown its coordinator.
+    vigil: Option<(Epoch, Time)>,
 }
 
 impl Heir {
@@ -40,6 +50,8 @@ impl Heir {
         }
         while self.recent.pop_front_if(|oldest| oldest.tick.0 + PARENT_TICKS < tick.0).is_some() {}
         self.recent.push_back(Batch::new(Epoch::default(), before, tick, events));
+
+        self.vigil = Some((group.epoch(), net.now + BURIED + 4 * group.lateness(&Peers { net, crowd })));
 
         if net.now < self.step_at {
             return;
@@ -55,5 +67,17 @@ impl Heir {
         }
         let due = self.round.split_off(self.round.len().saturating_sub(self.stride));
         due.into_iter().filter_map(|player| state.contact(player)).for_each(|player| net.check(player));
+    }
+
+    /// Returns when to look again.
+    pub fn keep_vigil(&mut self, now: Time, group: &mut Group) -> Time {
+        let Some((_, due)) = self.vigil.as_mut().filter(|(epoch, _)| *epoch == group.epoch()) else {
+            return Time::NEVER;
+        };
+        if now >= *due {
+            *due = now + DISOWN_AGAIN;
+            group.disown_coordinator();
+        }
+        *due
     }
 }

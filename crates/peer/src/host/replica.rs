@@ -308,8 +308,9 @@ impl Replica {
                     env.disk.wait(Waiter::Replica(self.cell));
                 }
             }
+            let vigil = self.awake.as_mut().map_or(Time::NEVER, |it| it.heir.keep_vigil(env.net.now, &mut self.group));
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
-            let wake = self.tend(env).min(self.group.next_wake());
+            let wake = self.tend(env).min(self.group.next_wake()).min(vigil);
             if !self.group.has_news() {
                 if !self.is_awake() {
                     self.group.park();
