@@ -67,12 +67,19 @@ pub struct Vitals {
     pub condition: Condition,
     pub reach: Reach,
     /// Its mean round trip to its partners, without queueing, with detours at their real cost, and with a handicap if
-    /// it is hidden. `u16::MAX` while unknown.
+    /// it is hidden or its disk is slow. `u16::MAX` while unknown.
     pub remoteness_ms: u16,
     /// Zero while unknown.
     pub uplink_kbit: u32,
     /// The uplink less what the prompt classes use.
     pub spare_kbit: u32,
+}
+
+impl Vitals {
+    /// Whether the uplink is known, and further from `kbit` than two measurements of one line would be.
+    pub fn has_another_uplink_than(&self, kbit: u32) -> bool {
+        self.uplink_kbit > 0 && self.uplink_kbit.abs_diff(kbit) > self.uplink_kbit.max(kbit) / 4
+    }
 }
 
 impl Default for Vitals {

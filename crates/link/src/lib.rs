@@ -185,10 +185,11 @@ impl Links {
     }
 
     pub fn own_vitals(&self) -> Vitals {
+        let handicap_ms = reach::handicap_ms(self.outside.reach).saturating_add(self.liveness.handicap_ms);
         Vitals {
             condition: self.liveness.condition,
             reach: self.outside.reach,
-            remoteness_ms: self.liveness.remoteness.millis().saturating_add(reach::handicap_ms(self.outside.reach)),
+            remoteness_ms: self.liveness.remoteness.millis().saturating_add(handicap_ms),
             uplink_kbit: self.uplink.gauge.known_kbit(),
             spare_kbit: self.uplink.spare_kbit(),
         }

@@ -40,6 +40,7 @@ const FRESH_ANSWER: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Liveness {
     pub condition: Condition,
+    pub handicap_ms: u16,
     edition: u32,
     pub partners: Vec<Slot>,
     pub remoteness: Remoteness,
@@ -152,6 +153,11 @@ impl Links {
             return;
         }
         self.tell_partners(now);
+    }
+
+    /// Makes this peer seem so much more remote than it is, for a slowness that round trips do not show.
+    pub fn set_handicap(&mut self, handicap: Duration) {
+        self.liveness.handicap_ms = handicap.as_millis().try_into().unwrap_or(u16::MAX);
     }
 
     pub(crate) fn tell_partners(&mut self, now: Time) {

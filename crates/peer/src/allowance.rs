@@ -60,7 +60,9 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Overlay(overlay::Message::Query { .. })
         | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou)
         | Message::Seat(_, SeatTalk::Canvass { .. })
-        | Message::Petition(_, Petition::Beget(_) | Petition::Starved(_) | Petition::Goodbye) => 20,
+        | Message::Petition(_, Petition::Beget(_) | Petition::Starved(_) | Petition::Goodbye | Petition::Gauged(_)) => {
+            20
+        }
         Message::Petition(_, Petition::Enter(_) | Petition::Audit(_)) => 50,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Tap { .. }) => 250,

@@ -137,6 +137,8 @@ pub(crate) enum Petition {
         hint: Hint,
         word: Word,
     },
+    /// From a watcher in a crowd, whose uplink is no longer what it said.
+    Gauged(Vitals),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

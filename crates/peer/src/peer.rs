@@ -8,7 +8,9 @@ use overlay::Overlay;
 use wire::{Blob, Bug, CellId, Contact, Rng, Time, decode, encode};
 
 use crate::allowance::Allowances;
-use crate::env::{Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
+use crate::env::{
+    Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Sounding, Stamp, Waiter,
+};
 use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::message::{Answer, ChunkTalk, FeedTalk, Message, RouteTalk};
@@ -45,6 +47,7 @@ pub struct Peer {
     listening: SocketAddr,
     pub(crate) mapped: Option<SocketAddr>,
     go_betweens: GoBetweens,
+    sounding: Sounding,
     chores_at: Time,
     rounds: u32,
     saved_contacts: usize,
@@ -125,6 +128,7 @@ impl Peer {
             listening: addr,
             mapped: None,
             go_betweens: GoBetweens::default(),
+            sounding: Sounding::default(),
             chores_at,
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
@@ -145,7 +149,7 @@ impl Peer {
                 net.links.receive(now, from, packet);
                 self.drain_links();
             }
-            Input::Written { seq } if !planted.has(Bug::SkipFsync) => disk.written(seq),
+            Input::Written { seq } if !planted.has(Bug::SkipFsync) => disk.written(now, seq),
             Input::Written { .. } => {}
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => {
@@ -190,7 +194,7 @@ impl Peer {
                 effects.push(Effect::Write(batch));
                 break;
             }
-            self.env.disk.written(batch.seq);
+            self.env.disk.written(now, batch.seq);
             self.unsynced.push((now + UNSYNCED, batch));
         }
         effects.extend(self.unsynced.extract_if(.., |(due, _)| now >= *due).map(|(_, batch)| Effect::Write(batch)));
@@ -254,14 +258,17 @@ impl Peer {
     }
 
     fn do_chores(&mut self) {
-        let Env { net, disk, chunks, .. } = &mut self.env;
+        let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;
         self.allowances.forget_the_paid(net.now);
         let condition = if net.now >= disk.stalls_at() { Condition::Sick } else { Condition::Well };
         if self.course == Course::Running && condition != net.condition() {
             net.links.set_condition(net.now, condition);
             self.host.stir_all(condition == Condition::Well);
         }
+        net.links.set_handicap(disk.handicap());
         self.go_betweens.tend(net);
+        self.sounding.tend(net, feeds.is_in_a_crowd() && !self.host.is_needed());
+        feeds.report_uplink(net, routes);
         if condition == Condition::Sick {
             return;
         }

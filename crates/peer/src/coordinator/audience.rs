@@ -187,6 +187,11 @@ impl Audience {
         }
     }
 
+    pub fn on_gauged(&mut self, peer: PeerId, vitals: Vitals) {
+        self.watchers.entry(peer).and_modify(|watcher| watcher.vitals = watcher.vitals.and(Some(vitals)));
+        self.tree.regauge(peer, vitals);
+    }
+
     pub fn release(&mut self, peer: PeerId) {
         self.watchers.remove(&peer);
         self.tree.leave(peer);

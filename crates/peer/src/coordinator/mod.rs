@@ -173,6 +173,7 @@ impl Coordinator {
                 }
             }
             Petition::Starved(relay) => self.audience.on_starved(&mut desk.env.net, from.id, relay),
+            Petition::Gauged(vitals) => self.audience.on_gauged(from.id, vitals),
             // All the rest are repeated by those who need them.
             _ if self.queue.len() + self.questions.len() >= 2 * FULL_QUEUE => {}
             Petition::Enter(entrance) => self.on_enter(desk, from, *entrance),

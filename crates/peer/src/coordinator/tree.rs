@@ -31,7 +31,7 @@ const MAX_ROOT_CHILDREN: u32 = 48;
 const MAX_RELAY_CHILDREN: u32 = 36;
 /// Taken for an uplink that has not been measured.
 const UNKNOWN_KBIT: u32 = 2_000;
-/// Leaves that one rebalancing brings back to the root, so that a thinning crowd unfolds gently.
+/// Relays that one rebalancing lifts, and leaves that it brings back to the root, so that a tree unfolds gently.
 const LIFTS: usize = 4;
 
 /// `None` is the root.
@@ -138,9 +138,7 @@ impl Tree {
         self.now = now;
         if let Some(node) = self.nodes.get_mut(&peer) {
             node.watching = true;
-            // A relay's spare uplink no longer counts what it gives to us.
-            node.vitals = if node.duty == Duty::Relay || vitals.uplink_kbit == 0 { node.vitals } else { vitals };
-            return;
+            return self.regauge(peer, vitals);
         }
         self.insert(peer, Node::leaf(now, vitals));
         match perch.filter(|perch| self.relays.contains(perch)) {
@@ -155,6 +153,19 @@ impl Tree {
         *busy_until = now.max(*busy_until) + time_to_send(welcome_bytes, kbit, WELCOME_SHARE);
         let settled = if welcome_bytes == 0 { now } else { *busy_until + SETTLED };
         self.nodes.entry(peer).and_modify(|node| node.settled = settled);
+    }
+
+    /// Takes a node's newer figures. The next rebalancing acts on them.
+    pub fn regauge(&mut self, peer: PeerId, vitals: Vitals) {
+        let Some(node) = self.nodes.get_mut(&peer).filter(|_| vitals.uplink_kbit > 0) else { return };
+        let Vitals { uplink_kbit, spare_kbit, .. } = node.vitals;
+        if node.duty != Duty::Relay {
+            node.vitals = vitals;
+        } else if vitals.has_another_uplink_than(uplink_kbit) {
+            // What a relay says that it can spare leaves out what it gives to us.
+            let spare_kbit = vitals.uplink_kbit.saturating_sub(uplink_kbit.saturating_sub(spare_kbit));
+            node.vitals = Vitals { spare_kbit: spare_kbit.max(1), ..vitals };
+        }
     }
 
     /// Its player has gone. A relay carries on.
@@ -209,6 +220,10 @@ impl Tree {
                 children.into_iter().for_each(|child| self.place(child, Some(parent)));
             }
         }
+        for _ in 0..LIFTS {
+            let Some(relay) = self.sunken_relay() else { break };
+            self.raise(relay, None);
+        }
         // While newcomers keep it busy, the tree is not too big.
         let calm = self.parents().all(|parent| self.busy_until(parent) <= now);
         for _ in 0..if calm { LIFTS } else { 0 } {
@@ -223,6 +238,20 @@ impl Tree {
                 None => return,
             }
         }
+    }
+
+    /// The relay with the most below it, of those that hang lower than they now need to.
+    fn sunken_relay(&self) -> Option<PeerId> {
+        // A little room is left, so that a wavering rate moves nobody.
+        let has_room = |&parent: &Parent| self.relays_under(parent, None) < self.slots(parent) - self.slots(parent) / 8;
+        let highest = self.parents().filter(has_room).map(|parent| self.depth(parent)).min()?;
+        let sunken = self.relays.iter().copied().filter(|relay| self.depth(self.nodes[relay].parent) > highest);
+        let weight = |relay: &PeerId| (self.relays_under(Some(*relay), None), self.nodes[relay].children);
+        sunken.filter(|relay| self.nodes[relay].children > 0).max_by_key(weight)
+    }
+
+    fn relays_under(&self, parent: Parent, except: Option<PeerId>) -> u32 {
+        self.relays.iter().filter(|&&relay| Some(relay) != except && self.nodes[&relay].parent == parent).count() as u32
     }
 
     fn retire(&mut self, relay: PeerId) {
@@ -283,8 +312,7 @@ impl Tree {
 
     /// Hangs a relay as high as it can go, in the place of a leaf if need be.
     fn raise(&mut self, relay: PeerId, avoid: Option<Parent>) {
-        let relays_under =
-            |parent| self.relays.iter().filter(|&&r| r != relay && self.nodes[&r].parent == parent).count() as u32;
+        let relays_under = |parent| self.relays_under(parent, Some(relay));
         let allowed = |parent: &Parent| Some(*parent) != avoid && !self.ancestors(*parent).any(|above| above == relay);
         let rank = |parent: &Parent| {
             (relays_under(*parent) >= self.slots(*parent), self.depth(*parent), relays_under(*parent))
@@ -433,6 +461,25 @@ mod tests {
         }
         assert!(deepest_within_budget(&tree) <= 4);
         assert_eq!(tree.nodes.len(), 2000);
+    }
+
+    #[test]
+    fn a_tree_that_a_weak_root_has_made_deep_is_flattened_when_the_root_is_strong_again() {
+        let mut tree = crowd(900);
+        let (now, stream_kbit) = (tree.now, tree.stream_kbit);
+        tree.rebalance(now, 3_000, stream_kbit);
+        assert!(deepest_within_budget(&tree) > 2);
+        (0..20).for_each(|_| tree.rebalance(now, 17_000, stream_kbit));
+        assert_eq!(deepest_within_budget(&tree), 2);
+    }
+
+    #[test]
+    fn a_relay_whose_uplink_shrinks_is_relieved_of_children() {
+        let mut tree = crowd(900);
+        let relay = tree.relays.iter().copied().max_by_key(|&relay| tree.load(Some(relay))).unwrap();
+        tree.regauge(relay, Vitals { uplink_kbit: 2_000, ..tree.nodes[&relay].vitals });
+        tree.rebalance(tree.now, tree.root_kbit, tree.stream_kbit);
+        assert!(tree.load(Some(relay)) * tree.stream_kbit < 2_000);
     }
 
     #[test]

@@ -15,6 +15,9 @@ pub(crate) const PEER_SHELF: u32 = u32::MAX;
 /// A write that takes this long means that the disk has stopped, and the peer counts as down.
 const STALL: Duration = Duration::from_secs(3);
 
+/// A coordinator writes while its entry travels to the followers and back, so a write this quick costs nothing.
+const HIDDEN_WRITE: Duration = Duration::from_millis(60);
+
 /// The slots of the peer's own shelf.
 #[derive(Clone, Copy)]
 pub(crate) enum Record {
@@ -68,12 +71,22 @@ pub(crate) struct Disk {
     casual: Vec<Edit>,
     unfinished: VecDeque<(u64, Time)>,
     waiters: VecDeque<(u64, Waiter)>,
+    /// How long the last few writes took, the latest last.
+    took: [Duration; 8],
 }
 
 impl Disk {
     pub fn new(stamp: Stamp) -> Self {
         let (edits, casual) = (Vec::new(), Vec::new());
-        Self { stamp, next: 1, edits, casual, unfinished: VecDeque::new(), waiters: VecDeque::new() }
+        Self {
+            stamp,
+            next: 1,
+            edits,
+            casual,
+            unfinished: VecDeque::new(),
+            waiters: VecDeque::new(),
+            took: Default::default(),
+        }
     }
 
     /// The batch that edits made now will be part of.
@@ -112,8 +125,17 @@ impl Disk {
         Some(Batch { seq: self.next - 1, edits: std::mem::take(&mut self.edits), mark: self.stamp.mark() })
     }
 
-    pub fn written(&mut self, seq: u64) {
+    pub fn written(&mut self, now: Time, seq: u64) {
+        if let Some(&(_, since)) = self.unfinished.iter().find(|(unfinished, _)| *unfinished == seq) {
+            self.took.rotate_left(1);
+            self.took[self.took.len() - 1] = now - since;
+        }
         while self.unfinished.pop_front_if(|(unfinished, _)| *unfinished <= seq).is_some() {}
+    }
+
+    /// What this disk would add to every action that we coordinate. One slow write, or a few, say nothing.
+    pub fn handicap(&self) -> Duration {
+        self.took.iter().min().map_or(Duration::ZERO, |quickest| quickest.saturating_sub(HIDDEN_WRITE))
     }
 
     /// The last batch that is durable.

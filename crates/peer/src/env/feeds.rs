@@ -31,6 +31,8 @@ const LEAF_PATIENCE: Duration = Duration::from_millis(150);
 const SERVE_AGAIN: Duration = Duration::from_secs(3);
 /// With fewer players than this, the next batch is too long in coming to show a loss, so events are sent twice.
 const QUIET_CELL: usize = 12;
+/// With this many, any watcher may soon be asked to relay.
+const CROWDED_CELL: u32 = 32;
 /// The share of the uplink, in percent, that a painter may take. Watchers skip the murals that do not fit.
 const REPAINT_SHARE: u64 = 10;
 /// With more than this waiting for the uplink, a snapshot would be out of date when it came, and its child would only ask
@@ -68,6 +70,8 @@ struct Feed {
     /// A former parent, kept until the new one has been heard.
     outgoing: Option<Contact>,
     relay: bool,
+    /// Our uplink, as the coordinator last heard of it.
+    told_kbit: u32,
     until: Time,
     /// The latest coordinators, whose word and signature count.
     signers: VecDeque<(Epoch, PeerId)>,
@@ -115,6 +119,22 @@ impl Feeds {
         self.feeds.keys().copied().collect()
     }
 
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.feeds.values().any(Feed::is_in_a_crowd)
+    }
+
+    /// Tells the coordinators of crowds if our uplink has changed, since they load their relays by it.
+    pub fn report_uplink(&mut self, net: &mut Net, routes: &mut Routes) {
+        let vitals = net.links.own_vitals();
+        for feed in self.feeds.values_mut().filter(|feed| feed.is_in_a_crowd()) {
+            if vitals.has_another_uplink_than(feed.told_kbit)
+                && routes.petition(net, feed.cell, Petition::Gauged(vitals))
+            {
+                feed.told_kbit = vitals.uplink_kbit;
+            }
+        }
+    }
+
     /// The player has moved on to `cell`.
     pub fn follow(&mut self, net: &mut Net, cell: CellId) {
         let left = self.followed.replace(cell).filter(|&left| left != cell);
@@ -136,7 +156,7 @@ impl Feeds {
         tick: Tick,
         epoch: Epoch,
     ) {
-        let feed = self.feeds.entry(view.cell).or_insert_with(|| Feed::new(net.now, view.cell));
+        let feed = self.feeds.entry(view.cell).or_insert_with(|| Feed::new(net, view.cell));
         feed.until = net.now + LEASE;
         if let Some(parent) = feed.parent.take() {
             net.send(&parent, Message::Feed(view.cell, FeedTalk::Untap));
@@ -213,7 +233,7 @@ impl Feeds {
     pub fn on_talk(&mut self, net: &mut Net, from: Contact, cell: CellId, talk: FeedTalk, body: Blob, expected: bool) {
         let has_room = || self.feeds.values().filter(|feed| feed.parent.is_some()).count() < MAX_FEEDS;
         if matches!(talk, FeedTalk::Assign { .. }) && (self.followed == Some(cell) || expected && has_room()) {
-            self.feeds.entry(cell).or_insert_with(|| Feed::new(net.now, cell));
+            self.feeds.entry(cell).or_insert_with(|| Feed::new(net, cell));
         }
         let kept = self.kept_mural(cell);
         let Some(feed) = self.feeds.get_mut(&cell) else {
@@ -336,13 +356,15 @@ fn signed_form(net: &Net, cell: CellId, batch: &Bytes) -> Bytes {
 }
 
 impl Feed {
-    fn new(now: Time, cell: CellId) -> Self {
+    fn new(net: &Net, cell: CellId) -> Self {
+        let now = net.now;
         Self {
             cell,
             mirror: None,
             parent: None,
             outgoing: None,
             relay: false,
+            told_kbit: net.links.own_vitals().uplink_kbit,
             until: now + LEASE,
             signers: VecDeque::new(),
             children: Vec::new(),
@@ -354,6 +376,10 @@ impl Feed {
             heard: now,
             gap: PATIENCE.1,
         }
+    }
+
+    fn is_in_a_crowd(&self) -> bool {
+        self.parent.is_some() && self.mirror.as_ref().is_some_and(|mirror| mirror.view.present >= CROWDED_CELL)
     }
 
     fn due(&self) -> Time {

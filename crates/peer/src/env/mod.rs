@@ -8,6 +8,7 @@ mod go_betweens;
 mod mirror;
 mod net;
 mod routes;
+mod sounding;
 mod witnesses;
 
 pub(crate) use chunks::{Chunks, Reader};
@@ -17,6 +18,7 @@ pub(crate) use go_betweens::GoBetweens;
 pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{Net, Peers, Quest, Signal};
 pub(crate) use routes::Routes;
+pub(crate) use sounding::Sounding;
 use wire::{CellId, Planted};
 
 use crate::message::Petition;

@@ -167,3 +167,27 @@ fn when_the_crowd_has_gone_the_relays_are_let_go_and_the_group_comes_to_rest() {
     }
     sim.assert_promises_kept();
 }
+
+#[test]
+fn a_coordinator_that_answers_probes_but_gets_nothing_else_out_is_replaced() {
+    let mut sim = crowd();
+    let (coordinator, since) = (sim.coordinator(SQUARE).unwrap(), sim.now());
+    sim.intercept(move |_, from, _, packet| {
+        // The third and fourth kinds of frame are the ping and the pong.
+        let is_probe = packet.lane == Lane::Probe && matches!(packet.head[0], 2 | 3);
+        if from == coordinator && !is_probe { Verdict::Drop } else { Verdict::Pass }
+    });
+    sim.run_for(secs(8));
+    assert_ne!(sim.coordinator(SQUARE), Some(coordinator));
+    assert!(longest_silence(&sim, since, coordinator) < secs(5));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn players_who_host_nothing_measure_their_uplinks_when_they_are_a_crowd() {
+    let mut sim = Sim::story("peers.online = 50\nworld.cells_per_peer = 0.02");
+    sim.run_for(secs(15));
+    assert!(sim.peers().all(|player| sim.status(player).uplink.kbit.is_some()));
+    sim.assert_promises_kept();
+}

@@ -34,6 +34,17 @@ fn a_coordinator_whose_disk_stalls_or_fills_counts_as_dead_and_says_so() {
 }
 
 #[test]
+fn a_coordinator_whose_disk_is_only_slow_hands_over_and_stays_a_voter() {
+    let mut sim = busy_world("");
+    let (_, cell, patient) = sim.guest();
+    sim.condition(patient, |disk| disk.fsync = secs(1) / 2);
+    sim.within(30, "another coordinates", |sim| sim.coordinator(cell).is_some_and(|other| other != patient));
+    assert!(sim.voters(cell).contains(&patient));
+    sim.condition(patient, |_| ());
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn a_cell_with_most_of_its_disks_stalled_or_full_saves_nothing_until_they_recover() {
     for ailment in AILMENTS {
         let mut sim = busy_world("");
