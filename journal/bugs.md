@@ -176,12 +176,20 @@ with the founder's avatar, seconds before the swarm's first fault. So the check 
 Two failures were the tests' own. Swarm seed 79938 is in `changed-tests.md`. A test of the transport counted datagrams, and got one more in 5 runs of 300,
 since QUIC draws random numbers of its own. It is now seeded.
 
+## Found by crossing faults with crowds and nights
+
+None lost data or gave a wrong answer. `gray-failures.md` has the figures.
+
+| what was wrong | what it caused | what found it | the fix |
+| --- | --- | --- | --- |
+| Followers believed in a coordinator that answered probes, though it had resigned. | A crowd stalled for as long as its coordinator's uplink was weak. | `scenarios/own/buried.toml`; `a_coordinator_that_answers_probes_but_…`. | They disown it when the log stops. |
+| A slow disk was no reason to hand over. | A second's delay for a whole cell, for good. | `a_coordinator_whose_disk_is_only_slow_…`. | It counts as remoteness. |
+| A relay's uplink was believed for good, and a sunken relay never rose. | Deep trees and overloaded relays. | 900 players in a world of one cell; two tests of the tree. | Watchers report changes, and relays are lifted. |
+| A new coordinator of a hundred cells began a hundred lookups. | Failovers of 3 to 5 s at night. | The night's slowest failovers. | Eight at a time. |
+| The simulated disk went idle after an erase, until something else stirred its peer. | Repairs that took minutes or never ended, in the simulator only. We had guessed that small copies starve large ones. | The night's slowest repairs; `a_chunk_that_waits_behind_erasures_…`. | It goes on with the next job. |
+
 ## Open
 
-- **The simulated disk goes idle after erasing a chunk,** until something else stirs its peer: an erase gives no input, and `Host::react` then returns before `Disk::start`.
-  A peer that comes back with an old disk erases thousands, so what it copies next is not stored for minutes, and its groups stay a voter short. In
-  `sim scenarios/night.toml --peers 600 --seed 2`, peer 11 has 8,237 jobs queued at 1,459 s, and says `Copying` for six cells for five minutes. It makes simulated repairs slower
-  than they should be, and probably inflates the estimate of frozen cells. Mending it changes the digests of kept runs. We had guessed that small copies starve large ones.
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.
   A watcher that taps again while one is on its way may be sent it twice.
 - **A world that is short of processor time does not come back by itself.** 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer
@@ -189,5 +197,4 @@ since QUIC draws random numbers of its own. It is now seeded.
   rung of many peers to a machine must leave room.
 - **A stale host whose fellows never come back** can still speak against a lone voter: see `strangers.md`.
 - **A port-restricted peer took itself for open** after a partner had moved, once, in the test across the kernel's NAT. Not looked into.
-- **900 players who all start in one cell at the same instant** were still slow 50 s later (simulated, `seen_ms.p50` 1,304 with one seed and 259 with another), with no promise broken: see `etcd.md`.
-  The coordinator learns a watcher's uplink only when it knocks, and never again once it relays, so one that was unmeasured stays a weak relay for good. That is from reading, and untested.
+- **A crowd whose hosts all become too weak for it at once** stays stalled, and a lossy coordinator keeps its seat: see `gray-failures.md`.

@@ -36,6 +36,8 @@ who did not make the change checks it against the promises. These are those chec
 | The checker's test of turns among voters that the disks show late has one removal, where it had two. | The checker now believes only one, as the second check asked, so the test failed. | Yes. It let four of nine shrink their group to seven. That is now its guilty twin. | **Sound, but it had lost a case,** one late removal that leaves no majority, which is back. |
 | The swarm does not count a backup of an earlier seat as a serving voter (d52aa33). | Swarm seed 79938. Of cell 3's six voters one was wiped, one rebooted, and one came back on a disk from before it was shed and recruited again. | Yes. That disk is another member's and cannot vote, so the four left are a bare majority with a rebooted member, which is promised to wait, and `status` says so. With an empty disk in its place the old test passed the same wait. | **Sound.** Without any one of the three faults the cell elects and the world recovers. Such a backup no longer makes a group whole either, which is stricter. Recovery is waived in 3 of the 300 seeds, and was in 4 at `6bb990f`. The waiver still does not ask why a voter lacks its seat, so it would also excuse a peer that lost one by a bug of its own. |
 | A removal that the disks show within two seconds counts for an answer also where it ends the outage. | Swarm seed 662, in which three of six finished a logged removal. The peer was mended for that, but `live` reads disks late. | Yes. It already allowed this where the smaller group still had no majority. | **Accepted, but a little less strict, and needed only in `live`.** The old check was wrong only where disks are read late, which is reasoned and not seen. In the simulator it had found a real fault. It now excuses exactly half of an even group, if all of them ran between the sending and the answer and one of the others is shown removed within 2 s. Fewer than half, two removals, or the removal of one who ran are still convicted, and partitions gain nothing. **As the checker asked, it is now for `live` alone,** and the simulator is as strict as before. |
+| The simulator also probes a failover whose only player had arrived within the last second (1d3371b). | Such a failover was timed by the player's next ordinary action: 4,130 ms, where the trace showed a commit after 1,160. No line had failed, but these were much of the tail. | Yes. `failover_ms` is to come from probing. | **Sound.** The judge is unchanged, and only a saved action ends a sample, so none can be too short. What is left overstates: such a probe begins up to a second late, and nobody replaces a prober who leaves. |
+| The simulated disk goes on after an erase (8f4c2da). | It idled, and the real one does not. | Yes. | **Sound.** A waiting write now also begins before the peer has heard of the last, as in the store. That shifts latencies, so the simulated figures were measured again. |
 
 What the second check asked for was done in `1fa1bc3`: the waiver for a pair wants the promotion in both logs, a new invite goes
 only to a peer that has never been in play, the checker believes one late removal and no more, and `day` has its first limit back.

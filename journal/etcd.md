@@ -91,5 +91,5 @@ A world of one cell, whose peers have all just started, is harder for us than a 
 | Sailing over 30 s to one of 900 cells, as `crowd` does; from 20 to 30 s after | 164 / 210 | |
 
 No promise was broken, but in the first row seed 1 refused 86 actions and was no better at the end. A trace of its first 16 s showed three handovers,
-and some 150 relays where 26 would do. We suspect that players who enter before they have measured their uplinks are taken for 2 Mbit/s (`UNKNOWN_KBIT`). That is not mended,
-so the comparison shows a slower Driftmoor than [PERFORMANCE.md](../docs/PERFORMANCE.md)'s crowds do.
+and some 150 relays where 26 would do. Players who host nothing never measured their uplinks. That is [mended](gray-failures.md), but a tree that was built
+before they knew stays too wide for a minute or two, so the comparison shows a slower Driftmoor than [PERFORMANCE.md](../docs/PERFORMANCE.md)'s crowds do.
