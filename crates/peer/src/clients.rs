@@ -11,7 +11,7 @@ use wire::{Invite, Reach};
 use crate::cell::tree;
 use crate::{ClientId, Effect, Peer};
 
-/// Beside the inviter. With half of all peers gone every 45 minutes, one of them is likely still there hours later.
+/// Beside the inviter. With half of all peers gone every 45 minutes, one of them is likely still there two hours later.
 const INVITE_CONTACTS: usize = 5;
 
 impl Peer {

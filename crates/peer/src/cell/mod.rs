@@ -6,6 +6,7 @@
 
 mod border;
 mod clock;
+mod lodging;
 mod passport;
 mod skim;
 pub(crate) mod tree;
@@ -413,10 +414,22 @@ impl State {
             Ok(to) => to,
             Err(why) => return Some(Outcome::AgainstRules { why }),
         };
-        let avatar = self.play(setting, Some(id), |game, effects| game.depart(player, to, effects))?;
+        self.send_away(setting, player, to, Some((id, action)))?;
+        Some(self.saved())
+    }
+
+    /// Begins a transfer, by the player's own action or without one. `None` if the avatar is not here.
+    fn send_away(
+        &mut self,
+        setting: &mut Setting,
+        player: PlayerId,
+        to: CellId,
+        by: Option<(ActionId, &Action)>,
+    ) -> Option<()> {
+        let avatar = self.play(setting, by.map(|(id, _)| id), |game, effects| game.depart(player, to, effects))?;
         let (badge, mut passport) = self.passports.remove(&player).expect("every avatar has a passport");
         self.badges.remove(&badge);
-        passport.record(id, action, self.saved());
+        by.inspect(|&(id, action)| passport.record(id, action, self.saved()));
         passport.crossings = passport.crossings.saturating_add(1);
         if setting.planted.has(Bug::ForgetActionsAtBorder) {
             passport.forget_actions();
@@ -428,7 +441,7 @@ impl State {
         }
         let number = self.border.send(to, Traveller { avatar, passport, beside: None });
         setting.out.facts.push(Fact::Departed { player, number });
-        Some(self.saved())
+        Some(())
     }
 
     fn admit(&mut self, setting: &mut Setting, from: CellId, Traveller { avatar, passport, beside }: Traveller) {
@@ -438,6 +451,7 @@ impl State {
         self.play(setting, None, |game, effects| game.arrive(avatar, from, beside, true, effects));
         self.issue_badge(player, passport);
         setting.out.facts.push(Fact::Arrived(player));
+        self.make_room(setting);
     }
 
     /// Gives an avatar a badge that no command has named yet. Commands that name its old one no longer count.
@@ -464,7 +478,8 @@ impl State {
 
     fn register(&mut self, setting: &mut Setting, player: Contact, login: Login, start: Start) {
         let home = tree::home_of(setting.world, player.id) == self.id();
-        if !home || self.homed.contains_key(&player.id) || !setting.world.contains(start.cell) {
+        let is_full = self.homed.len() >= lodging::MAX_HOMED;
+        if !home || is_full || self.homed.contains_key(&player.id) || !setting.world.contains(start.cell) {
             return;
         }
         self.homed.insert(player.id, Whereabouts { cell: start.cell, crossings: 0 });

@@ -1,0 +1,119 @@
+//! How a cell's record of avatars stays bounded, though no avatar is ever deleted.
+//!
+//! An avatar stays where its player left it, so a popular cell would fill with them, and so could a stranger with many
+//! keys. Its image would outgrow a message, and its group could never again take in a recruit. So a full cell sends
+//! those that have lain there longest to their homes, by an ordinary transfer, and a home takes only so many.
+
+use super::{Setting, State, tree};
+
+/// Avatars that a cell keeps, present or not: well over the largest crowd that it lets in.
+const MAX_LODGED: usize = 6_000;
+/// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit an image.
+pub(super) const MAX_HOMED: usize = 6_000;
+
+impl State {
+    /// For each arrival. Two at a time, since while all were present or at home nobody could be sent.
+    pub(super) fn make_room(&mut self, setting: &mut Setting) {
+        for _ in 0..self.passports.len().saturating_sub(MAX_LODGED).min(2) {
+            // Badges are issued on arrival and at each login.
+            let mut longest_here = self.badges.values().copied();
+            let Some(player) = longest_here.find(|it| !self.homed.contains_key(it) && !self.game.is_present(*it))
+            else {
+                return;
+            };
+            self.send_away(setting, player, tree::home_of(setting.world, player), None);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use api::Outcome;
+    use rules::limits::{MAX_CARRIED, MAX_NAME};
+    use rules::{Action, Avatar, Item, ItemId, Kind};
+    use wire::{ActionId, CellId, Contact, Hash, PeerId, Planted, PlayerId, Version, World};
+
+    use super::super::*;
+    use super::*;
+
+    const HERE: CellId = CellId(0);
+
+    fn world() -> World {
+        World::new([1; 32], 2, 4)
+    }
+
+    fn players(at_home: bool) -> impl Iterator<Item = PlayerId> {
+        let all = (0u32..).map(|n| PeerId(Hash::of(&n.to_le_bytes()).0));
+        all.filter(move |&player| (tree::home_of(&world(), player) == HERE) == at_home)
+    }
+
+    fn obey(state: &mut State, command: Command) -> Vec<Fact> {
+        let mut out = Applied::default();
+        state.obey(&mut Setting { world: &world(), planted: Planted::default(), out: &mut out }, command);
+        out.facts
+    }
+
+    fn register(state: &mut State, player: PlayerId) {
+        let start = Start { name: "a".repeat(MAX_NAME), cell: HERE, beside: None };
+        obey(state, Command::Register { player: Contact::new(player, NOWHERE), login: Login::default(), start });
+    }
+
+    /// As big as an avatar and its passport get.
+    fn laden(player: PlayerId) -> Traveller {
+        let (far, late) = (CellId(1 << 20), 1 << 27);
+        let item = |n| Item { id: ItemId { cell: far, serial: late + n }, kind: wire::decode::<Kind>(&[0]).unwrap() };
+        let mut passport = Passport::new(Login::default(), "[2001:db8::1]:7470".parse().unwrap());
+        for id in 0..RECORDED_ACTIONS as u64 {
+            let saved = Outcome::Saved { cell: far, version: Version(1 << 34) };
+            passport.record(ActionId((1 << 50) + id), &Action::Sail { cell: far }, saved);
+        }
+        let items: Vec<_> = (0..MAX_CARRIED as u64).map(item).collect();
+        let avatar: Avatar = wire::decode(&wire::encode(&(player, "a".repeat(MAX_NAME), items))).unwrap();
+        Traveller { avatar, passport, beside: None }
+    }
+
+    /// The avatar arrives, and its player goes offline.
+    fn lodge(state: &mut State, elsewhere: &mut Border, player: PlayerId) -> Vec<Fact> {
+        let number = elsewhere.send(HERE, laden(player));
+        let (_, delivery) = elsewhere.delivery(number).unwrap();
+        elsewhere.outbound.clear();
+        let facts = obey(state, Command::Arrive(CellId(1), Box::new(delivery)));
+        obey(state, Command::Logout(state.passport(player).unwrap().0));
+        facts
+    }
+
+    #[test]
+    fn a_full_cell_sends_home_whoever_has_been_offline_there_longest_with_all_their_things() {
+        let (mut state, mut elsewhere) = (State::new(rules::Cell::new(&world(), HERE)), Border::default());
+        let guests: Vec<_> = players(false).take(MAX_LODGED + 1).collect();
+        let (playing, oldest, newcomer) = (guests[0], guests[1], guests[MAX_LODGED]);
+        guests[..MAX_LODGED].iter().for_each(|&guest| _ = lodge(&mut state, &mut elsewhere, guest));
+        obey(&mut state, Command::Login { player: Contact::new(playing, NOWHERE), login: Login::default(), asked: 1 });
+        assert!(state.border.outbound.is_empty());
+
+        let facts = lodge(&mut state, &mut elsewhere, newcomer);
+        assert!(facts.iter().any(|fact| matches!(fact, Fact::Departed { player, .. } if *player == oldest)));
+        let (home, audit) = (tree::home_of(&world(), oldest), state.audit());
+        let [transfer] = &audit.outbound[..] else { panic!("{} are on their way", audit.outbound.len()) };
+        assert_eq!((transfer.player, transfer.to, transfer.items.len()), (oldest, home, MAX_CARRIED));
+        assert_eq!(state.lead_to(oldest), Some(Whereabouts { cell: home, crossings: 1 }));
+        assert!(audit.ledger.avatars.len() == MAX_LODGED && !audit.ledger.avatars.contains(&oldest));
+    }
+
+    #[test]
+    fn no_number_of_keys_makes_a_cell_too_big_for_a_recruit() {
+        let (mut state, mut elsewhere) = (State::new(rules::Cell::new(&world(), HERE)), Border::default());
+        for player in players(true).take(MAX_HOMED + 50) {
+            register(&mut state, player);
+            state
+                .passport(player)
+                .map(|(badge, _)| badge)
+                .inspect(|&badge| _ = obey(&mut state, Command::Logout(badge)));
+        }
+        players(false).take(50).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
+        assert_eq!((state.homed.len(), state.passports.len()), (MAX_HOMED, MAX_HOMED + 1));
+
+        let each = wire::encoded_len(&laden(players(false).next().unwrap())) + 3 * size_of::<PlayerId>();
+        assert!((MAX_HOMED + MAX_LODGED) * each < link::MAX_MESSAGE, "{each} bytes each");
+    }
+}
