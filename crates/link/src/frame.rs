@@ -188,3 +188,38 @@ pub fn take<T: DeserializeOwned>(bytes: &mut Bytes) -> Option<T> {
     bytes.advance(bytes.len() - rest.len());
     Some(value)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One of each kind as the first release writes it. A later one must read them alike, or raise the wire's version.
+    #[test]
+    fn the_frames_of_the_first_release_can_still_be_read() {
+        let (id, addr) = (PeerId([7; 32]), SocketAddr::from(([203, 0, 113, 1], 7470)));
+        let (contact, stamp, serial) = (Contact::new(id, addr), Stamp(1000), Serial { boot: Boot(5), number: 300 });
+        let card = Card { boot: Boot(5), edition: 2, vitals: Vitals::default(), via: Some(contact.into()), lost_ms: 3 };
+        let frames = [
+            Frame::Message,
+            Frame::Numbered(serial),
+            Frame::Ping { card, stamp, quiet_ms: 3000 },
+            Frame::Pong { card, stamp },
+            Frame::Notice(card),
+            Frame::Alarm(id),
+            Frame::Piece(Piece { message: serial, len: 70_000, offset: 1110, stamp }),
+            Frame::Receipt { number: 300, progress: Progress::Upto(1110), stamp },
+            Frame::Train { stamp, left: 9 },
+            Frame::Spread { stamp, packets: 8, micros: 40_000 },
+            Frame::Forward { to: contact, errand: Errand::Answer },
+            Frame::Forwarded { from: contact },
+            Frame::Witness,
+            Frame::Trial(Trial::Ask(Acquaintances::of([id].into_iter()))),
+            Frame::Trial(Trial::Seen { at: addr, caller: Some(id) }),
+            Frame::Trial(Trial::Call(contact)),
+            Frame::Trial(Trial::Called { by_stranger: true }),
+            Frame::Trial(Trial::Moved(addr)),
+        ];
+        let hex = |frame| prefix(frame, &[]).iter().map(|byte| format!("{byte:02x}")).collect::<String>() + "\n";
+        assert_eq!(frames.iter().map(hex).collect::<String>(), include_str!("../tests/frames-0.1.0.hex"));
+    }
+}

@@ -181,14 +181,16 @@ impl Links {
         self.say(now, helper, Trial::Ask(Acquaintances::of(self.table.iter().map(|(_, link)| link.id()))));
     }
 
-    /// A peer behind a symmetric router gets through only to open peers, and to those in its own house.
+    /// A peer behind a symmetric router gets through only to open peers, and to those in its own house. But one that has
+    /// just moved may take itself for such a peer, and one may lie. So it takes two to make us give up a go-between.
     fn lets_in_the_symmetric(&self, now: Time) -> bool {
         let Some(own) = self.outside.addr.map(|addr| addr.ip()) else { return false };
-        self.table.iter().any(|(_, link)| {
+        let let_in = self.table.iter().filter(|(_, link)| {
             let ip = link.contact.addr.ip();
             let is_outside = ip != own && ip.is_ipv4() == own.is_ipv4() && is_local(ip) == is_local(own);
             link.reach() == Reach::Symmetric && link.is_at_hand(now) && is_outside
-        })
+        });
+        let_in.count() > usize::from(self.outside.via.is_some())
     }
 
     fn end_trial(&mut self, now: Time, points: i8) {
@@ -277,5 +279,37 @@ pub fn handicap_ms(reach: Reach) -> u16 {
         Reach::Unknown | Reach::Open => 0,
         Reach::Cone => 30,
         Reach::Symmetric => 60,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Identity, Rng};
+
+    use super::*;
+    use crate::Vitals;
+    use crate::frame::{Boot, Card};
+
+    /// What a peer behind a port-restricted router concludes, when so many who say that they are symmetric reach it.
+    fn verdict(claimants: u8, has_go_between: bool) -> Reach {
+        let (now, at) = (Time(0), |host| SocketAddr::from(([203, 0, 113, host], 7470)));
+        let peer = |n| Contact::new(PeerId([n; 32]), at(n));
+        let mut links = Links::new(Identity::from_secret([1; 32]), Rng::with_seed(1), now);
+        links.listen_at(now, at(100));
+        links.set_go_between(now, has_go_between.then(|| peer(50).into()));
+        (links.outside.reach, links.outside.score) = (Reach::Cone, HIDDEN);
+        let vitals = Vitals { reach: Reach::Symmetric, ..Vitals::default() };
+        let card = Card { boot: Boot(1), edition: 0, vitals, via: None, lost_ms: 0 };
+        (1..=claimants).for_each(|n| links.receive(now, peer(n), Frame::Notice(card).alone(Lane::Prompt)));
+        for _ in 0..3 {
+            links.outside.sighting = Some((peer(50).id, at(100)));
+            links.end_trial(now, -1);
+        }
+        links.outside.reach
+    }
+
+    #[test]
+    fn one_who_calls_itself_symmetric_does_not_cost_a_hidden_peer_its_go_between() {
+        assert_eq!([verdict(1, true), verdict(2, true), verdict(1, false)], [Reach::Cone, Reach::Open, Reach::Open]);
     }
 }

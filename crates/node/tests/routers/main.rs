@@ -58,6 +58,9 @@ fn peers_behind_routers_play_together_while_addresses_change_and_go_betweens_lea
         until(&net, house, "to learn its new address", |it| it.addr.ip().to_string() == to && it.partners_down == 0);
         talk(&net, &mut said);
     }
+    for house in [cone, other_cone] {
+        until(&net, house, "to know that it is still hidden", |it| it.reach.is_hidden() && it.go_between.is_some());
+    }
 
     let named = until(&net, symmetric, "to have a go-between", |it| it.go_between.is_some()).go_between;
     net.kill(open.into_iter().find(|house| net.status(*house).map(|it| it.peer) == named).expect("it is open"));

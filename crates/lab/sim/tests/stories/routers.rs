@@ -100,3 +100,19 @@ fn a_world_behind_routers_comes_back_from_a_power_cut() {
     sim.peers().for_each(|player| sim.gets_through(15, player));
     sim.assert_promises_kept();
 }
+
+#[test]
+fn a_crowd_is_coordinated_and_relayed_by_peers_that_anybody_can_call() {
+    let mut sim = busy_world(&format!("{HOMES}\npeers.online = 90\npeers.uplink_mbit = [[1.0, 3]]"));
+    let square = CellId(0);
+    for player in sim.peers() {
+        if sim.cell_of(player) != Some(square) {
+            sim.travel(player, square);
+        }
+    }
+    sim.run_for(secs(20));
+    let feeders: Vec<_> = sim.peers().filter(|&peer| sim.status(peer).feeding > 0).collect();
+    assert!(feeders.len() > 1 && feeders.contains(&sim.coordinator(square).unwrap()));
+    assert_eq!(feeders.iter().find(|&&peer| nat(&sim, peer) != Nat::Open), None, "of {feeders:?}");
+    sim.assert_promises_kept();
+}
