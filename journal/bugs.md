@@ -188,6 +188,14 @@ None lost data or gave a wrong answer. `gray-failures.md` has the figures.
 | A new coordinator of a hundred cells began a hundred lookups. | Failovers of 3 to 5 s at night. | The night's slowest failovers. | Eight at a time. |
 | The simulated disk went idle after an erase, until something else stirred its peer. | Repairs that took minutes or never ended, in the simulator only. We had guessed that small copies starve large ones. | The night's slowest repairs; `a_chunk_that_waits_behind_erasures_…`. | It goes on with the next job. |
 
+## Found by reading the homes' requirements against the code
+
+| what was wrong | what it could have caused | the fix |
+| --- | --- | --- |
+| A cell kept every avatar that was left in it, and a newcomer could start in any cell. | At some 20,000, by popularity or by a stranger's keys, an image too long to send: **a group that can recruit nobody, and freezes.** | A full cell sends the longest offline home, and a home takes 6,000. Refusing arrivals would have shut a popular island for good. |
+| One partner that called itself symmetric made a hidden peer conclude that it was open. | Ten minutes without a go-between. Seen once across the kernel's NAT, after a partner had moved. That this was the cause is reasoned, and not reproduced there. | It takes two, unless the peer has no go-between to lose. |
+| The samples of messages came from a world of four, which never says most things. | A change of `Word::Later` passed them. | They now come from the fuzzer's corpus too, and the links' frames have their own. |
+
 ## Open
 
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.
@@ -196,5 +204,4 @@ None lost data or gave a wrong answer. `gray-failures.md` has the figures.
   their audit when the players had stopped (`results/starved-live-1200.json`). On 32 cores they meet every line. Players' machines do not share processors, but a
   rung of many peers to a machine must leave room.
 - **A stale host whose fellows never come back** can still speak against a lone voter: see `strangers.md`.
-- **A port-restricted peer took itself for open** after a partner had moved, once, in the test across the kernel's NAT. Not looked into.
 - **A crowd whose hosts all become too weak for it at once** stays stalled, and a lossy coordinator keeps its seat: see `gray-failures.md`.

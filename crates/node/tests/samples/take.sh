@@ -10,7 +10,7 @@ sample=$1
 cargo build --package driftmoor
 PATH="${CARGO_TARGET_DIR:-$(dirname "$(cargo locate-project --workspace --message-format plain)")/target}/debug:$PATH"
 mkdir "$sample"
-cargo run --package driftmoor-fuzz -- message --sample >"$sample/messages"
+cargo run --package driftmoor-fuzz -- --sample >"$sample/messages"
 scratch=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; rm -r "$scratch"' EXIT
 export DRIFTMOOR_DIR=$sample/folder DRIFTMOOR_MARKS=$scratch
