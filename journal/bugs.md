@@ -192,7 +192,7 @@ None lost data or gave a wrong answer. `gray-failures.md` has the figures.
 
 | what was wrong | what it could have caused | the fix |
 | --- | --- | --- |
-| A cell kept every avatar that was left in it, and a newcomer could start in any cell. | At some 20,000, by popularity or by a stranger's keys, an image too long to send: **a group that can recruit nobody, and freezes.** | A full cell sends the longest offline home, and a home takes 6,000. Refusing arrivals would have shut a popular island for good. |
+| A cell kept every avatar that was left in it, and a newcomer could start in any cell. | At some 20,000, by popularity or by a stranger's keys, an image too long to send: **a group that can recruit nobody, and freezes.** | A full cell sends the longest offline home, and a home takes 6,000. Refusing arrivals would have shut a popular island for good. No scenario gets near the bound, so we tried it once with 3 for 6,000: returning players found their avatars. The checker convicted three sendings that no player had seen, since it believes that only its player moves an avatar. |
 | One partner that called itself symmetric made a hidden peer conclude that it was open. | Ten minutes without a go-between. Seen once across the kernel's NAT, after a partner had moved. That this was the cause is reasoned, and not reproduced there. | It takes two, unless the peer has no go-between to lose. |
 | The samples of messages came from a world of four, which never says most things. | A change of `Word::Later` passed them. | They now come from the fuzzer's corpus too, and the links' frames have their own. |
 
