@@ -5,7 +5,7 @@
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use client::{Address, URL_FILE};
@@ -15,7 +15,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use wire::{Admission, Hash, Identity, Invite, Map, Planted, World};
 
-use crate::event_loop::{self, Clock, EventLoop};
+use crate::clock::Clock;
+use crate::event_loop::{self, EventLoop};
 use crate::mail::{self, Mail};
 use crate::options::{Options, Upload};
 use crate::sockets::{self, Udp};
@@ -79,7 +80,8 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     })?;
 
     let transport = Transport::new(&identity, &profile.world)?;
-    let clock = Clock::start();
+    let mut clock = Clock::start();
+    let now = clock.now();
     let boot = Boot {
         identity: identity.clone(),
         world: profile.world,
@@ -92,7 +94,7 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
         mark: contents.mark,
         planted: Planted::default(),
     };
-    let mut peer = Peer::boot(clock.at(Instant::now()), boot).context("use the release that wrote this folder")?;
+    let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
     peer.set_limits(peer::Limits { disk: contents.room, upload: options.max_upload.is_some() });
 
     let out_of_time = tokio::spawn(event_loop::leave_on_signal(mail.clone())?);
@@ -100,7 +102,7 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
     tokio::spawn(port_mapping::keep_mapped(options.map_port.unwrap_or_default(), udp.addr, mail.clone()));
     tokio::spawn(http::serve(listener, address.token, mail));
-    let throttle = Throttle::new(Instant::now(), options.max_upload.map(Upload::kbit));
+    let throttle = Throttle::new(now, options.max_upload.map(Upload::kbit));
     let event_loop = EventLoop { peer, clock, transport, throttle, udp, disk, clients: Map::default(), log };
     let ended = tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),

@@ -10,6 +10,7 @@
 //! nothing about the world: all that it does, the simulator's shell does too, in its own way.
 
 pub mod cli;
+mod clock;
 mod event_loop;
 mod host;
 mod http;

@@ -3,6 +3,9 @@
 //! A turn takes in everything that is ready, flushes the peer once, and sends. It never waits in order to batch: when
 //! the peer is idle a turn handles one input at once, and under load the batches grow by themselves.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,8 +14,9 @@ use store::Disk;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep_until;
-use wire::{Blob, Map, Time};
+use wire::{Blob, Map};
 
+use crate::clock::Clock;
 use crate::logging::LogFormat;
 use crate::mail::{MAX_TURN, Mail, Outbox};
 use crate::sockets::Udp;
@@ -24,20 +28,6 @@ use crate::waiting::Waiting;
 const LEAVE_WITHIN: Duration = Duration::from_millis(1900);
 /// The longest sleep, where nothing has asked to be woken.
 const NAP: Duration = Duration::from_secs(60);
-
-/// The peer's own time.
-#[derive(Clone, Copy)]
-pub struct Clock(Instant);
-
-impl Clock {
-    pub fn start() -> Self {
-        Self(Instant::now())
-    }
-
-    pub fn at(self, instant: Instant) -> Time {
-        Time::default() + (instant - self.0)
-    }
-}
 
 pub struct EventLoop {
     pub peer: Peer,
@@ -63,28 +53,32 @@ impl EventLoop {
 
     fn run(mut self, mut waiting: Waiting) {
         let (mut effects, mut mail) = (Vec::new(), Vec::new());
-        loop {
-            // Input comes before timers, or a peer that wakes from a pause would give up on those who have answered.
-            let now = Instant::now();
-            let flooded = self.receive(now) == MAX_TURN;
-            mail.drain(..).for_each(|mail| self.open(now, mail));
-            self.peer.flush(self.clock.at(now), &mut effects);
-            let exit = effects.iter().any(|effect| matches!(effect, Effect::Exit));
-            let now = Instant::now();
-            self.carry_out(now, &mut effects);
-            let send = |to, datagram: &[u8]| self.udp.send(to, datagram);
-            self.throttle.release(now, send);
-            self.transport.flush(now, |to, datagram| self.throttle.offer(now, to, datagram, send));
-            if exit {
-                return;
-            }
-
-            let peer_wake = now + NAP.min(self.peer.next_wake() - self.clock.at(now));
-            let wake =
-                self.transport.next_wake().into_iter().chain(self.throttle.next_wake()).fold(peer_wake, Instant::min);
-            let span = if flooded { Duration::ZERO } else { wake.saturating_duration_since(Instant::now()) };
+        while let Some(span) = self.turn(&mut mail, &mut effects) {
             waiting.wait(span, &mut mail, MAX_TURN);
         }
+    }
+
+    /// Says how long the next turn can wait, unless this was the last. `effects` is scratch space.
+    fn turn(&mut self, mail: &mut Vec<Mail>, effects: &mut Vec<Effect>) -> Option<Duration> {
+        // Input comes before timers, or a peer that wakes from a pause would give up on those who have answered.
+        let now = self.clock.now();
+        let flooded = self.receive(now) == MAX_TURN;
+        mail.drain(..).for_each(|mail| self.open(now, mail));
+        self.peer.flush(self.clock.at(now), effects);
+        let exit = effects.iter().any(|effect| matches!(effect, Effect::Exit));
+        let now = self.clock.now();
+        self.carry_out(now, effects);
+        let send = |to, datagram: &[u8]| self.udp.send(to, datagram);
+        self.throttle.release(now, send);
+        self.transport.flush(now, |to, datagram| self.throttle.offer(now, to, datagram, send));
+        if exit {
+            return None;
+        }
+
+        let peer_wake = now + NAP.min(self.peer.next_wake() - self.clock.at(now));
+        let wake =
+            self.transport.next_wake().into_iter().chain(self.throttle.next_wake()).fold(peer_wake, Instant::min);
+        Some(if flooded { Duration::ZERO } else { wake.saturating_duration_since(self.clock.now()) })
     }
 
     /// Says how many datagrams it took.

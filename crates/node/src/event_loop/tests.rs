@@ -1,0 +1,96 @@
+//! Whole peers with real sockets and disks, whose turns the test gives them.
+
+use std::cell::Cell;
+
+use api::Request;
+use peer::{Boot, Origin};
+use serde_json::Value;
+use store::Folder;
+use tempfile::TempDir;
+use wire::{Admission, Identity, Planted, World};
+
+use super::*;
+use crate::mail::{self, Queued};
+
+const CLIENT: ClientId = ClientId(0);
+/// For what must happen in the end, even on a loaded machine.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// A peer with one client, who has subscribed.
+struct Machine {
+    event_loop: EventLoop,
+    mailbox: mpsc::Receiver<Mail>,
+    replies: mpsc::UnboundedReceiver<Queued>,
+    /// Whether the client has a view that it has not been told is stale.
+    is_current: bool,
+    _folder: (Folder, TempDir),
+}
+
+impl Machine {
+    fn boot(number: u8, origin: Origin, mut clock: Clock) -> Self {
+        let world = World { admission: Admission::Relaxed, ..World::new([1; 32], 1, 1000) };
+        let (identity, dir) = (Identity::from_secret([number; 32]), TempDir::new().unwrap());
+        let (folder, udp) = (Folder::lock(dir.path()).unwrap(), Udp::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        let ((mail, mailbox), (outbox, replies)) = (mail::mailbox(), Outbox::new());
+        let subscribe = Input::Request(CLIENT, Request::Subscribe { resume: None, seen: Vec::new() });
+        assert!(
+            [Mail::ClientCame(CLIENT, outbox), Mail::Input(subscribe)].into_iter().all(|it| mail.try_send(it).is_ok())
+        );
+        let done = move |input| mail.blocking_send(Mail::Input(input)).unwrap_or(());
+        let (disk, _) = Disk::open(&folder, identity.id(), None, None, done).unwrap();
+
+        let (now, transport) = (clock.now(), Transport::new(&identity, &world).unwrap());
+        let (name, records, chunks) = (format!("P{number}"), Vec::new(), Vec::new());
+        let (addr, entropy, planted) = (udp.addr, number.into(), Planted::default());
+        let boot = Boot { identity, world, addr, name, origin, entropy, records, chunks, mark: None, planted };
+        let (peer, throttle) = (Peer::boot(clock.at(now), boot).unwrap(), Throttle::new(now, None));
+        let (clients, log) = (Map::default(), LogFormat::default());
+        let event_loop = EventLoop { peer, clock, transport, throttle, udp, disk, clients, log };
+        Self { event_loop, mailbox, replies, is_current: false, _folder: (folder, dir) }
+    }
+
+    /// Says for how long the event loop would then sleep.
+    fn turn(&mut self) -> Duration {
+        let mut mail = std::iter::from_fn(|| self.mailbox.try_recv().ok()).collect();
+        let span = self.event_loop.turn(&mut mail, &mut Vec::new()).unwrap();
+        while let Ok((json, _)) = self.replies.try_recv() {
+            let reply: Value = serde_json::from_str(&json).unwrap();
+            match reply["type"].as_str().unwrap() {
+                "view" => self.is_current = reply["scene"]["stale"].is_null(),
+                "stale" => self.is_current = reply["why"].is_null(),
+                _ => {}
+            }
+        }
+        span
+    }
+}
+
+fn run_until_current(machines: &mut [&mut Machine]) {
+    let start = Instant::now();
+    while !machines.iter().all(|machine| machine.is_current) {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting for current views");
+        std::thread::sleep(Duration::from_millis(1));
+        machines.iter_mut().for_each(|machine| _ = machine.turn());
+    }
+}
+
+#[test]
+fn a_laptop_that_wakes_marks_its_view_stale_and_dials_afresh_in_its_first_turn_and_then_heals() {
+    thread_local!(static SUSPENDED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
+    let mut founder = Machine::boot(1, Origin::Found, Clock::start());
+    run_until_current(&mut [&mut founder]);
+    let invited = Origin::Invited(founder.event_loop.peer.invite());
+    let mut laptop = Machine::boot(2, invited, Clock::with(|| SUSPENDED.get()));
+    run_until_current(&mut [&mut founder, &mut laptop]);
+    let dials = laptop.event_loop.transport.counters().dials;
+
+    // What was on its way to the laptop is lost.
+    std::thread::sleep(Duration::from_millis(100));
+    while laptop.event_loop.udp.receive(&mut [0; MTU as usize]).is_some() {}
+    SUSPENDED.set(Duration::from_secs(3600));
+    let span = laptop.turn();
+    assert!(!laptop.is_current);
+    assert!(laptop.event_loop.transport.counters().dials > dials, "it trusts a connection that is an hour old");
+    assert!(span <= NAP, "it would sleep for {span:?}");
+    run_until_current(&mut [&mut founder, &mut laptop]);
+}
