@@ -30,7 +30,7 @@ use quinn_proto::{
     Transmit,
 };
 pub use tuning::MTU;
-use tuning::{BUSY_HANDSHAKES, MAX_CONNECTIONS, MAX_HELD, MAX_PER_HOME, MAX_PER_PEER, TOO_IDLE};
+use tuning::{BUSY_HANDSHAKES, MAX_CONNECTIONS, MAX_HELD, MAX_PER_HOME, MAX_PER_PEER, MAX_TO_ANSWER, TOO_IDLE};
 use wire::{Admission, Bytes, Contact, Identity, Lane, Map, Packet, PeerId, World};
 
 /// A peer of another release keeps calling, and once in a while is enough to say so.
@@ -247,7 +247,7 @@ impl Transport {
 
     fn answer(&mut self, now: Instant, incoming: Incoming) {
         let from = incoming.remote_address();
-        if !self.credentials.knows_knock(incoming.orig_dst_cid()) || self.connections.len() >= MAX_CONNECTIONS {
+        if !self.credentials.knows_knock(incoming.orig_dst_cid()) || self.connections.len() >= MAX_TO_ANSWER {
             return self.endpoint.ignore(incoming);
         }
         let (home, proven) = (self.admission.home(from), incoming.remote_address_validated());

@@ -356,29 +356,63 @@ fn a_few_unanswered_probes_find_out_that_a_peer_has_restarted() {
     assert_eq!(network.numbers(1), [MAX_UNANSWERED + 1]);
 }
 
+fn guarded(number: u16) -> (Contact, Transport) {
+    let identity = Identity::from_secret(Hash::of(&number.to_le_bytes()).0);
+    let transport = Transport::new(&identity, &World { admission: Admission::Guarded, ..world() }).unwrap();
+    (Contact::new(identity.id(), ([10, 0, 0, 1], number).into()), transport)
+}
+
+/// Says how many round trips it takes to get a packet through, if three will do.
+fn deliver(now: Instant, from: &mut (Contact, Transport), to: &mut (Contact, Transport)) -> Option<usize> {
+    let ((here, sender), (there, receiver)) = (from, to);
+    sender.send(now, *there, &packet(Lane::Prompt, 1, 0));
+    (0..=3).find(|_| {
+        sender.flush(now, |to, datagram| _ = (to == there.addr).then(|| receiver.receive(now, here.addr, datagram)));
+        receiver.flush(now, |to, datagram| _ = (to == here.addr).then(|| sender.receive(now, there.addr, datagram)));
+        receiver.arrived().count() > 0
+    })
+}
+
+fn call(now: Instant, number: u16, ip: [u8; 4], victim: &mut (Contact, Transport)) -> Option<usize> {
+    let mut caller = guarded(number);
+    caller.0.addr.set_ip(ip.into());
+    deliver(now, &mut caller, victim)
+}
+
 #[test]
 fn a_flood_of_connections_from_one_address_costs_few_handshakes_and_holds_up_nobody_else() {
-    let guarded = World { admission: Admission::Guarded, ..world() };
-    let (mut victim, mut now) = (Transport::new(&identity(0), &guarded).unwrap(), Instant::now());
-    // Says how many round trips a caller needs to get a packet through, if three will do.
-    let mut call = |now, number: u16, ip: [u8; 4]| {
-        let secret = Hash::of(&number.to_le_bytes()).0;
-        let (mut caller, from) =
-            (Transport::new(&Identity::from_secret(secret), &guarded).unwrap(), (ip, number).into());
-        caller.send(now, contact(0), &packet(Lane::Prompt, 1, 0));
-        (0..=3).find(|_| {
-            caller.flush(now, |_, datagram| victim.receive(now, from, datagram));
-            victim.flush(now, |to, datagram| _ = (to == from).then(|| caller.receive(now, contact(0).addr, datagram)));
-            victim.arrived().count() > 0
-        })
-    };
+    let (mut victim, mut now) = (guarded(5000), Instant::now());
     let mut let_in = 0;
     for number in 1..=1000 {
         now += Duration::from_millis(5);
-        let_in += usize::from(call(now, number, [203, 0, 113, 7]).is_some());
+        let_in += usize::from(call(now, number, [203, 0, 113, 7], &mut victim).is_some());
         if number % 100 == 0 {
-            assert_eq!(call(now, 2000 + number, [192, 0, 2, 1]), Some(1));
+            assert_eq!(call(now, 2000 + number, [192, 0, 2, 1], &mut victim), Some(1));
         }
     }
     assert_eq!(let_in, MAX_PER_HOME);
+}
+
+#[test]
+fn callers_from_many_addresses_neither_overfill_the_table_nor_oust_a_friend_nor_stop_a_dial() {
+    let ([mut victim, mut friend, mut fellow], now) = ([5000, 5001, 5002].map(guarded), Instant::now());
+    assert_eq!(deliver(now, &mut friend, &mut victim), Some(1));
+    for number in 0..MAX_CONNECTIONS as u16 + 100 {
+        let [a, b] = number.to_be_bytes();
+        call(now, number, [198, 18, a, b], &mut victim);
+    }
+    assert_eq!(call(now, 5003, [192, 0, 2, 1], &mut victim), None, "the attack has filled all that it can");
+    assert_eq!(deliver(now, &mut friend, &mut victim), Some(0));
+    assert_eq!(deliver(now, &mut victim, &mut fellow), Some(1));
+
+    // Nor can it be lured into dialling without end.
+    for number in 0..MAX_CONNECTIONS as u16 {
+        let nobody = Contact::new(PeerId(Hash::of(&number.to_be_bytes()).0), ([192, 0, 2, 2], 1 + number).into());
+        victim.1.send(now, nobody, &packet(Lane::Prompt, 1, 0));
+    }
+    assert_eq!(victim.1.counters().connections, MAX_CONNECTIONS);
+
+    let later = now + 2 * IDLE_TIMEOUT;
+    victim.1.flush(later, |_, _| {});
+    assert_eq!(call(later, 5003, [192, 0, 2, 1], &mut victim), Some(1));
 }

@@ -35,6 +35,8 @@ const PROBE_BUFFER: usize = 64 << 10;
 pub const MAX_HELD: usize = 512 << 10;
 /// Four times what the coordinator of the largest planned crowd has.
 pub const MAX_CONNECTIONS: usize = 4096;
+/// Nobody is answered beyond this, so that callers cannot keep a peer from dialling its fellow voters.
+pub const MAX_TO_ANSWER: usize = MAX_CONNECTIONS - 256;
 /// Two for a simultaneous dial, and one for a restart or another address.
 pub const MAX_PER_PEER: usize = 3;
 /// Connections with one address: enough for a hall full of players, and a small part of the whole.
