@@ -40,6 +40,16 @@ pub enum MapPort {
 
 /// Keeps the port of the socket at `listen` mapped, and tells the peer. Ends when the peer does.
 pub async fn keep_mapped(when: MapPort, listen: SocketAddr, mail: mpsc::Sender<Mail>) -> Option<()> {
+    keep_mapped_by(|| Router::of_default_route(listen), when, listen, mail).await
+}
+
+/// The router is looked for each time, since a laptop moves from house to house.
+async fn keep_mapped_by(
+    router: impl Fn() -> Result<Router>,
+    when: MapPort,
+    listen: SocketAddr,
+    mail: mpsc::Sender<Mail>,
+) -> Option<()> {
     if when == MapPort::Never || listen.ip().is_loopback() {
         return None;
     }
@@ -48,7 +58,7 @@ pub async fn keep_mapped(when: MapPort, listen: SocketAddr, mail: mpsc::Sender<M
     }
     let mut told = None;
     loop {
-        let mapped = async { Router::of_default_route(listen)?.map().await }.await;
+        let mapped = async { router()?.map().await }.await;
         let outside = mapped.as_ref().ok().map(|(outside, _)| *outside);
         if told.replace(outside) != Some(outside) {
             match &mapped {
@@ -139,7 +149,10 @@ mod tests {
     use std::io::{BufRead, BufReader, Read, Write};
     use std::net::{TcpListener, UdpSocket};
     use std::sync::mpsc::{Receiver, channel};
+    use std::sync::{Arc, Mutex};
     use std::thread::spawn;
+
+    use wire::Reach;
 
     use super::*;
 
@@ -152,17 +165,29 @@ mod tests {
         (Router { gateway, search: ssdp.local_addr().unwrap(), inside }, ssdp)
     }
 
-    /// Grants the port after the one that is asked for, for a minute.
-    fn speak_nat_pmp(router: Router, outside: [u8; 4]) {
+    struct NatPmp {
+        /// Without one, it does not answer.
+        outside: Option<[u8; 4]>,
+        grants: usize,
+    }
+
+    /// Grants the port after the one that is asked for.
+    fn speak_nat_pmp(router: Router, outside: [u8; 4], seconds: u8) -> Arc<Mutex<NatPmp>> {
+        let shared = Arc::new(Mutex::new(NatPmp { outside: Some(outside), grants: 0 }));
+        let state = shared.clone();
         let socket = UdpSocket::bind((router.gateway, crab_nat::GATEWAY_PORT)).unwrap();
         spawn(move || {
             let mut request = [0; 12];
             while let Ok((_, from)) = socket.recv_from(&mut request) {
-                let mapping = [&request[4..7], &[request[7] + 1, 0, 0, 0, 60]].concat();
+                let mut state = state.lock().unwrap();
+                let Some(outside) = state.outside else { continue };
+                state.grants += usize::from(request[1] != 0);
+                let mapping = [&request[4..7], &[request[7] + 1, 0, 0, 0, seconds]].concat();
                 let rest = if request[1] == 0 { &outside[..] } else { &mapping };
                 socket.send_to(&[&[0, 128 + request[1], 0, 0, 0, 0, 0, 1], rest].concat(), from).unwrap();
             }
         });
+        shared
     }
 
     /// Returns the bodies of the requests.
@@ -205,7 +230,7 @@ mod tests {
     #[tokio::test]
     async fn nat_pmp_gives_the_port_and_the_lease_that_the_router_chose() {
         let (router, _ssdp) = router();
-        speak_nat_pmp(router, [203, 0, 113, 7]);
+        speak_nat_pmp(router, [203, 0, 113, 7], 60);
         assert_eq!(router.map().await.unwrap(), ("203.0.113.7:7471".parse().unwrap(), Duration::from_secs(60)));
     }
 
@@ -220,8 +245,53 @@ mod tests {
     #[tokio::test]
     async fn a_router_behind_another_is_of_no_use() {
         let (router, _ssdp) = router();
-        speak_nat_pmp(router, [100, 72, 0, 7]);
+        speak_nat_pmp(router, [100, 72, 0, 7], 60);
         assert!(router.map().await.unwrap_err().to_string().contains("behind another router"));
+    }
+
+    const ANYWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7470);
+
+    async fn next(mailbox: &mut mpsc::Receiver<Mail>) -> Mail {
+        timeout(Duration::from_secs(90), mailbox.recv()).await.expect("the peer is told nothing").unwrap()
+    }
+
+    async fn next_mapping(mailbox: &mut mpsc::Receiver<Mail>) -> Option<SocketAddr> {
+        let Mail::Input(Input::Mapped(outside)) = next(mailbox).await else { panic!("that is no mapping") };
+        outside
+    }
+
+    #[tokio::test]
+    async fn a_mapping_is_renewed_without_a_word_and_the_peer_hears_when_it_changes_or_lapses() {
+        let ((router, _ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
+        let state = speak_nat_pmp(router, [203, 0, 113, 7], 2);
+        tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::Always, ANYWHERE, mail));
+        assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 7], 7471).into()));
+
+        let renewed_twice = async {
+            while state.lock().unwrap().grants < 3 {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::select! { () = renewed_twice => {}, _ = next(&mut mailbox) => panic!("nothing has changed") }
+
+        state.lock().unwrap().outside = Some([203, 0, 113, 9]);
+        assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 9], 7471).into()));
+        state.lock().unwrap().outside = None;
+        assert_eq!(next_mapping(&mut mailbox).await, None);
+    }
+
+    #[tokio::test]
+    async fn by_default_the_router_is_left_alone_until_the_internet_finds_the_peer_hidden() {
+        let ((router, _ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
+        let state = speak_nat_pmp(router, [203, 0, 113, 7], 60);
+        tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::default(), ANYWHERE, mail));
+        let (internet, house) = ([203, 0, 113, 7], [192, 168, 1, 2]);
+        for (reach, ip) in [(Reach::Open, internet), (Reach::Cone, house), (Reach::Cone, internet)] {
+            let Mail::Reach(asker) = next(&mut mailbox).await else { panic!("it did not wait to be hidden") };
+            assert_eq!(state.lock().unwrap().grants, 0);
+            asker.send((reach, (ip, 7470).into())).unwrap();
+        }
+        assert_eq!(next_mapping(&mut mailbox).await, Some((internet, 7471).into()));
     }
 
     #[test]
