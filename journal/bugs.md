@@ -48,6 +48,7 @@ The tests are in `crates/node/tests`. Each of the first three was seen to fail b
 | `driftmoor act say -hello` printed help. | Exit code 0, which means saved, for a line that was never sent. | Playing by hand. | Verbs that take free text have no `-h`. |
 | The peer's clock stood still while its machine was suspended. | On waking, dead connections looked fresh and an old view current, for seconds. | A review. `a_laptop_that_wakes_…` injects the time asleep; no real machine was suspended. | The event loop's clock adds `CLOCK_BOOTTIME` less `CLOCK_MONOTONIC`, for QUIC and the throttle too. |
 | Callers could take all 4,096 connections. | With 64 addresses, a victim that could not dial its own fellow voters. | `callers_from_many_addresses_…`, which failed. | The last 256 are kept for dialling. |
+| Handshakes were answered as they came, ahead of the packets behind them. | Waits of a second for a cell's players, during a flood from 64 addresses. | `benches/flood.rs`; see `strangers.md`. | Callers queue, and sixteen are answered in a turn. |
 
 One test was wrong: two of its scribes wrote the same words in one logbook, which looked like an action applied twice.
 

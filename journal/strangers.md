@@ -67,6 +67,31 @@ With the gate, the allowances and the share for long actions switched off, 14 of
   actions held to 15% of the uplink, 59 of 64 lines took 160 ms or less, and five took 310 to 360 ms: that is one such
   action on its way to eight followers. It is still over the 300 ms that was wanted. The largest action is now 16 KB, which mends it.
 
+## Floods, on real processes
+
+The simulator charges no processor time, so `cargo bench -p driftmoor --bench flood` floods the coordinator of nine real
+peers on loopback for ten seconds, and times another player's actions until they are saved. One run, of about 420
+actions a row, all saved. **The machine was busy** (a load of about 25 on 32 cores), with a shared disk.
+
+| flood | at 10 Mbit/s: p50, p99, max in ms | at 50 Mbit/s | Mbit/s sent back at 10, 50 |
+| --- | --- | --- | --- |
+| None | 2.1, 3.8, 4.9 | | |
+| Lookups, one to a datagram | 2.2, 4.2, 134 | 2.1, 5.1, 16 | 1.3, 8.3 |
+| Lookups, packed | 1.7, 3.1, 16 | 2.1, 4.1, 7.4 | 0.7, 1.7 |
+| Handshakes from one address | 2.2, 5.2, 44 | 2.3, 5.6, 28 | 0.7, 2.7 |
+| Handshakes from 64 addresses | 2.4, 5.0, 19 | 2.6, 29, 39 | 6.5, 19 |
+
+The last row failed at first. Each address kept to its allowance, but together they filled the socket with handshakes,
+and a follower's acknowledgment waited behind them all. At 50 Mbit/s the longest wait was 564 to 1,028 ms in three runs.
+Callers now wait in a queue of their own, and sixteen are answered in a turn: 39 to 64 ms in four runs. A limit on the
+rate of all handshakes together was not built, since it would slow a crowd that calls its new coordinator.
+
+Two earlier runs were noisier, with maxima of 17 and 57 ms without any flood. In those, single lookups at 50 Mbit/s had
+maxima of 450 and 188 ms, and the coordinator changed once. We do not know that the machine was to blame for that.
+
+Loopback hides one cost. QUIC's acknowledgments and its answers to callers do not pass the peer's pacing, and the last
+column is more than many homes can send. That has not been timed on a slow uplink, nor mended.
+
 ## Keys and addresses
 
 Twelve keys of 16 bits of work took 688,125 tries and 32 s on a busy core. More would make joining tedious, and would

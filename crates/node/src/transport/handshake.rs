@@ -125,6 +125,8 @@ impl Credentials {
         dial.initial_dst_cid_provider(Arc::new(move || ours.knock(crate::random())));
         let mut answer = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(answer)?));
         answer.transport_config(tuning::transport());
+        // While a caller waits for its answer, QUIC would keep megabytes of whatever else it sends.
+        answer.incoming_buffer_size(2 * u64::from(tuning::MTU));
         Ok((dial, answer))
     }
 

@@ -16,7 +16,7 @@ mod postcard;
 mod tests;
 mod tuning;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -30,7 +30,10 @@ use quinn_proto::{
     Transmit,
 };
 pub use tuning::MTU;
-use tuning::{BUSY_HANDSHAKES, MAX_CONNECTIONS, MAX_HELD, MAX_PER_HOME, MAX_PER_PEER, MAX_TO_ANSWER, TOO_IDLE};
+use tuning::{
+    ANSWERS_AT_ONCE, BUSY_HANDSHAKES, MAX_CALLERS_WAITING, MAX_CONNECTIONS, MAX_HELD, MAX_PER_HOME, MAX_PER_PEER,
+    MAX_TO_ANSWER, TOO_IDLE,
+};
 use wire::{Admission, Bytes, Contact, Identity, Lane, Map, Packet, PeerId, World};
 
 /// A peer of another release keeps calling, and once in a while is enough to say so.
@@ -54,6 +57,8 @@ pub struct Transport {
     /// Answers that belong to no connection: resets, retries and refusals.
     answers: Vec<(SocketAddr, Vec<u8>)>,
     arrived: Vec<(Contact, Packet)>,
+    /// Those who have been let in and not yet answered, and since when.
+    callers: VecDeque<(Instant, Incoming)>,
     /// How many connections are [`Stage::Answering`].
     answering: usize,
     complained: Option<Instant>,
@@ -109,6 +114,7 @@ impl Transport {
             with_upkeep: Vec::new(),
             answers: Vec::new(),
             arrived: Vec::new(),
+            callers: VecDeque::new(),
             answering: 0,
             complained: None,
             counters: Counters::default(),
@@ -122,7 +128,8 @@ impl Transport {
 
     /// When [`flush`](Self::flush) must be called again even if nothing happens.
     pub fn next_wake(&self) -> Option<Instant> {
-        self.timers.first().map(|(at, _)| *at)
+        let timer = self.timers.first().map(|(at, _)| *at);
+        timer.into_iter().chain(self.callers.front().map(|(since, _)| *since)).min()
     }
 
     /// The packets that received datagrams have completed.
@@ -147,7 +154,7 @@ impl Transport {
                 self.react(now, handle);
                 self.read(now, handle);
             }
-            Some(DatagramEvent::NewConnection(incoming)) => self.answer(now, incoming),
+            Some(DatagramEvent::NewConnection(incoming)) => self.screen(now, incoming),
             // A reset. What QUIC would say to a long header, such as which versions it speaks, is for strangers.
             Some(DatagramEvent::Response(transmit)) if datagram.first().is_some_and(|flags| flags & 0x80 == 0) => {
                 self.queue_answer(Some(transmit))
@@ -198,6 +205,10 @@ impl Transport {
                 self.react(now, handle);
             }
         }
+        for _ in 0..ANSWERS_AT_ONCE {
+            let Some((_, incoming)) = self.callers.pop_front() else { break };
+            self.answer(now, incoming);
+        }
         let mut transmit = |to, datagram: &[u8]| {
             self.counters.datagrams_sent += 1;
             self.counters.bytes_sent += datagram.len() as u64;
@@ -245,9 +256,11 @@ impl Transport {
         true
     }
 
-    fn answer(&mut self, now: Instant, incoming: Incoming) {
-        let from = incoming.remote_address();
-        if !self.credentials.knows_knock(incoming.orig_dst_cid()) || self.connections.len() >= MAX_TO_ANSWER {
+    /// Lets a caller wait for an answer, asks it to prove its address, or ignores it.
+    fn screen(&mut self, now: Instant, incoming: Incoming) {
+        let (from, waiting) = (incoming.remote_address(), self.callers.len());
+        let full = waiting >= MAX_CALLERS_WAITING || self.connections.len() + waiting >= MAX_TO_ANSWER;
+        if !self.credentials.knows_knock(incoming.orig_dst_cid()) || full {
             return self.endpoint.ignore(incoming);
         }
         let (home, proven) = (self.admission.home(from), incoming.remote_address_validated());
@@ -259,12 +272,21 @@ impl Transport {
         if !welcome && proven {
             return self.endpoint.ignore(incoming);
         }
-        if !welcome || self.answering >= BUSY_HANDSHAKES && !proven {
+        if !welcome || self.answering + waiting >= BUSY_HANDSHAKES && !proven {
             return match self.endpoint.retry(incoming, &mut self.buffer) {
                 Ok(retry) => self.queue_answer(Some(retry)),
                 Err(error) => self.endpoint.ignore(error.into_incoming()),
             };
         }
+        self.callers.push_back((now, incoming));
+    }
+
+    fn answer(&mut self, now: Instant, incoming: Incoming) {
+        if self.connections.len() >= MAX_CONNECTIONS {
+            return self.endpoint.ignore(incoming);
+        }
+        let from = incoming.remote_address();
+        self.buffer.clear();
         match self.endpoint.accept(incoming, now, &mut self.buffer, None) {
             Ok((handle, quic)) => {
                 self.answering += 1;

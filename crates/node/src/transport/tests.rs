@@ -416,3 +416,15 @@ fn callers_from_many_addresses_neither_overfill_the_table_nor_oust_a_friend_nor_
     victim.1.flush(later, |_, _| {});
     assert_eq!(call(later, 5003, [192, 0, 2, 1], &mut victim), Some(1));
 }
+
+#[test]
+fn a_rush_of_callers_is_answered_a_few_at_a_time_and_nobody_has_to_call_again() {
+    const CALLERS: usize = 3 * ANSWERS_AT_ONCE;
+    let mut network = Network::of(1 + CALLERS);
+    (1..=CALLERS).for_each(|caller| network.say(caller, 0, 1));
+    network.run(Duration::ZERO);
+    network.run(ONE_WAY);
+    assert_eq!(network.peers[0].counters().connections, ANSWERS_AT_ONCE);
+    network.run(2 * ONE_WAY);
+    assert_eq!(network.numbers(0).len(), CALLERS);
+}

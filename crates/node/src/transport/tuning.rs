@@ -43,6 +43,10 @@ pub const MAX_PER_PEER: usize = 3;
 pub const MAX_PER_HOME: usize = 64;
 /// With this many handshakes open, a caller must first prove its address, at the price of a round trip.
 pub const BUSY_HANDSHAKES: usize = 256;
+/// Handshakes answered in one flush. Each takes as long as a hundred packets, which would otherwise wait behind them all.
+pub const ANSWERS_AT_ONCE: usize = 16;
+/// Callers who wait for that: the largest planned crowd, and about a second's work.
+pub const MAX_CALLERS_WAITING: usize = 1024;
 
 pub fn transport() -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
