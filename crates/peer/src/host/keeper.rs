@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use group::{Change, Group, Liveness, Member, Standing};
-use link::Condition;
+use link::{Condition, Vitals};
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
@@ -43,6 +43,15 @@ const WORTH_A_HANDOVER: (u32, u32) = (6, 50);
 /// A crowd this big gets a coordinator from its own ranks, if that would save this much more than a handover must.
 const CROWD: usize = 24;
 const WORTH_A_SEAT: u32 = 4;
+/// A crowd this big would bury a weak coordinator before it could recruit a better one. So it keeps this many strong
+/// voters, since the next may go before the last has been replaced.
+const THRONG: usize = 200;
+const THRONGS_SEATS: usize = 4;
+/// A burst makes an uplink look weak for a while, and handing a throng on is a worse burst. So its coordinator goes by
+/// the best that it has measured within this long, unless it falls to a third when its own taking over is past.
+const DIP: Duration = Duration::from_secs(8);
+/// What it counts against a successor to a throng that it is a little behind. A weak one would cost more.
+const BEHIND_COST: u32 = 50;
 const MUCH_STRONGER: u32 = 3;
 /// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
 const REGAUGING: Duration = Duration::from_secs(4);
@@ -70,6 +79,8 @@ pub(super) struct Keeper {
     compare: bool,
     handover_at: Time,
     crowd_round: Time,
+    /// Our best uplink of late, and when it was last measured so.
+    best_kbit: (u32, Time),
 }
 
 enum Search {
@@ -106,6 +117,7 @@ impl Keeper {
             compare: false,
             handover_at,
             crowd_round,
+            best_kbit: (0, now),
         }
     }
 
@@ -257,6 +269,7 @@ impl Keeper {
             self.hand_over(net, group, crowd, |_| true);
             return Time::NEVER;
         }
+        let own_cost = self.own_cost(&Peers { net, crowd }, group, watchers);
         if group.can_change() {
             match self.next_change(net, group, crowd) {
                 Some(Change::Remove(member)) if member == group.me() => self.hand_over(net, group, crowd, |_| true),
@@ -272,9 +285,9 @@ impl Keeper {
                     && group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER
                     && (crowd >= CROWD || self.coming(group).next().is_none()) =>
                 {
-                    // A handover would only put off the coming of a recruit that is better still.
-                    let in_prospect = self.coming(group).chain([net.me.id]);
-                    let to_beat = in_prospect.map(|peer| Peers { net, crowd }.cost(peer)).min().unwrap_or(0);
+                    // A handover would only put off the coming of a recruit that is better still. But a throng cannot wait.
+                    let awaited = self.coming(group).filter(|_| watchers < THRONG);
+                    let to_beat = awaited.map(|peer| Peers { net, crowd }.cost(peer)).fold(own_cost, u32::min);
                     self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
                     self.compare = false;
                     if !group.is_open() {
@@ -286,6 +299,17 @@ impl Keeper {
         }
         let search = self.search(net, group);
         search.min(self.tend_recruits(net, group, tick))
+    }
+
+    fn own_cost(&mut self, peers: &Peers, group: &Group, watchers: usize) -> u32 {
+        let (now, vitals) = (peers.net.now, peers.net.links.own_vitals());
+        let ((best, measured), is_new) =
+            (self.best_kbit, group.reigning_since().is_some_and(|since| now - since < DIP));
+        let dips = if is_new { 0 } else { best / MUCH_STRONGER }..best / 8 * 7;
+        if watchers < THRONG || !dips.contains(&vitals.uplink_kbit) || now - measured >= DIP {
+            self.best_kbit = (vitals.uplink_kbit, now);
+        }
+        peers.cost_of(Vitals { uplink_kbit: self.best_kbit.0, ..vitals })
     }
 
     /// Whether a crowd is about to get a coordinator with several times our uplink.
@@ -306,14 +330,20 @@ impl Keeper {
 
     pub fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
         let peers = Peers { net, crowd };
-        let fit = |voter: &&Member| {
-            voter.id != group.me()
-                && net.standing(voter.contact.id) == Standing::Up
-                && group.keeps_up(net.now, voter.id)
+        let must_go = crowd >= THRONG && net.condition() != Condition::Well;
+        let lag = |voter: &Member| match group.keeps_up(net.now, voter.id) {
+            true => Some(0),
+            false => must_go.then_some(BEHIND_COST),
         };
+        let fit = |voter: &&Member| voter.id != group.me() && net.standing(voter.contact.id) == Standing::Up;
         // One at its owner's limit would only hand it on again.
         let cost = |peer| if self.strained.has(net.now, peer) { STRAINED_COST } else { peers.cost(peer) };
-        let best = group.roster().voters().filter(fit).map(|voter| (cost(voter.contact.id), voter.id)).min();
+        let best = group
+            .roster()
+            .voters()
+            .filter(fit)
+            .filter_map(|it| Some((cost(it.contact.id).saturating_add(lag(it)?), it.id)))
+            .min();
         if let Some((_, voter)) = best.filter(|&(cost, _)| good_enough(cost)) {
             group.hand_over(net.now, voter);
         }
@@ -480,9 +510,9 @@ fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
 }
 
-/// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its heir's.
+/// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its heirs'.
 fn strong_seats(crowd: usize) -> usize {
-    usize::from(crowd >= CROWD) + usize::from(crowd >= NEEDS_AN_HEIR)
+    if crowd >= THRONG { THRONGS_SEATS } else { usize::from(crowd >= CROWD) + usize::from(crowd >= NEEDS_AN_HEIR) }
 }
 
 /// What a handover must save, with so many players watching.
