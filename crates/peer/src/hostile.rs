@@ -97,7 +97,7 @@ impl Peer {
         let net = &mut self.env.net;
         let message = match demand {
             Demand::Act { login, id, action } => {
-                Message::Petition(cell, Petition::Act { login, id, action, signature: None, waited_ms: 0 })
+                Message::Petition(cell, Petition::Act { login, id, action, signature: None, waited_ms: 0, way: None })
             }
             Demand::Knock(asked) => {
                 let login = Login { number: 1 << 20, nonce: [0; 8] };

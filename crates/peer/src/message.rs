@@ -121,6 +121,8 @@ pub(crate) enum Petition {
         signature: Option<Signature>,
         /// Since the client asked, perhaps through earlier coordinators.
         waited_ms: u16,
+        /// To where a `Sail` leads, if the player has looked.
+        way: Option<Box<Hint>>,
     },
     /// Still watching.
     Stay,

@@ -12,6 +12,8 @@ use crate::message::Word;
 /// Longer than a handshake and a commit take. It doubles, up to the limit.
 const RETRY: Duration = Duration::from_millis(600);
 const SLOWEST_RETRY: Duration = Duration::from_secs(4);
+/// Between lookups for avatars' homes. Nobody waits for those, since the trail leads on meanwhile.
+const BETWEEN_HOMES: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Errand {
@@ -25,6 +27,7 @@ pub(super) struct Errands {
     /// When each is next tried, and how often it has been.
     open: Map<Errand, (Time, u32)>,
     wake: Time,
+    look_up_at: Time,
 }
 
 impl Errands {
@@ -33,7 +36,7 @@ impl Errands {
         let trails = state.border.trails.keys().map(|&player| Errand::TellHome(player));
         let unwoken = state.children.iter().filter(|(_, founders)| !founders.is_empty());
         let all = deliveries.chain(trails).chain(unwoken.map(|(&child, _)| Errand::WakeFounders(child)));
-        Self { open: all.map(|errand| (errand, (now, 0))).collect(), wake: now }
+        Self { open: all.map(|errand| (errand, (now, 0))).collect(), wake: now, look_up_at: now }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -43,6 +46,12 @@ impl Errands {
     pub fn add(&mut self, now: Time, errand: Errand) {
         self.open.insert(errand, (now, 0));
         self.wake = now;
+    }
+
+    fn may_look_up(&mut self, now: Time) -> bool {
+        let may = now >= self.look_up_at;
+        self.look_up_at = if may { now + BETWEEN_HOMES } else { self.look_up_at };
+        may
     }
 
     /// Returns whether it was open.
@@ -86,10 +95,14 @@ impl Coordinator {
             Errand::Deliver(number) => {
                 border.delivery(number).map(|(to, delivery)| (to, Word::Deliver(Box::new(delivery))))
             }
-            Errand::TellHome(player) => border
-                .trails
-                .get(&player)
-                .map(|&trail| (tree::home_of(&desk.env.net.world, player), Word::Moved(player, trail))),
+            Errand::TellHome(player) => {
+                let (home, trail) = (tree::home_of(&desk.env.net.world, player), border.trails.get(&player));
+                let is_unknown = trail.is_some() && desk.env.routes.hint(home).is_none();
+                if is_unknown && !self.errands.may_look_up(desk.env.net.now) {
+                    return;
+                }
+                trail.map(|&trail| (home, Word::Moved(player, trail)))
+            }
             Errand::WakeFounders(child) => return self.wake_founders(desk, child, tries),
         };
         let Some((to, word)) = word else {

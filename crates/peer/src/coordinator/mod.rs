@@ -154,8 +154,13 @@ impl Coordinator {
     pub fn on_petition(&mut self, desk: &mut Desk, from: Contact, petition: Petition) {
         let now = desk.env.net.now;
         match petition {
-            Petition::Act { login, id, action, signature, waited_ms } => {
+            Petition::Act { login, id, action, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
+                if let Some((way, Ok(to))) = way.filter(|_| fresh).zip(desk.state.game.destination(from.id, &action))
+                    && desk.env.routes.vouched(now, to).is_none()
+                {
+                    desk.env.routes.learn(&mut desk.env.net, to, from, way.into_hearsay());
+                }
                 self.on_act(desk, from, login, id, action, signature);
                 if let Some(crossing) = self.crossings.get_mut(&from.id).filter(|_| fresh) {
                     crossing.count_in(now, Duration::from_millis(waited_ms.into()));

@@ -17,7 +17,7 @@ pub(crate) use feeds::Feeds;
 pub(crate) use go_betweens::GoBetweens;
 pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{Net, Peers, Quest, Signal};
-pub(crate) use routes::Routes;
+pub(crate) use routes::{Company, Routes};
 pub(crate) use sounding::Sounding;
 use wire::{CellId, Planted};
 

@@ -37,6 +37,11 @@ const TRUST: Duration = Duration::from_millis(1500);
 const PATIENT_CROWD: u32 = 40;
 const PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE_EACH: (u64, u64) = (3_000, 8_000);
+/// From this size on, the crowd's probes and scouts would bury a coordinator that is only slow: each scout is a stranger,
+/// who has to dial it. So a player behind a relay probes at once only if the fault seems to be its own: if the events have come without such a gap for so long.
+const BURYING_CROWD: u32 = 100;
+const HITCH: Duration = Duration::from_millis(200);
+const SMOOTH_FOR: Duration = Duration::from_secs(1);
 /// A doubt that is not repeated for this long has been dispelled.
 const DISPELLED: Duration = Duration::from_millis(2500);
 /// A roster is believed for this long, and so a voter that has left it.
@@ -62,9 +67,27 @@ struct Crowd {
     size: u32,
     /// The first and the last of a run of doubts.
     doubts: Option<(Time, Time)>,
+    /// When events last came, and when they were last late.
+    heard: Time,
+    hitched: Time,
+    is_relayed: bool,
+}
+
+/// The cell in which the player is in sight.
+pub(crate) struct Company {
+    pub cell: CellId,
+    pub size: u32,
+    /// When its events last came, and whether by way of a relay.
+    pub heard: Time,
+    pub is_relayed: bool,
 }
 
 impl Crowd {
+    fn would_bury(&self, now: Time, cell: CellId) -> bool {
+        let is_smooth = now - self.heard < HITCH && now - self.hitched >= SMOOTH_FOR;
+        self.cell == cell && self.size >= BURYING_CROWD && self.is_relayed && !is_smooth
+    }
+
     /// Takes another doubt, and says whether we have waited long enough to be called.
     fn has_waited(&mut self, net: &Net) -> bool {
         let first = self.doubts.filter(|&(_, last)| net.now - last < DISPELLED).map_or(net.now, |(first, _)| first);
@@ -115,11 +138,18 @@ impl Routes {
         self.hint(cell)?.coordinator
     }
 
-    /// Takes the cell in which the player is in sight, and how many are.
-    pub fn stand_among(&mut self, company: Option<(CellId, u32)>) {
-        let crowd = company.filter(|&(_, size)| size >= PATIENT_CROWD);
-        let doubts = |cell| self.crowd.as_ref().filter(|crowd| crowd.cell == cell)?.doubts;
-        self.crowd = crowd.map(|(cell, size)| Crowd { cell, size, doubts: doubts(cell) });
+    pub fn stand_among(&mut self, company: Option<Company>) {
+        let former = self.crowd.take();
+        self.crowd = company.filter(|it| it.size >= PATIENT_CROWD).map(|Company { cell, size, heard, is_relayed }| {
+            let newly = Crowd { cell, size, doubts: None, heard, hitched: heard, is_relayed };
+            let was = former.filter(|former| former.cell == cell).unwrap_or(newly);
+            let hitched = if heard - was.heard >= HITCH { heard } else { was.hitched };
+            Crowd { size, heard, hitched, is_relayed, ..was }
+        });
+    }
+
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.crowd.is_some()
     }
 
     /// The route, unless it is hearsay.
@@ -212,10 +242,18 @@ impl Routes {
         let trusted = self.routes.get(&cell).is_some_and(|route| net.now < route.trusted_until);
         match self.coordinator(cell) {
             Some(coordinator) if trusted && net.standing(coordinator.id) == Standing::Up => {}
-            coordinator => {
+            coordinator if self.may_search(net, cell) => {
                 coordinator.inspect(|&coordinator| net.check(coordinator));
-                self.search(net, cell, true);
+                self.open_search(net, cell, true, 0);
             }
+            _ => self.probe(net, cell),
+        }
+    }
+
+    /// The coordinator's answer is overdue, perhaps because the way to it is cut.
+    pub fn probe(&self, net: &mut Net, cell: CellId) {
+        if self.crowd.as_ref().is_none_or(|crowd| !crowd.would_bury(net.now, cell)) {
+            self.coordinator(cell).inspect(|&coordinator| net.check(coordinator));
         }
     }
 
@@ -223,7 +261,7 @@ impl Routes {
     pub fn warm(&mut self, net: &mut Net, cell: CellId) {
         let now = net.now;
         if self.route(net, cell).missed.is_none_or(|missed| now - missed > UNBORN) {
-            self.search(net, cell, false);
+            self.search(net, cell);
         }
     }
 
@@ -347,7 +385,7 @@ impl Routes {
                     );
                 }
             }
-            None if before.1.is_some() => self.search(net, cell, false),
+            None if before.1.is_some() => self.search(net, cell),
             _ => {}
         }
         if confirmed {
@@ -364,7 +402,7 @@ impl Routes {
         let Some(route) = self.routes.get_mut(&cell) else { return };
         route.hint.voters.retain(|voter| voter.id != teller);
         if route.hint.coordinator.take_if(|coordinator| coordinator.id == teller).is_some() {
-            self.search(net, cell, false);
+            self.search(net, cell);
         }
     }
 
@@ -425,9 +463,14 @@ impl Routes {
         route
     }
 
-    fn search(&mut self, net: &mut Net, cell: CellId, needed: bool) {
-        if self.crowd.as_mut().is_none_or(|crowd| crowd.cell != cell || crowd.has_waited(net)) {
-            self.open_search(net, cell, needed, 0);
+    fn may_search(&mut self, net: &Net, cell: CellId) -> bool {
+        self.crowd.as_mut().is_none_or(|crowd| crowd.cell != cell || crowd.has_waited(net))
+    }
+
+    /// For a cell that nobody is waiting for.
+    fn search(&mut self, net: &mut Net, cell: CellId) {
+        if self.may_search(net, cell) {
+            self.open_search(net, cell, false, 0);
         }
     }
 

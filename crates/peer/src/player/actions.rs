@@ -22,6 +22,9 @@ const DEADLINE: Duration = Duration::from_secs(10);
 const OVERDUE: Duration = Duration::from_millis(350);
 /// A coordinator that has not answered is more often slow than deaf, so this grows with each copy that it is sent.
 const SEND_AGAIN: Duration = Duration::from_secs(1);
+/// Whoever sails from a crowd looks for the way first, for at most this long. A lookup is some fifteen handshakes, and when
+/// a crowd goes home its coordinator would have dozens to make each second.
+const SEEK_WAY: Duration = Duration::from_secs(1);
 /// Fewer than a passport records, so that none is forgotten while it is open.
 const MAX_OPEN: usize = RECORDED_ACTIONS * 3 / 4;
 const MAX_ASKERS: usize = 4;
@@ -37,7 +40,7 @@ struct Open {
     action: Action,
     signature: Option<Signature>,
     askers: Vec<ClientId>,
-    deadline: Time,
+    taken: Time,
     /// When it was last sent, unless that is known to have come to nothing.
     sent: Option<Time>,
     patience: Duration,
@@ -46,6 +49,20 @@ struct Open {
     doubted: bool,
     /// Copies that may have been proposed, counting one for any that an earlier request sent.
     at_large: u32,
+}
+
+impl Open {
+    fn deadline(&self) -> Time {
+        self.taken + DEADLINE
+    }
+
+    /// Where it leads, if the player is to find the way there.
+    fn far_cell(&self, env: &Env) -> Option<CellId> {
+        match self.action {
+            Action::Sail { cell } if env.routes.is_in_a_crowd() && env.net.world.contains(cell) => Some(cell),
+            _ => None,
+        }
+    }
 }
 
 impl Actions {
@@ -78,14 +95,14 @@ impl Actions {
             None => {
                 let sign = || net.identity.sign(SIGNED_ACTION, &signed_form(&net.world, id, &action));
                 let signature = action.parts_with_items().then(sign);
-                let (askers, deadline) = (vec![client], net.now + DEADLINE);
+                let (askers, taken) = (vec![client], net.now);
                 self.open.insert(
                     id,
                     Open {
                         action,
                         signature,
                         askers,
-                        deadline,
+                        taken,
                         sent: None,
                         patience: SEND_AGAIN,
                         put_to: [None; 2],
@@ -132,15 +149,16 @@ impl Actions {
     pub fn tend(&mut self, env: &mut Env, way: Result<(CellId, u32), Refusal>) -> (Time, bool) {
         let now = env.net.now;
         let hopeless = way == Err(Refusal::PlayingElsewhere);
-        while let Some((&id, open)) = self.open.iter().find(|(_, open)| now >= open.deadline || hopeless) {
+        while let Some((&id, open)) = self.open.iter().find(|(_, open)| now >= open.deadline() || hopeless) {
             let refused = Outcome::Refused { why: way.err().unwrap_or(Refusal::NoMajority) };
             self.conclude(&mut env.net, id, if open.at_large == 0 { refused } else { Outcome::Unknown });
         }
 
-        let (mut wake, mut spoke) = (self.open.values().map(|open| open.deadline).min().unwrap_or(Time::NEVER), false);
+        let (mut wake, mut spoke) =
+            (self.open.values().map(|open| open.deadline()).min().unwrap_or(Time::NEVER), false);
         let Ok((cell, login)) = way else { return (wake, spoke) };
         // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
-        let deadlines = self.open.values().filter(|open| open.action.is_crossing()).map(|open| open.deadline);
+        let deadlines = self.open.values().filter(|open| open.action.is_crossing()).map(|open| open.deadline());
         let (mut crossings, most_pressing) = (0, deadlines.min());
         for (&id, open) in &mut self.open {
             // The avatar is in play until it departs, but a second crossing starts from where the first ends.
@@ -150,10 +168,18 @@ impl Actions {
                 continue;
             }
             if open.sent.is_none_or(|sent| now >= sent + open.patience) {
-                let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline);
+                let far = open.far_cell(env);
+                let seek_until = open.taken + SEEK_WAY;
+                if let Some(far) = far.filter(|&far| now < seek_until && env.routes.coordinator(far).is_none()) {
+                    env.doubt(far);
+                    wake = wake.min(seek_until);
+                    continue;
+                }
+                let way = far.and_then(|far| env.routes.hint(far)).cloned().map(Box::new);
+                let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline());
                 let waited_ms = (DEADLINE - (deadline - now)).as_millis() as u16;
                 let act =
-                    Petition::Act { login, id, action: open.action.clone(), signature: open.signature, waited_ms };
+                    Petition::Act { login, id, action: open.action.clone(), signature: open.signature, waited_ms, way };
                 let left = env.petition(cell, act);
                 open.patience = if left && open.sent.is_some() && !crossing { open.patience * 2 } else { SEND_AGAIN };
                 (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));
@@ -165,7 +191,7 @@ impl Actions {
             let sent = open.sent.unwrap_or(now);
             if !open.doubted && now >= sent + OVERDUE {
                 open.doubted = true;
-                env.routes.coordinator(cell).inspect(|&coordinator| env.net.check(coordinator));
+                env.routes.probe(&mut env.net, cell);
             }
             wake = wake.min(sent + if open.doubted { open.patience } else { OVERDUE });
         }

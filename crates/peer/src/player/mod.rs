@@ -20,7 +20,7 @@ use self::viewers::{Showing, Viewers};
 use self::visit::{Progress, Visit, has_mural};
 use crate::ClientId;
 use crate::cell::{Login, Start, Whereabouts, tree};
-use crate::env::{Env, Record};
+use crate::env::{Company, Env, Record};
 use crate::message::{Answer, Entrance, Hint, Message, Petition, RouteTalk, WATCH_LEASE, Welcome};
 
 /// Longer than a handshake and a commit take. It grows while the knocks go unanswered.
@@ -179,6 +179,8 @@ impl Player {
             self.wake = now;
         } else if cell == self.home(env) && self.knock.as_ref().is_some_and(|knock| knock.unanswered >= KNOCKS_A_HOME) {
             self.enter(env, cell);
+        } else if self.actions.is_crossing() {
+            self.wake = now;
         }
     }
 
@@ -293,7 +295,9 @@ impl Player {
         let mut wake = self.take_welcome(env);
         env.routes.stand_among(match &self.place {
             Place::In(visit) if !visit.is_out_of_sight() => {
-                env.feeds.mirror(visit.cell).map(|mirror| (visit.cell, mirror.view.present))
+                let (cell, heard) = (visit.cell, visit.heard);
+                let is_relayed = env.feeds.perch(cell) != env.routes.coordinator(cell).map(|it| it.id);
+                env.feeds.mirror(cell).map(|mirror| Company { cell, size: mirror.view.present, heard, is_relayed })
             }
             _ => None,
         });
