@@ -189,6 +189,8 @@ None lost data or gave a wrong answer. `gray-failures.md` has the figures.
 | A slow disk was no reason to hand over. | A second's delay for a whole cell, for good. | `a_coordinator_whose_disk_is_only_slow_…`. | It counts as remoteness. |
 | A relay's uplink was believed for good, and a sunken relay never rose. | Deep trees and overloaded relays. | 900 players in a world of one cell; two tests of the tree. | Watchers report changes, and relays are lifted. |
 | A new coordinator of a hundred cells began a hundred lookups. | Failovers of 3 to 5 s at night. | The night's slowest failovers. | Eight at a time. |
+| A crowd had only one strong heir. | A stall of over 20 s when two coordinators went close together. | `peak` at 40,000, probably; `scenarios/own/succession.toml`. | Four strong seats: see `crowd-among-strangers.md`. |
+| A crowd's coordinator looked up the way for everybody who left. | Two minutes of refusals after a festival. | `peak` at 40,000. | The sailor looks. |
 | The simulated disk went idle after an erase, until something else stirred its peer. | Repairs that took minutes or never ended, in the simulator only. We had guessed that small copies starve large ones. | The night's slowest repairs; `a_chunk_that_waits_behind_erasures_…`. | It goes on with the next job. |
 
 ## Found by reading the homes' requirements against the code

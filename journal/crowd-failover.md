@@ -20,7 +20,7 @@ each, and built a new tree, in which anybody who had missed a batch needed a vie
 
 - **Building a tree.** The relays are in the cell's state (`Command::Crew`), and a leaf says where it hangs. Nobody moves.
 - **Being asked.** In a crowd, players wait to be called, and the successor calls the roll at the pace of its uplink.
-- **Being weak.** A crowd's group has two seats that go by strength: the coordinator's and its heir's.
+- **Being weak.** A crowd's group has two seats that go by strength: the coordinator's and its heir's. (A large crowd's now has [four](crowd-among-strangers.md).)
 - **Handshakes.** The heir probes every player once in ten seconds, for about 90 small packets a second.
 - **Views.** Followers keep the last seconds' events, so the new root can feed a child that is behind it.
 - **Commands.** A knock by somebody who is already in changes nothing. It only waits for the next entry.

@@ -25,7 +25,7 @@ Only the followers of a crowd keep this timer, since they are awake anyway and k
 election timeout, and the trial vote still needs a majority who agree. The lab counts the election as needless, since the deposed one was running.
 
 **Wrong guess:** that the pongs were the flood. They were 480 KB a second in the first trace, and taking them away changed nothing.
-Both ways of quietening the players were dropped before they were committed.
+Both ways of quietening the players were dropped. The first came back in another form, [for a large world](crowd-among-strangers.md).
 
 ## A slow disk
 

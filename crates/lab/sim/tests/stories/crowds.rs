@@ -191,3 +191,31 @@ fn players_who_host_nothing_measure_their_uplinks_when_they_are_a_crowd() {
     assert!(sim.peers().all(|player| sim.status(player).uplink.kbit.is_some()));
     sim.assert_promises_kept();
 }
+
+#[test]
+fn whoever_sails_from_a_crowd_finds_the_way_and_spares_its_coordinator_the_lookup() {
+    let mut sim = crowd();
+    let (coordinator, cells) = (sim.coordinator(SQUARE).unwrap(), sim.population().world().cells);
+    let sailors = sim.all_but(&sim.voters(SQUARE));
+    let tape = sim.record(|sim| sim.travel(sailors[0], CellId(cells - 1)));
+    // An action that carries a way names the destination's voters.
+    let voter = sim.id(sim.voters(CellId(cells - 1))[0]).0;
+    let names_it = |packet: &Packet| packet.head.windows(voter.len()).any(|bytes| bytes == voter);
+    let carries_way =
+        |(from, to, packet): &(PeerNo, PeerNo, Packet)| (*from, *to) == (sailors[0], coordinator) && names_it(packet);
+    assert!(tape.iter().any(carries_way));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_throng_on_weak_hosts_keeps_several_strong_voters() {
+    let homes = "peers.online = 230\npeers.uplink_mbit = [[0.9, 2], [0.1, 17]]";
+    let mut sim = Sim::story(&format!("{homes}\nworld.cells_per_peer = 0.004"));
+    let strong = |sim: &mut Sim| {
+        let uplinks = sim.voters(SQUARE).into_iter().map(|voter| sim.status(voter).uplink.kbit);
+        uplinks.filter(|&kbit| kbit > Some(10_000)).count()
+    };
+    sim.run_for(secs(60));
+    assert!(strong(&mut sim) >= 4);
+    sim.assert_promises_kept();
+}
