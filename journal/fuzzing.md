@@ -20,28 +20,27 @@ length of the string round one. Where a file has checksums, the harness can add 
 
 ## Counts
 
-These are sums over several runs, during an hour in which the formats were still changing.
+All at `ecfffea`, each from the corpus of earlier campaigns. `peer` ran as five engines that shared their finds, and `link` as two. None failed.
 
-| target | what gets the bytes | inputs | steps or records in them | edges |
-| --- | --- | --- | --- | --- |
-| `datagram` | the transport; for 14 million, a live connection too | 24.4 million | | 640 |
-| `stream` | the framing of packets | 10.1 million | | 82 |
-| `message` | the decoder of every peer message | 30.0 million | | 4,047 |
-| `json` | requests and replies | 10.1 million | | 3,723 |
-| `invite` | invites and exported keys | 11.0 million | | 575 |
-| `config` | `config.toml` | 10.1 million | | 2,172 |
-| `small-files` | the key, the profile and the mark | 10.1 million | | 513 |
-| `log` | the log's recovery | 10.1 million | | 703 |
-| `records` | a peer that starts from them, and the replay of a cell | 12.7 million | 85 million | 9,523 |
-| `link` | running links: frames, seals, reassembly | **6.2 million** | 190 million | 2,424 |
-| `peer` | a running peer: packets and requests | **2.0 million** | 88 million | 19,316 |
+| target | what gets the bytes | inputs | seconds |
+| --- | --- | --- | --- |
+| `datagram` | the transport, and a live connection | 10 million | 134 |
+| `stream` | the framing of packets | 10 million | 32 |
+| `message` | the decoder of every peer message | 10 million | 37 |
+| `json` | requests and replies | 10 million | 69 |
+| `invite` | invites and exported keys | 10 million | 112 |
+| `config` | `config.toml` | 10 million | 111 |
+| `small-files` | the key, the profile and the mark | 10 million | 116 |
+| `log` | the log's recovery | 10 million | 304 |
+| `records` | a peer that starts from them, and the replay of a cell | 10 million | 742 |
+| `link` | running links: frames, seals, reassembly | 10 million | 1,666 |
+| `peer` | a running peer: packets and requests | 10 million | 6,232 |
 
-The two tapes are short of ten million inputs, though far beyond ten million packets. Most steps of a tape are undamaged.
-`peer` was still finding new edges when it was stopped.
+An input of the last two is a tape of some dozens of steps, most of them undamaged. `peer` reached 21,000 edges, and was still finding a few when it ended.
 
 ## Found
 
-Three panics, all by `records`, and no hang or large allocation: a member id of zero, which `raft` asserts against, and two
+The first campaigns found three panics, all by `records`, and no hang or large allocation: a member id of zero, which `raft` asserts against, and two
 counters that overflowed. They are in `bugs.md`.
 
 So few made us doubt the harness. With two guards against `raft`'s assertions taken out, `peer` hit one in about ten
