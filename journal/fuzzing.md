@@ -37,6 +37,7 @@ All at `ecfffea`, each from the corpus of earlier campaigns. `peer` ran as five 
 | `peer` | a running peer: packets and requests | 10 million | 6,232 |
 
 An input of the last two is a tape of some dozens of steps, most of them undamaged. `peer` reached 21,000 edges, and was still finding a few when it ended.
+Its 312,000 finds took too long to merge, so its kept corpus is the cover of one in 24 of them.
 
 ## Found
 
