@@ -2,16 +2,16 @@
 //!
 //! A window is no longer than the least delay between two homes, so nothing sent within it can arrive within it, and
 //! the hosts can run in any order or all at once. Each runs all its events of a window together, while its memory is
-//! in the cache. Hosts are dealt into many more shards than there are threads. Each thread has the same shards every
-//! time, so that memory is mostly freed by the thread that allocated it, but one that has done its own takes the
-//! others', so one busy coordinator holds nobody up. Stretches in which nothing happens are skipped.
+//! in the cache. Hosts are dealt into many more shards than there are threads, which a [gang](crate::gang) works
+//! through. Stretches in which nothing happens are skipped.
 
-use std::sync::Mutex;
+use std::ops::Range;
 
 use rayon::prelude::*;
 use stage::{Path, PeerNo, Population};
 use wire::Time;
 
+use crate::gang;
 use crate::host::{Context, Host, Network};
 use crate::shard::{Mailbox, Progress, Shard, Window};
 
@@ -25,12 +25,31 @@ pub struct Engine {
     shards: Vec<Shard>,
     /// One for each shard.
     mailboxes: Vec<Mailbox>,
+    pace: Pace,
+}
+
+/// Where the windows fall, and what came of the last ones.
+struct Pace {
     window_us: u64,
     now: Time,
     last: Progress,
     /// The most steps that a window has lately had. One that an order cuts short says little about the next.
     busy: usize,
     steps: u64,
+}
+
+impl Pace {
+    /// The next window in which anything happens, if it begins before `end`.
+    fn next(&self, end: Time) -> Option<Range<Time>> {
+        let start = self.last.next.max(self.now);
+        (start < end).then(|| start..end.min(Time((start.0 / self.window_us + 1) * self.window_us)))
+    }
+
+    fn passed(&mut self, window: &Window, progress: Progress) {
+        (self.now, self.last) = (window.end, progress);
+        self.busy = progress.steps.max(self.busy / 2);
+        self.steps += progress.steps as u64;
+    }
 }
 
 /// Freeing a large world takes one thread many seconds.
@@ -50,22 +69,18 @@ impl Engine {
             network: Network::default(),
             mailboxes: (0..shards).map(|_| Mailbox::default()).collect(),
             shards: (0..shards).map(|index| Shard::new(index, window_us)).collect(),
-            window_us,
-            now: Time(0),
-            last: Progress::NONE,
-            busy: 0,
-            steps: 0,
+            pace: Pace { window_us, now: Time(0), last: Progress::NONE, busy: 0, steps: 0 },
         }
     }
 
     /// All that comes before this has happened.
     pub fn now(&self) -> Time {
-        self.now
+        self.pace.now
     }
 
     /// How many times a host has been woken.
     pub fn steps(&self) -> u64 {
-        self.steps
+        self.pace.steps
     }
 
     pub fn len(&self) -> usize {
@@ -95,18 +110,18 @@ impl Engine {
     pub fn with<T>(&mut self, peer: PeerNo, deed: impl FnOnce(&mut Host, &mut Context) -> T) -> T {
         let (shard, place) = self.place_of(peer);
         let shard = &mut self.shards[shard];
-        let mut context = Context { now: self.now, network: &self.network, scratch: &mut shard.scratch };
+        let mut context = Context { now: self.pace.now, network: &self.network, scratch: &mut shard.scratch };
         let result = deed(&mut shard.hosts[place], &mut context);
         shard.due[place] = shard.hosts[place].next_timer();
-        self.last.next = self.last.next.min(shard.due[place]).min(shard.post(&self.mailboxes));
+        self.pace.last.next = self.pace.last.next.min(shard.due[place]).min(shard.post(&self.mailboxes));
         result
     }
 
     /// Does something to every host, now. The results come in no particular order.
     pub fn with_all<T: Send>(&mut self, deed: impl Fn(&mut Host, &mut Context) -> Option<T> + Sync) -> Vec<T> {
-        let (now, network, mailboxes) = (self.now, &self.network, &self.mailboxes);
-        self.last.next = now;
-        let results = share_out(&mut self.shards, |shard| {
+        let (now, network, mailboxes) = (self.pace.now, &self.network, &self.mailboxes);
+        self.pace.last.next = now;
+        let results = self.shards.par_iter_mut().flat_map_iter(|shard| {
             let mut results = Vec::new();
             for place in 0..shard.hosts.len() {
                 let host = &mut shard.hosts[place];
@@ -116,49 +131,28 @@ impl Engine {
             }
             results
         });
-        results.into_iter().flatten().collect()
+        results.collect()
     }
 
     pub fn run_to(&mut self, end: Time) {
-        if self.shards.len() > 1 {
-            // From inside the pool, so that each window does not have to be handed in from outside.
-            rayon::scope(|_| self.run_windows(end));
-        } else {
-            self.run_windows(end);
-        }
-    }
-
-    fn run_windows(&mut self, end: Time) {
-        while self.last.next.max(self.now) < end {
-            let start = self.last.next.max(self.now);
-            self.now = end.min(Time((start.0 / self.window_us + 1) * self.window_us));
-            let window = Window { network: &self.network, mailboxes: &self.mailboxes, start, end: self.now };
-            self.last = if self.shards.len() == 1 || self.busy < WORTH_SHARING {
-                self.shards.iter_mut().map(|shard| shard.run(&window)).fold(Progress::NONE, Progress::and)
+        let Self { network, shards, mailboxes, pace } = self;
+        let window = |span: Range<Time>| Window { network, mailboxes, start: span.start, end: span.end };
+        while let Some(first) = pace.next(end).map(window) {
+            if shards.len() == 1 || pace.busy < WORTH_SHARING {
+                let progress = shards.iter_mut().map(|shard| shard.run(&first)).fold(Progress::NONE, Progress::and);
+                pace.passed(&first, progress);
             } else {
-                share_out(&mut self.shards, |shard| shard.run(&window)).into_iter().fold(Progress::NONE, Progress::and)
-            };
-            self.busy = self.last.steps.max(self.busy / 2);
-            self.steps += self.last.steps as u64;
+                gang::muster(shards, |gang| {
+                    while let Some(window) = pace.next(end).filter(|_| pace.busy >= WORTH_SHARING).map(window) {
+                        pace.passed(&window, gang.run(window));
+                    }
+                });
+            }
         }
-        self.now = self.now.max(end);
+        pace.now = pace.now.max(end);
     }
 
     fn place_of(&self, peer: PeerNo) -> (usize, usize) {
         (peer.index() % self.shards.len(), peer.index() / self.shards.len())
     }
-}
-
-/// Works on every shard. Each thread begins with its own, and then helps the others from the far end of theirs.
-fn share_out<T: Send>(shards: &mut [Shard], work: impl Fn(&mut Shard) -> T + Sync) -> Vec<T> {
-    let each = shards.len().div_ceil(rayon::current_num_threads());
-    let shares: Vec<_> = shards.chunks_mut(each).map(|share| Mutex::new(share.iter_mut())).collect();
-    let take_part = |_| {
-        let (before, from_own) = shares.split_at(rayon::current_thread_index().unwrap_or(0) % shares.len());
-        let own = std::iter::from_fn(|| from_own[0].lock().expect("no panic").next());
-        let others = from_own[1..].iter().chain(before);
-        let others = others.flat_map(|share| std::iter::from_fn(|| share.lock().expect("no panic").next_back()));
-        own.chain(others).map(&work).collect::<Vec<_>>()
-    };
-    (0..shares.len()).into_par_iter().with_max_len(1).flat_map_iter(take_part).collect()
 }

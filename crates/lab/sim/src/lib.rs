@@ -19,6 +19,7 @@ mod calendar;
 mod clock;
 mod disk;
 mod engine;
+mod gang;
 mod host;
 mod quic;
 mod shard;

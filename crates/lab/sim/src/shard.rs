@@ -19,6 +19,7 @@ const WORTH_ANTICIPATING: usize = 100;
 #[repr(align(128))]
 pub struct Mailbox(Mutex<Vec<Flight>>);
 
+#[derive(Clone, Copy)]
 pub struct Window<'a> {
     pub network: &'a Network,
     pub mailboxes: &'a [Mailbox],
