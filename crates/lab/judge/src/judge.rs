@@ -224,9 +224,16 @@ impl Judge {
         }
         happenings.for_each(|(at, happening)| self.happen(at, happening, news));
         self.hosts.gauge(At(self.now.0.saturating_sub(1)), &mut self.tally);
-        for (at, cell, who) in self.hosts.vanished.drain(..) {
+        for (at, cell, who) in std::mem::take(&mut self.hosts.vanished) {
             news.tell(cell, who, at, CellNews::CoordinatorVanished);
+            if self.tally.crowds.orphan(cell, at) {
+                self.share_crowds();
+            }
         }
+    }
+
+    fn share_crowds(&mut self) {
+        self.each_tally(|sum, tally| tally.crowds.clone_from(&sum.crowds));
     }
 
     fn happen(&mut self, at: At, happening: Happening, news: &mut Post<ToCell>) {
@@ -243,8 +250,8 @@ impl Judge {
             }
             Happening::Mark { label, lasts } => self.marks.push(Mark { label, lasts: at..at + lasts }),
             Happening::Crowd { cell, lasts } => {
-                self.tally.crowds.push((cell, at..at + lasts));
-                self.each_tally(|sum, tally| tally.crowds.clone_from(&sum.crowds));
+                self.tally.crowds.gather(cell, at..at + lasts);
+                self.share_crowds();
             }
             Happening::Cut { kind: CutKind::Partial, .. } => {}
             Happening::Cut { id, who, .. } => {

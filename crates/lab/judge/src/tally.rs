@@ -17,18 +17,15 @@ use crate::violation::{Violation, Violations, name_of};
 pub(crate) const STEP: Duration = Duration::from_secs(10);
 /// The span of `final_seen_ms`.
 const FINAL: Duration = Duration::from_secs(60);
+/// How long a crowd may take to recover from the loss of its coordinator. As long again is timed by itself.
+const GRACE: Duration = Duration::from_secs(5);
 /// How many of the slowest are listed: enough to see whether they share a cell or a moment.
 const SLOWEST: usize = 20;
 
 /// A distribution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Measure {
-    /// Kept in its finest parts, from which all the kinds of `seen_ms` are summed.
-    Seen {
-        crowd: bool,
-        last_minute: bool,
-        company: Company,
-    },
+    Seen(Setting),
     SeenByAll,
     Ack,
     Cross,
@@ -45,6 +42,53 @@ pub(crate) enum Measure {
     Disk,
     Log,
     Contacts,
+}
+
+/// Where and when an action fell due. Every kind of `seen_ms` is a sum over some of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Setting {
+    /// `None` outside a crowd.
+    pub crowd: Option<Phase>,
+    pub last_minute: bool,
+    pub company: Company,
+}
+
+/// How long ago a crowd last lost its coordinator without a word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    Grace,
+    JustAfterGrace,
+    Steady,
+}
+
+/// The crowds of a run, and the silent deaths of their coordinators.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Crowds {
+    stays: Vec<(CellId, Range<At>)>,
+    deaths: Vec<(CellId, At)>,
+}
+
+impl Crowds {
+    pub fn gather(&mut self, cell: CellId, lasts: Range<At>) {
+        self.stays.push((cell, lasts));
+    }
+
+    /// Notes that a cell's coordinator has vanished, and says whether it had a crowd.
+    pub fn orphan(&mut self, cell: CellId, at: At) -> bool {
+        let crowded = self.phase(cell, at).is_some();
+        self.deaths.extend(crowded.then_some((cell, at)));
+        crowded
+    }
+
+    fn phase(&self, cell: CellId, at: At) -> Option<Phase> {
+        self.stays.iter().find(|(crowded, lasts)| *crowded == cell && lasts.contains(&at))?;
+        let deaths = self.deaths.iter().filter(|&&(orphaned, death)| orphaned == cell && death <= at);
+        Some(match deaths.map(|&(_, death)| death).max() {
+            Some(death) if at < death + GRACE => Phase::Grace,
+            Some(death) if at < death + GRACE * 2 => Phase::JustAfterGrace,
+            _ => Phase::Steady,
+        })
+    }
 }
 
 /// How many watchers an action had.
@@ -127,7 +171,7 @@ pub(crate) struct Laggard {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Tally {
     pub timed: Range<At>,
-    pub crowds: Vec<(CellId, Range<At>)>,
+    pub crowds: Crowds,
     pub measures: Map<(Span, Measure), Histogram>,
     pub counts: Map<(Span, Count), u64>,
     pub gauges: Map<(Span, Gauge), u64>,
@@ -142,8 +186,8 @@ pub(crate) struct Tally {
 
 impl Tally {
     pub fn new(timed: Range<At>) -> Self {
-        let (measures, counts, gauges, reasons, slowest, exposure, violations) = Default::default();
-        Self { timed, crowds: Vec::new(), measures, counts, gauges, reasons, slowest, exposure, violations, digest: 0 }
+        let (crowds, measures, counts, gauges, reasons, slowest, exposure, violations) = Default::default();
+        Self { timed, crowds, measures, counts, gauges, reasons, slowest, exposure, violations, digest: 0 }
     }
 
     /// The step of the timeline in which `at` lies, if it is timed at all.
@@ -157,10 +201,9 @@ impl Tally {
 
     /// Where the sightings go of an action that fell due at `due`.
     pub fn seen(&mut self, due: At, cell: Option<CellId>, watchers: usize) -> Option<&mut Histogram> {
-        let crowd = self.crowds.iter().any(|(crowded, lasts)| Some(*crowded) == cell && lasts.contains(&due));
-        let measure =
-            Measure::Seen { crowd, last_minute: due + FINAL >= self.timed.end, company: Company::of(watchers) };
-        Some(self.histogram(Span::Step(self.step(due)?), measure))
+        let crowd = cell.and_then(|cell| self.crowds.phase(cell, due));
+        let setting = Setting { crowd, last_minute: due + FINAL >= self.timed.end, company: Company::of(watchers) };
+        Some(self.histogram(Span::Step(self.step(due)?), Measure::Seen(setting)))
     }
 
     pub fn measure(&mut self, began: At, measure: Measure, value: f64) {

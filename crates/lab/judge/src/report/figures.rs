@@ -7,7 +7,7 @@ use crate::at::At;
 use crate::exposure::{Exposure, Stays, Strength};
 use crate::histogram::Histogram;
 use crate::setup::{Machine, Mode, Setup};
-use crate::tally::{Company, Count, Gauge, Laggard, Measure, STEP, Span, Tally};
+use crate::tally::{Company, Count, Gauge, Laggard, Measure, Phase, STEP, Setting, Span, Tally};
 use crate::violation::{Kind, Violation, name_of};
 
 /// The figures of one step of the timeline, or of all steps together.
@@ -35,11 +35,8 @@ impl<'a> Sheet<'a> {
         distribution(&self.sum(|other| other == measure))
     }
 
-    fn seen(&self, wanted: impl Fn(bool, bool, Company) -> bool) -> Value {
-        distribution(&self.sum(|measure| match measure {
-            Measure::Seen { crowd, last_minute, company } => wanted(crowd, last_minute, company),
-            _ => false,
-        }))
+    fn seen(&self, wanted: impl Fn(Setting) -> bool) -> Value {
+        distribution(&self.sum(|measure| matches!(measure, Measure::Seen(setting) if wanted(setting))))
     }
 
     fn figures(&self) -> Value {
@@ -50,11 +47,11 @@ impl<'a> Sheet<'a> {
         let ticks = self.sum(|measure| measure == Measure::Ticks);
         let [p01, p50] = ticks.percentiles([10, 500]).map(number);
         json!({
-            "seen_ms": self.seen(|_, _, _| true),
+            "seen_ms": self.seen(|_| true),
             "seen_by_all_ms": self.of_measure(Measure::SeenByAll),
-            "crowd_seen_ms": self.seen(|crowd, _, _| crowd),
-            "others_seen_ms": self.seen(|crowd, _, _| !crowd),
-            "final_seen_ms": self.seen(|_, last_minute, _| last_minute),
+            "crowd_seen_ms": self.seen(|it| it.crowd.is_some()),
+            "others_seen_ms": self.seen(|it| it.crowd.is_none()),
+            "final_seen_ms": self.seen(|it| it.last_minute),
             "ack_ms": self.of_measure(Measure::Ack),
             "cross_ms": self.of_measure(Measure::Cross),
             "join_ms": self.of_measure(Measure::Join),
@@ -93,6 +90,8 @@ pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
     let whole = Sheet::of(tally, Span::Whole);
     let since_start = |at: At| number(Some(at.seconds() - tally.timed.start.seconds()));
     let mut all = whole.figures();
+    all["crowd_back_ms"] = whole.seen(|it| it.crowd == Some(Phase::JustAfterGrace));
+    all["recovered_seen_ms"] = whole.seen(|it| it.last_minute && it.crowd != Some(Phase::Grace));
     all["frozen"] = json!({ "cells_ever": frozen_ever.len(), "cells_at_end": frozen_at_end.len() });
     all["exposure"] = exposure(&tally.exposure);
     let of_kind = |kind: Kind| (name_of(&kind), violations.iter().filter(|found| found.kind == kind).count());
@@ -103,7 +102,7 @@ pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
     }
     all["audit"] = json!({ "cells": findings.cells_audited, "pages_read": findings.pages_read });
     all["lab"] = findings.machine.lab.iter().map(|(name, value)| (name.clone(), number(Some(*value)))).collect();
-    let with_company = |(company, name): (Company, &str)| (name.to_owned(), whole.seen(|_, _, other| other == company));
+    let with_company = |(company, name): (Company, &str)| (name.to_owned(), whole.seen(|it| it.company == company));
     all["seen_ms_by_watchers"] = Company::NAMED.map(with_company).into_iter().collect();
     for heading in ["refusals", "breaches", "rare_paths"] {
         let reasons = tally.reasons.iter().filter(|((under, _), _)| under == heading);

@@ -6,12 +6,14 @@ use super::{Line, Report, Verdict};
 
 /// More proofs than this scroll the first away, and the first is the one that matters.
 const PROOFS: usize = 5;
-const DISTRIBUTIONS: [&str; 19] = [
+const DISTRIBUTIONS: [&str; 21] = [
     "seen_ms",
     "seen_by_all_ms",
     "crowd_seen_ms",
     "others_seen_ms",
     "final_seen_ms",
+    "crowd_back_ms",
+    "recovered_seen_ms",
     "ack_ms",
     "cross_ms",
     "join_ms",
@@ -57,7 +59,10 @@ impl Report {
         writeln!(out, "{} ({mode}): {} peers, seed {}, digest {digest}\n", setup.scenario, setup.peers, setup.seed)?;
         writeln!(out, "{:<18}{:>11}{:>9}{:>9}{:>9}{:>9}", "", "count", "p50", "p99", "p999", "max")?;
         let has_crowd = self.figure("crowd_seen_ms.count") > Some(0.0);
-        for name in DISTRIBUTIONS.into_iter().filter(|name| has_crowd || *name != "others_seen_ms") {
+        for name in DISTRIBUTIONS
+            .into_iter()
+            .filter(|name| has_crowd || !["others_seen_ms", "recovered_seen_ms"].contains(name))
+        {
             let [count, p50, p99, p999, max] =
                 ["count", "p50", "p99", "p999", "max"].map(|p| show(&format!("{name}.{p}")));
             if count != "0" {

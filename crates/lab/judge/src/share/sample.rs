@@ -169,6 +169,7 @@ pub(super) fn judge(mut samples: Vec<Sample>, audits: &[Holdings], findings: &mu
         }
         for &(at, cell, who) in &hosts.vanished {
             cells.entry(cell).or_default().sightings.orphan(at, who);
+            tally.crowds.orphan(cell, at);
         }
         let (ever, at_end) = hosts.finish(&mut tally);
         findings.frozen_ever.extend(ever);
@@ -181,8 +182,7 @@ pub(super) fn judge(mut samples: Vec<Sample>, audits: &[Holdings], findings: &mu
     cells.iter_mut().for_each(|(id, cell)| cell.sightings.settle(*id, At::NEVER, &players, &mut tally));
 
     // Every action that failed is in its machine's tally, so those that were picked must stand for all the rest.
-    let sightings =
-        tally.measures.iter_mut().filter(|((_, m), _)| matches!(m, Measure::Seen { .. } | Measure::SeenByAll));
+    let sightings = tally.measures.iter_mut().filter(|((_, m), _)| matches!(m, Measure::Seen(_) | Measure::SeenByAll));
     sightings.for_each(|(_, histogram)| histogram.scale(one_in));
     // The machines have these exactly.
     tally.counts.retain(|(_, count), _| *count != Count::LostBytes);

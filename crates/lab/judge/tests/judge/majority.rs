@@ -1,5 +1,7 @@
 //! Promise 4, and the record of hosts that it is judged by.
 
+use std::time::Duration;
+
 use api::{Reply, Request, Staleness};
 use driftmoor_judge::Kind::*;
 use driftmoor_judge::{CutKind, Happening, Life, Mode, Setup};
@@ -358,4 +360,28 @@ fn a_failover_lasts_until_an_action_sent_after_it_began_is_saved() {
     lab.act(ADA, &WALK);
     let report = lab.finish();
     assert_eq!((report.figure("failover_ms.count"), report.figure("failover_ms.max")), (Some(1.0), Some(1500.0)));
+}
+
+#[test]
+fn only_the_silent_death_of_a_crowds_coordinator_buys_it_five_seconds() {
+    let counts = |crowded, victim, life| {
+        let timed = Duration::ZERO..Duration::from_secs(60);
+        let mut lab = Lab::with(Setup { timed, ..Lab::setup() }, None);
+        elect(&mut lab, 0, 1, false);
+        lab.join(ADA, HERE);
+        lab.observe(Happening::Crowd { cell: crowded, lasts: Duration::from_secs(50) });
+        for ms in [19_900, 20_000, 24_900, 25_000, 29_900, 30_000] {
+            lab.wait(ms - lab.now.0 / 1000);
+            if ms == 20_000 {
+                lab.life([victim], life);
+            }
+            lab.act(ADA, &WALK);
+        }
+        let report = lab.finish();
+        ["final_seen_ms.count", "recovered_seen_ms.count", "crowd_back_ms.count"].map(|it| report.figure(it).unwrap())
+    };
+    assert_eq!(counts(HERE, 0, Life::Stopped), [6.0, 4.0, 2.0]);
+    for (crowded, victim, life) in [(THERE, 0, Life::Stopped), (HERE, 1, Life::Stopped), (HERE, 0, Life::Leaving)] {
+        assert_eq!(counts(crowded, victim, life), [6.0, 6.0, 0.0]);
+    }
 }
