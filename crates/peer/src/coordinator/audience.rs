@@ -14,12 +14,11 @@ use super::tree::{Parent, Tree};
 use crate::cell::{Post, State};
 use crate::env::Net;
 use crate::message::{Answer, FeedTalk, Message, WATCH_LEASE};
+use crate::sizes::NEEDS_RELAYS_SOON;
 
 const REVIEW: Duration = Duration::from_secs(1);
 /// Relays are reminded of their duty every so many reviews, which keeps their feeds alive.
 const REMIND_RELAYS: u32 = 4;
-/// From here on batches are signed, so that there are signed ones to hand when the first relay is needed.
-const SIGN_FROM: usize = 32;
 /// The least that is reckoned with: bits a second for each watcher's events, and for each of its first forty batches.
 const LEAST_STREAM: (usize, usize) = (180, 1000);
 /// A complaint says something of a relay only if there was something to relay: if batches have gone out no further apart
@@ -151,7 +150,7 @@ impl Audience {
     }
 
     pub fn needs_signatures(&self) -> bool {
-        self.len() >= SIGN_FROM || self.has_relays()
+        self.len() >= NEEDS_RELAYS_SOON || self.has_relays()
     }
 
     pub fn candidates(&self) -> impl Iterator<Item = (Contact, Vitals)> {

@@ -17,6 +17,7 @@ use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Tick, Time, Versio
 use super::mirror::Reach;
 use super::{Batch, Chunks, Mirror, Net, Reader, Routes};
 use crate::message::{FeedTalk, Message, Petition, Sealed};
+use crate::sizes::NEEDS_RELAYS_SOON;
 
 const SIGNED_BATCH: &str = "driftmoor events";
 /// How long a child is fed, and a feed is kept, without a word. Both are renewed three times as often.
@@ -31,8 +32,6 @@ const LEAF_PATIENCE: Duration = Duration::from_millis(150);
 const SERVE_AGAIN: Duration = Duration::from_secs(3);
 /// With fewer players than this, the next batch is too long in coming to show a loss, so events are sent twice.
 const QUIET_CELL: usize = 12;
-/// With this many, any watcher may soon be asked to relay.
-const CROWDED_CELL: u32 = 32;
 /// The share of the uplink, in percent, that a painter may take. Watchers skip the murals that do not fit.
 const REPAINT_SHARE: u64 = 10;
 /// With more than this waiting for the uplink, a snapshot would be out of date when it came, and its child would only ask
@@ -379,7 +378,8 @@ impl Feed {
     }
 
     fn is_in_a_crowd(&self) -> bool {
-        self.parent.is_some() && self.mirror.as_ref().is_some_and(|mirror| mirror.view.present >= CROWDED_CELL)
+        self.parent.is_some()
+            && self.mirror.as_ref().is_some_and(|mirror| mirror.view.present as usize >= NEEDS_RELAYS_SOON)
     }
 
     fn due(&self) -> Time {

@@ -18,6 +18,7 @@ use super::witnesses::{self, Testimony, Witnesses};
 use super::{Net, Quest, Signal};
 use crate::cell::tree;
 use crate::message::{Hint, Message, Petition, RouteTalk, Word};
+use crate::sizes::{BURYING_CROWD, PATIENT_CROWD};
 
 /// Between rounds of asking, at first. An election takes about this long.
 const ROUND: Duration = Duration::from_millis(300);
@@ -32,14 +33,12 @@ const LOOK_AGAIN: Duration = Duration::from_secs(3);
 const UNBORN: Duration = Duration::from_secs(120);
 /// A coordinator that has answered a doubt is not doubted again for this long.
 const TRUST: Duration = Duration::from_millis(1500);
-/// From this size on, a crowd waits to be called by a new coordinator: for a while, and a while more for each player,
-/// which differs from peer to peer within these bounds, in microseconds.
-const PATIENT_CROWD: u32 = 40;
+/// A crowd waits to be called for a while, and a while more for each player, which differs from peer to peer within
+/// these bounds, in microseconds.
 const PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE_EACH: (u64, u64) = (3_000, 8_000);
-/// From this size on, the crowd's probes and scouts would bury a coordinator that is only slow: each scout is a stranger,
-/// who has to dial it. So a player behind a relay probes at once only if the fault seems to be its own: if the events have come without such a gap for so long.
-const BURYING_CROWD: u32 = 100;
+/// Where probes would bury the coordinator, one is sent at once only if the fault seems to be the player's own: if the
+/// events have come without such a gap for so long.
 const HITCH: Duration = Duration::from_millis(200);
 const SMOOTH_FOR: Duration = Duration::from_secs(1);
 /// A doubt that is not repeated for this long has been dispelled.
@@ -64,7 +63,7 @@ pub(crate) struct Routes {
 /// The player's cell, if it has so many players that their asking after its coordinator would swamp its members.
 struct Crowd {
     cell: CellId,
-    size: u32,
+    size: usize,
     /// The first and the last of a run of doubts.
     doubts: Option<(Time, Time)>,
     /// When events last came, and when they were last late.
@@ -76,7 +75,7 @@ struct Crowd {
 /// The cell in which the player is in sight.
 pub(crate) struct Company {
     pub cell: CellId,
-    pub size: u32,
+    pub size: usize,
     /// When its events last came, and whether by way of a relay.
     pub heard: Time,
     pub is_relayed: bool,
@@ -93,7 +92,7 @@ impl Crowd {
         let first = self.doubts.filter(|&(_, last)| net.now - last < DISPELLED).map_or(net.now, |(first, _)| first);
         self.doubts = Some((first, net.now));
         let each = PATIENCE_EACH.0 + (PATIENCE_EACH.1 - PATIENCE_EACH.0) * u64::from(net.me.id.0[31]) / 256;
-        net.now - first >= PATIENCE + Duration::from_micros(each) * self.size
+        net.now - first >= PATIENCE + Duration::from_micros(each) * self.size as u32
     }
 }
 

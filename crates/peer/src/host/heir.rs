@@ -17,9 +17,8 @@ use wire::{Epoch, PlayerId, Time, Version};
 
 use crate::cell::State;
 use crate::env::{Batch, Net, PARENT_TICKS, Peers};
+use crate::sizes::NEEDS_AN_HEIR;
 
-/// A smaller crowd can be greeted, and shown the cell afresh, within a fraction of a second.
-pub(super) const NEEDS_AN_HEIR: usize = 48;
 /// Each player is probed once in this long, which is a little less than a connection lasts unused.
 const ROUND: Duration = Duration::from_secs(10);
 const STEP: Duration = Duration::from_millis(100);

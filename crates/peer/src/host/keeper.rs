@@ -11,12 +11,11 @@ use link::{Condition, Vitals};
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
-use super::heir::NEEDS_AN_HEIR;
 use super::strained::{STRAINED_COST, Strained};
 use crate::coordinator::Coordinator;
 use crate::env::{Env, Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
-use crate::sizes::{ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
+use crate::sizes::{CROWD, ENDANGERED, GROUP_SIZE, NEEDS_AN_HEIR, NEIGHBOURHOOD, SHED_FLOOR, THRONG};
 
 /// After a start, how long a member that has not been heard yet is waited for. The whole world may be starting.
 const STARTING_UP: Duration = Duration::from_secs(20);
@@ -40,12 +39,9 @@ const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
 /// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
 /// and one more for every so many players who would have to find it.
 const WORTH_A_HANDOVER: (u32, u32) = (6, 50);
-/// A crowd this big gets a coordinator from its own ranks, if that would save this much more than a handover must.
-const CROWD: usize = 24;
+/// A crowd gets a coordinator from its own ranks if that would save this much more than a handover must.
 const WORTH_A_SEAT: u32 = 4;
-/// A crowd this big would bury a weak coordinator before it could recruit a better one. So it keeps this many strong
-/// voters, since the next may go before the last has been replaced.
-const THRONG: usize = 200;
+/// A throng keeps this many strong voters, since the next may go before the last has been replaced.
 const THRONGS_SEATS: usize = 4;
 /// A burst makes an uplink look weak for a while, and handing a throng on is a worse burst. So its coordinator goes by
 /// the best that it has measured within this long, unless it falls to a third when its own taking over is past.

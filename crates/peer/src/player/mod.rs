@@ -297,7 +297,12 @@ impl Player {
             Place::In(visit) if !visit.is_out_of_sight() => {
                 let (cell, heard) = (visit.cell, visit.heard);
                 let is_relayed = env.feeds.perch(cell) != env.routes.coordinator(cell).map(|it| it.id);
-                env.feeds.mirror(cell).map(|mirror| Company { cell, size: mirror.view.present, heard, is_relayed })
+                env.feeds.mirror(cell).map(|mirror| Company {
+                    cell,
+                    size: mirror.view.present as usize,
+                    heard,
+                    is_relayed,
+                })
             }
             _ => None,
         });
