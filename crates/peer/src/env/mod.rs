@@ -2,6 +2,7 @@
 
 mod chunks;
 mod claims;
+mod crowd;
 mod disk;
 mod feeds;
 mod go_betweens;
@@ -12,12 +13,13 @@ mod sounding;
 mod witnesses;
 
 pub(crate) use chunks::{Chunks, Reader};
+pub(crate) use crowd::Company;
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
 pub(crate) use feeds::Feeds;
 pub(crate) use go_betweens::GoBetweens;
 pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{Net, Peers, Quest, Signal};
-pub(crate) use routes::{Company, Routes};
+pub(crate) use routes::Routes;
 pub(crate) use sounding::Sounding;
 use wire::{CellId, Planted};
 

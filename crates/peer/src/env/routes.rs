@@ -14,11 +14,11 @@ use overlay::LookupId;
 use wire::{CellId, Contact, Epoch, Index, Map, PeerId, Time};
 
 use super::claims::Claims;
+use super::crowd::{Company, Crowd};
 use super::witnesses::{self, Testimony, Witnesses};
 use super::{Net, Quest, Signal};
 use crate::cell::tree;
 use crate::message::{Hint, Message, Petition, RouteTalk, Word};
-use crate::sizes::{BURYING_CROWD, PATIENT_CROWD};
 
 /// Between rounds of asking, at first. An election takes about this long.
 const ROUND: Duration = Duration::from_millis(300);
@@ -33,16 +33,6 @@ const LOOK_AGAIN: Duration = Duration::from_secs(3);
 const UNBORN: Duration = Duration::from_secs(120);
 /// A coordinator that has answered a doubt is not doubted again for this long.
 const TRUST: Duration = Duration::from_millis(1500);
-/// A crowd waits to be called for a while, and a while more for each player, which differs from peer to peer within
-/// these bounds, in microseconds.
-const PATIENCE: Duration = Duration::from_secs(1);
-const PATIENCE_EACH: (u64, u64) = (3_000, 8_000);
-/// Where probes would bury the coordinator, one is sent at once only if the fault seems to be the player's own: if the
-/// events have come without such a gap for so long.
-const HITCH: Duration = Duration::from_millis(200);
-const SMOOTH_FOR: Duration = Duration::from_secs(1);
-/// A doubt that is not repeated for this long has been dispelled.
-const DISPELLED: Duration = Duration::from_millis(2500);
 /// A roster is believed for this long, and so a voter that has left it.
 const VOUCHED_FOR: Duration = Duration::from_secs(300);
 /// A crowd asks for its roster this often, so that it knows the heir before it is called.
@@ -58,42 +48,6 @@ pub(crate) struct Routes {
     claims: Claims,
     wake: Option<Time>,
     crowd: Option<Crowd>,
-}
-
-/// The player's cell, if it has so many players that their asking after its coordinator would swamp its members.
-struct Crowd {
-    cell: CellId,
-    size: usize,
-    /// The first and the last of a run of doubts.
-    doubts: Option<(Time, Time)>,
-    /// When events last came, and when they were last late.
-    heard: Time,
-    hitched: Time,
-    is_relayed: bool,
-}
-
-/// The cell in which the player is in sight.
-pub(crate) struct Company {
-    pub cell: CellId,
-    pub size: usize,
-    /// When its events last came, and whether by way of a relay.
-    pub heard: Time,
-    pub is_relayed: bool,
-}
-
-impl Crowd {
-    fn would_bury(&self, now: Time, cell: CellId) -> bool {
-        let is_smooth = now - self.heard < HITCH && now - self.hitched >= SMOOTH_FOR;
-        self.cell == cell && self.size >= BURYING_CROWD && self.is_relayed && !is_smooth
-    }
-
-    /// Takes another doubt, and says whether we have waited long enough to be called.
-    fn has_waited(&mut self, net: &Net) -> bool {
-        let first = self.doubts.filter(|&(_, last)| net.now - last < DISPELLED).map_or(net.now, |(first, _)| first);
-        self.doubts = Some((first, net.now));
-        let each = PATIENCE_EACH.0 + (PATIENCE_EACH.1 - PATIENCE_EACH.0) * u64::from(net.me.id.0[31]) / 256;
-        net.now - first >= PATIENCE + Duration::from_micros(each) * self.size as u32
-    }
 }
 
 #[derive(Default)]
@@ -139,12 +93,7 @@ impl Routes {
 
     pub fn stand_among(&mut self, company: Option<Company>) {
         let former = self.crowd.take();
-        self.crowd = company.filter(|it| it.size >= PATIENT_CROWD).map(|Company { cell, size, heard, is_relayed }| {
-            let newly = Crowd { cell, size, doubts: None, heard, hitched: heard, is_relayed };
-            let was = former.filter(|former| former.cell == cell).unwrap_or(newly);
-            let hitched = if heard - was.heard >= HITCH { heard } else { was.hitched };
-            Crowd { size, heard, hitched, is_relayed, ..was }
-        });
+        self.crowd = company.and_then(|company| Crowd::of(company, former));
     }
 
     pub fn is_in_a_crowd(&self) -> bool {
@@ -345,7 +294,7 @@ impl Routes {
     fn merge(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: Hint) {
         let firsthand = hint.coordinator.is_some_and(|coordinator| coordinator.id == teller);
         let mut crowd = self.crowd.as_mut().filter(|crowd| crowd.cell == cell);
-        crowd.iter_mut().filter(|_| firsthand).for_each(|crowd| crowd.doubts = None);
+        crowd.iter_mut().filter(|_| firsthand).for_each(|crowd| crowd.dispel_doubts());
         let awaits_call = crowd.is_some() && !firsthand && !self.searching.contains(&cell);
         let route = self.route(net, cell);
         let vouched = net.now < route.vouched_until;
