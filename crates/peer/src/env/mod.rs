@@ -4,6 +4,7 @@ mod chunks;
 mod claims;
 mod crowd;
 mod disk;
+mod feed;
 mod feeds;
 mod go_betweens;
 mod mirror;
