@@ -13,7 +13,7 @@ use raft::eraftpb::{ConfChange, ConfChangeType};
 use wire::{Index, MemberId, Time, encode};
 
 use crate::group::Phase;
-use crate::records::ROSTER;
+use crate::records::{ROSTER, roster_record};
 use crate::{Change, Entry, Group, Output, Payload, Roster};
 
 /// What keeps a coordinator's changes of voters apart.
@@ -118,7 +118,7 @@ impl Group {
     pub(crate) fn apply_change(&mut self, now: Time, index: Index, change: Change) {
         let Some(roster) = self.roster().after(index, change) else { return };
         let before = std::mem::replace(&mut self.node.mut_store().roster, roster.clone());
-        self.outputs.push(Output::Put(ROSTER, encode(&(self.me, &roster))));
+        self.outputs.push(Output::Put(ROSTER, roster_record(self.me, &roster)));
         self.outputs.push(Output::RosterChanged);
         self.count_by(&roster);
         self.vacated = 0;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use raft::StateRole;
-use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time, encode};
+use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time};
 
 use crate::election::Candidacy;
 use crate::log::Tip;
@@ -77,7 +77,7 @@ impl Group {
         };
         if roster_written < group.roster().index {
             // The next checkpoint erases the entries that the roster was brought up to date from.
-            group.outputs.push(Output::Put(records::ROSTER, encode(&(me, group.roster()))));
+            group.outputs.push(Output::Put(records::ROSTER, records::roster_record(me, group.roster())));
         }
         if !(group.pledged.repute == Repute::Confirmed && proven || planted.has(Bug::TrustOldDisk)) {
             group.unconfirm(now);

@@ -39,7 +39,7 @@ impl Group {
         let mut ready = None;
         while self.node.has_ready() {
             if let Some(roster) = self.unrecorded_roster() {
-                let record = Output::Put(records::ROSTER, encode(&(self.me, &roster)));
+                let record = Output::Put(records::ROSTER, records::roster_record(self.me, &roster));
                 self.outputs.extend((self.pledged.committed < roster.index).then_some(record));
                 break;
             }

@@ -84,19 +84,26 @@ impl Stored {
     /// The slots that [`read`](Self::read) would make this of.
     pub fn slots(&mut self) -> Vec<(u64, Bytes)> {
         let Image { checkpoint, entries, roster, .. } = &mut self.image;
-        let fixed =
-            [(PLEDGES, encode(&self.pledges)), (ROSTER, encode(&(self.me, roster))), (CHECKPOINT, checkpoint.record())];
+        let fixed = [
+            (PLEDGES, encode(&self.pledges)),
+            (ROSTER, roster_record(self.me, roster)),
+            (CHECKPOINT, checkpoint.record()),
+        ];
         fixed.into_iter().chain((entry_slot(checkpoint.index.next())..).zip(entries.iter().map(encode))).collect()
     }
 
     /// The slots of another member that starts from the same image. They share their bulk with `slots`.
     pub fn slots_for(slots: &[(u64, Bytes)], me: MemberId, roster: &Roster) -> Vec<(u64, Bytes)> {
         let own = |(slot, value): &(u64, Bytes)| match *slot {
-            ROSTER => (ROSTER, encode(&(me, roster))),
+            ROSTER => (ROSTER, roster_record(me, roster)),
             _ => (*slot, value.clone()),
         };
         slots.iter().map(own).collect()
     }
+}
+
+pub(crate) fn roster_record(me: MemberId, roster: &Roster) -> Bytes {
+    encode(&(me, roster))
 }
 
 /// Reads the [`ROSTER`] slot: whose replica it is, and the roster.
@@ -110,7 +117,7 @@ mod tests {
 
     #[test]
     fn a_record_that_gives_us_the_id_of_nobody_is_unreadable() {
-        let read = |id| read_roster(&encode(&(MemberId(id), Roster::of_voters(&[])))).is_some();
+        let read = |id| read_roster(&roster_record(MemberId(id), &Roster::of_voters(&[]))).is_some();
         assert_eq!([0, 1].map(read), [false, true]);
     }
 }

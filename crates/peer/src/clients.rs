@@ -9,7 +9,7 @@ use overlay::Key;
 use wire::{Invite, Reach};
 
 use crate::cell::tree;
-use crate::{ClientId, Effect, Peer};
+use crate::{ClientId, Peer};
 
 /// Beside the inviter. With half of all peers gone every 45 minutes, one of them is likely still there two hours later.
 const INVITE_CONTACTS: usize = 5;
@@ -18,7 +18,7 @@ impl Peer {
     pub(crate) fn greet(&mut self, client: ClientId) {
         let (world, player) = (self.env.net.world, self.env.net.me.id);
         let world = WorldInfo { id: world.id(), seed: world.seed, width: world.width, cells: world.cells };
-        self.reply(client, Reply::Hello { api: API_VERSION, player, world });
+        self.env.net.reply(client, Reply::Hello { api: API_VERSION, player, world });
     }
 
     pub(crate) fn on_request(&mut self, client: ClientId, request: Request) {
@@ -29,17 +29,19 @@ impl Peer {
             Request::Look { tag } => self.player.look(env, client, tag),
             Request::Audit { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, None),
             Request::Read { tag, cell, hash } => self.inquiries.begin(&mut env.net, client, tag, cell, Some(hash)),
-            Request::Status { tag } => self.reply(client, Reply::Status { tag, status: Box::new(self.status()) }),
-            Request::Invite { tag } => self.reply(client, Reply::Invite { tag, invite: self.invite().to_string() }),
+            Request::Status { tag } => {
+                let status = Box::new(self.status());
+                self.env.net.reply(client, Reply::Status { tag, status });
+            }
+            Request::Invite { tag } => {
+                let invite = self.invite().to_string();
+                self.env.net.reply(client, Reply::Invite { tag, invite });
+            }
             Request::Vouch { tag } => {
                 let cells = self.host.take_owners_word();
-                self.reply(client, Reply::Vouched { tag, cells });
+                self.env.net.reply(client, Reply::Vouched { tag, cells });
             }
         }
-    }
-
-    fn reply(&mut self, client: ClientId, reply: Reply) {
-        self.env.net.effects.push(Effect::Reply(client, reply));
     }
 
     pub fn invite(&self) -> Invite {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use api::{Audit, Reply, Tag};
 use wire::{Blob, CellId, Data, Hash, Time};
 
+use crate::ClientId;
 use crate::env::{Env, Net};
 use crate::message::{ChunkTalk, Message, Petition};
-use crate::{ClientId, Effect};
 
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 const DEADLINE: Duration = Duration::from_secs(12);
@@ -71,7 +71,7 @@ impl Inquiries {
         for Inquiry { client, tag, .. } in
             self.open.extract_if(.., |it| it.subject == Subject::Audit(serial) && it.cell == audit.cell)
         {
-            net.effects.push(Effect::Reply(client, Reply::Audit { tag, audit: Box::new(audit.clone()) }));
+            net.reply(client, Reply::Audit { tag, audit: Box::new(audit.clone()) });
         }
     }
 
@@ -84,7 +84,7 @@ impl Inquiries {
             Blob::StandIn(_) => Data::default(),
         };
         for Inquiry { client, tag, .. } in self.open.extract_if(.., |inquiry| inquiry.subject == Subject::Chunk(hash)) {
-            net.effects.push(Effect::Reply(client, Reply::Read { tag, data: data.clone() }));
+            net.reply(client, Reply::Read { tag, data: data.clone() });
         }
     }
 
@@ -127,5 +127,5 @@ impl Inquiries {
 }
 
 fn fail(net: &mut Net, client: ClientId, tag: Tag, message: String) {
-    net.effects.push(Effect::Reply(client, Reply::Error { tag: Some(tag), message }));
+    net.reply(client, Reply::Error { tag: Some(tag), message });
 }

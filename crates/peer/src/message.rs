@@ -83,6 +83,11 @@ pub(crate) enum Footing {
 }
 
 impl Hint {
+    /// It says nothing of the voters.
+    pub fn of_coordinator(epoch: Epoch, coordinator: Contact) -> Self {
+        Self { epoch, coordinator: Some(coordinator), ..Self::default() }
+    }
+
     /// Without the voters, if they are those of the `known` roster.
     pub fn beyond(mut self, known: Index) -> Self {
         if self.roster == known {

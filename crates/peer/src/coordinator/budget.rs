@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use link::{Class, HANDSHAKE_BYTES};
+use link::HANDSHAKE_BYTES;
 use wire::{Map, PeerId, PlayerId, Time};
 
 use crate::env::Net;
@@ -114,7 +114,7 @@ impl Budget {
 
     /// When the next entry may be proposed.
     pub fn opens_at(&self, net: &Net) -> Time {
-        let congested = backlog(net) > 0 && net.now < self.proposed + LONGEST_WAIT;
+        let congested = net.backlog() > 0 && net.now < self.proposed + LONGEST_WAIT;
         let wait =
             (self.sent_by - net.now).saturating_sub(BURST).max(if congested { CONGESTED } else { Duration::ZERO });
         self.spaced_until.max(net.now + wait)
@@ -127,11 +127,7 @@ impl Budget {
 
 /// Whether what is sent now would wait long, in our own queue or in the router's.
 fn is_congested(net: &Net) -> bool {
-    time_to_send(net, backlog(net), 100).max(net.links.usage().queue_delay) > SWAMPED
-}
-
-fn backlog(net: &Net) -> usize {
-    net.links.backlog(Class::Commit) + net.links.backlog(Class::Event)
+    time_to_send(net, net.backlog(), 100).max(net.links.usage().queue_delay) > SWAMPED
 }
 
 /// Nothing is held back while the uplink is unknown.

@@ -366,7 +366,7 @@ impl Coordinator {
             Word::Offer { .. } | Word::Moved(..) => net.hint_of(desk.group),
             // A new avatar comes without an offer.
             Word::Deliver(delivery) if delivery.traveller.passport.crossings == 0 => net.hint_of(desk.group),
-            _ => Hint { epoch: self.epoch, coordinator: Some(net.me), ..Hint::default() },
+            _ => Hint::of_coordinator(self.epoch, net.me),
         };
         desk.env.petition(to, Petition::Word { from: self.cell, hint, word })
     }

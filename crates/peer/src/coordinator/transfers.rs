@@ -192,7 +192,7 @@ impl Coordinator {
     pub fn puts_off(&mut self, desk: &mut Desk, teller: Contact, source: CellId, player: PlayerId) -> bool {
         let put_off = !self.audience.is_enrolled(player) && self.is_swamped(desk);
         if put_off {
-            let hint = Hint { epoch: self.epoch, coordinator: Some(desk.env.net.me), ..Hint::default() };
+            let hint = Hint::of_coordinator(self.epoch, desk.env.net.me);
             let wait_ms = self.budget.next_turn(&desk.env.net, GIVE_UP).as_millis() as u16;
             let later = Petition::Word { from: self.cell, hint, word: Word::Later { player, wait_ms } };
             desk.env.net.send(&teller, Message::Petition(source, later));

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
+use api::Reply;
 use group::{Group, Liveness, Standing};
 use link::{Class, Condition, Health, Links, Vitals};
 use overlay::{Key, LookupId, Overlay};
 use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
 
 use crate::message::{Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
-use crate::{Effect, Note, Rare};
+use crate::{ClientId, Effect, Note, Rare};
 
 /// A message longer than this would hold up others on a slow uplink, so it is paced.
 const LONGEST_PROMPT: usize = 6 << 10;
@@ -109,6 +110,10 @@ impl Net {
         self.send(to, Message::Answer(cell, answer));
     }
 
+    pub fn reply(&mut self, client: ClientId, reply: Reply) {
+        self.effects.push(Effect::Reply(client, reply));
+    }
+
     /// Probes a peer that ought to have answered.
     pub fn check(&mut self, contact: Contact) {
         if contact.id != self.me.id {
@@ -153,10 +158,15 @@ impl Net {
         if peer == self.me.id { self.links.own_vitals() } else { self.links.vitals(peer).unwrap_or_default() }
     }
 
+    /// The bytes of entries and events that wait for the uplink.
+    pub fn backlog(&self) -> usize {
+        self.links.backlog(Class::Commit) + self.links.backlog(Class::Event)
+    }
+
     /// Whether so much waits for the uplink that an answer would be asked for again before it had left. Whatever its
     /// asker will repeat is then better not answered: the repeats would soon leave room for nothing else.
     pub fn is_backed_up(&self) -> bool {
-        let bits = 8 * (self.links.backlog(Class::Commit) + self.links.backlog(Class::Event)) as u64;
+        let bits = 8 * self.backlog() as u64;
         bits > 0 && bits > u64::from(self.links.own_vitals().uplink_kbit) * BACKED_UP_MS
     }
 

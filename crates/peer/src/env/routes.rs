@@ -343,7 +343,7 @@ impl Routes {
 
     /// Takes in that `coordinator` has spoken for a cell.
     pub fn learn_coordinator(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, coordinator: Contact) {
-        self.learn(net, cell, coordinator, Hint { epoch, coordinator: Some(coordinator), ..Hint::default() });
+        self.learn(net, cell, coordinator, Hint::of_coordinator(epoch, coordinator));
     }
 
     pub fn on_not_here(&mut self, net: &mut Net, cell: CellId, teller: PeerId) {

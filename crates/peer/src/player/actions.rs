@@ -11,10 +11,10 @@ use api::{Outcome, Refusal, Reply};
 use rules::Action;
 use wire::{ActionId, CellId, Signature, Time, World};
 
+use crate::ClientId;
 use crate::cell::{RECORDED_ACTIONS, SIGNED_ACTION, signed_form};
 use crate::env::{Env, Net};
 use crate::message::Petition;
-use crate::{ClientId, Effect};
 
 /// Long enough to sit out a failover and a slow crossing.
 const DEADLINE: Duration = Duration::from_secs(10);
@@ -114,12 +114,12 @@ impl Actions {
                 return;
             }
         };
-        net.effects.push(Effect::Reply(client, Reply::Outcome { id, outcome }));
+        net.reply(client, Reply::Outcome { id, outcome });
     }
 
     pub fn conclude(&mut self, net: &mut Net, id: ActionId, outcome: Outcome) {
         for asker in self.open.remove(&id).into_iter().flat_map(|open| open.askers) {
-            net.effects.push(Effect::Reply(asker, Reply::Outcome { id, outcome }));
+            net.reply(asker, Reply::Outcome { id, outcome });
         }
     }
 

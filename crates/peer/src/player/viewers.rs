@@ -10,7 +10,7 @@ use api::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
 use wire::{CellId, Epoch, Tick, Time, Version};
 
 use crate::env::{Mirror, Net};
-use crate::{ClientId, Effect, Rare};
+use crate::{ClientId, Rare};
 
 /// How long a client waits for a current view before it is given a stale one. Longer than a failover.
 const SETTLE_FOR_STALE: Duration = Duration::from_millis(2500);
@@ -87,11 +87,7 @@ impl Viewers {
         if self.looks.len() < MAX_LOOKS {
             self.looks.push((client, tag, Request { asked, since: net.now }));
         } else {
-            reply(
-                net,
-                client,
-                Reply::Error { tag: Some(tag), message: "too many looks are waiting; try again".into() },
-            );
+            net.reply(client, Reply::Error { tag: Some(tag), message: "too many looks are waiting; try again".into() });
         }
     }
 
@@ -104,7 +100,7 @@ impl Viewers {
         events.last().inspect(|last| self.note_seen(Position { cell, version: last.version }));
         for (&client, _) in self.subscribers.iter().filter(|(_, subscriber)| matches!(subscriber.feed, Feed::Following))
         {
-            reply(net, client, Reply::Events { cell, epoch, tick, events: events.clone() });
+            net.reply(client, Reply::Events { cell, epoch, tick, events: events.clone() });
         }
     }
 
@@ -194,7 +190,7 @@ impl Viewers {
                     return true;
                 }
             };
-            reply(net, client, answer);
+            net.reply(client, answer);
             false
         });
 
@@ -220,10 +216,9 @@ impl Viewers {
                             missed.clone().all(|recent| !recent.events.iter().any(|it| departs(it, net.me.id)))
                         }) {
                         Some((version, mirror, missed)) => {
-                            reply(net, client, Reply::Resumed { cell, version });
+                            net.reply(client, Reply::Resumed { cell, version });
                             for recent in missed {
-                                reply(
-                                    net,
+                                net.reply(
                                     client,
                                     Reply::Events {
                                         cell,
@@ -236,7 +231,7 @@ impl Viewers {
                         }
                         None => {
                             let scene = show(net, showing, stale);
-                            reply(net, client, Reply::View { scene });
+                            net.reply(client, Reply::View { scene });
                         }
                     }
                     subscriber.showing = Some((cell, stale.is_some()));
@@ -249,7 +244,7 @@ impl Viewers {
                     await_next(request);
                     if subscriber.showing.is_none() && *told != Some(wait) && now >= request.since + EXPLAIN {
                         *told = Some(wait);
-                        reply(net, client, Reply::Waiting { why: wait });
+                        net.reply(client, Reply::Waiting { why: wait });
                     } else if now >= request.since + GIVE_WARNING {
                         subscriber.mark(net, client, Some(lapse));
                     }
@@ -265,17 +260,13 @@ impl Subscriber {
     fn mark(&mut self, net: &mut Net, client: ClientId, why: Option<Staleness>) {
         if let Some((cell, marked)) = self.showing.as_mut().filter(|(_, marked)| *marked != why.is_some()) {
             *marked = why.is_some();
-            reply(net, client, Reply::Stale { cell: *cell, why });
+            net.reply(client, Reply::Stale { cell: *cell, why });
         }
     }
 }
 
 fn is_behind(showing: &Showing, seen: &[Position]) -> bool {
     seen.iter().any(|seen| seen.cell == showing.position.cell && seen.version > showing.position.version)
-}
-
-fn reply(net: &mut Net, client: ClientId, reply: Reply) {
-    net.effects.push(Effect::Reply(client, reply));
 }
 
 pub(super) fn departs(committed: &api::Committed, who: wire::PlayerId) -> bool {
