@@ -117,10 +117,10 @@ impl Group {
             Phase::Member(candidacy) if leading => {
                 let handover = candidacy.invited.is_some_and(|invited| invited.next() == epoch);
                 self.outputs.push(Output::Elected { epoch, handover });
-                self.phase = Phase::Coordinating(Box::new(Reign::new(now, epoch)));
+                self.phase = Phase::Coordinating(Box::new(Reign::new(now)));
             }
-            Phase::Coordinating(reign) if !leading => {
-                self.outputs.push(Output::SteppedDown { epoch: reign.epoch });
+            Phase::Coordinating(_) if !leading => {
+                self.outputs.push(Output::SteppedDown);
                 self.phase = Phase::Member(Candidacy::default());
                 // Whoever deposed us is probably about to win.
                 self.give_way(now);

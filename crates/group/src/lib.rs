@@ -76,9 +76,7 @@ pub enum Output {
         epoch: Epoch,
         handover: bool,
     },
-    SteppedDown {
-        epoch: Epoch,
-    },
+    SteppedDown,
     /// This peer ought to have answered: probe it.
     Doubt(Contact),
     /// The group has committed this member's removal. Erase the replica.

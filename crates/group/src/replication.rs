@@ -35,7 +35,6 @@ const FAR_BEHIND: u64 = 2 * MAX_IN_FLIGHT as u64;
 const CATCHING_UP: usize = 2;
 
 pub(crate) struct Reign {
-    pub epoch: Epoch,
     pub wake: Time,
     pub spacing: Spacing,
     since: Time,
@@ -59,9 +58,9 @@ struct Debt {
 }
 
 impl Reign {
-    pub fn new(now: Time, epoch: Epoch) -> Self {
+    pub fn new(now: Time) -> Self {
         let (spacing, debts, vacant) = Default::default();
-        Self { epoch, wake: now, spacing, since: now, waiting: None, handover_ends: now, debts, vacant }
+        Self { wake: now, spacing, since: now, waiting: None, handover_ends: now, debts, vacant }
     }
 
     fn debt(&mut self, now: Time, member: MemberId) -> &mut Debt {

@@ -407,7 +407,7 @@ impl Replica {
                     env.net.note(Note::Elected { cell, epoch, handover });
                     elected = true;
                 }
-                Output::SteppedDown { .. } => {
+                Output::SteppedDown => {
                     self.drop_keeper(env);
                     self.awake.iter_mut().for_each(|awake| awake.coordinator = None);
                 }

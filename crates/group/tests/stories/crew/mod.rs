@@ -213,7 +213,7 @@ impl Crew {
                 }
                 Output::Removed => removed = true,
                 Output::Noted(notable) => self.noted.push((name, notable)),
-                Output::RosterChanged | Output::SteppedDown { .. } | Output::Doubt(_) => {}
+                Output::RosterChanged | Output::SteppedDown | Output::Doubt(_) => {}
             }
         }
         if removed {
