@@ -212,7 +212,7 @@ pub(crate) enum Answer {
     Beside(Hint),
 }
 
-/// An avatar's private state at a version that was committed after it was asked for.
+/// An avatar's private state at a version that was committed after it was asked for, or after it arrived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Welcome {
     pub login: Login,

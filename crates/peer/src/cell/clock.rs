@@ -1,3 +1,5 @@
+//! From a peer's time to a cell's ticks, and back.
+
 use std::time::Duration;
 
 use wire::{Tick, Time};

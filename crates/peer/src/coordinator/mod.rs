@@ -84,9 +84,9 @@ pub(crate) struct Coordinator {
     budget: Budget,
     /// The tick of the last proposal.
     stamped: Tick,
-    /// Other commands that are queued or proposed, so that their repeats are not.
+    /// Knocks, reservations and arrivals that are queued or proposed, so that their repeats are not.
     under_way: Set<Repeatable>,
-    /// Actions that are queued or proposed.
+    /// The same for actions.
     undecided: Map<Badge, Vec<ActionId>>,
     crossings: Map<PlayerId, Crossing>,
     errands: Errands,

@@ -85,7 +85,7 @@ impl Net {
         }
     }
 
-    /// Sends a message that can be spared to another peer.
+    /// For a message that can be spared: the transport need not repeat it if it is lost.
     pub fn send_once(&mut self, to: &Contact, message: Message) {
         let head = encode(&message);
         if to.id == self.me.id || head.len() > LONGEST_PROMPT {

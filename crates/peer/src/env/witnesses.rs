@@ -1,9 +1,9 @@
 //! How a peer first comes to believe that somebody is a voter of a cell.
 //!
 //! Anybody can say "I host this cell, and these are its voters". Such *testimony* is believed when a second witness
-//! names the first. They must be at two addresses, and lie near the cell's key, where its hosts are.
-//! If either is honest, the first is a voter
-//! or has lately been one. `journal/strangers.md` has the alternatives, and `docs/SECURITY.md` the limits.
+//! names the first. They must be at two addresses, and lie near the cell's key, where its hosts are. If either is
+//! honest, the first is a voter or has lately been one. `journal/strangers.md` has the alternatives, and
+//! `docs/SECURITY.md` the limits.
 
 use std::time::Duration;
 

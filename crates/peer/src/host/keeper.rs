@@ -48,6 +48,7 @@ const THRONGS_SEATS: usize = 4;
 const DIP: Duration = Duration::from_secs(8);
 /// What it counts against a successor to a throng that it is a little behind. A weak one would cost more.
 const BEHIND_COST: u32 = 50;
+/// So many times another's uplink.
 const MUCH_STRONGER: u32 = 3;
 /// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
 const REGAUGING: Duration = Duration::from_secs(4);
