@@ -28,7 +28,7 @@ pub use chunks::Chunks;
 pub use disk::{Contents, Disk};
 pub use error::Error;
 pub use folder::{Folder, Profile, read_identity, read_profile};
-pub use log::{Log, News, Tail, read_records};
+pub use log::{Log, News, Tail};
 pub use mark::MarkFile;
 pub use records::Records;
 pub use seed::Seed;

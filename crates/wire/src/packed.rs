@@ -29,14 +29,6 @@ impl Spread for [u8; 8] {
 pub struct PackedMap<K, V>(Vec<(K, V)>);
 
 impl<K: Spread, V> PackedMap<K, V> {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn get(&self, key: &K) -> Option<&V> {
         self.find(key).ok().map(|at| &self.0[at].1)
     }

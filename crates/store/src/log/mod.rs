@@ -27,7 +27,7 @@ use std::thread::{self, JoinHandle};
 use format::{HEAD, Header, START, Salt};
 use peer::{Edit, Key, Limits};
 use read::Cursor;
-pub use read::{News, Tail, read_records};
+pub use read::{News, Tail};
 use wire::Bytes;
 
 use crate::error::{At, Error};

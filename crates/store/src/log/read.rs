@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use peer::Edit;
 
 use super::format::{HEAD, Header, START, Salt, read_array};
-use crate::{LOG_FILE, Records, files};
+use crate::{LOG_FILE, files};
 
 /// A place between two frames.
 #[derive(Clone, Copy, Debug)]
@@ -77,11 +77,4 @@ impl Tail {
         };
         Ok(News { afresh, edits })
     }
-}
-
-/// All records in a folder, whose peer may be running: one poll of a new [`Tail`].
-pub fn read_records(folder: &Path) -> io::Result<Records> {
-    let mut records = Records::default();
-    records.extend(Tail::of(folder).poll()?.edits);
-    Ok(records)
 }
