@@ -63,6 +63,13 @@ pub struct Hosted {
     pub awake: bool,
 }
 
+impl Hosted {
+    /// Whether this peer can reach no majority of the voters.
+    pub fn lacks_majority(&self) -> bool {
+        2 * self.voters_up as usize <= self.voters.len()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {

@@ -173,8 +173,7 @@ impl Links {
             _ => to,
         };
         let packet = Frame::Forwarded { from }.carrying(carried.lane, &carried.head, carried.body);
-        let max_len = if packet.lane == Lane::Probe { Packet::MAX_PROBE } else { Packet::MAX_LEN };
-        if to.id == self.me || to.id == from.id || packet.size() > max_len {
+        if to.id == self.me || to.id == from.id || packet.size() > packet.lane.max_len() {
             return;
         }
         if packet.lane == Lane::Bulk {

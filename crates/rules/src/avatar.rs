@@ -48,7 +48,7 @@ impl Avatar {
 }
 
 /// Whether a character is safe to show to others: it cannot drive a terminal, break a line or reverse the text.
-pub(crate) fn printable(c: char) -> bool {
+pub fn printable(c: char) -> bool {
     !c.is_control() && !matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 

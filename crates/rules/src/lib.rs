@@ -35,7 +35,7 @@ mod permits;
 mod view;
 
 pub use action::{Action, Breach};
-pub use avatar::{Avatar, Craft, Satchel, Slot};
+pub use avatar::{Avatar, Craft, Satchel, Slot, printable};
 pub use catalog::{
     Biome, BiomeInfo, Catalog, Cost, Design, DesignInfo, Kind, KindInfo, Recipe, catalog, fingerprint, recipes,
 };

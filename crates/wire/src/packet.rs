@@ -20,6 +20,13 @@ pub enum Lane {
     Bulk,
 }
 
+impl Lane {
+    /// The greatest [`Packet::size`] that it carries.
+    pub fn max_len(self) -> usize {
+        if self == Self::Probe { Packet::MAX_PROBE } else { Packet::MAX_LEN }
+    }
+}
+
 /// One unit of transport: an encoded message, and the bulk contents that go with it, if any.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Packet {

@@ -288,7 +288,7 @@ impl Net {
     }
 
     fn transmit(&mut self, from: usize, contact: Contact, packet: Packet) {
-        assert!(packet.size() <= if packet.lane == Lane::Probe { Packet::MAX_PROBE } else { Packet::MAX_LEN });
+        assert!(packet.size() <= packet.lane.max_len());
         let Some(&to) = self.by_id.get(&contact.id).filter(|&&to| self.nodes[to].contact.addr == contact.addr) else {
             return;
         };

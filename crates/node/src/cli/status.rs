@@ -84,7 +84,7 @@ fn row(hosted: &Hosted) -> String {
 fn trouble(hosted: &Hosted) -> Option<&'static str> {
     match hosted.role {
         Role::Unconfirmed => Some("waiting to be confirmed"),
-        _ if 2 * hosted.voters_up as usize <= hosted.voters.len() => Some("NO MAJORITY"),
+        _ if hosted.lacks_majority() => Some("NO MAJORITY"),
         _ => None,
     }
 }

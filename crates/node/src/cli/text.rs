@@ -3,8 +3,7 @@
 /// Text from another player, with nothing left in it that could drive a terminal, break a line or reverse the text.
 /// The rules refuse such text, but a terminal should not depend on the honesty of a cell's hosts.
 pub fn plain(text: &str) -> String {
-    let harmful = |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    text.replace(harmful, "\u{fffd}")
+    text.replace(|c| !rules::printable(c), "\u{fffd}")
 }
 
 /// Lines under labels, in two columns.

@@ -49,7 +49,7 @@ async fn status(clients: &Clients) -> Option<Box<Status>> {
 
 fn registry(status: &Status, counters: Counters) -> Registry {
     let in_role = |role| status.hosted.iter().filter(|hosted| hosted.role == role).count() as f64;
-    let frozen = status.hosted.iter().filter(|hosted| 2 * hosted.voters_up as usize <= hosted.voters.len());
+    let frozen = status.hosted.iter().filter(|hosted| hosted.lacks_majority());
     let gauges = [
         ("contacts", "Peers in the routing table", status.contacts.into()),
         ("partners", "Peers that share a group with this one", status.partners.into()),

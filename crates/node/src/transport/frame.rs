@@ -7,7 +7,7 @@ use wire::{Blob, Bytes, Lane, Malformed, Packet};
 /// `None` for a packet that no transport can carry.
 pub fn encode(packet: &Packet) -> Option<Bytes> {
     let Blob::Bytes(body) = &packet.body else { return None };
-    if packet.size() > limit(packet.lane) {
+    if packet.size() > packet.lane.max_len() {
         return None;
     }
     let mut frame = Vec::with_capacity(packet.size() + 6);
@@ -26,7 +26,7 @@ pub fn decode(lane: Lane, bytes: &mut &[u8]) -> Result<Option<Packet>, Malformed
     let Some(first) = varint(&mut rest)? else { return Ok(None) };
     let Some(body_len) = (if first % 2 == 1 { varint(&mut rest)? } else { Some(0) }) else { return Ok(None) };
     let len = body_len.saturating_add(first / 2);
-    if len > limit(lane) {
+    if len > lane.max_len() {
         return Err(Malformed);
     }
     let Some(contents) = rest.split_off(..len) else { return Ok(None) };
@@ -45,10 +45,6 @@ fn varint(bytes: &mut &[u8]) -> Result<Option<usize>, Malformed> {
         Err(postcard::Error::DeserializeUnexpectedEnd) => Ok(None),
         Err(_) => Err(Malformed),
     }
-}
-
-fn limit(lane: Lane) -> usize {
-    if lane == Lane::Probe { Packet::MAX_PROBE } else { Packet::MAX_LEN }
 }
 
 #[cfg(test)]

@@ -22,7 +22,7 @@ use datagram::{Body, ConnectionId};
 use smallvec::SmallVec;
 use stage::{Endpoint, Path, PeerNo};
 use timers::Timers;
-use wire::{Lane, Map, Packet, Time, prefetch};
+use wire::{Map, Packet, Time, prefetch};
 
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -65,7 +65,7 @@ impl Transport {
 
     /// Queues a packet until the next [`flush`](Self::flush), dialling if need be.
     pub fn send(&mut self, now: Time, to: Endpoint, packet: Packet, wire: &mut impl Wire) {
-        let limit = if packet.lane == Lane::Probe { Packet::MAX_PROBE } else { Packet::MAX_LEN };
+        let limit = packet.lane.max_len();
         assert!(packet.size() <= limit, "the core sent {} bytes at once on the {:?} lane", packet.size(), packet.lane);
         if self.connections.get(&to.peer).is_some_and(|connection| connection.is_stale(now)) {
             self.connections.remove(&to.peer);

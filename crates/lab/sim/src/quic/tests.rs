@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use stage::Place;
-use wire::{Blob, Bytes, Rng};
+use wire::{Blob, Bytes, Lane, Rng};
 
 use super::*;
 

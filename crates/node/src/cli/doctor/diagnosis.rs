@@ -144,7 +144,7 @@ pub fn uplink(status: &Status) -> Finding {
 }
 
 pub fn hosting(status: &Status) -> Finding {
-    let frozen = status.hosted.iter().filter(|hosted| 2 * hosted.voters_up as usize <= hosted.voters.len());
+    let frozen = status.hosted.iter().filter(|hosted| hosted.lacks_majority());
     let frozen: Vec<_> = frozen.map(|hosted| hosted.cell).collect();
     let unconfirmed = status.hosted.iter().filter(|hosted| hosted.role == Role::Unconfirmed).count();
     let said = if status.disk_stalled {
