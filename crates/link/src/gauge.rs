@@ -6,7 +6,9 @@
 //! **Delay.** A round trip above its floor has met a queue, but perhaps the other peer's. Only if two different peers
 //! are both late is it ours. Then the share of the capacity that bulk may fill is halved, and it creeps back while
 //! there is no queue. If the queue is long while we send a lot, the estimate itself is wrong, and no train would get
-//! through to say so. It is then cut to less than we are sending, until trains can measure again. `journal/pacing.md` has the measurements.
+//! through to say so. It is then cut to less than we are sending, until trains can measure again.
+//!
+//! `journal/pacing.md` has the measurements.
 
 use std::time::Duration;
 

@@ -13,7 +13,7 @@ use crate::reassembly::Arrivals;
 use crate::rtt::Rtt;
 use crate::seal::Seen;
 
-/// The transport closes a connection that has been idle for about 15 s. After this long, allow for a handshake.
+/// The transport gives up a connection 13 to 21 s after it was last heard. After this long, allow for a handshake.
 const COLD_AFTER: Duration = Duration::from_secs(14);
 
 pub enum Watch {

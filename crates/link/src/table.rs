@@ -10,7 +10,8 @@ use wire::{Map, PeerId, Time};
 use crate::link::Link;
 use crate::{Condition, Health};
 
-/// A link's place in the table. It is good until the link's own timer removes it, so none is kept between calls.
+/// A link's place in the table. It is good until the link's own timer removes it, so only a partner's is kept between
+/// calls: that link is never removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use wire::Map;
 
-/// Ten a second, after a burst that a street behind one carrier's router would not reach.
+/// Ten a second from each account, after a burst that a street behind one carrier's router would not reach.
 const HANDSHAKE: Duration = Duration::from_millis(100);
 const CREDIT: Duration = Duration::from_secs(3);
 const MAX_CALLERS: usize = 8192;

@@ -19,7 +19,7 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// There are no keep-alives: the links probe whoever matters to them.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(23);
 /// A connection that has been silent this long is not used again, since the other side may drop it while the packet
-/// is on its way. It is [`POSTCARDS_FOR`], and as long again as the links expect a connection to outlast their last word.
+/// is on its way. It is [`POSTCARDS_FOR`], plus about as long as the links expect a connection to outlast its last word.
 pub const TOO_IDLE: Duration = Duration::from_secs(21);
 /// QUIC does not see postcards. When it has heard nothing for this long the next probe goes through it, and keeps it open.
 pub const POSTCARDS_FOR: Duration = Duration::from_secs(8);

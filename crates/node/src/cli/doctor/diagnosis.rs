@@ -95,7 +95,8 @@ pub fn clock(set_back: Duration) -> Finding {
     Finding::about("Clock", said)
 }
 
-/// `others` are where some other peers are, and `port` is the one listened on. A founder who was not `invited` may rightly be alone.
+/// `others` are where some other peers are, and `port` is the one listened on. A founder who was not `invited` may
+/// rightly be alone.
 pub fn reach(status: &Status, others: &[IpAddr], port: u16, invited: bool) -> Finding {
     let Status { addr, reach, contacts, partners, partners_down, .. } = *status;
     let forward = format!(
