@@ -26,6 +26,8 @@ pub enum Lie {
     Moved(PlayerId),
     /// To a player: your action was saved.
     Saved(ActionId),
+    /// To a player: a copy of your action was turned away.
+    Overloaded(ActionId),
     /// To a player: you have logged in elsewhere.
     Fenced,
     /// To a player: your avatar is in that cell.
@@ -74,6 +76,7 @@ impl Peer {
             Lie::Reserved { to, player, id } => word(to, Word::Reserved { player, id, room: true }),
             Lie::Moved(player) => word(tree::home_of(&world, player), Word::Moved(player, far(cell))),
             Lie::Saved(id) => Message::Answer(cell, Answer::Outcome(id, Outcome::Saved { cell, version: Version(1) })),
+            Lie::Overloaded(id) => Message::Answer(cell, Answer::Overloaded(id)),
             Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
             Lie::Elsewhere(to) => Message::Answer(cell, Answer::Elsewhere(Some((far(to), hint(vec![me]))))),
             Lie::Feed(after) => {

@@ -47,11 +47,17 @@ struct Open {
     /// The last two cells that it was sent to, the latest first. Only they can answer it.
     put_to: [Option<CellId>; 2],
     doubted: bool,
-    /// Copies that may have been proposed, counting one for any that an earlier request sent.
+    /// Copies that this request sent, and that may have been proposed.
     at_large: u32,
+    /// An earlier request may have sent copies too. Nobody knows how many, nor which copy a refusal is for.
+    has_a_past: bool,
 }
 
 impl Open {
+    fn can_be_refused(&self) -> bool {
+        self.at_large == 0 && !self.has_a_past
+    }
+
     fn deadline(&self) -> Time {
         self.taken + DEADLINE
     }
@@ -107,7 +113,8 @@ impl Actions {
                         patience: SEND_AGAIN,
                         put_to: [None; 2],
                         doubted: false,
-                        at_large: used.into(),
+                        at_large: 0,
+                        has_a_past: used,
                     },
                 );
                 self.last = self.last.max(id);
@@ -134,7 +141,7 @@ impl Actions {
     pub fn on_overloaded(&mut self, net: &mut Net, id: ActionId) {
         let Some(open) = self.open.get_mut(&id) else { return };
         open.at_large = open.at_large.saturating_sub(1);
-        if open.at_large == 0 {
+        if open.can_be_refused() {
             self.conclude(net, id, Outcome::Refused { why: Refusal::Overloaded });
         }
     }
@@ -151,7 +158,7 @@ impl Actions {
         let hopeless = way == Err(Refusal::PlayingElsewhere);
         while let Some((&id, open)) = self.open.iter().find(|(_, open)| now >= open.deadline() || hopeless) {
             let refused = Outcome::Refused { why: way.err().unwrap_or(Refusal::NoMajority) };
-            self.conclude(&mut env.net, id, if open.at_large == 0 { refused } else { Outcome::Unknown });
+            self.conclude(&mut env.net, id, if open.can_be_refused() { refused } else { Outcome::Unknown });
         }
 
         let (mut wake, mut spoke) =

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use api::{Outcome, Position, Refusal, Reply, Request, Staleness, Wait};
 use driftmoor_sim::{Sim, Verdict};
+use peer::hostile::Lie;
 use peer::{Boot, ClientId, Effect, Input, Origin, Peer};
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
-use wire::{Invite, Map, Planted};
+use wire::{ActionId, Invite, Map, Planted};
 
 use crate::telling::{Tape, Telling, busy_world, is_saved, secs};
 
@@ -256,4 +257,15 @@ fn a_second_login_fences_the_first() {
     sim.restart(player);
     sim.gets_through(10, player);
     sim.assert_promises_kept();
+}
+
+#[test]
+fn late_refusals_of_an_earlier_requests_copies_do_not_refuse_a_retry() {
+    let mut sim = Sim::story("");
+    let (player, cell, coordinator) = sim.guest();
+    let (id, action, contact) = (ActionId(1 << 40), Action::Say { text: "once".into() }, sim.contact(player));
+    sim.request(player, Request::Act { id, action, retry: true });
+    sim.tamper(coordinator, |peer| (0..3).for_each(|_| peer.lie(contact, cell, Lie::Overloaded(id))));
+    sim.within(2, "the retry is answered", |sim| sim.outcome(player, id).is_some());
+    assert!(sim.outcome(player, id).is_some_and(is_saved), "{:?}", sim.outcome(player, id));
 }
