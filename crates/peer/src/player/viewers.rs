@@ -171,8 +171,7 @@ impl Viewers {
             wake = steps.into_iter().filter(|&time| time > now).fold(wake, Time::min);
         };
         let mut shown = None;
-        let mut show = |net: &mut Net, showing: &Showing, stale: Option<Staleness>| {
-            shown = Some(showing.position);
+        let show = |net: &mut Net, showing: &Showing, stale: Option<Staleness>| {
             stale.inspect(|_| net.rare(showing.position.cell, Rare::StaleViewServed));
             Box::new(Scene { stale, ..(showing.scene)() })
         };
@@ -181,7 +180,10 @@ impl Viewers {
             let subscriber = self.subscribers.get(&client);
             let backward = |it: &Showing| subscriber.is_some_and(|subscriber| is_behind(it, &subscriber.seen));
             let answer = match verdict(request).filter(|(showing, stale)| stale.is_none() || !backward(showing)) {
-                Some((showing, stale)) => Reply::Look { tag, scene: show(net, showing, stale) },
+                Some((showing, stale)) => {
+                    shown = Some(showing.position);
+                    Reply::Look { tag, scene: show(net, showing, stale) }
+                }
                 None if now >= request.since + LOOK_DEADLINE => {
                     Reply::Error { tag: Some(tag), message: wait.to_string() }
                 }
@@ -206,6 +208,8 @@ impl Viewers {
                 .filter(|(showing, stale)| !behind(showing) && (stale.is_none() || subscriber.showing.is_none()))
             {
                 Some((showing, stale)) => {
+                    // Whether by a view or by the events that it missed.
+                    shown = Some(showing.position);
                     let cell = showing.position.cell;
                     let resume = resume.take().filter(|resume| resume.cell == cell && stale.is_none());
                     match resume
@@ -271,4 +275,44 @@ fn is_behind(showing: &Showing, seen: &[Position]) -> bool {
 
 pub(super) fn departs(committed: &api::Committed, who: wire::PlayerId) -> bool {
     matches!(committed.event, rules::Event::Departed { player, .. } if player == who)
+}
+
+#[cfg(test)]
+mod tests {
+    use link::Links;
+    use overlay::Overlay;
+    use wire::{Contact, Identity, Rng, World};
+
+    use super::*;
+    use crate::Effect;
+
+    const CELL: CellId = CellId(0);
+
+    fn net() -> Net {
+        let (now, identity, rng) = (Time(0), Identity::from_secret([1; 32]), Rng::with_seed(1));
+        let me = Contact::new(identity.id(), ([127, 0, 0, 1], 1).into());
+        let links = Links::new(identity.clone(), rng.clone(), now);
+        let overlay = Overlay::new(me.id, Vec::new(), rng.clone(), now);
+        let (world, (quests, signals, effects)) = (World::new([0; 32], 1, 1), Default::default());
+        Net { now, booted: now, me, identity, world, rng, links, overlay, quests, signals, effects }
+    }
+
+    #[test]
+    fn what_a_resumed_client_was_sent_binds_every_later_view() {
+        let (mut net, mut viewers) = (net(), Viewers::default());
+        let at = |version| Position { cell: CELL, version: Version(version) };
+        let mirror = Mirror::new(rules::Cell::new(&net.world, CELL).view(), Version(41), Tick(0), Epoch(1));
+        let serve = |viewers: &mut Viewers, net: &mut Net, position, stale, mirror| {
+            let scene = || panic!("a view of {position:?} was shown");
+            let showing = Showing { fresh: 1, stale, position, complete: true, mirror, scene: &scene };
+            viewers.serve(net, Some(showing), Wait::Joining, Staleness::OutOfTouch);
+        };
+        viewers.subscribe(net.now, ClientId(1), 1, Some(at(41)), Vec::new());
+        serve(&mut viewers, &mut net, at(41), None, Some(&mirror));
+        assert!(matches!(net.effects[..], [Effect::Reply(_, Reply::Resumed { .. })]));
+
+        viewers.look(&mut net, ClientId(2), 1, 2);
+        net.now += SETTLE_FOR_STALE;
+        serve(&mut viewers, &mut net, at(40), Some(Staleness::NoMajority), None);
+    }
 }
