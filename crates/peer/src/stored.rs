@@ -4,9 +4,9 @@ use group::records::{ROSTER, Stored, read_roster};
 use group::{Change, Payload, Roster};
 use wire::{Bytes, CellId, ChunkRef, Index, MemberId, PeerId, Planted, World};
 
-use crate::Key;
 use crate::cell::{Applied, State};
-use crate::env::{PEER_SHELF, Record};
+use crate::env::{PEER_SHELF, Record, Stamp};
+use crate::{Key, Mark};
 
 /// A cell's group, as one replica last saw it committed. The one with the highest index is the truth.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +25,12 @@ pub fn group_key(cell: CellId) -> Key {
 /// The record that is put once the peer's player has been welcomed.
 pub fn whereabouts_key() -> Key {
     Record::Whereabouts.key()
+}
+
+/// The mark that goes with these records, if `kept` proves them. A crash may have come between a write and its mark.
+pub fn mark(records: &[(Key, Bytes)], kept: Mark) -> Option<Mark> {
+    let (_, stamp) = records.iter().rfind(|(key, _)| *key == Record::Stamp.key())?;
+    wire::decode::<Stamp>(stamp).ok().filter(|stamp| stamp.reaches(kept)).map(Stamp::mark)
 }
 
 /// Reads a record, if it is a [`group_key`]'s: whose replica this is, and its group.

@@ -62,6 +62,12 @@ impl Disk {
             mark: mark_file.as_ref().and_then(MarkFile::read),
             room: None,
         };
+        // The peer is about to vouch for all that it finds, so a backup with less must not pass from now on.
+        if let Some((file, mark)) = mark_file.as_ref().zip(contents.mark)
+            && let Some(mark) = peer::stored::mark(&contents.records, mark)
+        {
+            file.keep(mark).at(folder)?;
+        }
         let mut quota = Quota::default();
         if let Some(limit) = limit {
             let [of_chunks, of_log] = [CHUNKS_DIR, LOG_FILE].map(|name| taken_by(&folder.join(name)));

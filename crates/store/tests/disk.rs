@@ -5,10 +5,10 @@ use std::io;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 
-use driftmoor_store::{Chunks, Contents, Disk, Folder, Profile, Seed};
-use peer::{Batch, Edit, Input, Key, Mark};
+use driftmoor_store::{Chunks, Contents, Disk, Folder, MarkFile, Profile, Seed};
+use peer::{Batch, Boot, Edit, Effect, Input, Key, Mark, Origin, Peer};
 use tempfile::tempdir;
-use wire::{Blob, Bytes, ChunkRef, Hash, Identity, World};
+use wire::{Blob, Bytes, ChunkRef, Hash, Identity, Planted, Time, World};
 
 const KEY: Key = Key { shelf: 4, slot: 2 };
 
@@ -130,4 +130,44 @@ fn writes_wait_at_the_limit_until_erasing_or_compacting_has_made_room() {
         disk.write(vec![Batch { seq, edits: vec![Edit::Put(KEY, vec![0; 50_000].into())], mark: Mark([0; 16]) }]);
         assert!(matches!(done.recv(), Ok(Input::Written { .. })) && taken() <= LIMIT);
     }
+}
+
+#[test]
+fn a_mark_that_a_crash_left_behind_the_log_catches_up_at_the_next_start() {
+    let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
+    seed(dir.path(), marks.path());
+    let identity = Identity::from_secret([5; 32]);
+    let boot = Boot {
+        identity: identity.clone(),
+        world: World::new([1; 32], 2, 9),
+        addr: "127.0.0.1:1".parse().unwrap(),
+        name: "Ada".into(),
+        origin: Origin::Found,
+        entropy: 1,
+        records: Vec::new(),
+        chunks: Vec::new(),
+        mark: None,
+        planted: Planted::default(),
+    };
+    let (mut peer, (disk, _, done)) = (Peer::boot(Time(0), boot).unwrap(), open(dir.path(), marks.path()));
+    let mut write = || {
+        let mut effects = Vec::new();
+        peer.flush(Time(0), &mut effects);
+        let mut batches = effects.into_iter().filter_map(|it| if let Effect::Write(it) = it { Some(it) } else { None });
+        let batch = batches.next().expect("a founder has things to write");
+        let mark = batch.mark;
+        disk.write(vec![batch]);
+        peer.handle(Time(0), done.recv().unwrap());
+        mark
+    };
+    let (earlier, later) = (write(), write());
+    let file = MarkFile::open(marks.path(), identity.id(), dir.path()).unwrap();
+    file.keep(earlier).unwrap();
+    open(dir.path(), marks.path());
+    assert_eq!(file.read(), Some(later));
+
+    let of_another_life = Mark([9; 16]);
+    file.keep(of_another_life).unwrap();
+    open(dir.path(), marks.path());
+    assert_eq!(file.read(), Some(of_another_life));
 }
