@@ -1,6 +1,6 @@
 //! From `driftmoor new`, `join` or `run` to a running peer.
 //!
-//! All that can be refused is checked before the folder is given a world, so a start that fails leaves nothing behind.
+//! All that can be refused is checked before the folder is given a world, so a start that is refused leaves no world behind.
 
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -70,8 +70,12 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
 
     let (mail, mailbox) = mail::mailbox();
     let marks = options.marks.or_else(MarkFile::default_dir);
+    once_there_is_room(|| folder.save_identity(&identity))?;
+    if let Some(marks) = &marks {
+        let unusable = || format!("cannot keep a mark in {}. Name another folder with --marks", marks.display());
+        MarkFile::open(marks, identity.id(), folder.path()).with_context(unusable)?;
+    }
     let (disk, contents) = once_there_is_room(|| {
-        folder.save_identity(&identity)?;
         folder.save_profile(&profile)?;
         folder.save(URL_FILE, format!("{address}\n").as_bytes())?;
         let mail = mail.clone();

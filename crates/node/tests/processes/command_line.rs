@@ -48,6 +48,8 @@ async fn a_taken_port_is_explained_and_founds_nothing() {
     assert_fails(world.cli(0, &["new", "--listen", &udp]).await, 1, "another port with --listen");
     assert_fails(world.cli(0, &["new", LOOPBACK[0], LOOPBACK[1], "--http", &tcp]).await, 1, "another port with --http");
     assert_fails(world.cli(0, &["new", "--http", "0.0.0.0:0"]).await, 2, "loopback");
+    let no_marks = ["new", LOOPBACK[0], LOOPBACK[1], "--marks", "/dev/null/marks"];
+    assert_fails(world.cli(0, &no_marks).await, 1, "another folder with --marks");
     assert_fails(world.cli(0, &["run"]).await, 1, "holds no world");
 }
 
