@@ -19,7 +19,7 @@ use crate::rtt::Rtt;
 use crate::seal::{Cover, Key, Secret, Ticket};
 use crate::table::Slot;
 use crate::uplink::Cargo;
-use crate::{Links, Output};
+use crate::{Links, MAX_LINKS, Output};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// How long it may take to notice that a partition has healed.
@@ -40,6 +40,9 @@ const FORWARD_DEPTH: Duration = Duration::from_millis(500);
 /// Strangers may make us derive a hundred keys a second, about 1% of a core.
 const KEY_COST: Duration = Duration::from_millis(10);
 const KEY_DEPTH: Duration = Duration::from_secs(5);
+/// A forwarder can make up any number of senders. They may fill the first quarter of the table, and the second only so
+/// many to each forwarder.
+const MAX_SPONSORED: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
@@ -58,11 +61,13 @@ pub struct Sealing {
     key: Key,
     ours: Ticket,
     theirs: Option<Ticket>,
+    /// The forwarder by which it first reached us, unless we were the first to seal.
+    sponsor: Option<PeerId>,
 }
 
 impl Sealing {
-    fn new(key: Key, rng: &mut Rng) -> Box<Self> {
-        Box::new(Self { key, ours: Ticket::draw(rng), theirs: None })
+    fn new(key: Key, sponsor: Option<PeerId>, rng: &mut Rng) -> Box<Self> {
+        Box::new(Self { key, ours: Ticket::draw(rng), theirs: None, sponsor })
     }
 
     /// Makes everything that was sealed for us so far stale.
@@ -110,7 +115,7 @@ impl Links {
         let forwarder = self.table.get(forwarder).map(|link| link.contact);
         let link = &mut self.table[slot];
         if link.sealing.is_none() {
-            link.sealing = self.detours.secret.share(self.me, to.id).map(|key| Sealing::new(key, &mut self.rng));
+            link.sealing = self.detours.secret.share(self.me, to.id).map(|key| Sealing::new(key, None, &mut self.rng));
         }
         let (Some(forwarder), Some(sealing)) = (forwarder, &link.sealing) else {
             self.uplink.usage.dropped += 1;
@@ -199,10 +204,11 @@ impl Links {
         };
         let (serial, cover, mut packet) = key.open(sealed).filter(|_| sender.id != forwarder.id)?;
         let frame = frame::take(&mut packet.head)?;
-        let slot = self.link_to(now, &sender)?;
+        let slot = self.table.find(sender.id).or_else(|| self.link_within(self.room_by(forwarder.id), now, &sender))?;
         let came = Route::Via(forwarder.id);
 
-        let sealing = self.table[slot].sealing.get_or_insert_with(|| Sealing::new(key, &mut self.rng));
+        let sealing =
+            self.table[slot].sealing.get_or_insert_with(|| Sealing::new(key, Some(forwarder.id), &mut self.rng));
         if cover.receivers != Some(sealing.ours) {
             if cover.errand != Errand::Answer {
                 self.answer_stale(now, slot, came, cover.senders, frame);
@@ -234,6 +240,13 @@ impl Links {
         }
         self.dispatch(now, slot, came, frame, packet);
         Some(())
+    }
+
+    /// How large the table may grow by this forwarder's strangers.
+    fn room_by(&self, forwarder: PeerId) -> usize {
+        let sponsors = self.table.iter().filter_map(|(_, link)| link.sealing.as_ref()?.sponsor);
+        let has_had_its_share = sponsors.filter(|&sponsor| sponsor == forwarder).count() >= MAX_SPONSORED;
+        MAX_LINKS / if has_had_its_share { 4 } else { 2 }
     }
 
     /// A packet without our ticket may be a replay, so it changes nothing. The answer tells a true sender the ticket.

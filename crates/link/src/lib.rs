@@ -23,6 +23,8 @@ mod api;
 mod bucket;
 mod bulk;
 mod detour;
+#[cfg(test)]
+mod floods;
 mod frame;
 mod gauge;
 mod hidden;
@@ -55,6 +57,8 @@ use crate::uplink::Uplink;
 
 /// Several times the largest crowd. Beyond this, strangers are ignored until some are forgotten.
 const MAX_LINKS: usize = 8192;
+/// Others never begin the last of them, so that we can always call somebody.
+const MAX_CALLERS: usize = MAX_LINKS - 512;
 
 /// Everything between one peer and its transport.
 pub struct Links {
@@ -217,9 +221,13 @@ impl Links {
 
     /// The link to `contact`, begun if need be and if there is room.
     fn link_to(&mut self, now: Time, contact: &Contact) -> Option<Slot> {
+        self.link_within(MAX_LINKS, now, contact)
+    }
+
+    fn link_within(&mut self, room: usize, now: Time, contact: &Contact) -> Option<Slot> {
         self.table
             .find(contact.id)
-            .or_else(|| (contact.id != self.me && self.table.len() < MAX_LINKS).then(|| self.begin_link(now, *contact)))
+            .or_else(|| (contact.id != self.me && self.table.len() < room).then(|| self.begin_link(now, *contact)))
     }
 
     fn begin_link(&mut self, now: Time, contact: Contact) -> Slot {

@@ -10,7 +10,7 @@ use crate::inquiry::Cause;
 use crate::link::Watch;
 use crate::table::Slot;
 use crate::uplink::Cargo;
-use crate::{Class, Links, MAX_MESSAGE, Output};
+use crate::{Class, Links, MAX_CALLERS, MAX_MESSAGE, Output};
 
 /// Somebody whom we keep sending to, and who never has cause to answer, is probed this often.
 const MAX_MONOLOGUE: Duration = Duration::from_secs(10);
@@ -101,7 +101,7 @@ impl Links {
     pub fn receive(&mut self, now: Time, from: Contact, mut packet: Packet) {
         let Some(frame) = frame::take(&mut packet.head) else { return };
         let is_stranger = matches!(frame, Frame::Trial(_)) && self.table.find(from.id).is_none();
-        let Some(slot) = self.link_to(now, &from) else { return };
+        let Some(slot) = self.link_within(MAX_CALLERS, now, &from) else { return };
         self.hear_directly(now, slot, from.addr);
         match frame {
             Frame::Forward { to, errand } => self.forward(now, slot, to, errand, packet),

@@ -2,6 +2,7 @@
 //!
 //! Pieces are taken in order only. Memory is spent as they arrive, never on a sender's word.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use wire::{Blob, Lane, Packet, Time};
@@ -48,9 +49,19 @@ impl Arrivals {
 impl Links {
     pub(crate) fn take_piece(&mut self, now: Time, slot: Slot, piece: Piece, carried: Packet) {
         self.note_boot(now, slot, piece.message.boot);
+        self.make_room(slot, carried.size() + PIECE_OVERHEAD);
         let progress = self.add_piece(now, slot, piece, carried);
         let receipt = Frame::Receipt { number: piece.message.number, progress, stamp: piece.stamp };
         self.transmit(now, slot, Cargo::Upkeep, receipt.alone(Lane::Probe));
+    }
+
+    /// When memory is short, whoever holds most of it loses all, so that a few senders cannot shut out the rest.
+    fn make_room(&mut self, sender: Slot, size: usize) {
+        if self.reassembling + size > MAX_FROM_ALL {
+            let would_hold = self.table[sender].arrivals.size() + size;
+            let hoarder = self.table.best(|it| it.arrivals.size() > would_hold, |it| Reverse(it.arrivals.size()));
+            self.reassembling -= hoarder.map_or(0, |slot| std::mem::take(&mut self.table[slot].arrivals).size());
+        }
     }
 
     fn add_piece(&mut self, now: Time, slot: Slot, piece: Piece, carried: Packet) -> Progress {
