@@ -201,6 +201,20 @@ None lost data or gave a wrong answer. `gray-failures.md` has the figures.
 | One partner that called itself symmetric made a hidden peer conclude that it was open. | Ten minutes without a go-between. Seen once across the kernel's NAT, after a partner had moved. That this was the cause is reasoned, and not reproduced there. | It takes two, unless the peer has no go-between to lose. |
 | The samples of messages came from a world of four, which never says most things. | A change of `Word::Later` passed them. | They now come from the fuzzer's corpus too, and the links' frames have their own. |
 
+## Found by reading the whole tree afresh
+
+Two readers who had written none of it. Each bug was then shown by a test that fails without the fix. The swarm and the audits had met none of them:
+the first three need a message or a kill at one exact moment, and the next two an attacker.
+
+| what was wrong | what it could have caused | the test | the fix |
+| --- | --- | --- | --- |
+| A retry counted all copies of earlier requests as one, but each of their late refusals took one off. | **An action refused and then saved,** which a careful client would do again. | `late_refusals_of_an_earlier_…` | A retry is never refused for overload. |
+| The events that a resumed client had missed were not noted as seen. | **A stale look older than what had been shown.** | `what_a_resumed_client_was_sent_…` | They are. |
+| A kill between a write and its mark left the mark behind, and a start did not move it. | After a second kill, a backup of just that age would have been trusted, and **voted without what it had acknowledged.** | `a_mark_that_a_crash_left_behind_…` | The mark catches up before the peer speaks. |
+| A forwarder could make up senders, each of which got a link. | One invited peer could fill the table, so that its victim could call nobody new. | `link/src/floods.rs` | They get a part of the table, and callers never the last 512 links. |
+| Two senders could hold all the memory for unfinished messages. | No view or repair would reach their victim. | The same. | Whoever holds most gives way. |
+| `new` gave the folder its world before it tried the folder for marks. | A world without a first cell, which could be neither run nor founded again. | `a_taken_port_is_explained_…` | It tries that first. A kill in the first milliseconds of `new` can still do it, and costs an empty world. |
+
 ## Open
 
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.

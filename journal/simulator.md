@@ -84,6 +84,12 @@ Our wrong guesses:
 
 No function of the peer's is now above 3% by itself. The next halving must come from doing less, not from doing it faster.
 
+### Threads that stay awake
+
+A day at 1,000 peers would not finish in three hours on nine threads, which were only 64% busy. A window there lasts under a millisecond, and the pool's threads
+fell asleep after each and woke each other in a chain. They now wait by yielding (`gang.rs`, 1587f5b). The same 210 simulated seconds took 0.073 wall seconds each
+and not 0.100, with the same digest, in one run each. We had blamed memory for all of it.
+
 ### What the packets are for
 
 `evening`'s population at 1,500 peers, for 20 s after 40, at 2bf712b. Each is counted by the first thing in it, a second:
