@@ -217,6 +217,8 @@ the first three need a message or a kill at one exact moment, and the next two a
 
 ## Open
 
+- **A lying forwarder still has three ways to do harm,** which a review of the fix above found by reading. Its made-up senders share one allowance for deriving keys with all true ones. They can fill
+  the quarter of the table in which a forwarder has no limit. And each counts by itself as a hoarder of memory. All three should be charged to the forwarder.
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.
   A watcher that taps again while one is on its way may be sent it twice.
 - **A world that is short of processor time does not come back by itself.** 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer

@@ -169,7 +169,6 @@ pub(super) fn judge(mut samples: Vec<Sample>, audits: &[Holdings], findings: &mu
         }
         for &(at, cell, who) in &hosts.vanished {
             cells.entry(cell).or_default().sightings.orphan(at, who);
-            tally.crowds.orphan(cell, at);
         }
         let (ever, at_end) = hosts.finish(&mut tally);
         findings.frozen_ever.extend(ever);
