@@ -29,6 +29,8 @@ pub(crate) struct Candidacy {
     adrift: Option<Adrift>,
     /// The epoch in which the coordinator asked us to take over.
     invited: Option<Epoch>,
+    /// When a coordinator's heartbeat last came, which dates an order to take over.
+    pub heartbeat_at: Option<Time>,
 }
 
 struct Adrift {

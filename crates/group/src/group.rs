@@ -130,6 +130,7 @@ impl Group {
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
             Body::Canvass { trial: true, .. } if self.turns_down_trial(from, message.epoch, peers) => {}
+            Body::TakeOver if message.epoch != self.epoch() || !self.is_timely_order(now, from, peers) => {}
             _ => self.step_raft(now, message),
         }
     }
@@ -405,6 +406,12 @@ impl Group {
                 self.outbox.extend(self.contact(from).map(|to| (to, self.envelope(from, message.epoch, body))));
                 return;
             }
+            Body::Heartbeat { .. } if message.epoch >= self.epoch() => {
+                if let Phase::Member(candidacy) = &mut self.phase {
+                    candidacy.heartbeat_at = Some(now);
+                }
+            }
+            Body::HeartbeatReply { .. } if message.epoch == self.epoch() => self.on_heartbeat_reply(now, from),
             Body::Canvass { .. } => self.give_way(now),
             Body::TakeOver => self.accept_handover(now),
             _ => {}

@@ -24,6 +24,7 @@ mod change;
 mod checkpoint;
 mod election;
 mod group;
+mod handover;
 mod log;
 mod message;
 mod node;
@@ -49,6 +50,10 @@ pub trait Liveness {
     fn cost(&self, peer: PeerId) -> u32;
     /// How much longer than usual an exchange with it may take, because either end is short of processor time.
     fn lateness(&self, _peer: PeerId) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+    /// As far as it is known.
+    fn round_trip(&self, _peer: PeerId) -> std::time::Duration {
         std::time::Duration::ZERO
     }
 }

@@ -196,7 +196,8 @@ impl Message {
 }
 
 impl Body {
-    /// `None` for a snapshot, which needs the log, and for the kinds that we never cause.
+    /// `None` for a snapshot, which needs the log, for an order to take over, which `handover` gives itself,
+    /// and for the kinds that we never cause.
     pub(crate) fn from_raft(m: &eraftpb::Message) -> Option<Self> {
         let tip = |index, term| Tip { epoch: Epoch(term), index: Index(index) };
         let (index, committed) = (Index(m.index), Index(m.commit));
@@ -221,7 +222,6 @@ impl Body {
                 granted: !m.reject,
                 committed: tip(m.commit, m.commit_term),
             },
-            MessageType::MsgTimeoutNow => Self::TakeOver,
             _ => return None,
         })
     }

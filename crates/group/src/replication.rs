@@ -1,4 +1,4 @@
-//! A coordinator's care for its members: chasing those that are behind, images, and handing over.
+//! A coordinator's care for its members: chasing those that are behind, and images.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use wire::{Epoch, Index, MemberId, Time};
 
 use crate::change::Spacing;
 use crate::group::Phase;
+use crate::handover::Handover;
 use crate::message::Body;
 use crate::node::MAX_IN_FLIGHT;
 use crate::{Group, Image, Liveness, Output, Standing};
@@ -27,8 +28,6 @@ const STUCK: Duration = Duration::from_secs(30);
 const STALLED: Duration = Duration::from_secs(4);
 /// The times that a commit may wait for a processor: on the way out, at each end of a write, and on the way back.
 const LATE_STEPS: u32 = 4;
-/// Proposals wait during a handover, so one that does not go through is soon called off.
-const HANDOVER: Duration = Duration::from_millis(600);
 /// A member that lacks more entries than this is sent full messages, and so only that many at a time. A whole window of
 /// them would hold up a crowd's events for a quarter of a second.
 const FAR_BEHIND: u64 = 2 * MAX_IN_FLIGHT as u64;
@@ -37,10 +36,11 @@ const CATCHING_UP: usize = 2;
 pub(crate) struct Reign {
     pub wake: Time,
     pub spacing: Spacing,
+    /// The latest, which may be over.
+    pub handover: Option<Handover>,
     since: Time,
     /// The commit index, while entries wait behind it, and since when.
     waiting: Option<(u64, Time)>,
-    handover_ends: Time,
     debts: Vec<Debt>,
     vacant: Vec<MemberId>,
 }
@@ -60,7 +60,7 @@ struct Debt {
 impl Reign {
     pub fn new(now: Time) -> Self {
         let (spacing, debts, vacant) = Default::default();
-        Self { wake: now, spacing, since: now, waiting: None, handover_ends: now, debts, vacant }
+        Self { wake: now, spacing, since: now, waiting: None, handover: None, debts, vacant }
     }
 
     fn debt(&mut self, now: Time, member: MemberId) -> &mut Debt {
@@ -98,14 +98,6 @@ impl Group {
             || progress.state == ProgressState::Replicate && !progress.ins.full() && !reign.debts.iter().any(overdue)
     }
 
-    /// Asks `voter` to coordinate in our place. Proposals are not taken until it does or this is called off.
-    pub fn hand_over(&mut self, now: Time, voter: MemberId) {
-        if let (true, Phase::Coordinating(reign)) = (self.is_staying(), &mut self.phase) {
-            reign.handover_ends = now + HANDOVER;
-            self.node.transfer_leader(voter.0);
-        }
-    }
-
     /// The last entry that no member who is catching up still needs.
     pub(crate) fn needed_after(&self) -> Option<Index> {
         let progress = |debt: &Debt| self.node.raft.prs().get(debt.member.0);
@@ -121,6 +113,7 @@ impl Group {
 
     pub(crate) fn mind_members(&mut self, now: Time, peers: &impl Liveness) {
         self.resume_change();
+        let handover_ends = self.mind_handover(now, peers);
         let in_reach = self.has_majority_up(peers);
         let (last, committed) = (self.node.raft.raft_log.last_index(), self.node.raft.raft_log.committed);
         let is_stalled = self.reign().and_then(|reign| reign.waiting).is_some_and(|(_, since)| now - since >= STALLED);
@@ -136,13 +129,7 @@ impl Group {
         if !in_reach || now >= reign.wake {
             return self.resign();
         }
-        if self.node.raft.lead_transferee.is_some() {
-            if now >= reign.handover_ends {
-                self.node.raft.abort_leader_transfer();
-            } else {
-                reign.wake = reign.wake.min(reign.handover_ends);
-            }
-        }
+        reign.wake = reign.wake.min(handover_ends);
 
         let roster = &self.node.store().roster;
         reign.debts.retain(|debt| roster.get(debt.member).is_some());

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Notable, Role};
+use driftmoor_group::{Change, Notable, Role};
 
-use crate::crew::Crew;
+use crate::crew::{Crew, seat};
 
 #[test]
 fn a_coordinator_without_a_majority_resigns_and_saves_nothing() {
@@ -39,9 +39,44 @@ fn a_handover_to_a_silent_voter_is_called_off() {
 }
 
 #[test]
+fn an_order_to_take_over_that_comes_after_it_was_called_off_deposes_nobody() {
+    let mut crew = Crew::of("ABC");
+    let epoch = crew.group('A').epoch();
+    crew.hold(|letter| letter.to == 'B' && letter.is("TakeOver"));
+    crew.hand_over('A', 'B');
+    crew.run_for(Duration::from_millis(300));
+    crew.hold(|letter| letter.to == 'B');
+    crew.run_for(Duration::from_millis(700));
+    crew.save("A", "without B");
+    let late = crew.release();
+    assert!(late[0].is("TakeOver"));
+    late.into_iter().for_each(|letter| crew.deliver(letter));
+    crew.assert_agreed("ABC");
+    assert_eq!((crew.role('A'), crew.group('A').epoch()), (Role::Coordinator, epoch));
+}
+
+#[test]
+fn a_voter_that_has_only_just_been_promoted_takes_over_at_the_first_asking() {
+    let mut crew = Crew::of("ABC");
+    let admit = crew.invite('D', seat('D'));
+    crew.change('A', admit);
+    crew.rest();
+    assert!(crew.with_group('A', |group| group.change(Change::Promote(seat('D')))));
+    crew.until("the coordinator has promoted it", |crew| crew.voters('A').contains('D'));
+    crew.hold(|letter| letter.to == 'D');
+    crew.hand_over('A', 'D');
+    crew.run_for(Duration::from_millis(100));
+    // A real peer takes all that has arrived before it applies any of it.
+    crew.release().into_iter().for_each(|letter| crew.deliver_quietly(letter));
+    crew.drive('D');
+    crew.run_for(Duration::from_millis(400));
+    assert_eq!(crew.role('D'), Role::Coordinator);
+}
+
+#[test]
 fn a_handover_that_arrives_late_costs_no_entry() {
     let mut crew = Crew::of("ABC");
-    crew.hold(|letter| letter.to == 'B');
+    crew.hold(|letter| letter.to == 'B' && !letter.is("Heartbeat"));
     crew.hand_over('A', 'B');
     crew.save("A", "without B");
     let late = crew.release().into_iter().find(|letter| letter.is("TakeOver")).unwrap();

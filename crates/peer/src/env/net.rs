@@ -1,6 +1,7 @@
 //! The peer's voice: sending to others and to itself, lookups, and effects for the shell.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use api::Reply;
 use group::{Group, Liveness, Standing};
@@ -250,6 +251,10 @@ impl Peers<'_> {
 }
 
 impl Liveness for Peers<'_> {
+    fn round_trip(&self, peer: PeerId) -> Duration {
+        self.net.links.rtt(peer).unwrap_or_default()
+    }
+
     fn standing(&self, peer: PeerId) -> Standing {
         self.net.standing(peer)
     }
