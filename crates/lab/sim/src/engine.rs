@@ -18,7 +18,7 @@ use crate::shard::{Mailbox, Progress, Shard, Window};
 /// Fewer steps than this in a window are done sooner than other threads could be woken.
 const WORTH_SHARING: usize = 200;
 const SHARDS_PER_THREAD: usize = 8;
-const LEAST_SHARD: usize = 32;
+const LEAST_SHARD: usize = 12;
 
 pub struct Engine {
     pub network: Network,
