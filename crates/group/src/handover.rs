@@ -6,6 +6,8 @@
 //! obeys only within [`PATIENCE`] of the heartbeat, and the coordinator waits as long from the answer.
 //!
 //! The heartbeat also tells a successor that has just been promoted that it is a voter.
+//!
+//! An unrelated heartbeat can still make an old order look new. That costs an election, and never an entry.
 
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use wire::{MemberId, Time};
 
 use crate::group::Phase;
 use crate::message::Body;
-use crate::{Group, Liveness};
+use crate::{Group, Liveness, Standing};
 
 /// Proposals wait during a handover, so one that does not go through is soon called off.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -38,7 +40,7 @@ impl Group {
         if let (true, Phase::Coordinating(reign)) = (self.is_staying(), &mut self.phase) {
             reign.handover = Some(Handover { stage: Stage::Asked, since: now });
             self.node.transfer_leader(voter.0);
-            self.heartbeat(voter);
+            self.heartbeat_for(voter).into_iter().for_each(|heartbeat| self.tell_at_once(voter, heartbeat));
         }
     }
 
@@ -56,16 +58,18 @@ impl Group {
         let Some(successor) = self.node.raft.lead_transferee.map(MemberId) else { return Time::NEVER };
         let (patience, last, roster) = (self.patience(successor, peers), self.tip().index, self.roster().index);
         let progress = self.node.raft.prs().get(successor.0);
-        let is_ready = progress.is_some_and(|it| it.matched == last.0 && it.committed_index >= roster.0);
+        // One whose disk has stopped hears no answer, and will not go on without the successor either.
+        let is_deaf = self.roster().get(self.me).is_some_and(|me| peers.standing(me.contact.id) == Standing::Down);
+        let is_ready = progress.is_some_and(|it| it.matched == last.0 && (is_deaf || it.committed_index >= roster.0));
         let Phase::Coordinating(reign) = &mut self.phase else { return Time::NEVER };
         let Some(handover) = reign.handover.as_mut().filter(|handover| now < handover.since + patience) else {
             self.node.raft.abort_leader_transfer();
             return Time::NEVER;
         };
         let ends = handover.since + patience;
-        if handover.stage == Stage::Answered && is_ready {
+        if is_ready && (handover.stage == Stage::Answered || is_deaf && handover.stage == Stage::Asked) {
             handover.stage = Stage::Ordered;
-            self.tell(successor, Body::TakeOver);
+            self.tell_at_once(successor, Body::TakeOver);
         }
         ends
     }

@@ -75,6 +75,15 @@ impl Group {
         writes
     }
 
+    /// Sends a coordinator's word that vouches for no write of its own, and so need not wait for a slow disk.
+    pub(crate) fn tell_at_once(&mut self, to: MemberId, body: Body) {
+        if self.has_new_pledges() || self.held.iter().any(|held| held.solemn) {
+            self.tell(to, body);
+        } else if let Some(contact) = self.contact(to) {
+            self.outputs.push(Output::Send(contact, self.envelope(to, self.epoch(), body)));
+        }
+    }
+
     /// The owner's writes up to number `write` are durable.
     pub fn written(&mut self, write: u64) {
         while let Some(held) = self.held.pop_front_if(|held| held.write <= write) {

@@ -180,9 +180,12 @@ impl Group {
     }
 
     pub(crate) fn heartbeat(&mut self, member: MemberId) {
-        let Some(progress) = self.node.raft.prs().get(member.0) else { return };
-        let committed = Index(progress.matched.min(self.node.raft.raft_log.committed));
-        self.tell(member, Body::Heartbeat { committed });
+        self.heartbeat_for(member).into_iter().for_each(|heartbeat| self.tell(member, heartbeat));
+    }
+
+    pub(crate) fn heartbeat_for(&self, member: MemberId) -> Option<Body> {
+        let progress = self.node.raft.prs().get(member.0)?;
+        Some(Body::Heartbeat { committed: Index(progress.matched.min(self.node.raft.raft_log.committed)) })
     }
 
     /// Sends an image that Raft has not asked for.

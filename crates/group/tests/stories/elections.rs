@@ -74,13 +74,28 @@ fn a_voter_that_has_only_just_been_promoted_takes_over_at_the_first_asking() {
 }
 
 #[test]
+fn a_coordinator_that_knows_itself_unfit_hands_over_without_an_answer() {
+    let mut crew = Crew::of("ABC");
+    crew.rest();
+    crew.hold(|letter| letter.to == 'A');
+    crew.home('A').peers.down.push('A');
+    crew.hand_over('A', 'B');
+    crew.run_for(Duration::from_millis(200));
+    assert_eq!(crew.role('B'), Role::Coordinator);
+}
+
+#[test]
 fn a_handover_that_arrives_late_costs_no_entry() {
     let mut crew = Crew::of("ABC");
     crew.hold(|letter| letter.to == 'B' && !letter.is("Heartbeat"));
     crew.hand_over('A', 'B');
     crew.save("A", "without B");
+    // The heartbeat that chases it makes the order look new.
+    crew.run_for(Duration::from_millis(500));
     let late = crew.release().into_iter().find(|letter| letter.is("TakeOver")).unwrap();
+    let epoch = crew.group('B').epoch();
     crew.deliver(late);
+    assert!(crew.group('B').epoch() > epoch);
     assert_ne!(crew.role('B'), Role::Coordinator);
     crew.run_for(Duration::from_secs(1));
     crew.assert_agreed("ABC");
