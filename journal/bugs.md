@@ -192,6 +192,7 @@ None lost data or gave a wrong answer. `gray-failures.md` has the figures.
 | A crowd had only one strong heir. | A stall of over 20 s when two coordinators went close together. | `peak` at 40,000, probably; `scenarios/own/succession.toml`. | Four strong seats: see `crowd-among-strangers.md`. |
 | A crowd's coordinator looked up the way for everybody who left. | Two minutes of refusals after a festival. | `peak` at 40,000. | The sailor looks. |
 | The simulated disk went idle after an erase, until something else stirred its peer. | Repairs that took minutes or never ended, in the simulator only. We had guessed that small copies starve large ones. | The night's slowest repairs; `a_chunk_that_waits_behind_erasures_…`. | It goes on with the next job. |
+| An order to take over could arrive after it had been called off, or before its receiver knew that it was a voter. | A needless election in a few runs of 40,000, and one handover in eight closing its cell for nothing. | `festival` at 40,000; two stories in the group's `elections.rs`. | See `handovers.md`. |
 
 ## Found by reading the homes' requirements against the code
 

@@ -39,6 +39,7 @@ who did not make the change checks it against the promises. These are those chec
 | The simulator also probes a failover whose only player had arrived within the last second (1d3371b). | Such a failover was timed by the player's next ordinary action: 4,130 ms, where the trace showed a commit after 1,160. No line had failed, but these were much of the tail. | Yes. `failover_ms` is to come from probing. | **Sound.** The judge is unchanged, and only a saved action ends a sample, so none can be too short. What is left overstates: such a probe begins up to a second late, and nobody replaces a prober who leaves. |
 | The simulated disk goes on after an erase (8f4c2da). | It idled, and the real one does not. | Yes. | **Sound.** A waiting write now also begins before the peer has heard of the last, as in the store. That shifts latencies, so the simulated figures were measured again. |
 | `festival-failover` and `succession` are judged by `crowd_back_ms` and `recovered_seen_ms`, not by `final_seen_ms` (50cb0a6). | In both, churn killed one more coordinator within the last minute. | Yes. It gave no five seconds to that death. Seed, workload and timing are unchanged. | **Sound.** Without such a death `recovered_seen_ms` is the old figure, and `crowd_back_ms` is stricter: five seconds are no longer diluted in sixty. Only silent deaths earn grace, and not elections or goodbyes. Deaths are pooled, so with two, 2% of one's window may be late. On many machines it would have missed refusals, so **there it is now empty, and fails.** |
+| `a_handover_that_arrives_late_costs_no_entry` lets heartbeats through to the successor. | No order is given any more until one has been answered. | No, but it could no longer reach its case. | **Weaker, and tightened as the checker prescribed:** the order was now ignored, so nobody stood with a short log. It is now made to look new, and the successor's epoch must rise. |
 
 What the second check asked for was done in `1fa1bc3`: the waiver for a pair wants the promotion in both logs, a new invite goes
 only to a peer that has never been in play, the checker believes one late removal and no more, and `day` has its first limit back.

@@ -88,7 +88,8 @@ No function of the peer's is now above 3% by itself. The next halving must come 
 
 A day at 1,000 peers would not finish in three hours on nine threads, which were only 64% busy. A window there lasts under a millisecond, and the pool's threads
 fell asleep after each and woke each other in a chain. They now wait by yielding (`gang.rs`, 1587f5b). The same 210 simulated seconds took 0.073 wall seconds each
-and not 0.100, with the same digest, in one run each. We had blamed memory for all of it.
+and not 0.100, with the same digest, in one run each. We had blamed memory for all of it. Even so that day slowed from 11 simulated seconds a second to 7, with a third of
+the time spent waiting for the slowest shard, and we stopped it after 14 hours. Shards are now smaller, which we have not timed.
 
 ### What the packets are for
 

@@ -1,0 +1,34 @@
+# Handovers that went wrong
+
+**The problem.** The first `festival` at 40,000 peers met every line but one: it had a needless election, where it may have none
+(`results/festival-sim-40000-one-needless-election.json`). `evening` had had one in two runs, and `peak` two. Small worlds have too few handovers to show it.
+
+**Wrong guess:** that it was the crowd's cell, since it came in the very second in which the crowd broke up. We ran the seed again with a line for each
+step of every handover. It was a cell with one player, and a coincidence.
+
+    568.840  the coordinator orders a better placed voter to take over; its router is overflowing
+    569.440  it gives up, and goes on to log three more entries
+    569.915  the transport's repeat of the order arrives; the voter stands, with a short log
+    569.989  the coordinator is deposed by the higher epoch, and nobody can vote for the candidate
+    570.692  somebody else is elected
+
+The same trace showed something that we had not been looking for: **116 of 942 handovers did nothing at all,** and closed their cell for 600 ms each. The order
+arrived in time. In the three that we followed it worked at the second try, and the successor seemed to be a fresh recruit. A story then showed that Raft drops an order
+that comes together with the news of the voter's promotion.
+
+## Options
+
+| | |
+| --- | --- |
+| Wait 2 s before giving up | Not built. Every silent successor would stall the cell for as long, and a later order still does harm. |
+| Send the order once, beside QUIC | Not built. The links fall back to QUIC just when the uplink is congested. |
+| Count such an election as planned | No. The players wait for it all the same. |
+| **Date the order by a heartbeat** | Chosen (`group/src/handover.rs`). It needs no new message, and the heartbeat also carries the promotion. |
+
+It costs a round trip, in which the cell is closed. A review found that our first version waited for the coordinator's own fsyncs, and that one whose
+disk has stopped hears no answer and so could never hand over. Both are mended.
+
+## What is left
+
+An unrelated heartbeat can still make an old order look new. Only a number that the answer and the order both repeat would rule that out. And a successor
+ignores most orders from a peer that is older than this change, whose goodbye then ends in an ordinary election.
