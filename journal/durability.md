@@ -69,6 +69,8 @@ Two evenings of 40,000 peers, a night of 8,000, and a storm that still has only 
 The doubling that we feared is not there: three voters short, the night's groups spent 1.1 times what the formula says. But **84% of its figure comes from
 its slowest thousandth of repairs,** and ten seats that were never filled are not counted at all. So those are what to mend, before the size of a group: the one that we traced was the simulator's own fault ([bugs.md](bugs.md)).
 
+With that mended and a storm of 40,000 (`9f50a48`), the night gives 3.2 (0.1 to 33), of which 47% is from its slowest thousandth, and the storm 0.3 (0.16 to 0.6). A year is **3.5 (0.28 to 34).**
+
 ## Why repairs are slow, and what we changed
 
 Noticing is not the trouble: `shed_s` is 0.95 s at the median and 1.4 s at p99. Repairs wait for uplinks. A dead peer's cells all have the
@@ -107,7 +109,7 @@ a hundredth of the peers leave each second, `seen_ms.p99` passed 2 s in one step
 | 3 | 51 / 84 | 107 / 178 | 656 / 1,060 | 45 / 48 |
 
 The log has not levelled off. It grows by 3 kB a cell an hour, which matches what players carve: a cell's open page is part of its checkpoint
-until it is sealed at 64 KB. That should take about 20 hours, so only the whole day can show the bound.
+until it is sealed at 64 KB. That should take about 20 hours, so only the whole day can show the bound. At 60 peers it does (`results/day-60.json`): the median log was 996 kB after 8 hours, 1,380 after 16 and 1,472 after 22.
 
 ## Wrong guesses
 
