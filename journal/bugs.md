@@ -218,6 +218,8 @@ the first three need a message or a kill at one exact moment, and the next two a
 
 ## Open
 
+- **Two of 1,402 joins in a simulated day never got into play,** in 950 s and 116 s. Both came late in the day, which suggests peers that returned with very old disks, but we have not traced them.
+  No promise was broken. At `9f50a48`, `driftmoor-lab sim scenarios/own/day.toml --peers 60` has the first 69,795 s into the timed part, in cell 20.
 - **A lying forwarder still has three ways to do harm,** which a review of the fix above found by reading. Its made-up senders share one allowance for deriving keys with all true ones. They can fill
   the quarter of the table in which a forwarder has no limit. And each counts by itself as a hoarder of memory. All three should be charged to the forwarder.
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.
