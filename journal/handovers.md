@@ -28,6 +28,19 @@ that comes together with the news of the voter's promotion.
 It costs a round trip, in which the cell is closed. A review found that our first version waited for the coordinator's own fsyncs, and that one whose
 disk has stopped hears no answer and so could never hand over. Both are mended.
 
+Before and after, simulated, with one fault at the coordinator of 500 players and one seed. Each crowd was back under 210 ms in the ten seconds after those of the fault.
+
+| the coordinator | actions refused | needless elections |
+| --- | --- | --- |
+| says goodbye | 0, 0 | 0, 0 |
+| has an fsync of 500 ms | 0, 0 | 0, 0 |
+| has a full disk | 411, 405 | 1, 1 |
+| falls to 3 Mbit/s | 729, 259 | 0, 0 |
+| gets 400 ms more delay | 110, 53 | **0, 1** |
+
+We did not trace the last. 300 peers with 3% loss and sessions of 8 minutes had no needless election either way, so they show no gain. Their `cross_ms.p99` was
+842 and 926 before, and 1,014 and 978 after, on two seeds.
+
 ## What is left
 
 An unrelated heartbeat can still make an old order look new. Only a number that the answer and the order both repeat would rule that out. And a successor
