@@ -34,7 +34,7 @@ pub struct Replica {
 }
 
 /// What one peer used in the span that has just ended.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Usage {
     pub span: Duration,
     /// Sent, with IP and UDP headers.
@@ -45,6 +45,33 @@ pub struct Usage {
     /// Proportional set size.
     pub memory_mb: Option<f64>,
     pub stock: Option<Stock>,
+    pub household: Household,
+}
+
+/// What the rest of a peer's home had of their uplink.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Household {
+    /// Of the samples of the router's queue, how many found it empty, and the waits that the others found.
+    pub queue_empty: u32,
+    pub queue_waits_us: Vec<u32>,
+    /// How long somebody was uploading, what they got through, and what the line could have carried meanwhile.
+    pub upload_time: Duration,
+    pub upload_bytes: u64,
+    pub upload_capacity_bytes: f64,
+}
+
+impl Household {
+    pub fn sample_queue(&mut self, wait: Duration) {
+        match u32::try_from(wait.as_micros()).unwrap_or(u32::MAX) {
+            0 => self.queue_empty += 1,
+            micros => self.queue_waits_us.push(micros),
+        }
+    }
+
+    /// The share of the line that an upload got, if there was one.
+    pub fn upload_share(&self) -> Option<f64> {
+        (self.upload_capacity_bytes > 0.0).then(|| self.upload_bytes as f64 / self.upload_capacity_bytes)
+    }
 }
 
 /// What one peer has piled up. None of it may grow with the age of the world.
@@ -83,6 +110,11 @@ pub enum Happening {
     },
     Healed {
         id: u64,
+    },
+    /// From now on this peer's own line is, or is not, under an `upload` or a `stall`.
+    Line {
+        peer: PeerId,
+        troubled: bool,
     },
     /// A cell's contents once the run has settled.
     Audited(Box<Audit>),

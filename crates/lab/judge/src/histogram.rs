@@ -16,6 +16,8 @@ pub(crate) struct Histogram {
     /// Weights by the leading bits of the value, which sort as the values do.
     buckets: Map<u16, u64>,
     weight: u64,
+    /// Of each finite value in millionths, times its weight.
+    sum: u128,
     max: f64,
 }
 
@@ -30,6 +32,7 @@ impl Histogram {
         let bucket = (value as f32).to_bits().div_ceil(1 << DROPPED);
         *self.buckets.entry(bucket as u16).or_default() += weight;
         self.weight += weight;
+        self.sum += if value.is_finite() { u128::from((value * 1e6).round() as u64) * u128::from(weight) } else { 0 };
         self.max = self.max.max(value);
     }
 
@@ -38,12 +41,14 @@ impl Histogram {
             *self.buckets.entry(bucket).or_default() += weight;
         }
         self.weight += other.weight;
+        self.sum += other.sum;
         self.max = self.max.max(other.max);
     }
 
     /// Makes each sample stand for `times` as many.
     pub fn scale(&mut self, times: u64) {
         self.buckets.values_mut().chain([&mut self.weight]).for_each(|weight| *weight *= times);
+        self.sum *= u128::from(times);
     }
 
     /// Gives up precision for size: a percentile may then be up to an eighth too high.
@@ -59,6 +64,10 @@ impl Histogram {
 
     pub fn max(&self) -> Option<f64> {
         (self.weight > 0).then_some(self.max)
+    }
+
+    pub fn mean(&self) -> Option<f64> {
+        self.max().map(|max| if max.is_finite() { self.sum as f64 / 1e6 / self.weight as f64 } else { max })
     }
 
     /// For each of `per_mille`, the least value at or below which that many thousandths of the weight lie.

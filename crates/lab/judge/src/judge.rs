@@ -260,6 +260,7 @@ impl Judge {
             Happening::Healed { id } => {
                 self.players.iter_mut().for_each(|player| player.excuses.end(at, Excuse::Cut(id)))
             }
+            Happening::Line { peer, troubled } => self.players.entry(peer).excuses.set_line_trouble(at, troubled),
             // What is left of a frozen cell may lack anything.
             Happening::Audited(audit) if self.hosts.is_frozen(audit.cell) => {}
             // Until it has a coordinator again, none of its disks need know how much of its log is committed.

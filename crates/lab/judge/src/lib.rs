@@ -35,7 +35,7 @@ mod tally;
 mod violation;
 
 pub use durability::{Estimate, Evidence, NoEvidence};
-pub use fact::{CutKind, Happening, Life, Replica, Stock, Tape, Usage, Voters};
+pub use fact::{CutKind, Happening, Household, Life, Replica, Stock, Tape, Usage, Voters};
 pub use judge::{Judge, check};
 pub use record::Error;
 pub use recorder::Recorder;

@@ -10,7 +10,7 @@ use wire::{CellId, Map};
 
 use crate::at::{At, Who};
 use crate::exposure::Exposure;
-use crate::histogram::Histogram;
+use crate::histogram::{Histogram, WHOLE};
 use crate::violation::{Violation, Violations, name_of};
 
 /// One step of the timeline.
@@ -27,6 +27,7 @@ const SLOWEST: usize = 20;
 pub(crate) enum Measure {
     Seen(Setting),
     SeenByAll,
+    SeenByBystander,
     Ack,
     Cross,
     Join,
@@ -35,6 +36,8 @@ pub(crate) enum Measure {
     Repair,
     Ticks,
     Uplink,
+    OwnQueue,
+    Upload,
     Packets,
     Cpu,
     Memory,
@@ -207,8 +210,12 @@ impl Tally {
     }
 
     pub fn measure(&mut self, began: At, measure: Measure, value: f64) {
-        if let Some(step) = self.step(began) {
-            self.histogram(Span::Step(step), measure).add(value);
+        self.measure_weighted(began, measure, value, WHOLE);
+    }
+
+    pub fn measure_weighted(&mut self, began: At, measure: Measure, value: f64, weight: u64) {
+        if let Some(step) = self.step(began).filter(|_| weight > 0) {
+            self.histogram(Span::Step(step), measure).add_weighted(value, weight);
         }
     }
 

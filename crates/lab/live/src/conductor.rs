@@ -211,7 +211,7 @@ impl<'a> Conductor<'a> {
         self.silence(peer, Life::Stopped);
         let Some(seat) = self.venue.seat(peer) else { return Ok(()) };
         seat.desk.play(|player, _, _| player.stop());
-        if self.venue.population.scenario().churn.returning == 0.0 {
+        if !self.venue.population.scenario().has_returns() {
             self.gone.push(peer);
         }
         seat.survey()

@@ -89,7 +89,7 @@ struct Rehearsal {
 
 impl Rehearsal {
     fn of(population: &Population, plan: &Plan) -> Self {
-        let may_return = population.scenario().churn.returning > 0.0;
+        let may_return = population.scenario().has_returns();
         let mut running: BTreeSet<_> = population.first().filter(|peer| plan.is_here(*peer)).collect();
         let mut idle = BTreeSet::new();
         let first = running.len() as u64;

@@ -20,8 +20,11 @@ event = [
     { kind = "partition", who = { of = "region:home", share = 0.2 }, at = "2s", for = "2s", links = 0.5 },
     { kind = "flaky", who = { of = "followers", share = 0.5 }, links = 0.1 },
     { kind = "degrade", who.share = 0.2, loss = 0.05, duplicate = 0.05, reorder = 0.1, delay_ms = 20 },
+    { kind = "upload", who.share = 0.1, at = "1s", for = "3s" },
+    { kind = "stall", who.share = 0.1, for = "200ms", every = "1s" },
     { kind = "disk_full", who = { of = "oldest", count = 3 }, for = "1s", every = "2s" },
     { kind = "clock", who.count = 10, offset = "-1m", rate = 1.1 },
+    { kind = "scatter", who.count = 5, at = "1s", over = "3s", for = "2s" },
     { kind = "logoff", who.count = 5, over = "3s" },
     { kind = "login", share = 0.05, over = "3s" },
 ]

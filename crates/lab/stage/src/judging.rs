@@ -49,7 +49,7 @@ pub fn happenings(order: &Order, now: Time, scenario: &Scenario, id: impl Fn(Pee
             let stay = event.lasts.map_or(Duration::MAX, |lasts| lasts.0);
             let lasts = match event.kind {
                 Kind::Logoff { over, .. } | Kind::Login { over, .. } => over.0,
-                Kind::Crowd { over, .. } => over.0.saturating_add(stay),
+                Kind::Crowd { over, .. } | Kind::Scatter { over, .. } => over.0.saturating_add(stay),
                 _ => stay,
             };
             let lasts = lasts.min(scenario.settles_at() - now);
@@ -63,6 +63,9 @@ pub fn happenings(order: &Order, now: Time, scenario: &Scenario, id: impl Fn(Pee
                 _ => CutKind::OneWay,
             };
             vec![Happening::Cut { id: cut.id.0, who: cut.who().map(id).collect(), kind }]
+        }
+        Order::Condition { peer, conditions } => {
+            vec![Happening::Line { peer: id(*peer), troubled: conditions.has_line_trouble() }]
         }
         Order::Mend(cut) => vec![Happening::Healed { id: cut.0 }],
         _ => Vec::new(),

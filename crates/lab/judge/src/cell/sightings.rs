@@ -11,7 +11,7 @@ use wire::{CellId, Map, Version};
 
 use crate::at::{At, Who};
 use crate::histogram::WHOLE;
-use crate::player::{Excuses, Players, STALL};
+use crate::player::{BYSTANDER_SPAN, Excuses, Players, STALL};
 use crate::post::Saved;
 use crate::tally::{Laggard, Measure, Slow, Tally};
 
@@ -165,29 +165,43 @@ impl Sightings {
             let nobody = Excuses::default();
             let excuses = self.visits.iter().map(|visit| players.get(visit.who).map_or(&nobody, |p| &p.excuses));
             let excuses: Vec<_> = excuses.collect();
-            self.time_actions(cell, now, &excuses, tally);
+            self.time_actions(cell, now, players, &excuses, tally);
             self.time_failovers(cell, now, &excuses, tally);
         }
         self.commits.clear();
         self.forget(now);
     }
 
-    fn time_actions(&mut self, cell: CellId, now: At, excuses: &[&Excuses], tally: &mut Tally) {
-        let mut times = Vec::with_capacity(self.visits.len());
+    fn time_actions(&mut self, cell: CellId, now: At, players: &Players, excuses: &[&Excuses], tally: &mut Tally) {
+        let (mut times, mut bystanders) = (Vec::with_capacity(self.visits.len()), Vec::new());
         while let Some(first) = self.untimed.first_entry() {
             let (version, &Action { who, due, acknowledged }) = (*first.key(), first.get());
+            if now <= due + BYSTANDER_SPAN {
+                return;
+            }
             times.clear();
+            bystanders.clear();
             for (visit, excuses) in self.visits.iter_mut().zip(excuses) {
                 match visit.fate(version, due, now, excuses) {
                     Fate::NotWatching => {}
                     Fate::Awaited => return,
-                    Fate::Seen(at) => times.push(at),
+                    Fate::Seen(at) => {
+                        times.push(at);
+                        bystanders.extend(excuses.is_bystander(due).then_some(at));
+                    }
                 }
             }
             first.remove();
             // An action that overtook its player's first view has no watcher, yet must weigh as much as any other.
             if times.is_empty() {
                 times.push(acknowledged);
+                bystanders.push(acknowledged);
+            }
+            if players.get(who).is_none_or(|actor| actor.excuses.is_bystander(due)) {
+                for at in &bystanders {
+                    let weight = WHOLE / bystanders.len() as u64;
+                    tally.measure_weighted(due, Measure::SeenByBystander, at.ms_since(due), weight);
+                }
             }
             if let Some(seen) = tally.seen(due, Some(cell), times.len()) {
                 times.iter().for_each(|at| seen.add_weighted(at.ms_since(due), WHOLE / times.len() as u64));

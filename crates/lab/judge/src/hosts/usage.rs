@@ -3,7 +3,8 @@
 use wire::Map;
 
 use crate::at::{At, Who};
-use crate::fact::{Stock, Usage};
+use crate::fact::{Household, Stock, Usage};
+use crate::histogram::WHOLE;
 use crate::tally::{Measure, Span, Tally};
 
 /// One peer's sums over the timed window.
@@ -30,6 +31,7 @@ impl Meters {
         tally.measure(middle, Measure::Uplink, usage.bytes as f64 * 8.0 / (usage.uplink_mbit * 1e6 * seconds));
         tally.measure(middle, Measure::Packets, usage.packets as f64 / seconds);
         tally.measure(middle, Measure::Replicas, replicas as f64);
+        measure_household(middle, seconds, &usage.household, tally);
         if let Some(Stock { chunk_bytes, log_bytes, contacts }) = usage.stock {
             tally.measure(middle, Measure::Disk, (chunk_bytes + log_bytes) as f64 / 1e6);
             tally.measure(middle, Measure::Log, log_bytes as f64 / 1e3);
@@ -56,5 +58,14 @@ impl Meters {
                 tally.histogram(Span::Whole, Measure::Memory).add(memory);
             }
         }
+    }
+}
+
+fn measure_household(at: At, seconds: f64, household: &Household, tally: &mut Tally) {
+    tally.measure_weighted(at, Measure::OwnQueue, 0.0, WHOLE * u64::from(household.queue_empty));
+    household.queue_waits_us.iter().for_each(|&wait| tally.measure(at, Measure::OwnQueue, f64::from(wait) / 1e3));
+    if let Some(share) = household.upload_share() {
+        let weight = WHOLE as f64 * household.upload_time.as_secs_f64() / seconds;
+        tally.measure_weighted(at, Measure::Upload, share, weight as u64);
     }
 }

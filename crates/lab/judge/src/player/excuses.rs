@@ -9,6 +9,8 @@ use crate::at::At;
 
 /// A wait this long is a stall. It counts even if the player's peer goes down before it ends.
 pub(crate) const STALL: Duration = Duration::from_secs(2);
+/// A player is a bystander to an action if its own line has no trouble from the sending until this much later.
+pub(crate) const BYSTANDER_SPAN: Duration = Duration::from_secs(1);
 /// How long a peer that has just started is excused for not having joined.
 const JOINING: Duration = Duration::from_secs(10);
 
@@ -22,27 +24,45 @@ pub(crate) enum Excuse {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Excuses(Vec<(Excuse, Range<At>)>);
+pub(crate) struct Excuses {
+    spans: Vec<(Excuse, Range<At>)>,
+    /// When its own line was under an `upload` or a `stall`, in order. Only `bystander_seen_ms` excuses these.
+    line_trouble: Vec<Range<At>>,
+}
 
 impl Default for Excuses {
     fn default() -> Self {
-        Self(vec![(Excuse::Away, At(0)..At::NEVER)])
+        Self { spans: vec![(Excuse::Away, At(0)..At::NEVER)], line_trouble: Vec::new() }
     }
 }
 
 impl Excuses {
     pub fn begin(&mut self, at: At, excuse: Excuse) {
-        self.0.push((excuse, at..if excuse == Excuse::Joining { at + JOINING } else { At::NEVER }));
+        self.spans.push((excuse, at..if excuse == Excuse::Joining { at + JOINING } else { At::NEVER }));
     }
 
     pub fn end(&mut self, at: At, excuse: Excuse) {
-        for (_, span) in self.0.iter_mut().filter(|(cause, span)| *cause == excuse && span.end > at) {
+        for (_, span) in self.spans.iter_mut().filter(|(cause, span)| *cause == excuse && span.end > at) {
             span.end = at;
         }
     }
 
+    pub fn set_line_trouble(&mut self, at: At, troubled: bool) {
+        match self.line_trouble.last_mut().filter(|span| span.end == At::NEVER) {
+            Some(span) if !troubled => span.end = at,
+            None if troubled => self.line_trouble.push(at..At::NEVER),
+            _ => {}
+        }
+    }
+
+    /// Ask only once [`BYSTANDER_SPAN`] has passed since the action fell `due`.
+    pub fn is_bystander(&self, due: At) -> bool {
+        let next = self.line_trouble.partition_point(|span| span.end <= due);
+        self.line_trouble.get(next).is_none_or(|span| span.start > due + BYSTANDER_SPAN)
+    }
+
     pub fn has_run(&self) -> bool {
-        self.0.iter().any(|(cause, _)| *cause == Excuse::Joining)
+        self.spans.iter().any(|(cause, _)| *cause == Excuse::Joining)
     }
 
     /// Whether a wait that began at `due` and lasted until `ended` is left out.
@@ -52,12 +72,12 @@ impl Excuses {
 
     /// Whether any excuse held at some moment from the start of `span` to its end.
     pub fn touch(&self, span: Range<At>) -> bool {
-        self.0.iter().any(|(_, excused)| excused.start <= span.end && excused.end > span.start)
+        self.spans.iter().any(|(_, excused)| excused.start <= span.end && excused.end > span.start)
     }
 
     /// Whether a join that began at `started` was cut short or held up by something other than joining.
     pub fn cover_join(&self, started: At, ended: At) -> bool {
-        let mut others = self.0.iter().filter(|(cause, _)| *cause != Excuse::Joining);
+        let mut others = self.spans.iter().filter(|(cause, _)| *cause != Excuse::Joining);
         others.any(|(_, excused)| excused.start <= ended.min(started + JOINING) && excused.end > started)
     }
 }

@@ -16,7 +16,7 @@ use actions::{Actions, Sighted, Witness};
 use api::{Outcome, Position};
 use avatar::Avatar;
 pub(crate) use avatar::{Luggage, Trace};
-pub(crate) use excuses::{Excuse, Excuses, STALL};
+pub(crate) use excuses::{BYSTANDER_SPAN, Excuse, Excuses, STALL};
 use rules::ItemId;
 use stream::Stream;
 use waits::Waits;
@@ -176,7 +176,10 @@ impl Shard {
             let player = self.players.entry(tape.peer.into()).or_insert_with(|| Player::new(tape.peer));
             tape.client.into_iter().for_each(|(at, fact)| player.record(at, fact, desk));
         }
-        self.players.values().for_each(|player| player.check_marked(now, desk));
+        for player in self.players.values_mut() {
+            player.check_marked(now, desk);
+            player.time_bystander_failures(now, desk.tally);
+        }
         (post, suspects)
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use api::Outcome;
 use wire::{CellId, Set, Tick};
 
-use super::{Excuse, Player, STALL};
+use super::{BYSTANDER_SPAN, Excuse, Player, STALL};
 use crate::at::At;
 use crate::tally::{Count, Laggard, Measure, STEP, Slow, Span, Tally};
 
@@ -23,6 +23,8 @@ pub(super) struct Waits {
     crossings: Vec<(At, CellId)>,
     landings: VecDeque<(At, CellId)>,
     ticks: Option<Ticks>,
+    /// When each failed action fell due, until it is known whether this player was a bystander to it.
+    failures: Vec<At>,
     /// The spans in which this player has been counted, as a player or as a stalled one.
     counted: Set<(Span, Count)>,
 }
@@ -98,8 +100,16 @@ impl Player {
         tally.slow(list, Laggard { ms, began: due, cell, peer: self.who });
         if !crossing && let Some(seen) = tally.seen(due, cell, 0) {
             seen.add(ms);
+            self.waits.failures.push(due);
         }
         self.count_player(due, true, tally);
+    }
+
+    pub(super) fn time_bystander_failures(&mut self, now: At, tally: &mut Tally) {
+        let known = self.waits.failures.extract_if(.., |due| *due + BYSTANDER_SPAN < now);
+        for due in known.filter(|due| self.excuses.is_bystander(*due)) {
+            tally.measure(due, Measure::SeenByBystander, f64::INFINITY);
+        }
     }
 
     fn count_player(&mut self, due: At, stalled: bool, tally: &mut Tally) {
@@ -192,6 +202,7 @@ impl Player {
         for (due, source) in std::mem::take(&mut self.waits.crossings) {
             self.time_crossing(due, At::NEVER, source, tally);
         }
+        self.time_bystander_failures(At::NEVER, tally);
         self.time_join(At::NEVER, tally);
         self.time_stay(now, tally);
     }

@@ -49,6 +49,7 @@ impl<'a> Sheet<'a> {
         json!({
             "seen_ms": self.seen(|_| true),
             "seen_by_all_ms": self.of_measure(Measure::SeenByAll),
+            "bystander_seen_ms": self.of_measure(Measure::SeenByBystander),
             "crowd_seen_ms": self.seen(|it| it.crowd.is_some()),
             "others_seen_ms": self.seen(|it| it.crowd.is_none()),
             "final_seen_ms": self.seen(|it| it.last_minute),
@@ -73,6 +74,8 @@ impl<'a> Sheet<'a> {
             "elections": self.count(Count::Elections),
             "needless_elections": self.count(Count::NeedlessElections),
             "uplink_share": self.of_measure(Measure::Uplink),
+            "own_queue_ms": self.of_measure(Measure::OwnQueue),
+            "upload_share": self.of_measure(Measure::Upload),
             "packets_per_s": self.of_measure(Measure::Packets),
             "copied_per_lost_byte": ratio(self.count(Count::CopiedBytes), self.count(Count::LostBytes)),
             "cpu_percent": self.of_measure(Measure::Cpu),
@@ -179,7 +182,8 @@ fn run(Findings { setup, machine, tally, .. }: &Findings) -> Value {
 
 fn distribution(histogram: &Histogram) -> Value {
     let [p50, p99, p999] = histogram.percentiles([500, 990, 999]).map(number);
-    json!({ "count": histogram.count(), "p50": p50, "p99": p99, "p999": p999, "max": number(histogram.max()) })
+    let [mean, max] = [histogram.mean(), histogram.max()].map(number);
+    json!({ "count": histogram.count(), "mean": mean, "p50": p50, "p99": p99, "p999": p999, "max": max })
 }
 
 /// Not rounded, so that a share just short of its limit cannot pass for it.

@@ -6,9 +6,10 @@ use super::{Line, Report, Verdict};
 
 /// More proofs than this scroll the first away, and the first is the one that matters.
 const PROOFS: usize = 5;
-const DISTRIBUTIONS: [&str; 21] = [
+const DISTRIBUTIONS: [&str; 24] = [
     "seen_ms",
     "seen_by_all_ms",
+    "bystander_seen_ms",
     "crowd_seen_ms",
     "others_seen_ms",
     "final_seen_ms",
@@ -21,6 +22,8 @@ const DISTRIBUTIONS: [&str; 21] = [
     "shed_s",
     "repair_s",
     "uplink_share",
+    "own_queue_ms",
+    "upload_share",
     "packets_per_s",
     "cpu_percent",
     "memory_mb",
@@ -57,16 +60,19 @@ impl Report {
         let (mode, digest) =
             (crate::violation::name_of(&setup.mode), self.json["run"]["digest"].as_str().unwrap_or_default());
         writeln!(out, "{} ({mode}): {} peers, seed {}, digest {digest}\n", setup.scenario, setup.peers, setup.seed)?;
-        writeln!(out, "{:<18}{:>11}{:>9}{:>9}{:>9}{:>9}", "", "count", "p50", "p99", "p999", "max")?;
+        writeln!(out, "{:<18}{:>11}{:>9}{:>9}{:>9}{:>9}{:>9}", "", "count", "mean", "p50", "p99", "p999", "max")?;
         let has_crowd = self.figure("crowd_seen_ms.count") > Some(0.0);
-        for name in DISTRIBUTIONS
-            .into_iter()
-            .filter(|name| has_crowd || !["others_seen_ms", "recovered_seen_ms"].contains(name))
-        {
-            let [count, p50, p99, p999, max] =
-                ["count", "p50", "p99", "p999", "max"].map(|p| show(&format!("{name}.{p}")));
+        let has_line_trouble = self.json["bystander_seen_ms"] != self.json["seen_ms"];
+        let says_more = |name: &&str| match *name {
+            "others_seen_ms" | "recovered_seen_ms" => has_crowd,
+            "bystander_seen_ms" => has_line_trouble,
+            _ => true,
+        };
+        for name in DISTRIBUTIONS.into_iter().filter(says_more) {
+            let [count, mean, p50, p99, p999, max] =
+                ["count", "mean", "p50", "p99", "p999", "max"].map(|p| show(&format!("{name}.{p}")));
             if count != "0" {
-                writeln!(out, "{name:<18}{count:>11}{p50:>9}{p99:>9}{p999:>9}{max:>9}")?;
+                writeln!(out, "{name:<18}{count:>11}{mean:>9}{p50:>9}{p99:>9}{p999:>9}{max:>9}")?;
             }
         }
         let list = |prefix: &str, names: &[&str]| {

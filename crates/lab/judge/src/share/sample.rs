@@ -181,7 +181,8 @@ pub(super) fn judge(mut samples: Vec<Sample>, audits: &[Holdings], findings: &mu
     cells.iter_mut().for_each(|(id, cell)| cell.sightings.settle(*id, At::NEVER, &players, &mut tally));
 
     // Every action that failed is in its machine's tally, so those that were picked must stand for all the rest.
-    let sightings = tally.measures.iter_mut().filter(|((_, m), _)| matches!(m, Measure::Seen(_) | Measure::SeenByAll));
+    let is_sighting = |measure| matches!(measure, Measure::Seen(_) | Measure::SeenByAll | Measure::SeenByBystander);
+    let sightings = tally.measures.iter_mut().filter(|((_, measure), _)| is_sighting(*measure));
     sightings.for_each(|(_, histogram)| histogram.scale(one_in));
     // The machines have these exactly.
     tally.counts.retain(|(_, count), _| *count != Count::LostBytes);

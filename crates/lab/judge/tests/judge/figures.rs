@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use api::{Outcome, Refusal, Request};
-use driftmoor_judge::{CutKind, Expect, Happening, Life, Report, Stock, Usage, Verdict, is_figure};
+use driftmoor_judge::{CutKind, Expect, Happening, Household, Life, Report, Stock, Usage, Verdict, is_figure};
 use rules::Breach;
 use wire::{ActionId, Time};
 
@@ -193,12 +193,69 @@ fn ticks_are_counted_over_each_ten_seconds_of_a_stay() {
     expect(&lab.finish(), &[("ticks_per_s.count", 3.0), ("ticks_per_s.p50", 10.0), ("ticks_per_s.p01", 0.0)]);
 }
 
+fn idle() -> Usage {
+    let (bytes, packets, cpu, memory_mb, stock, household) = Default::default();
+    Usage { span: Duration::from_secs(10), bytes, packets, uplink_mbit: 1.0, cpu, memory_mb, stock, household }
+}
+
+#[test]
+fn means_are_over_peers_and_a_household_is_sampled_evenly_in_time() {
+    let mut lab = Lab::new();
+    let upload = |seconds, upload_bytes| Household {
+        upload_time: Duration::from_secs(seconds),
+        upload_bytes,
+        upload_capacity_bytes: 1000.0,
+        ..Household::default()
+    };
+    let queue = Household { queue_empty: 98, queue_waits_us: vec![64_000, 8000], ..Household::default() };
+    for (peer, second, packets, household) in
+        [(0, 10, 100, upload(8, 1000)), (0, 20, 100, upload(2, 0)), (1, 10, 400, queue)]
+    {
+        let cpu = Some(Duration::from_millis(packets));
+        lab.recorder(peer).usage(Time(second * 1_000_000), Usage { packets, cpu, household, ..idle() });
+    }
+    lab.wait(20_000);
+    let report = lab.finish();
+    expect(&report, &[("packets_per_s.mean", 25.0), ("cpu_percent.mean", 2.5), ("upload_share.mean", 0.8)]);
+    expect(&report, &[("own_queue_ms.p50", 0.0), ("own_queue_ms.p99", 8.0), ("own_queue_ms.max", 64.0)]);
+}
+
+#[test]
+fn a_bystander_has_no_trouble_on_its_own_line_from_the_sending_until_a_second_later() {
+    // Ada acts at 2.9 s, and so the judge hears of it before it hears of some of these stalls.
+    let figures = |troubled: u8, from_ms: u64, refused: bool| {
+        let mut lab = pair();
+        let mut script = [(2900, None), (from_ms, Some(true)), (from_ms + 200, Some(false))];
+        script.sort();
+        for (ms, step) in script {
+            lab.wait(ms.saturating_sub(lab.now.0 / 1000));
+            match step {
+                Some(on) => lab.observe(Happening::Line { peer: key(troubled), troubled: on }),
+                None if refused => {
+                    let id = lab.send(ADA, &WALK);
+                    lab.answer(ADA, id, Outcome::Refused { why: Refusal::Overloaded });
+                }
+                None => walk_behind_bobs_back(&mut lab),
+            }
+        }
+        let report = lab.finish();
+        assert_eq!(report.figure("seen_ms.max"), Some(INF));
+        report.figure("bystander_seen_ms.max")
+    };
+    for (from_ms, touches) in [(2690, false), (2710, true), (3890, true), (3910, false)] {
+        assert_eq!(figures(BOB, from_ms, false), Some(if touches { 20.0 } else { INF }), "a watcher, at {from_ms}");
+        assert_eq!(figures(ADA, from_ms, false), (!touches).then_some(INF), "the actor, at {from_ms}");
+        assert_eq!(figures(ADA, from_ms, true), (!touches).then_some(INF), "a refused actor, at {from_ms}");
+        assert_eq!(figures(HOSTS.start, from_ms, false), Some(INF), "a host, at {from_ms}");
+    }
+}
+
 #[test]
 fn uplinks_are_sampled_by_the_step_and_packets_by_the_peer() {
     let mut lab = Lab::new();
     for (second, bytes, packets) in [(10, 125_000, 100), (20, 1_125_000, 300)] {
         let (span, stock) = (Duration::from_secs(10), Stock { chunk_bytes: bytes, log_bytes: 75_000, contacts: 30 });
-        let usage = Usage { span, bytes, packets, uplink_mbit: 1.0, cpu: None, memory_mb: None, stock: Some(stock) };
+        let usage = Usage { span, bytes, packets, stock: Some(stock), ..idle() };
         lab.recorder(0).usage(Time(second * 1_000_000), usage);
     }
     lab.wait(20_000);

@@ -31,6 +31,7 @@ use anyhow::{Context, Result, bail};
 use hdrhistogram::Histogram;
 use home::Home;
 pub use home::Sent;
+use judge::Household;
 use parking_lot::Mutex;
 pub use plan::Plan;
 use shard::{Exchange, Shard};
@@ -117,7 +118,8 @@ impl Network {
     /// Gives a peer of this machine its home, or changes the conditions there.
     pub fn connect(&self, peer: PeerNo, conditions: Conditions) {
         let homes = &mut self.shard(peer).lock().homes;
-        homes.entry(peer).or_insert_with(|| Home::new(&self.exchange.population, peer)).link.set_conditions(conditions);
+        let home = homes.entry(peer).or_insert_with(|| Home::new(&self.exchange.population, peer));
+        home.link.set_conditions(self.exchange.clock.now(), conditions);
     }
 
     pub fn disconnect(&self, peer: PeerNo) {
@@ -131,6 +133,12 @@ impl Network {
     /// What the peer has sent since this was last asked.
     pub fn take_sent(&self, peer: PeerNo) -> Sent {
         self.shard(peer).lock().homes.get_mut(&peer).map(|home| take(&mut home.sent)).unwrap_or_default()
+    }
+
+    /// What the rest of the peer's home has had of the line since this was last asked.
+    pub fn take_household(&self, peer: PeerNo) -> Household {
+        let homes = &mut self.shard(peer).lock().homes;
+        homes.get_mut(&peer).map(|home| home.link.take_household(self.exchange.clock.now())).unwrap_or_default()
     }
 
     /// Since it was last asked.

@@ -94,6 +94,32 @@ fn a_burst_comes_in_order_at_the_line_rate_after_the_delay_and_loses_what_overfl
 }
 
 #[test]
+fn a_stall_holds_datagrams_both_ways_and_an_upload_queues_ahead_of_them() {
+    let street = Street::new("uplink_mbit = [[1, 0.5]]\nqueue_ms = 60000", 1);
+    let [ada, bob, cy] = [0, 1, 2].map(|no| street.house(no));
+    let (network, sound) = (street.network(ada.no), Conditions::sound(&street.population.traits(ada.no)));
+    let clock = network.exchange.clock;
+    let until = clock.now() + Duration::from_millis(300);
+    network.connect(ada.no, Conditions { stalled_until: Some(until), ..sound });
+    for (from, to) in [(&ada, &bob), (&cy, &ada)] {
+        (0..3).for_each(|label| from.send(label, to.public));
+    }
+    thread::scope(|scope| {
+        for house in [&ada, &bob] {
+            scope.spawn(|| {
+                assert_eq!([(); 3].map(|()| (house.next().0, clock.now() >= until)), [0, 1, 2].map(|n| (n, true)))
+            });
+        }
+    });
+    let began = Instant::now();
+    network.connect(cy.no, Conditions { upload: true, ..sound });
+    cy.send(9, bob.public);
+    // The upload's first window is ten segments of 24 ms each.
+    assert!(bob.next().0 == 9 && began.elapsed() >= Duration::from_millis(240));
+    assert!(network.take_household(cy.no).upload_bytes > 0);
+}
+
+#[test]
 fn two_senders_share_one_downlink() {
     let street = Street::new("downlink_mbit = [[1, 0.2]]\nqueue_ms = 1000", 1);
     let [ada, bob, cy] = [0, 1, 2].map(|no| street.house(no));

@@ -107,6 +107,7 @@ impl Seat {
         let now = venue.clock.now();
         (process.life, process.started, process.metered) = (Life::Started, now, (now, Duration::ZERO));
         venue.network.take_sent(self.no);
+        venue.network.take_household(self.no);
         let run = self.desk.process_started();
         self.desk.play(|player, now, _| player.start(now));
         venue.runtime.spawn(self.desk.clone().attend(run, self.places.folder.clone()));
@@ -195,6 +196,7 @@ impl Seat {
         let (now, (since, cpu_before)) = (venue.clock.now(), process.metered);
         let Some(pid) = process.computer.pid().filter(|_| process.life != Life::Stopped) else { return };
         let (sent, cpu) = (venue.network.take_sent(self.no), load::cpu_time(pid));
+        let household = venue.network.take_household(self.no);
         process.metered = (now, cpu.unwrap_or(cpu_before));
         if now - process.started < least {
             return;
@@ -207,6 +209,7 @@ impl Seat {
             cpu: cpu.map(|cpu| cpu.saturating_sub(cpu_before)),
             memory_mb: load::memory_bytes(pid).map(|bytes| bytes as f64 / 1e6),
             stock: None,
+            household,
         };
         self.desk.record(|recorder, now| recorder.usage(now, usage));
     }

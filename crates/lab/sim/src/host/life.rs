@@ -83,7 +83,7 @@ impl Host {
     }
 
     pub fn set_conditions(&mut self, context: &mut Context, conditions: Conditions) {
-        self.line.link.set_conditions(conditions);
+        self.line.link.set_conditions(context.now, conditions);
         self.recorder.clock_rate(context.now, conditions.clock_rate);
         if let Some(process) = &mut self.process {
             process.clock.set_rate(context.now, conditions.clock_rate);
@@ -93,14 +93,15 @@ impl Host {
 
     /// Reports what the uplink has carried, if the peer has been there for all of this `span`.
     pub fn read_meter(&mut self, now: Time, span: Duration) {
-        let meter = std::mem::take(&mut self.line.meter);
+        let (meter, household) = (std::mem::take(&mut self.line.meter), self.line.link.take_household(now));
         if let Some(process) = self.process.as_ref().filter(|process| process.clock.started() + span <= now) {
             let uplink_mbit = self.line.link.conditions().uplink_mbit;
             let (bytes, packets) = (meter.bytes, meter.packets);
             let (contents, contacts) = (&self.disk.contents, process.peer.status().contacts);
             let stock =
                 Some(Stock { chunk_bytes: contents.chunk_bytes(), log_bytes: contents.records.bytes(), contacts });
-            self.recorder.usage(now, Usage { span, bytes, packets, uplink_mbit, cpu: None, memory_mb: None, stock });
+            self.recorder
+                .usage(now, Usage { span, bytes, packets, uplink_mbit, cpu: None, memory_mb: None, stock, household });
         }
     }
 }

@@ -69,7 +69,7 @@ impl Sim {
 
     fn vanish(&mut self, peer: PeerNo) {
         self.probe_cells_of(peer);
-        let for_good = self.population.scenario().churn.returning == 0.0 && !self.options.scripted;
+        let for_good = !self.population.scenario().has_returns() && !self.options.scripted;
         self.engine.with(peer, |host, context| {
             host.kill(context.now, DiskFate::Kept);
             host.player.stop();

@@ -111,8 +111,13 @@ impl Director {
 
     fn leave(&mut self, peer: PeerNo, silent: f64) {
         let goodbye = !dice::chance(&mut self.session_rng("silent", peer), silent);
-        self.roster.remove(peer, self.now + GRACE + self.population.scenario().churn.min_offline.0);
+        self.roster.remove(peer, Some(self.now + GRACE + self.population.scenario().churn.min_offline.0));
         self.depart(peer, self.roster[peer].session, goodbye);
+        self.leave_crowd(peer);
+    }
+
+    /// Somebody else takes its place there.
+    pub(super) fn leave_crowd(&mut self, peer: PeerNo) {
         if let Some(crowd) = self.roster[peer].crowd.take() {
             self.orders.push(Order::Gather { peer, crowd: None });
             self.gather(crowd);

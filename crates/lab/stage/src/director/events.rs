@@ -47,6 +47,7 @@ impl Director {
                     self.afflict(&groups.group(crowd.cell).voters, Affliction::Uplink(mbit), occasion, end);
                 }
             }
+            Kind::Scatter { over, .. } => self.scatter(&who, over.0, event, occasion),
             Kind::Crash { disk, .. } => who.into_iter().for_each(|peer| self.crash(peer, disk, end)),
             Kind::Pause { .. } => who.into_iter().for_each(|peer| self.pause(peer, end)),
             Kind::Partition { direction, links, .. } => {
@@ -54,6 +55,8 @@ impl Director {
             }
             Kind::Flaky { links, .. } => self.cut(Cut::new(CutId(occasion.0), Shape::Flaky, links, &who), end),
             Kind::Degrade { to, .. } => self.afflict(&who, Affliction::Degraded(to), occasion, end),
+            Kind::Upload { .. } => self.afflict(&who, Affliction::Upload, occasion, end),
+            Kind::Stall { .. } => self.afflict(&who, Affliction::Stall { until: end }, occasion, end),
             Kind::DiskFull { .. } => self.afflict(&who, Affliction::DiskFull, occasion, end),
             Kind::Clock { offset, rate, .. } => self.afflict(&who, Affliction::Clock(offset, rate), occasion, end),
         }
@@ -66,6 +69,20 @@ impl Director {
 
     fn end_of(&self, event: &Event, from: Time) -> Time {
         event.lasts.map_or(Time::NEVER, |lasts| from + lasts.0).min(self.population.scenario().settles_at())
+    }
+
+    fn scatter(&mut self, who: &[PeerNo], over: Duration, event: &Event, occasion: Occasion) {
+        for &peer in who {
+            self.roster.remove(peer, None);
+            self.roster[peer].process = Process::Absent;
+            self.orders.extend([Order::Crash { peer, disk: DiskFate::UnsyncedLost }, Order::Vanish(peer)]);
+            let away = over.mul_f64(dice::rng(occasion.0, "away", &[peer.0.into()]).f64());
+            let back = (self.now + away).min(self.population.scenario().settles_at());
+            self.plan(back, Task::Reappear(peer));
+            let session = self.roster[peer].session;
+            self.plan_unless_settled(self.end_of(event, back), Task::Depart { peer, session, goodbye: false });
+        }
+        who.iter().for_each(|peer| self.leave_crowd(*peer));
     }
 
     fn crash(&mut self, peer: PeerNo, disk: DiskFate, end: Time) {
@@ -127,6 +144,8 @@ impl Director {
             match *affliction {
                 Affliction::Uplink(mbit) => conditions.uplink_mbit = mbit,
                 Affliction::Degraded(to) => conditions.degrade(&to),
+                Affliction::Upload => conditions.upload = true,
+                Affliction::Stall { until } => conditions.stalled_until = conditions.stalled_until.max(Some(until)),
                 Affliction::DiskFull => conditions.disk_full = true,
                 Affliction::Clock(offset, rate) => {
                     conditions.clock_offset.micros = conditions.clock_offset.micros.saturating_add(offset.micros);

@@ -64,6 +64,8 @@ enum Task {
         index: usize,
         round: u64,
     },
+    /// A scattered peer comes back, but not into the roster: churn and other events leave it alone.
+    Reappear(PeerNo),
     Restart(PeerNo),
     Resume(PeerNo),
     Heal(PeerNo, Occasion),
@@ -129,6 +131,7 @@ impl Director {
             Task::Depart { peer, session, goodbye } => self.depart(peer, session, goodbye),
             Task::Vanish(peer) => self.vanish(peer),
             Task::Event { index, round } => self.begin(index, round, groups),
+            Task::Reappear(peer) => self.start(peer, Arrival::Returning),
             Task::Restart(peer) => self.restart(peer),
             Task::Resume(peer) => self.resume(peer),
             Task::Heal(peer, occasion) => self.heal(peer, occasion),

@@ -20,7 +20,9 @@ pub enum Order {
     },
     /// SIGTERM. [`Order::Vanish`] follows after [`GRACE`].
     Terminate(PeerNo),
-    /// SIGKILL, if it still runs: it has left. Its disk is needed again only if the scenario has `returning` peers.
+    /// SIGKILL, if it still runs: it has left. Its disk is needed again only if [`Scenario::has_returns`].
+    ///
+    /// [`Scenario::has_returns`]: crate::Scenario::has_returns
     Vanish(PeerNo),
     /// SIGKILL, if it still runs, and then do this to its disk. A start always follows.
     Crash {

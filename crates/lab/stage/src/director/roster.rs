@@ -15,6 +15,10 @@ pub(super) enum Affliction {
     /// A crowd's host has this uplink, be it better or worse than its own.
     Uplink(f64),
     Degraded(Degradation),
+    Upload,
+    Stall {
+        until: Time,
+    },
     DiskFull,
     Clock(Offset, f64),
 }
@@ -90,13 +94,14 @@ impl Roster {
         self.members.push(peer);
     }
 
-    pub fn remove(&mut self, peer: PeerNo, may_return_at: Time) {
+    /// Without `may_return_at`, churn never brings it back.
+    pub fn remove(&mut self, peer: PeerNo, may_return_at: Option<Time>) {
         let Some(seat) = self[peer].seat.take() else { return };
         self.members.swap_remove(seat);
         if let Some(&moved) = self.members.get(seat) {
             self[moved].seat = Some(seat);
         }
-        self.resting.push_back((may_return_at, peer));
+        self.resting.extend(may_return_at.map(|at| (at, peer)));
     }
 
     /// One of those who have been away long enough.

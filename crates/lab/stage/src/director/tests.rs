@@ -1,6 +1,7 @@
 use wire::Set;
 
 use super::*;
+use crate::scenario::DiskFate;
 use crate::{Overrides, Scenario};
 
 /// Every cell is hosted by peers 0 to 8, and coordinated by peer 3.
@@ -100,6 +101,36 @@ fn overlapping_faults_end_one_by_one_and_the_last_when_the_run_settles() {
 fn a_logoff_is_spread_evenly_and_nobody_takes_their_place() {
     let orders = play(&format!("{STILL}[[event]]\nkind = 'logoff'\nwho.share = 0.04\nover = '40s'\nsilent = 1"));
     assert_eq!(times(&orders, |order| matches!(order, Order::Vanish(_) | Order::Start { .. })), [0, 10, 20, 30]);
+}
+
+#[test]
+fn the_scattered_reboot_come_back_once_for_their_stay_and_are_neither_replaced_nor_churned() {
+    let orders = play(
+        "peers.online = 400\nchurn = { median_session = '30s', returning = 1, min_offline = '0s' }
+         [[event]]\nat = '10s'\nkind = 'scatter'\nwho.share = 0.25\nover = '400s'\nfor = '60s'",
+    );
+    let mut returns = Vec::new();
+    for (index, (second, order)) in orders.iter().enumerate() {
+        let Order::Crash { peer, disk } = *order else { continue };
+        assert_eq!((*second, disk), (10, DiskFate::UnsyncedLost));
+        let later: Vec<_> = orders[index + 1..].iter().filter(|(_, order)| order.peer() == Some(peer)).collect();
+        let [
+            (10, Order::Vanish(_)),
+            (back, Order::Start { arrival: Arrival::Returning, .. }),
+            (gone, Order::Vanish(_)),
+        ] = later[..]
+        else {
+            panic!("{later:?}")
+        };
+        assert_eq!(gone - back, 60);
+        returns.push(*back);
+    }
+    returns.sort_unstable();
+    assert!(returns.len() == 100 && returns[0] < 30 && returns[50].abs_diff(210) < 50 && returns[99] < 410);
+    let [starts, ends] = [true, false].map(|start| {
+        times(&orders, |o| if start { matches!(o, Order::Start { .. }) } else { matches!(o, Order::Vanish(_)) })
+    });
+    assert_eq!(ends.len() - starts.len(), 100);
 }
 
 #[test]

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use judge::Household;
 use wire::{Rng, Time};
 
+use super::queue::Queue;
+use super::upload::Upload;
 use crate::scenario::{Degradation, Offset};
 use crate::{PeerNo, Place, Population, Traits, dice};
 
@@ -11,6 +14,8 @@ use crate::{PeerNo, Place, Population, Traits, dice};
 pub const UDP_OVERHEAD: usize = 28;
 /// How much longer a reordered packet is held, at most: enough for the next few to pass it.
 const REORDER_HOLD_US: u64 = 20_000;
+/// How often the wait in the uplink's queue is read. A prime, so that it keeps step with none of a peer's timers.
+const SAMPLE_EVERY: Duration = Duration::from_millis(97);
 
 /// A peer's link, disk and clock as they are now, with every fault that lies on them.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -22,6 +27,12 @@ pub struct Conditions {
     pub duplicate: f64,
     pub reorder: f64,
     pub fsync: Duration,
+    /// Whether a `degrade` lies on the peer, even one that asks for nothing worse than it had.
+    pub degraded: bool,
+    /// Somebody else in the home is uploading.
+    pub upload: bool,
+    /// Packets are held, both ways, until then.
+    pub stalled_until: Option<Time>,
     pub disk_full: bool,
     pub clock_offset: Offset,
     pub clock_rate: f64,
@@ -36,15 +47,24 @@ impl Conditions {
             duplicate: 0.0,
             reorder: 0.0,
             fsync: traits.fsync,
+            degraded: false,
+            upload: false,
+            stalled_until: None,
             disk_full: false,
             clock_offset: Offset::default(),
             clock_rate: 1.0,
         }
     }
 
+    /// Whether the line is under an `upload` or a `stall`, so that its player is no bystander.
+    pub fn has_line_trouble(&self) -> bool {
+        self.upload || self.stalled_until.is_some()
+    }
+
     /// Makes them worse, and never better.
     pub fn degrade(&mut self, to: &Degradation) {
         let span = |ms: Option<f64>| dice::seconds(ms.unwrap_or(0.0) / 1e3);
+        self.degraded = true;
         self.uplink_mbit = self.uplink_mbit.min(to.uplink_mbit.unwrap_or(f64::INFINITY));
         self.delay = self.delay.max(span(to.delay_ms));
         self.fsync = self.fsync.max(span(to.fsync_ms));
@@ -101,29 +121,20 @@ impl IntoIterator for Copies {
     }
 }
 
-/// A first-in first-out buffer in front of a line of fixed rate. It counts nanoseconds, since a small packet on a
-/// fast line takes less than a microsecond.
-#[derive(Clone, Copy, Debug)]
-struct Queue {
-    ns_per_byte: f64,
-    depth_ns: u64,
-    idle_at_ns: u64,
+/// One direction of the Wi-Fi between a peer and its router. It costs nothing unless it stalls.
+#[derive(Clone, Copy, Debug, Default)]
+struct Wifi {
+    free_at: Time,
 }
 
-impl Queue {
-    fn ns_per_byte(mbit: f64) -> f64 {
-        8e3 / mbit
-    }
-
-    /// When the packet's last bit has left, unless the buffer has no room for it.
-    fn pass(&mut self, now: Time, bytes: usize) -> Option<Time> {
-        let now_ns = now.0 * 1000;
-        let waits = self.idle_at_ns.saturating_sub(now_ns);
-        let takes = (bytes as f64 * self.ns_per_byte) as u64;
-        (waits == 0 || waits + takes <= self.depth_ns).then(|| {
-            self.idle_at_ns = now_ns + waits + takes;
-            Time(self.idle_at_ns / 1000)
-        })
+impl Wifi {
+    /// When a packet gets across. Those that were held come a microsecond apart, which keeps their order.
+    fn pass(&mut self, now: Time) -> Time {
+        let passes = now.max(self.free_at);
+        if now < self.free_at {
+            self.free_at += Duration::from_micros(1);
+        }
+        passes
     }
 }
 
@@ -131,24 +142,35 @@ impl Queue {
 pub struct HomeLink {
     up: Queue,
     down: Queue,
+    wifi_up: Wifi,
+    wifi_down: Wifi,
+    upload: Option<Box<Upload>>,
     jitter_us: f64,
     loss: f64,
     rng: Rng,
     conditions: Conditions,
+    /// The upload and the samples have no timers: they catch up whenever the link is used. This is how far they are.
+    caught_up: Time,
+    next_sample: Time,
+    household: Household,
 }
 
 impl HomeLink {
     pub fn new(population: &Population, peer: PeerNo) -> Self {
         let (scenario, traits) = (population.scenario(), population.traits(peer));
-        let depth_ns = (scenario.peers.queue_ms * 1e6) as u64;
-        let queue = |mbit| Queue { ns_per_byte: Queue::ns_per_byte(mbit), depth_ns, idle_at_ns: 0 };
         Self {
-            up: queue(traits.uplink_mbit),
-            down: queue(traits.downlink_mbit),
+            up: Queue::new(traits.uplink_mbit, scenario.peers.queue_ms),
+            down: Queue::new(traits.downlink_mbit, scenario.peers.queue_ms),
+            wifi_up: Wifi::default(),
+            wifi_down: Wifi::default(),
+            upload: None,
             jitter_us: scenario.network.jitter_ms * 1e3,
             loss: scenario.network.loss,
             rng: population.rng("link", peer),
             conditions: Conditions::sound(&traits),
+            caught_up: Time(0),
+            next_sample: Time::NEVER,
+            household: Household::default(),
         }
     }
 
@@ -156,14 +178,49 @@ impl HomeLink {
         &self.conditions
     }
 
-    pub fn set_conditions(&mut self, conditions: Conditions) {
-        self.up.ns_per_byte = Queue::ns_per_byte(conditions.uplink_mbit);
+    pub fn set_conditions(&mut self, now: Time, conditions: Conditions) {
+        self.catch_up(now);
+        self.up.set_rate(conditions.uplink_mbit);
+        if let Some(until) = conditions.stalled_until {
+            for wifi in [&mut self.wifi_up, &mut self.wifi_down] {
+                wifi.free_at = wifi.free_at.max(until);
+            }
+        }
+        let start = || Box::new(Upload::start(self.caught_up, &mut self.up, self.rng.fork()));
+        self.upload = conditions.upload.then(|| self.upload.take().unwrap_or_else(start));
         self.conditions = conditions;
+    }
+
+    /// What the rest of the home has had of the line since this was last asked.
+    pub fn take_household(&mut self, now: Time) -> Household {
+        self.catch_up(now);
+        std::mem::take(&mut self.household)
+    }
+
+    fn catch_up(&mut self, now: Time) {
+        let (since, household) = (self.caught_up, &mut self.household);
+        self.caught_up = since.max(now);
+        if let Some(upload) = &mut self.upload {
+            household.upload_bytes += upload.run_to(now, &mut self.up);
+            household.upload_time += now - since;
+            household.upload_capacity_bytes += (now - since).as_secs_f64() * self.conditions.uplink_mbit * 1e6 / 8.0;
+        }
+        while self.next_sample < now {
+            if !self.conditions.degraded && !self.conditions.has_line_trouble() {
+                household.sample_queue(self.up.idle_at() - self.next_sample);
+            }
+            self.next_sample += SAMPLE_EVERY;
+        }
     }
 
     /// Sends `bytes`, [`UDP_OVERHEAD`] included. `None` if the uplink's buffer has no room, so that the packet used
     /// none of the line; otherwise, when it reaches the other home.
     pub fn send(&mut self, now: Time, path: &mut Path, bytes: usize) -> Option<Copies> {
+        let now = self.wifi_up.pass(now);
+        if self.next_sample == Time::NEVER {
+            self.next_sample = now + SAMPLE_EVERY;
+        }
+        self.catch_up(now);
         let left = self.up.pass(now, bytes)?;
         if dice::chance(&mut self.rng, self.loss) {
             return Some(Copies::default());
@@ -175,7 +232,9 @@ impl HomeLink {
 
     /// When a packet that reaches this home `now` gets to its peer. Call it in order of arrival.
     pub fn receive(&mut self, now: Time, bytes: usize) -> Copies {
-        self.down.pass(now, bytes).map(|passed| self.mistreat(passed + self.conditions.delay)).unwrap_or_default()
+        let Some(passed) = self.down.pass(now, bytes) else { return Copies::default() };
+        let due = self.wifi_down.pass(passed) + self.conditions.delay;
+        self.mistreat(due)
     }
 
     fn mistreat(&mut self, due: Time) -> Copies {
@@ -242,9 +301,53 @@ mod tests {
         let to =
             Degradation { uplink_mbit: Some(99.0), duplicate: Some(0.1), reorder: Some(0.1), ..Default::default() };
         conditions.degrade(&to);
-        link.set_conditions(conditions);
+        link.set_conditions(Time(0), conditions);
         let arrivals = stream(&mut link, &mut path, 200);
         assert!(arrivals.len().abs_diff(110_000) < 500 && !arrivals.is_sorted_by_key(|(_, came)| *came));
         assert_eq!(link.conditions().uplink_mbit, 10.0);
+    }
+
+    #[test]
+    fn a_stall_holds_packets_both_ways_and_then_delivers_them_in_order() {
+        let (mut link, mut path) = line("jitter_ms = 0\nloss = 0");
+        link.set_conditions(Time(0), Conditions { stalled_until: Some(Time(200_000)), ..*link.conditions() });
+        let times = [0, 150_000, 300_000].map(Time);
+        let out = times.map(|now| link.send(now, &mut path, 1250).unwrap().first.unwrap().0);
+        assert_eq!(out, [216_000, 217_000, 316_000]);
+        assert_eq!(times.map(|now| link.receive(now, 1250).first.unwrap().0), [200_000, 200_001, 300_200]);
+    }
+
+    #[test]
+    fn an_upload_delays_the_peer_and_gets_what_the_peer_leaves_of_the_line() {
+        let (mut link, mut path) = line("jitter_ms = 0\nloss = 0");
+        let sound = *link.conditions();
+        link.set_conditions(Time(0), Conditions { upload: true, ..sound });
+        let mut delay_ms = |link: &mut HomeLink, now| Some((link.send(now, &mut path, 1250)?.first? - now).as_millis());
+        // 2 Mbit/s for a minute.
+        let delays: Vec<_> = (0..12_000).filter_map(|n| delay_ms(&mut link, Time(n * 5000))).collect();
+        assert!(delays.len() > 11_500 && delays[1000..].iter().all(|ms| (100..=215).contains(ms)));
+        let end = Time(60_000_000);
+        let household = link.take_household(end);
+        assert!((0.78..0.81).contains(&household.upload_share().unwrap()), "{household:?}");
+        link.set_conditions(end, sound);
+        assert_eq!(delay_ms(&mut link, end + Duration::from_millis(200)), Some(16));
+    }
+
+    #[test]
+    fn the_queue_is_sampled_evenly_in_time_and_only_while_the_home_is_sound() {
+        let sound = *line("").0.conditions();
+        let mut degraded = sound;
+        degraded.degrade(&Degradation::default());
+        let (uploading, stalled) =
+            (Conditions { upload: true, ..sound }, Conditions { stalled_until: Some(Time(97_000_000)), ..sound });
+        for conditions in [sound, degraded, uploading, stalled] {
+            let (mut link, mut path) = line("");
+            link.set_conditions(Time(0), conditions);
+            // Each second, a burst that takes a tenth of it.
+            (0..9700).for_each(|n| _ = link.send(Time(n / 100 * 1_000_000), &mut path, 1250));
+            let Household { queue_empty, queue_waits_us, .. } = link.take_household(Time(97_000_001));
+            let samples = (queue_empty, queue_waits_us.len(), queue_waits_us.into_iter().max());
+            assert_eq!(samples, if conditions == sound { (901, 99, Some(99_000)) } else { (0, 0, None) });
+        }
     }
 }

@@ -6,7 +6,9 @@
 
 mod cuts;
 mod home_link;
+mod queue;
 mod router;
+mod upload;
 
 pub use cuts::{Cut, CutId, Cuts, Shape};
 pub use home_link::{Conditions, Copies, HomeLink, Path, UDP_OVERHEAD};

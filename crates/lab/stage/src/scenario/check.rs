@@ -100,7 +100,12 @@ impl Scenario {
                 within("reorder", to.reorder, SHARE)
             }
             Kind::Clock { rate, .. } => within("rate", [rate], 0.001..=1000.0),
-            Kind::Crash { .. } | Kind::Pause { .. } | Kind::DiskFull { .. } => Ok(()),
+            Kind::Scatter { .. }
+            | Kind::Crash { .. }
+            | Kind::Pause { .. }
+            | Kind::Upload { .. }
+            | Kind::Stall { .. }
+            | Kind::DiskFull { .. } => Ok(()),
         }
     }
 }

@@ -22,11 +22,14 @@ pub enum Kind {
     Logoff { who: Who, over: Span, silent: Option<f64> },
     Login { share: f64, over: Span },
     Crowd { players: u32, over: Span, actions_per_s: Option<f64>, host_uplink_mbit: Option<f64> },
+    Scatter { who: Who, over: Span },
     Crash { who: Who, disk: DiskFate },
     Pause { who: Who },
     Partition { who: Who, direction: Direction, links: f64 },
     Flaky { who: Who, links: f64 },
     Degrade { who: Who, to: Degradation },
+    Upload { who: Who },
+    Stall { who: Who },
     DiskFull { who: Who },
     Clock { who: Who, offset: Offset, rate: f64 },
 }
@@ -107,11 +110,14 @@ macro_rules! who_of {
         match $kind {
             Kind::Login { .. } | Kind::Crowd { .. } => None,
             Kind::Logoff { who, .. }
+            | Kind::Scatter { who, .. }
             | Kind::Crash { who, .. }
             | Kind::Pause { who }
             | Kind::Partition { who, .. }
             | Kind::Flaky { who, .. }
             | Kind::Degrade { who, .. }
+            | Kind::Upload { who }
+            | Kind::Stall { who }
             | Kind::DiskFull { who }
             | Kind::Clock { who, .. } => Some(who),
         }
@@ -125,11 +131,14 @@ impl Kind {
             Self::Logoff { .. } => "logoff",
             Self::Login { .. } => "login",
             Self::Crowd { .. } => "crowd",
+            Self::Scatter { .. } => "scatter",
             Self::Crash { .. } => "crash",
             Self::Pause { .. } => "pause",
             Self::Partition { .. } => "partition",
             Self::Flaky { .. } => "flaky",
             Self::Degrade { .. } => "degrade",
+            Self::Upload { .. } => "upload",
+            Self::Stall { .. } => "stall",
             Self::DiskFull { .. } => "disk_full",
             Self::Clock { .. } => "clock",
         }

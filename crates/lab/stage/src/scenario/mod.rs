@@ -200,6 +200,11 @@ impl Scenario {
     pub fn needs_old_disks(&self) -> bool {
         self.events.iter().any(|event| matches!(event.kind, Kind::Crash { disk: DiskFate::Old, .. }))
     }
+
+    /// Whether a peer that has left may come back, so that its disk must be kept.
+    pub fn has_returns(&self) -> bool {
+        self.churn.returning > 0.0 || self.events.iter().any(|event| matches!(event.kind, Kind::Scatter { .. }))
+    }
 }
 
 impl Mix {

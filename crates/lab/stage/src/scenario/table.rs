@@ -67,6 +67,7 @@ impl EventTable {
                 actions_per_s: self.actions_per_s.take(),
                 host_uplink_mbit: self.host_uplink_mbit.take(),
             },
+            "scatter" => Kind::Scatter { who: who()?, over: over() },
             "crash" => Kind::Crash { who: who()?, disk: self.disk.take().unwrap_or_default() },
             "pause" => Kind::Pause { who: who()? },
             "partition" => {
@@ -84,6 +85,8 @@ impl EventTable {
                     reorder: self.reorder.take(),
                 },
             },
+            "upload" => Kind::Upload { who: who()? },
+            "stall" => Kind::Stall { who: who()? },
             "disk_full" => Kind::DiskFull { who: who()? },
             "clock" => Kind::Clock {
                 who: who()?,
@@ -92,8 +95,8 @@ impl EventTable {
             },
             other => {
                 return Err(format!(
-                    "unknown kind `{other}`, expected logoff, login, crowd, crash, pause, partition, flaky, degrade, \
-                     disk_full or clock"
+                    "unknown kind `{other}`, expected logoff, login, crowd, scatter, crash, pause, partition, flaky, \
+                     degrade, upload, stall, disk_full or clock"
                 ));
             }
         })
@@ -124,8 +127,9 @@ impl From<Event> for EventTable {
             Kind::Crowd { players, over, actions_per_s, host_uplink_mbit } => {
                 Self { players: Some(players), over: Some(over), actions_per_s, host_uplink_mbit, ..common }
             }
+            Kind::Scatter { over, .. } => Self { over: Some(over), ..common },
             Kind::Crash { disk, .. } => Self { disk: Some(disk), ..common },
-            Kind::Pause { .. } | Kind::DiskFull { .. } => common,
+            Kind::Pause { .. } | Kind::Upload { .. } | Kind::Stall { .. } | Kind::DiskFull { .. } => common,
             Kind::Partition { direction, links, .. } => {
                 Self { direction: Some(direction), links: Some(links), ..common }
             }

@@ -9,7 +9,7 @@ fn every_example_parses_and_survives_being_written_out() {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scenarios");
     let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let files: Vec<_> = files.filter(|path| path.is_file()).collect();
-    assert!(files.len() >= 11);
+    assert!(files.len() >= 17);
     for path in files {
         let scenario = parse(&std::fs::read_to_string(path).unwrap()).unwrap();
         assert_eq!(parse(&scenario.to_toml()), Ok(scenario));
