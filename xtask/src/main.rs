@@ -25,6 +25,8 @@ enum Task {
     Build,
     /// Generate the TypeScript types, catalog and limits from the Rust ones
     Types,
+    /// Renew the records of the formats and the rules, after raising their version
+    Formats,
     /// Fuzz every decoder, and a running peer. It needs a C++ compiler
     #[command(disable_help_flag = true)]
     Fuzz {
@@ -42,6 +44,7 @@ fn main() -> ExitCode {
         Task::TestWeb => web::test(),
         Task::Build => web::build().and_then(|()| build_peer()).map(|program| println!("{}", program.display())),
         Task::Types => typescript::write(),
+        Task::Formats => renew_formats(),
         Task::Fuzz { arguments } => run(cargo("run --package driftmoor-fuzz --").args(arguments)),
         Task::Results(options) => results::write(options),
     };
@@ -59,6 +62,14 @@ fn test() -> Result<()> {
     run(&mut cargo("test --workspace --locked --no-fail-fast"))?;
     test_the_audits_checker()?;
     web::test()
+}
+
+/// Each record is written by the test that checks it, which refuses if its version has not been raised.
+fn renew_formats() -> Result<()> {
+    let packages =
+        ["wire", "rules", "link", "group", "peer", "store"].map(|name| format!("--package=driftmoor-{name}"));
+    let mut tests = cargo("test --quiet --no-fail-fast --lib --test game formats");
+    run(tests.args(packages).env("DRIFTMOOR_RENEW_FORMATS", "1"))
 }
 
 /// The audit itself is a command of its own, and the only part of the project that needs Python.

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 /// In the order in which they may import each other: each only those before it.
 const CORE: &str = "wire rules bot api link overlay group peer";
-const SHELLS: &str = "store client node lab/judge lab/stage lab/sim lab/swarm lab/live lab/cli lab/fuzz models";
+const SHELLS: &str =
+    "store client node lab/judge lab/stage lab/sim lab/swarm lab/live lab/cli lab/fuzz lab/formats models";
 /// These know nothing of the game, so of our crates they import only `wire`.
 const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
 

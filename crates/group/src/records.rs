@@ -116,6 +116,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_formats_of_records_change_only_with_their_version() {
+        let schema = formats::Schema::default()
+            .with::<Pledges>()
+            .with::<(MemberId, Roster)>()
+            .with::<Checkpoint>()
+            .with::<Entry>();
+        let slots = [PLEDGES, ROSTER, CHECKPOINT, entry_slot(Index(0))];
+        formats::check!("records", wire::DISK_VERSION, format!("{schema}\nslots {slots:?}\n"));
+    }
+
+    #[test]
     fn a_record_that_gives_us_the_id_of_nobody_is_unreadable() {
         let read = |id| read_roster(&roster_record(MemberId(id), &Roster::of_voters(&[]))).is_some();
         assert_eq!([0, 1].map(read), [false, true]);

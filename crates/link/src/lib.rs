@@ -236,3 +236,8 @@ impl Links {
         slot
     }
 }
+
+#[test]
+fn the_formats_of_frames_change_only_with_their_version() {
+    formats::check!("frames", wire::WIRE_VERSION, formats::Schema::default().with::<frame::Frame>());
+}

@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use client::{Address, URL_FILE};
 use peer::{Boot, Origin, Peer};
 use store::{Disk, Folder, MarkFile, Profile};
@@ -44,6 +44,12 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     if matches!(start, Start::Run) && !dir.join(store::PROFILE_FILE).exists() {
         bail!(no_world(dir));
     }
+    if let Start::Join(invite) = &start {
+        let advice = "Nothing was changed. Get the release that your friend runs";
+        rules::id().check(invite.rules).map_err(|cause| anyhow!("this invite cannot be used: {cause}. {advice}"))?;
+    }
+    // A folder of another release is refused before even a lock is made in it.
+    store::read_profile(dir)?;
     let folder = Folder::lock(dir)?;
     let (remembered, identity) = (store::read_profile(dir)?, store::read_identity(dir)?);
     if identity.is_none() && remembered.is_some() {
@@ -120,7 +126,7 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
 fn choose_world(dir: &Path, start: Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {
     let fresh = |world, invite| {
         let (listen, http) = (sockets::anywhere(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
-        Profile { world, invite, name: String::new(), listen, advertise: None, http }
+        Profile { rules: rules::id(), world, invite, name: String::new(), listen, advertise: None, http }
     };
     let shown = dir.display();
     let profile = match (start, remembered) {

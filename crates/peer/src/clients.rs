@@ -53,7 +53,8 @@ impl Peer {
         let remembered = net.overlay.contacts().into_iter().filter(|contact| !near.contains(contact));
         let others = near.iter().copied().chain(remembered).take(INVITE_CONTACTS);
         let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
-        Invite { world: net.world, inviter: net.me.id, cell, contacts: [net.me].into_iter().chain(others).collect() }
+        let contacts = [net.me].into_iter().chain(others).collect();
+        Invite { world: net.world, rules: rules::id(), inviter: net.me.id, cell, contacts }
     }
 
     /// Whether strangers can call this peer, and where others see it.

@@ -24,6 +24,8 @@ mod cell;
 mod clients;
 mod coordinator;
 mod env;
+#[cfg(test)]
+mod formats;
 pub mod genesis;
 mod host;
 pub mod hostile;

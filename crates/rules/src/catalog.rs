@@ -9,9 +9,6 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use ts_rs::TS;
-use wire::Hash;
-
-use crate::limits::RULES_VERSION;
 
 const SOURCE: &str = include_str!("../data/catalog.toml");
 
@@ -24,12 +21,6 @@ pub fn catalog() -> &'static Catalog {
 
 pub fn recipes() -> &'static [Recipe] {
     &CATALOG.recipes
-}
-
-/// The same for two peers only if they play by the same rules. Comments and line endings do not count.
-pub fn fingerprint() -> Hash {
-    static FINGERPRINT: LazyLock<Hash> = LazyLock::new(|| Hash::of(&wire::encode(&(RULES_VERSION, catalog()))));
-    *FINGERPRINT
 }
 
 macro_rules! entry {

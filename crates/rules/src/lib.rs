@@ -26,6 +26,7 @@ mod cell;
 mod decide;
 mod event;
 mod grid;
+mod id;
 mod island;
 mod item;
 mod ledger;
@@ -36,12 +37,11 @@ mod view;
 
 pub use action::{Action, Breach};
 pub use avatar::{Avatar, Craft, Satchel, Slot, printable};
-pub use catalog::{
-    Biome, BiomeInfo, Catalog, Cost, Design, DesignInfo, Kind, KindInfo, Recipe, catalog, fingerprint, recipes,
-};
+pub use catalog::{Biome, BiomeInfo, Catalog, Cost, Design, DesignInfo, Kind, KindInfo, Recipe, catalog, recipes};
 pub use cell::{Cell, Effects};
 pub use event::Event;
 pub use grid::{Direction, biome_of, neighbour};
+pub use id::id;
 pub use island::{Node, NodeId, Spot, Walk};
 pub use item::{Item, ItemId};
 pub use ledger::{Ledger, LedgerEntry, Place, Who};

@@ -1,6 +1,7 @@
-//! Every cap and pace of the game. A change here is a change of rules: raise [`RULES_VERSION`].
+//! Every cap and pace of the game. A change here is a change of rules, and gives them another [`id`](crate::id).
 
-/// Raised whenever the same actions would give other events, or the same events another view.
+/// Raised whenever the same actions would give other events, the same events another view, or the same log
+/// another state. Then run `cargo xtask formats`.
 pub const RULES_VERSION: u16 = 2;
 
 /// Present avatars beyond which a cell asks travellers to stay away: over four times the largest crowd planned for.

@@ -1,7 +1,10 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use wire::DISK_VERSION;
+use wire::{DISK_VERSION, OtherRules};
+
+const USE_ITS_RELEASE: &str =
+    "Nothing was changed. Use the release that wrote it, or found a new world with `driftmoor new` in another --dir";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -10,10 +13,12 @@ pub enum Error {
     #[error("{} is damaged beyond repair. Restore it from a backup, or start afresh in another folder", .0.display())]
     Damaged(PathBuf),
     #[error(
-        "{} has disk format {version}, and this program reads format {DISK_VERSION}. Use the release that wrote it",
+        "{} has disk format {version}, and this program reads format {DISK_VERSION}. {USE_ITS_RELEASE}",
         path.display()
     )]
     OtherVersion { path: PathBuf, version: u16 },
+    #[error("{} would tell another history here: {cause}. {USE_ITS_RELEASE}", path.display())]
+    OtherRules { path: PathBuf, cause: OtherRules },
     #[error("cannot use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use wire::{Identity, Invite, World};
+use wire::{Identity, Invite, RulesId, World};
 
 use crate::error::{At, Error};
 use crate::{KEY_FILE, PROFILE_FILE, files};
@@ -13,6 +13,8 @@ use crate::{KEY_FILE, PROFILE_FILE, files};
 /// What a peer needs in order to come back. It is kept apart from the log, so that it outlives the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
+    /// Those by which every entry in the log was first applied.
+    pub rules: RulesId,
     pub world: World,
     /// The founder has none.
     pub invite: Option<Invite>,
@@ -72,9 +74,11 @@ pub fn read_identity(folder: &Path) -> Result<Option<Identity>, Error> {
     Ok(files::read_triplicate(&folder.join(KEY_FILE))?.map(Identity::from_secret))
 }
 
-/// The profile in a folder, whose peer may be running.
+/// The profile in a folder, whose peer may be running. It is an error if this program cannot serve that folder exactly.
 pub fn read_profile(folder: &Path) -> Result<Option<Profile>, Error> {
-    files::read_triplicate(&folder.join(PROFILE_FILE))
+    let Some(profile): Option<Profile> = files::read_triplicate(&folder.join(PROFILE_FILE))? else { return Ok(None) };
+    rules::id().check(profile.rules).map_err(|cause| Error::OtherRules { path: folder.to_owned(), cause })?;
+    Ok(Some(profile))
 }
 
 #[cfg(test)]

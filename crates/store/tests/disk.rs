@@ -15,7 +15,15 @@ const KEY: Key = Key { shelf: 4, slot: 2 };
 fn seed(dir: &Path, marks: &Path) {
     let addr = "127.0.0.1:0".parse().unwrap();
     let world = World::new([1; 32], 2, 9);
-    let profile = Profile { world, invite: None, name: "Ada".into(), listen: addr, advertise: None, http: addr };
+    let profile = Profile {
+        rules: rules::id(),
+        world,
+        invite: None,
+        name: "Ada".into(),
+        listen: addr,
+        advertise: None,
+        http: addr,
+    };
     let records = vec![(KEY, "seeded".into())];
     let identity = &Identity::from_secret([5; 32]);
     Seed { identity, profile: &profile, records, mark: Some((marks, Mark([1; 16]))) }.write(dir).unwrap();

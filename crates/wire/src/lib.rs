@@ -14,6 +14,7 @@ mod packet;
 mod planted;
 mod prefetch;
 mod time;
+mod versions;
 mod world;
 
 pub use admission::Admission;
@@ -32,9 +33,5 @@ pub use prefetch::{prefetch, prefetch_spare};
 /// Hash tables without a random seed, so that iterating one repeats from run to run.
 pub use rustc_hash::{FxHashMap as Map, FxHashSet as Set};
 pub use time::Time;
+pub use versions::{DISK_VERSION, OtherRules, RulesId, WIRE_VERSION};
 pub use world::{BadInvite, Invite, World};
-
-/// Raised whenever a message between peers changes its encoding or meaning.
-pub const WIRE_VERSION: u16 = 1;
-/// Raised whenever a record in the data folder changes its encoding or meaning.
-pub const DISK_VERSION: u16 = 1;

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use data_encoding::BASE32_DNSSEC;
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, CellId, Contact, Hash, PlayerId, WIRE_VERSION, decode, encode};
+use crate::{Admission, CellId, Contact, Hash, PlayerId, RulesId, WIRE_VERSION, decode, encode};
 
 /// Fixed when a world is founded.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,7 @@ impl fmt::Debug for World {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invite {
     pub world: World,
+    pub rules: RulesId,
     pub inviter: PlayerId,
     /// Where the inviter was. It serves if the inviter cannot be asked.
     pub cell: CellId,
@@ -101,11 +102,21 @@ mod tests {
     use super::*;
     use crate::PeerId;
 
+    fn invite() -> Invite {
+        let inviter = Contact::new(PeerId([7; 32]), "127.0.0.1:4000".parse().unwrap());
+        let (world, rules) = (World::new([1; 32], 2, 200_000), RulesId { version: 3, fingerprint: [4; 6] });
+        Invite { world, rules, inviter: inviter.id, cell: CellId(9), contacts: vec![inviter] }
+    }
+
+    #[test]
+    fn the_formats_of_invites_change_only_with_their_version() {
+        let schema = formats::Schema::default().with::<Invite>();
+        formats::check!("invite", WIRE_VERSION, format!("{schema}\n{}\nworld {}\n", invite(), invite().world.id()));
+    }
+
     #[test]
     fn an_invite_survives_pasting_and_no_part_of_one_passes() {
-        let inviter = Contact::new(PeerId([7; 32]), "127.0.0.1:4000".parse().unwrap());
-        let world = World::new([1; 32], 2, 200_000);
-        let invite = Invite { world, inviter: inviter.id, cell: CellId(9), contacts: vec![inviter] };
+        let invite = invite();
         let text = invite.to_string();
         assert_eq!(format!(" {text}\n").parse(), Ok(invite));
         for cut in 0..text.len() {

@@ -49,7 +49,15 @@ pub fn small(input: &[u8]) {
 
 pub fn small_seeds() -> Vec<Vec<u8>> {
     let (world, invite, addr) = (peers::world(), Some(peers::invite()), contact(0).addr);
-    let profile = Profile { world, invite, name: "Ada".into(), listen: addr, advertise: Some(addr), http: addr };
+    let profile = Profile {
+        rules: rules::id(),
+        world,
+        invite,
+        name: "Ada".into(),
+        listen: addr,
+        advertise: Some(addr),
+        http: addr,
+    };
     let values = [wire::encode(&profile), wire::encode(&IDENTITIES[0].secret()), vec![9; 14].into()];
     let copies = values.map(|value| [&wire::DISK_VERSION.to_le_bytes()[..], &value].concat());
     copies

@@ -1,6 +1,5 @@
 //! Builds the engine, runs it on each target, and keeps what it has learned.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -28,9 +27,6 @@ struct Options {
     /// Do not fuzz. Give the targets this one input, to see how it fails
     #[arg(long, value_name = "FILE")]
     replay: Option<PathBuf>,
-    /// Do not fuzz. Print peers' messages of every kind in hex, as a sample of this release's formats
-    #[arg(long)]
-    sample: bool,
 }
 
 fn main() -> Result<()> {
@@ -39,15 +35,6 @@ fn main() -> Result<()> {
     let mut targets = TARGETS.iter().filter(wanted);
     if let Some(file) = &options.replay {
         return fs::read(file).map(|input| targets.for_each(|target| target.run(&input))).context("cannot read it");
-    }
-    if options.sample {
-        let seeds = (Target::named("message").seeds)().into_iter();
-        let unlike: BTreeMap<_, _> = seeds.map(|seed| ((seed.first().copied(), seed.len()), seed)).collect();
-        // A small world says only some of what can be said. The corpus has the rest.
-        let found = corpus::read(&Target::named("message"))?.into_iter().filter_map(|it| peer::respell(&it).ok());
-        let messages: BTreeSet<_> = unlike.into_values().map(Bytes::from).chain(found).collect();
-        messages.iter().for_each(|message| println!("{}", data_encoding::HEXLOWER.encode(message)));
-        return Ok(());
     }
     targets.try_for_each(|target| fuzz(&build_engine(target)?, target, &options))
 }

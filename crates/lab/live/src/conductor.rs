@@ -203,7 +203,13 @@ impl<'a> Conductor<'a> {
             self.written_invites += 1;
             let (id, addr) = (population.identity(chosen).id(), self.venue.network.plan().advertised(chosen).into());
             let contacts = vec![Contact::new(id, addr)];
-            Invite { world: *population.world(), inviter: id, cell: population.haunt(chosen), contacts }
+            Invite {
+                world: *population.world(),
+                rules: rules::id(),
+                inviter: id,
+                cell: population.haunt(chosen),
+                contacts,
+            }
         })
     }
 

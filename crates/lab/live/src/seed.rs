@@ -73,7 +73,15 @@ pub fn write_world(world: &StartingWorld, population: &Population, plan: &Plan, 
 
 pub fn profile(population: &Population, plan: &Plan, peer: PeerNo, invite: Option<Invite>) -> Profile {
     let (listen, advertise) = (plan.private(peer).into(), Some(plan.advertised(peer).into()));
-    Profile { world: *population.world(), invite, name: population.name(peer), listen, advertise, http: listen }
+    Profile {
+        rules: rules::id(),
+        world: *population.world(),
+        invite,
+        name: population.name(peer),
+        listen,
+        advertise,
+        http: listen,
+    }
 }
 
 /// The most that a run asks of this machine at once, found by playing its schedule through beforehand.

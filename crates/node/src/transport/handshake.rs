@@ -32,7 +32,7 @@ const PURPOSE: &str = "driftmoor handshake";
 
 /// What two peers must agree on in order to talk.
 pub fn release() -> String {
-    format!("driftmoor/{WIRE_VERSION}/{:.12}", rules::fingerprint())
+    format!("driftmoor/{WIRE_VERSION}/{}", rules::id())
 }
 
 /// Connection ids whose last twelve bits show that this peer made them, in this run or an earlier one. Only a packet with

@@ -7,7 +7,7 @@ mod disks;
 mod forwarding;
 mod limits;
 mod players;
-mod samples;
+mod releases;
 mod scribe;
 mod survival;
 mod world;

@@ -21,6 +21,8 @@ use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, dec
 use self::images::Images;
 use self::limits::Allowance;
 use self::replica::{Fate, Replica};
+#[cfg(test)]
+pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, State, tree};
 use crate::env::{Env, Net, Quest, Reader, Waiter};

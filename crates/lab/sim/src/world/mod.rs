@@ -191,6 +191,7 @@ impl Sim {
         let others = self.peers().filter(|peer| *peer != inviter && self.engine.host(*peer).has_process());
         made.unwrap_or_else(|| Invite {
             world: *self.population.world(),
+            rules: rules::id(),
             inviter: self.id(inviter),
             cell: self.cell_of(inviter).unwrap_or(CellId(0)),
             contacts: [inviter].into_iter().chain(others.take(SPARE_CONTACTS)).map(|peer| self.contact(peer)).collect(),

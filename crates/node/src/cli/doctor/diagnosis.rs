@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use api::{Role, Status};
-use wire::{Reach, is_local};
+use wire::{DISK_VERSION, Reach, WIRE_VERSION, is_local};
 
 use crate::cli::status::at_limit;
 use crate::cli::text::{bytes, list};
@@ -59,6 +59,12 @@ pub struct Storage {
     pub damaged_log: Option<PathBuf>,
 }
 
+/// For friends to compare. A folder of another release never gets this far.
+pub fn release() -> Finding {
+    let words = format!("Protocol {WIRE_VERSION}, disk format {DISK_VERSION}, rules {}.", rules::id());
+    Finding::about("Release", (Fine, words))
+}
+
 pub fn disk(storage: &Storage) -> Vec<Finding> {
     let free = bytes(storage.free);
     let disk = match &storage.sync {
@@ -105,7 +111,8 @@ pub fn reach(status: &Status, others: &[IpAddr], port: u16, invited: bool) -> Fi
     );
     let deserted = if partners == 0 { invited && contacts == 0 } else { partners_down == partners };
     let said = if deserted {
-        let words = "No other peer answers. Check that you are online and that no firewall stops UDP. If all those \
+        let words = "No other peer answers. Check that you are online, that no firewall stops UDP, and that your \
+                     friends' `driftmoor doctor` shows the same release. If all those \
                      whom this peer knew have left, run `driftmoor join` again with a new invite.";
         (Problem, words.into())
     } else if addr.ip().is_loopback() {

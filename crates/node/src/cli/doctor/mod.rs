@@ -53,7 +53,8 @@ async fn examine(dir: &Path) -> Result<Vec<Finding>> {
     let written = dir.join(store::LOG_FILE).metadata().and_then(|log| log.modified());
     let set_back = written.ok().and_then(|written| written.duration_since(SystemTime::now()).ok());
 
-    let mut findings = diagnosis::disk(&storage);
+    let mut findings = vec![diagnosis::release()];
+    findings.extend(diagnosis::disk(&storage));
     findings.push(diagnosis::clock(set_back.unwrap_or_default()));
     match ask(dir).await {
         Ok((status, invite)) => {

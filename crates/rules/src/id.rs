@@ -1,0 +1,36 @@
+//! The name of these rules, which folders and invites record and peers compare.
+
+use std::sync::LazyLock;
+
+use wire::{Hash, RulesId};
+
+use crate::limits::RULES_VERSION;
+use crate::{Catalog, catalog};
+
+/// It changes by itself with the catalog and the limits. A test sees to it that [`RULES_VERSION`] does with the code.
+pub fn id() -> RulesId {
+    static ID: LazyLock<RulesId> = LazyLock::new(|| id_of(catalog(), include_str!("limits.rs")));
+    *ID
+}
+
+/// The limits are taken from their source, since a list of them could miss one. Comments and layout do not count.
+fn id_of(catalog: &Catalog, limits: &str) -> RulesId {
+    let code = limits.lines().filter_map(|line| line.split("//").next());
+    let limits: String = code.flat_map(str::split_whitespace).collect();
+    let hash = Hash::of(&wire::encode(&(catalog, limits)));
+    RulesId { version: RULES_VERSION, fingerprint: std::array::from_fn(|at| hash.0[at]) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_cost_or_limit_makes_other_rules_and_a_comment_does_not() {
+        let (limits, mut dearer) = ("const MOST: u8 = 4;", catalog().clone());
+        dearer.recipes[0].cost.any += 1;
+        assert_ne!(id_of(&dearer, limits), id_of(catalog(), limits));
+        assert_ne!(id_of(catalog(), "const MOST: u8 = 5;"), id_of(catalog(), limits));
+        assert_eq!(id_of(catalog(), "/// Plenty.\r\nconst MOST: u8 =\n    4; // For now."), id_of(catalog(), limits));
+    }
+}

@@ -1,0 +1,41 @@
+//! What a program must have in common with a folder, an invite or another peer in order to serve it exactly.
+//!
+//! A test fails if a format changes and its version does not. Raise the version, then run `cargo xtask formats`.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Raised whenever a message between peers changes its encoding or meaning.
+pub const WIRE_VERSION: u16 = 2;
+/// Raised whenever a record in the data folder changes its encoding or meaning.
+pub const DISK_VERSION: u16 = 2;
+
+/// Names a game's rules. A log holds actions, not their results, so under other rules it tells another history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RulesId {
+    /// Kept by hand, for changes of code.
+    pub version: u16,
+    /// Of the game's tables, so that a change there needs nobody to remember it.
+    pub fingerprint: [u8; 6],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("its world is played by rules {found}, and this program has rules {ours}")]
+pub struct OtherRules {
+    found: RulesId,
+    ours: RulesId,
+}
+
+impl RulesId {
+    /// Whether a program with these rules can serve a world whose rules are `found`.
+    pub fn check(self, found: Self) -> Result<(), OtherRules> {
+        if found == self { Ok(()) } else { Err(OtherRules { found, ours: self }) }
+    }
+}
+
+impl fmt::Display for RulesId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.version, data_encoding::HEXLOWER.encode(&self.fingerprint))
+    }
+}
