@@ -69,3 +69,8 @@ The weak figure is `failover_ms`: a sample has about as many failovers as a worl
   the merged judge and not by the single one. The test that the two agree found it.
 - **Every machine is told of every seeded avatar**, and took the actions of other machines' players for forgeries: 676 false
   violations when a real run was first dealt out. The hand-made histories had no seeded avatars.
+- **An audit that was older than the satchel.** A starved live run of 900 players reported a duplicate that was none. The checker took
+  2 s without a new action to mean that an avatar was at rest, but in an overloaded world an action is saved many seconds after it was sent,
+  here after its cell's audit. Passing over such avatars would have hidden real faults in just the runs most likely to have them. Instead
+  the audit may differ from the satchel in the items that the player saw move *at a later version*, and in no others. Writing the test
+  showed that a late crossing raised the same false alarm, for an avatar in two audits or in neither.

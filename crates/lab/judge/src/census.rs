@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Map, Set};
 
 use crate::at::{At, Who};
-use crate::player::{Luggage, Player, Players, Trace};
+use crate::player::{Change, Luggage, Player, Players, Trace};
 use crate::tally::Tally;
 use crate::violation::{Kind, Violation};
 
@@ -37,16 +37,18 @@ struct Resident {
 }
 
 /// What a player knows of its own avatar at the end.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Claim {
     who: Who,
     last_acted: At,
     trace: Option<Trace>,
+    recent: Vec<Change>,
 }
 
 impl Claim {
     pub fn of(player: &Player) -> Self {
-        Self { who: player.who, last_acted: player.last_acted(), trace: player.trace() }
+        let recent = player.recent_changes().to_vec();
+        Self { who: player.who, last_acted: player.last_acted(), trace: player.trace(), recent }
     }
 }
 
@@ -125,25 +127,43 @@ impl<'a> Census<'a> {
             }
             audit.outbound.iter().for_each(|(who, to)| everybody.entry(*who).or_default().sent.push((audit, *to)));
         }
-        let mut still = true;
-        for Claim { who, last_acted, trace } in claims {
+        let (mut still, mut routes) = (true, Vec::new());
+        for Claim { who, last_acted, mut trace, recent } in claims {
             let found = everybody.remove(&who).unwrap_or_default();
             if last_acted + QUIET > began {
                 still = false;
                 continue;
             }
-            self.check_places(who, &found, tally);
-            trace.into_iter().for_each(|trace| self.check_trace(who, trace, &found, began, tally));
+            let late = self.missed_by_audits(&recent);
+            // The avatar's own player compares its things with an older audit, in full.
+            trace.iter_mut().for_each(|trace| trace.luggage = trace.luggage.filter(|_| late.is_empty()));
+            let mut route: Vec<_> = late.iter().filter(|it| it.crossed).map(|it| it.position.cell).collect();
+            route.extend(trace.filter(|_| !route.is_empty()).map(|trace| trace.cell));
+            self.check_places(who, &found, &route, tally);
+            trace.into_iter().for_each(|trace| self.check_trace(who, trace, &found, &route, began, tally));
+            routes.extend((!route.is_empty()).then_some(route));
         }
         // Nobody speaks for the rest: their machines were lost.
-        everybody.iter().for_each(|(who, found)| self.check_places(*who, found, tally));
+        everybody.iter().for_each(|(who, found)| self.check_places(*who, found, &[], tally));
         if still {
-            self.check_items(tally);
+            self.check_items(&routes, tally);
         }
     }
 
-    fn check_places(&self, who: Who, found: &Whereabouts, tally: &mut Tally) {
-        if let [(first, _), (second, _), ..] = found.held[..] {
+    /// An avatar's changes, from the first that came after the audit of its cell.
+    fn missed_by_audits<'b>(&self, changes: &'b [Change]) -> &'b [Change] {
+        let is_late = |change: &Change| {
+            let audit = self.audits.binary_search_by_key(&change.position.cell, |audit| audit.cell());
+            audit.is_ok_and(|index| change.is_newer_than(self.audits[index].at, self.audits[index].position))
+        };
+        &changes[changes.iter().position(is_late).unwrap_or(changes.len())..]
+    }
+
+    /// `route` has the cells that the avatar crossed between during the audit. Each may have it, or not.
+    fn check_places(&self, who: Who, found: &Whereabouts, route: &[CellId], tally: &mut Tally) {
+        if let [(first, _), (second, _), ..] = found.held[..]
+            && !found.held.iter().all(|(audit, _)| route.contains(&audit.cell()))
+        {
             let fact = |audit: &Holdings| format!("the audit of cell {} has {who}", audit.cell());
             let violation = Violation::new(Kind::Duplicated, second.cell(), "an avatar is in two cells");
             tally.violated(violation.given(first.at, fact(first)).given(second.at, fact(second)));
@@ -156,13 +176,13 @@ impl<'a> Census<'a> {
         }
     }
 
-    fn check_trace(&self, who: Who, trace: Trace, found: &Whereabouts, at: At, tally: &mut Tally) {
+    fn check_trace(&self, who: Who, trace: Trace, found: &Whereabouts, route: &[CellId], at: At, tally: &mut Tally) {
         let searched = trace.source.into_iter().chain([trace.cell]).all(|cell| self.audited.contains(&cell));
         let (kind, what, fact) = match (&found.held[..], trace.luggage) {
-            ([], _) if found.sent.is_empty() && searched && (self.complete || !trace.anywhere) => {
+            ([], _) if found.sent.is_empty() && route.is_empty() && searched && (self.complete || !trace.anywhere) => {
                 (Kind::Vanished, "an avatar is nowhere", "no audit has it, in a cell or on the way".to_owned())
             }
-            ([(audit, _)], _) if audit.cell() != trace.cell && !trace.anywhere => (
+            ([(audit, _)], _) if audit.cell() != trace.cell && !route.contains(&audit.cell()) && !trace.anywhere => (
                 Kind::Duplicated,
                 "an avatar is in a cell that it did not go to",
                 format!("cell {} has it", audit.cell()),
@@ -178,13 +198,17 @@ impl<'a> Census<'a> {
         tally.violated(Violation::new(kind, trace.cell, what).given(trace.at, last).given(at, fact));
     }
 
-    fn check_items(&self, tally: &mut Tally) {
+    fn check_items(&self, routes: &[Vec<CellId>], tally: &mut Tally) {
         let audits = self.audits.iter().zip(0u32..);
         let mut all: Vec<_> =
             audits.flat_map(|(audit, index)| audit.items.iter().map(move |id| (*id, index))).collect();
         all.par_sort_unstable();
         for pair in all.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
             let (item, [first, second]) = (pair[0].0, [0, 1].map(|n| self.audits[pair[n].1 as usize]));
+            let carried = |route: &Vec<_>| route.contains(&first.cell()) && route.contains(&second.cell());
+            if first.cell() != second.cell() && routes.iter().any(carried) {
+                continue;
+            }
             let fact = |audit: &Holdings| format!("the audit of cell {} has item {item}", audit.cell());
             let violation = Violation::new(Kind::Duplicated, second.cell(), "an item is in two places");
             tally.violated(violation.given(first.at, fact(first)).given(second.at, fact(second)));

@@ -11,6 +11,7 @@ use wire::{CellId, Map, Version};
 
 use super::actions::Deed;
 use crate::at::{At, Who};
+use crate::census::QUIET;
 use crate::tally::{Tally, fingerprint};
 use crate::violation::{Kind, Violation};
 
@@ -76,7 +77,25 @@ struct Jump {
     to: (At, Position),
     gained: Vec<ItemId>,
     lost: Vec<ItemId>,
-    offer: Leeway,
+    /// What was already known to allow for a difference.
+    leeway: Leeway,
+}
+
+/// A change in an avatar's things or place, as its player saw it. In an overloaded world, some come after the audit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Change {
+    at: At,
+    pub position: Position,
+    gained: Vec<ItemId>,
+    lost: Vec<ItemId>,
+    pub crossed: bool,
+}
+
+impl Change {
+    /// Whether an audit that was asked for then rightly lacks this: it is later in the history, and was seen late.
+    pub fn is_newer_than(&self, asked: At, audit: Position) -> bool {
+        self.position.cell == audit.cell && self.position.version > audit.version && self.at + QUIET > asked
+    }
 }
 
 /// One end of a transfer. Both ends of one have the same `route`.
@@ -101,6 +120,7 @@ pub(super) struct Avatar {
     items: Vec<ItemId>,
     offer: Leeway,
     jumps: Vec<Jump>,
+    recent: Vec<Change>,
     /// Events about it that only others saw.
     hearsay: Vec<(Position, Leeway)>,
     departures: Map<(CellId, Version), Border>,
@@ -112,21 +132,57 @@ impl Avatar {
         (self.known, self.seeded, self.cell, self.items) = (Some(At(0)), true, Some(cell), items);
     }
 
-    /// A view or an audit shows the avatar in this cell, with these things.
-    pub fn found(&mut self, at: At, position: Position, items: Vec<ItemId>, offer: Option<&rules::Offer>) {
-        let missing_from = |these: &[ItemId], those: &[ItemId]| -> Vec<_> {
-            those.iter().filter(|item| !these.contains(item)).copied().collect()
+    /// A view shows the avatar in this cell, with these things.
+    pub fn viewed(&mut self, at: At, position: Position, items: Vec<ItemId>, offer: Option<&rules::Offer>) {
+        let crossed = self.source.is_some() || self.cell.is_some_and(|cell| cell != position.cell);
+        self.note(at, position, missing_from(&self.items, &items), missing_from(&items, &self.items), crossed);
+        self.found(at, position, items, offer);
+    }
+
+    /// An audit shows the same. If the player has seen further, they may differ in what it has seen change since.
+    pub fn audited(&mut self, at: At, position: Position, items: Vec<ItemId>) {
+        let Some(first) = self.recent.iter().position(|change| change.is_newer_than(at, position)) else {
+            return self.found(at, position, items, None);
         };
-        let (gained, lost) = (missing_from(&self.items, &items), missing_from(&items, &self.items));
+        let mut leeway = self.offer.clone();
+        for change in &self.recent[first..] {
+            leeway.may_gain.extend(&change.lost);
+            leeway.may_lose.extend(&change.gained);
+            leeway.crossings += usize::from(change.crossed);
+        }
+        self.compare(at, position, &items, leeway);
+    }
+
+    /// What the player has seen change since it last sent a new action.
+    pub fn recent(&self) -> &[Change] {
+        &self.recent
+    }
+
+    pub fn forget_changes_before(&mut self, at: At) {
+        self.recent.retain(|change| change.at >= at);
+    }
+
+    fn note(&mut self, at: At, position: Position, gained: Vec<ItemId>, lost: Vec<ItemId>, crossed: bool) {
+        if gained.len() + lost.len() > 0 || crossed {
+            self.recent.push(Change { at, position, gained, lost, crossed });
+        }
+    }
+
+    fn found(&mut self, at: At, position: Position, items: Vec<ItemId>, offer: Option<&rules::Offer>) {
         let standing = offer.map(|offer| Leeway::of_offer(offer.give.iter().map(|item| item.id), offer.want.len()));
         let offer = std::mem::replace(&mut self.offer, standing.unwrap_or_default());
-        if gained.len() + lost.len() > 0 || self.cell.is_some_and(|cell| cell != position.cell) {
-            let from = (self.known.unwrap_or_default(), self.cell);
-            self.jumps.push(Jump { from, seen: self.seen.clone(), to: (at, position), gained, lost, offer });
-        }
+        self.compare(at, position, &items, offer);
         (self.known, self.cell, self.source) = (Some(at), Some(position.cell), None);
         self.items = items;
         self.seen.insert(position.cell, position.version);
+    }
+
+    fn compare(&mut self, at: At, position: Position, items: &[ItemId], leeway: Leeway) {
+        let (gained, lost) = (missing_from(&self.items, items), missing_from(items, &self.items));
+        if gained.len() + lost.len() > 0 || self.cell.is_some_and(|cell| cell != position.cell) {
+            let from = (self.known.unwrap_or_default(), self.cell);
+            self.jumps.push(Jump { from, seen: self.seen.clone(), to: (at, position), gained, lost, leeway });
+        }
     }
 
     /// The player saw an event about its avatar, and every event since its last view.
@@ -146,7 +202,7 @@ impl Avatar {
             );
         }
         self.items.retain(|item| !lost.contains(item));
-        self.items.extend(gained);
+        self.items.extend(&gained);
         match event {
             Event::Departed { to, items, .. } => {
                 if self.items.iter().any(|item| !items.contains(item)) {
@@ -163,6 +219,7 @@ impl Avatar {
             Event::Cancelled { .. } | Event::Left { .. } => self.offer = Leeway::default(),
             _ => {}
         }
+        self.note(at, position, gained, lost, matches!(event, Event::Departed { .. }));
         self.known = Some(at);
         self.seen.insert(position.cell, position.version);
     }
@@ -214,7 +271,7 @@ impl Avatar {
         for jump in &self.jumps {
             let ((since, from), (at, to)) = (jump.from, jump.to);
             let mut leeway = self.leeway(&jump.seen, at, untraced);
-            leeway.add(&jump.offer);
+            leeway.add(&jump.leeway);
             let beyond = |items: &[ItemId], named: &[ItemId]| items.iter().filter(|item| !named.contains(item)).count();
             let (kind, what) = if from.is_some_and(|from| from != to.cell) && leeway.crossings == 0 {
                 (Kind::Duplicated, "an avatar is in a cell that it did not go to")
@@ -298,6 +355,10 @@ impl Luggage {
     pub fn of(items: &[ItemId]) -> Self {
         Self { count: items.len(), print: items.iter().map(fingerprint).fold(0, u64::wrapping_add) as u32 }
     }
+}
+
+fn missing_from(these: &[ItemId], those: &[ItemId]) -> Vec<ItemId> {
+    those.iter().filter(|item| !these.contains(item)).copied().collect()
 }
 
 pub(super) fn ids(items: impl IntoIterator<Item = Item>) -> Vec<ItemId> {

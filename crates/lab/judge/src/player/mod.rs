@@ -15,7 +15,7 @@ use std::ops::Range;
 use actions::{Actions, Sighted, Witness};
 use api::{Outcome, Position};
 use avatar::Avatar;
-pub(crate) use avatar::{Luggage, Trace};
+pub(crate) use avatar::{Change, Luggage, Trace};
 pub(crate) use excuses::{BYSTANDER_SPAN, Excuse, Excuses, STALL};
 use rules::ItemId;
 use stream::Stream;
@@ -66,6 +66,7 @@ impl Player {
                     self.stream.expect_crossing(at);
                 }
                 self.actions.send(at, id, due, action, self.stream.cell(), timed);
+                self.avatar.forget_changes_before(self.actions.last_sent);
             }
             ClientFact::Unsent { crossing } => self.time_unanswered(at, crossing, self.stream.cell(), at, desk.tally),
             ClientFact::Answered { id, outcome } => self.answered(at, id, outcome, desk),
@@ -143,6 +144,10 @@ impl Player {
         self.avatar.last_known(&untraced)
     }
 
+    pub fn recent_changes(&self) -> &[Change] {
+        self.avatar.recent()
+    }
+
     pub fn has_run(&self) -> bool {
         self.excuses.has_run()
     }
@@ -152,7 +157,7 @@ impl Player {
     }
 
     pub fn audited(&mut self, at: At, position: Position, items: Vec<ItemId>) {
-        self.avatar.found(at, position, items, None);
+        self.avatar.audited(at, position, items);
     }
 
     pub fn finish(&mut self, now: At, tally: &mut Tally) {

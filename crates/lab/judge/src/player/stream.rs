@@ -92,7 +92,7 @@ impl Player {
         let slot = scene.view.slot_of(self.key);
         let has_satchel = forward && slot.is_some();
         if let Some(figure) = slot.filter(|_| forward).and_then(|slot| scene.view.figure(slot)) {
-            self.avatar.found(at, position, ids(scene.satchel.all()), figure.offer.as_deref());
+            self.avatar.viewed(at, position, ids(scene.satchel.all()), figure.offer.as_deref());
         }
         // A crossing asks for a view of the next cell, not of this one.
         let crossed =

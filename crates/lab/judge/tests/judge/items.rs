@@ -174,6 +174,58 @@ fn an_offer_may_be_taken_up_while_its_maker_is_not_looking() {
     });
 }
 
+/// Ada's action waits in an overloaded world until her cell has been audited, and is then saved.
+fn act_across_the_audit(lab: &mut Lab, action: &Action) {
+    let id = lab.send(ADA, action);
+    lab.wait(5000);
+    lab.audit_cell(HERE);
+    lab.wait(1000);
+    let events = lab.commit(ADA, HERE, id, action);
+    lab.broadcast(HERE, &events);
+    lab.acknowledge(ADA, id, HERE);
+}
+
+#[test]
+fn an_audit_may_differ_from_a_newer_satchel_only_in_what_has_moved_since() {
+    twins(&[ForkedHistory, Duplicated], |lab, wrong| {
+        let (item, _) = (gather(lab, ADA), gather(lab, ADA));
+        if wrong {
+            let (game, out) = (&mut lab.cell(HERE).game, &mut Effects::default());
+            game.act(key(ADA), &GATHER, out).unwrap();
+        }
+        act_across_the_audit(lab, &Action::Drop { item });
+    });
+    twins(&[Vanished], |lab, wrong| {
+        gather(lab, ADA);
+        if wrong {
+            swap(lab, HERE, Avatar::new(key(ADA), ""));
+        }
+        act_across_the_audit(lab, &GATHER);
+    });
+}
+
+#[test]
+fn an_avatar_that_crosses_between_two_audits_may_be_in_both_or_neither_but_in_no_third() {
+    for first in [HERE, THERE] {
+        twins(&[Duplicated], |lab, wrong| {
+            gather(lab, ADA);
+            let (id, mut avatar) = (lab.send(ADA, &Action::Sail { cell: THERE }), None);
+            lab.wait(5000);
+            lab.audit_cell(first);
+            lab.wait(1000);
+            let events = lab.change(HERE, Some(id), |game, out| avatar = game.depart(key(ADA), THERE, out));
+            lab.broadcast(HERE, &events);
+            lab.acknowledge(ADA, id, HERE);
+            lab.watching.remove(&ADA);
+            lab.arrive(avatar.as_ref().unwrap(), HERE, THERE);
+            lab.view(ADA, THERE);
+            if wrong {
+                lab.arrive(avatar.as_ref().unwrap(), HERE, CellId(3));
+            }
+        });
+    }
+}
+
 #[test]
 fn a_new_avatar_is_empty_handed() {
     twins(&[Duplicated], |lab, wrong| {

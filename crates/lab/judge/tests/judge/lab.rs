@@ -74,6 +74,7 @@ pub struct Lab {
     pub reachable: fn(PeerId, PeerId) -> bool,
     recorders: BTreeMap<u8, Recorder>,
     last_id: ActionId,
+    audited: Vec<CellId>,
 }
 
 impl Lab {
@@ -99,7 +100,7 @@ impl Lab {
     }
 
     pub fn with(setup: Setup, record: Option<&Path>) -> Self {
-        let (cells, watching, recorders, now, last_id) = Default::default();
+        let (cells, watching, recorders, now, last_id, audited) = Default::default();
         let judges = match setup.share {
             None => vec![Judge::new(setup, record).unwrap()],
             Some(Share { of, .. }) => {
@@ -108,7 +109,7 @@ impl Lab {
                 (0..of).map(judge).collect()
             }
         };
-        let mut lab = Self { judges, now, cells, watching, reachable: |_, _| true, recorders, last_id };
+        let mut lab = Self { judges, now, cells, watching, reachable: |_, _| true, recorders, last_id, audited };
         for cell in (0..CELLS).map(CellId) {
             let mut game = rules::Cell::new(&World::new([0; 32], 1, CELLS), cell);
             game.furnish(vec![ChunkRef { hash: Hash::of(b"a page"), len: 1000 }], None);
@@ -300,14 +301,20 @@ impl Lab {
         self.wait(10);
     }
 
+    /// Audits one cell now, and so not at the end.
+    pub fn audit_cell(&mut self, cell: CellId) {
+        let Cell { game, version, outbound } = self.cell(cell).clone();
+        let audit = Audit { cell, version, view: game.view(), ledger: game.ledger(), outbound };
+        let machine = cell.0 as usize % self.judges.len();
+        self.judges[machine].observe(self.now, Happening::Audited(Box::new(audit)));
+        self.audited.push(cell);
+    }
+
     pub fn audit(&mut self) {
         self.wait(3000);
-        for (&cell, Cell { game, version, outbound }) in &self.cells {
-            let audit =
-                Audit { cell, version: *version, view: game.view(), ledger: game.ledger(), outbound: outbound.clone() };
-            let machine = cell.0 as usize % self.judges.len();
-            self.judges[machine].observe(self.now, Happening::Audited(Box::new(audit)));
-        }
+        let early = std::mem::take(&mut self.audited);
+        (0..CELLS).map(CellId).filter(|cell| !early.contains(cell)).for_each(|cell| self.audit_cell(cell));
+        self.audited.clear();
         self.feed();
     }
 
