@@ -27,6 +27,22 @@ const PLAYERS_A_THREAD: usize = 100;
 /// Neither kind of thread gets more than one core in this many.
 const CORES_A_THREAD: usize = 3;
 
+/// How many threads carry packets, and how many play.
+#[derive(Debug, PartialEq, Eq)]
+struct Threads {
+    shards: usize,
+    players: usize,
+}
+
+impl Threads {
+    /// Enough for the most peers that this machine will ever run at once.
+    fn of(population: &Population, plan: &Plan, cores: usize) -> Self {
+        let peers = seed::most_processes(population, plan);
+        let threads = |peers_each| peers.div_ceil(peers_each).clamp(1, cores.div_ceil(CORES_A_THREAD));
+        Self { shards: threads(PEERS_A_SHARD), players: threads(PLAYERS_A_THREAD) }
+    }
+}
+
 /// Runs this machine's share of the scenario, and tells `progress` how far it is about once a second.
 ///
 /// Peers die with the thread that calls this.
@@ -47,11 +63,9 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
 
     let scratch = Scratch::new(&options.data_dir)?;
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let peers_here = scenario.peers.online as usize / options.hosts.len();
-    let threads = |peers_each| peers_here.div_ceil(peers_each).clamp(1, cores.div_ceil(CORES_A_THREAD));
-    let shards = threads(PEERS_A_SHARD);
-    let plan = Plan { port: options.port, hosts: options.hosts.clone(), machine: options.machine, shards };
-    let ports = Ports::claim(plan)?;
+    let plan = Plan { port: options.port, hosts: options.hosts.clone(), machine: options.machine, shards: 1 };
+    let threads = Threads::of(population, &plan, cores);
+    let ports = Ports::claim(Plan { shards: threads.shards, ..plan })?;
     let world = seed::plan_world(population, &ports.plan, &scratch.disk)?;
     seed::write_world(&world, population, &ports.plan, &scratch)?;
     judging::seeded(&world).for_each(|seeded| judge.observe(Time(0), seeded));
@@ -59,7 +73,7 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
 
     load::make_headroom();
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(threads(PLAYERS_A_THREAD))
+        .worker_threads(threads.players)
         .thread_name("players")
         .on_thread_start(load::wake_promptly)
         .enable_all()
@@ -123,4 +137,22 @@ fn open_venue(
     }
     drop(latch);
     Ok(venue)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use stage::{Overrides, Scenario};
+
+    use super::*;
+
+    #[test]
+    fn a_world_that_starts_small_gets_threads_for_all_who_will_log_in() {
+        let text = "peers.online = 20\nchurn.median_session = 'never'\n[[event]]\nkind = 'login'\nshare = 44";
+        let population = Population::new(&Scenario::parse(text, Overrides::default()).unwrap());
+        let plan = |machines| Plan { port: 1, hosts: vec![Ipv4Addr::LOCALHOST; machines], machine: 0, shards: 1 };
+        assert_eq!(Threads::of(&population, &plan(1), 32), Threads { shards: 11, players: 9 });
+        assert_eq!(Threads::of(&population, &plan(3), 32), Threads { shards: 10, players: 3 });
+    }
 }

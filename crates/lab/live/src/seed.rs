@@ -54,6 +54,11 @@ pub fn check_room(population: &Population, plan: &Plan, under: &Path, bytes: u64
     Ok(())
 }
 
+/// The most peers that this machine runs at once.
+pub fn most_processes(population: &Population, plan: &Plan) -> usize {
+    Rehearsal::of(population, plan).processes as usize
+}
+
 pub fn write_world(world: &StartingWorld, population: &Population, plan: &Plan, scratch: &Scratch) -> Result<()> {
     let here: Vec<_> = population.first().filter(|peer| plan.is_here(*peer)).collect();
     here.into_par_iter().try_for_each(|peer| {
