@@ -195,10 +195,11 @@ fn an_audit_may_differ_from_a_newer_satchel_only_in_what_has_moved_since() {
         }
         act_across_the_audit(lab, &Action::Drop { item });
     });
-    twins(&[Vanished], |lab, wrong| {
+    twins(&[ForkedHistory, Vanished], |lab, wrong| {
         gather(lab, ADA);
         if wrong {
             swap(lab, HERE, Avatar::new(key(ADA), ""));
+            lab.cell(HERE).game.set_present(key(ADA), true, &mut Effects::default());
         }
         act_across_the_audit(lab, &GATHER);
     });
