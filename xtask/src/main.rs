@@ -33,6 +33,12 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Simulate every scenario at a small size, against its [expect] lines and the last kept result
+    #[command(disable_help_flag = true)]
+    Gate {
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Write docs/RESULTS.md and its plots from the reports in results/
     Results(results::Options),
 }
@@ -46,6 +52,7 @@ fn main() -> ExitCode {
         Task::Types => typescript::write(),
         Task::Formats => renew_formats(),
         Task::Fuzz { arguments } => run(cargo("run --package driftmoor-fuzz --").args(arguments)),
+        Task::Gate { arguments } => run(cargo("run --release --package driftmoor-lab -- gate").args(arguments)),
         Task::Results(options) => results::write(options),
     };
     done.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)

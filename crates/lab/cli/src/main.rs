@@ -2,6 +2,7 @@
 
 mod allocator;
 mod durability;
+mod gate;
 mod live;
 mod play;
 mod swarm;
@@ -44,6 +45,8 @@ enum Command {
     Live(live::Live),
     /// Try small worlds and faults drawn at random, and demand the promises and recovery of each
     Swarm(swarm::Swarm),
+    /// Simulate every scenario at a small size. Fail on a violation, or on a line that held in the last kept result
+    Gate(gate::Gate),
     /// Estimate how many of 200,000 cells freeze in a year, from reports of the evening, the storm and the night
     Durability(durability::Durability),
     /// Judge a recorded run again
@@ -73,6 +76,7 @@ fn run(command: Command) -> anyhow::Result<bool> {
         }
         Command::Live(live) => return live.run(),
         Command::Swarm(swarm) => return swarm.run(),
+        Command::Gate(gate) => return gate.run(),
         Command::Durability(durability) => return durability.run(),
         Command::Check { dir } => {
             let report = judge::check(&dir).with_context(|| format!("cannot check {}", dir.display()))?;

@@ -39,7 +39,7 @@ pub use fact::{CutKind, Happening, Household, Life, Replica, Stock, Tape, Usage,
 pub use judge::{Judge, check};
 pub use record::Error;
 pub use recorder::Recorder;
-pub use report::{Line, Report, Verdict, is_figure};
+pub use report::{Line, Report, Verdict, brief, is_figure};
 pub use setup::{Expect, Machine, Mode, Setup, Share};
 pub use share::merge;
 pub use violation::{Kind, Violation};

@@ -10,6 +10,7 @@ use std::path::Path;
 pub use figures::is_figure;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+pub use summary::brief;
 use wire::CellId;
 
 use crate::at::At;

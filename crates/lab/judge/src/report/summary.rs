@@ -126,7 +126,7 @@ impl Report {
 }
 
 /// A figure with as many decimals as are worth reading.
-pub(super) fn brief(value: Option<f64>) -> String {
+pub fn brief(value: Option<f64>) -> String {
     let Some(value) = value else { return "none".to_owned() };
     let decimals = match value.abs() {
         _ if value.fract() == 0.0 => 0,
