@@ -13,8 +13,8 @@ use tempfile::TempDir;
 const PATIENCE: Duration = Duration::from_secs(90);
 /// Says that the namespace is there, and keeps it until the test's end closes the pipe.
 const HOLD: [&str; 3] = ["sh", "-c", "echo && exec cat"];
-/// The slowest of the scenarios' uplinks, with their routers' queue.
-const SHAPE: &str = "tc qdisc add dev wan root tbf rate 3mbit burst 4kb latency 200ms";
+/// The slowest of the default population's uplinks.
+pub const UPLINK_MBIT: f64 = 3.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Line {
@@ -33,7 +33,7 @@ impl Drop for Process {
     }
 }
 
-struct Namespace(Process);
+pub struct Namespace(Process);
 
 impl Namespace {
     fn hold(mut unshare: Command) -> Option<Self> {
@@ -53,7 +53,7 @@ impl Namespace {
         self.0.0.id()
     }
 
-    fn command(&self, program: &str) -> Command {
+    pub fn command(&self, program: &str) -> Command {
         let mut command = Command::new("nsenter");
         command.args(["--preserve-credentials", "--user", "--net", "--target", &self.pid().to_string(), program]);
         command.env("PATH", format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default()));
@@ -64,20 +64,20 @@ impl Namespace {
         self.command("sh").args(["-ec", script]).status().is_ok_and(|status| status.success())
     }
 
-    fn run(&self, script: &str) {
+    pub fn run(&self, script: &str) {
         assert!(self.can(script), "failed: {script}");
     }
 }
 
-struct House {
+pub struct House {
     peer: Option<Process>,
-    machine: Namespace,
-    router: Option<Namespace>,
+    pub machine: Namespace,
+    pub router: Option<Namespace>,
 }
 
 pub struct Internet {
-    houses: Vec<House>,
-    backbone: Namespace,
+    pub houses: Vec<House>,
+    pub backbone: Namespace,
     root: TempDir,
 }
 
@@ -87,8 +87,9 @@ impl Internet {
         let mut unshare = Command::new("unshare");
         unshare.args(["--user", "--map-root-user", "--net"]);
         let trial = format!(
-            "ip link add name net up type bridge; ip link add name wan type veth; {SHAPE}; {}; \
+            "ip link add name net up type bridge; ip link add name wan type veth; {}; {}; \
              ip addr add 2001:db8:1::1/64 dev wan; nft flush ruleset; ip link del dev wan",
+            shape(),
             translate("")
         );
         let Some(backbone) = Namespace::hold(unshare).filter(|backbone| backbone.can(&trial)) else {
@@ -109,7 +110,7 @@ impl Internet {
             "ip link add name h{house} type veth peer name wan netns {}; ip link set dev h{house} master net up",
             edge.pid()
         ));
-        edge.run(&format!("ip link set dev wan up; {SHAPE}"));
+        edge.run(&format!("ip link set dev wan up; {}", shape()));
         if line != Line::OnlyV6 {
             edge.run(&format!("ip addr add 203.0.113.{}/24 dev wan; ip route add default dev wan", house + 1));
         }
@@ -153,7 +154,7 @@ impl Internet {
         router.as_ref().unwrap_or(machine).run(&script);
     }
 
-    fn folder(&self, house: usize) -> PathBuf {
+    pub fn folder(&self, house: usize) -> PathBuf {
         self.root.path().join(house.to_string())
     }
 
@@ -186,6 +187,11 @@ impl Drop for Internet {
             eprintln!("--- peer {house}\n{}{log}", self.cli(house, &["status"]).unwrap_or_default());
         }
     }
+}
+
+/// The uplink's rate, and the default population's queue.
+fn shape() -> String {
+    format!("tc qdisc add dev wan root tbf rate {UPLINK_MBIT}mbit burst 4kb latency 200ms")
 }
 
 /// Like any home router, it drops what comes unasked. Were it to remember that, it would show the next packet to the
