@@ -2,12 +2,13 @@
 //!
 //!     cargo run --package driftmoor-client --example mason -- out/play/peer-00
 
-use driftmoor_client::{Action, Client, Outcome, Scene};
-use rules::{Kind, NodeId};
+use api::{Driftmoor, Outcome, Scene};
+use driftmoor_client::Client;
+use rules::{Action, Kind, NodeId};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let client = Client::in_folder(std::env::args().nth(1).ok_or("name a peer's data folder")?).await?;
+    let client = Client::<Driftmoor>::in_folder(std::env::args().nth(1).ok_or("name a peer's data folder")?).await?;
     let act = async |action: Action| match client.act(action.clone()).await {
         Outcome::Saved { .. } => Ok(()),
         outcome => Err(format!("{action:?} ended as {outcome:?}")),

@@ -12,6 +12,8 @@ use std::process::{Command, ExitCode};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
+type Client = client::Client<api::Driftmoor>;
+
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {

@@ -24,12 +24,15 @@ fn outdated() -> impl Iterator<Item = (&'static str, String)> {
 
 fn files() -> [(&'static str, String); 3] {
     [
-        ("web/client/src/generated/types.ts", declarations::<(api::Request, api::Reply, rules::Catalog)>()),
+        ("web/client/src/generated/types.ts", declarations::<(api::Request, api::Reply, GameTypes)>()),
         ("web/client/src/generated/rules.ts", constants()),
         ("web/src/atlas/generated/launcher.ts", declarations::<(Order, Survey)>()),
     ]
     .map(|(path, text)| (path, format!("{HEADER}{text}")))
 }
+
+/// Those that the protocol only names, and the catalog.
+type GameTypes = (rules::Action, rules::Event, rules::Breach, api::Scene, api::Audit, rules::Catalog);
 
 /// Declares the types of a tuple, and all that they mention.
 fn declarations<Roots: TS + 'static>() -> String {

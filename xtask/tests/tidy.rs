@@ -4,10 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// In the order in which they may import each other: each only those before it.
-const CORE: &str = "wire rules bot api link overlay group peer";
+const CORE: &str = "wire game protocol link overlay group peer rules bot api";
 const SHELLS: &str =
     "store client node lab/judge lab/stage lab/sim lab/swarm lab/live lab/cli lab/fuzz lab/formats models";
-/// These know nothing of the game, so of our crates they import only `wire`.
+/// These serve any game, so they import none of [`GAME`], unless for a binary of their own.
+const PLATFORM: &str = "wire game protocol link overlay group peer store client node";
+const GAME: [&str; 3] = ["rules", "bot", "api"];
+/// These know nothing of any game, so of our crates they import only `wire`.
 const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
 
 /// Libraries that have been read for I/O, clocks and randomness, as the core uses them. Read a new one before adding it.
@@ -33,10 +36,13 @@ fn sources_under(dir: &Path) -> impl Iterator<Item = (PathBuf, String)> {
     sources.map(|path| (path.clone(), fs::read_to_string(path).unwrap()))
 }
 
-fn imports(folder: &str) -> Vec<String> {
+fn dependencies(folder: &str) -> toml::Table {
     let manifest: toml::Table = fs::read_to_string(crates().join(folder).join("Cargo.toml")).unwrap().parse().unwrap();
-    let listed = manifest.get("dependencies").and_then(toml::Value::as_table);
-    listed.into_iter().flat_map(toml::Table::keys).cloned().collect()
+    manifest.get("dependencies").and_then(toml::Value::as_table).cloned().unwrap_or_default()
+}
+
+fn imports(folder: &str) -> Vec<String> {
+    dependencies(folder).into_iter().map(|(name, _)| name).collect()
 }
 
 #[test]
@@ -49,6 +55,16 @@ fn imports_point_only_up_the_list_of_crates() {
         let forbidden = &order[if PLUMBING.contains(&folder) { 1 } else { place }..];
         for import in imports(folder) {
             assert!(!forbidden.iter().any(|other| Path::new(other).ends_with(&import)), "{folder} imports {import}");
+        }
+    }
+}
+
+#[test]
+fn the_platform_does_not_know_this_game() {
+    for folder in PLATFORM.split(' ') {
+        for (import, terms) in dependencies(folder) {
+            let optional = terms.get("optional").is_some();
+            assert!(optional || !GAME.contains(&import.as_str()), "{folder} imports {import}");
         }
     }
 }

@@ -1,170 +1,18 @@
-//! What a client and its own peer say to each other. `docs/PROTOCOL.md` tells the same story in prose.
-//!
-//! A real client exchanges these as JSON over a WebSocket; the simulator's bots exchange the values themselves.
+//! The client [`protocol`], with Driftmoor's own actions, events and views in it.
 
-mod outcome;
-mod status;
-
-use std::sync::Arc;
-
-pub use outcome::{Outcome, Refusal};
-use rules::{Action, Event, Ledger, Satchel, View};
+use protocol::Progress;
+pub use protocol::{
+    API_VERSION, Dialect, Hosted, Limit, Position, Refusal, Role, Staleness, Status, Tag, Uplink, Wait, WorldInfo,
+};
+use rules::{Action, Avatar, Breach, Event, Item, Ledger, Private, Satchel, View};
 use serde::{Deserialize, Serialize};
-pub use status::{Hosted, Limit, Role, Status, Uplink};
 use ts_rs::TS;
-use wire::{ActionId, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
+use wire::{ActionId, CellId, Data, Epoch, Malformed, PeerId, PlayerId, Tick, Version, decode};
 
-/// Raised whenever a request or reply changes its form or meaning.
-pub const API_VERSION: u16 = 1;
-
-/// Chosen by the client, and repeated in the one reply that answers the request.
-pub type Tag = u32;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
-#[serde(tag = "type", rename_all = "snake_case")]
-pub enum Request {
-    /// Follow the player from cell to cell: a [`Reply::View`], then [`Reply::Events`], and a new view at each border.
-    Subscribe {
-        /// Where this client had got to. If the peer still has what came next, it sends that instead of a view.
-        #[serde(default)]
-        resume: Option<Position>,
-        /// How far this client has seen other cells. It is never shown anything older than these, or than `resume`.
-        #[serde(default)]
-        seen: Vec<Position>,
-    },
-    /// Answered by one [`Reply::Outcome`] within about ten seconds.
-    Act {
-        /// Greater than any that this player has used, unless this is a retry. See [`Scene::last_action`].
-        id: ActionId,
-        action: Action,
-        /// Whether this id was sent before, perhaps to an earlier run of the peer.
-        #[serde(default)]
-        retry: bool,
-    },
-    /// The player's cell as it is now, once.
-    Look {
-        tag: Tag,
-    },
-    /// Everything that any cell holds, as it is now.
-    Audit {
-        tag: Tag,
-        cell: CellId,
-    },
-    /// A page or a mural of any cell.
-    Read {
-        tag: Tag,
-        cell: CellId,
-        hash: Hash,
-    },
-    Status {
-        tag: Tag,
-    },
-    Invite {
-        tag: Tag,
-    },
-    /// The owner's word that the data folder is no old copy, and that no copy of it has run elsewhere. A false word can
-    /// lose saved actions, so a client sends this only when a person has said so.
-    Vouch {
-        tag: Tag,
-    },
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
-#[serde(tag = "type", rename_all = "snake_case")]
-pub enum Reply {
-    /// The first thing that a client hears.
-    Hello {
-        api: u16,
-        player: PlayerId,
-        world: WorldInfo,
-    },
-    /// Replaces whatever the subscriber knew. Events follow from the next version.
-    View {
-        scene: Box<Scene>,
-    },
-    /// The subscriber's own view is still good. Events follow from the next version.
-    Resumed {
-        cell: CellId,
-        version: Version,
-    },
-    /// The next committed events, without a gap; none if only time has passed.
-    Events {
-        cell: CellId,
-        epoch: Epoch,
-        tick: Tick,
-        events: Arc<[Committed]>,
-    },
-    /// The subscriber's view has become stale, or, with `why` null, is current again.
-    Stale {
-        cell: CellId,
-        why: Option<Staleness>,
-    },
-    /// The subscriber has no cell to be shown just now.
-    Waiting {
-        why: Wait,
-    },
-    Outcome {
-        id: ActionId,
-        outcome: Outcome,
-    },
-    Look {
-        tag: Tag,
-        scene: Box<Scene>,
-    },
-    Audit {
-        tag: Tag,
-        audit: Box<Audit>,
-    },
-    Read {
-        tag: Tag,
-        data: Data,
-    },
-    Status {
-        tag: Tag,
-        status: Box<Status>,
-    },
-    Invite {
-        tag: Tag,
-        invite: String,
-    },
-    /// The unconfirmed replicas that took the owner's word. A bare majority will do for them now.
-    Vouched {
-        tag: Tag,
-        cells: Vec<CellId>,
-    },
-    /// A request could not be understood (no tag), or could not be answered.
-    Error {
-        tag: Option<Tag>,
-        message: String,
-    },
-}
-
-/// A place in one cell's history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
-pub struct Position {
-    pub cell: CellId,
-    pub version: Version,
-}
-
-/// The public part of a [`wire::World`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
-pub struct WorldInfo {
-    pub id: Hash,
-    #[ts(type = "number")]
-    pub seed: u64,
-    pub width: u32,
-    pub cells: u32,
-}
-
-/// One event, at its place in a cell's history.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
-pub struct Committed {
-    pub version: Version,
-    pub tick: Tick,
-    /// The action that this is the event of. Its player is the event's actor.
-    pub action: Option<ActionId>,
-    pub event: Event,
-}
+pub type Request = protocol::Request<Action>;
+pub type Reply = protocol::Reply<Scene, Event, Breach, Audit>;
+pub type Outcome = protocol::Outcome<Breach>;
+pub type Committed = protocol::Committed<Event>;
 
 /// All that a player needs in order to act in a cell.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
@@ -185,27 +33,6 @@ pub struct Scene {
     pub last_action: ActionId,
 }
 
-/// Why a view may lack saved actions. What it does show was committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-pub enum Staleness {
-    #[error("most of the peers that host this cell are away; it resumes by itself when they return")]
-    NoMajority,
-    #[error("this peer has not heard from the cell's hosts lately; it keeps trying")]
-    OutOfTouch,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-pub enum Wait {
-    #[error("looking for your avatar")]
-    Joining,
-    #[error("your avatar is on its way to cell {to}, and lands as soon as that cell answers")]
-    InTransit { to: CellId },
-    #[error("this key has logged in somewhere else; restart this peer to play here again")]
-    PlayingElsewhere,
-}
-
 /// A cell's whole committed contents.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
 pub struct Audit {
@@ -221,5 +48,75 @@ pub struct Audit {
 pub struct Outbound {
     pub player: PlayerId,
     pub to: CellId,
-    pub items: Vec<rules::Item>,
+    pub items: Vec<Item>,
+}
+
+/// Driftmoor's dialect of the protocol.
+#[derive(Clone, Copy, Debug)]
+pub struct Driftmoor;
+
+impl Dialect for Driftmoor {
+    type Action = Action;
+    type Event = Event;
+    type Breach = Breach;
+    type Scene = Scene;
+    type Audit = Audit;
+
+    fn scene(scene: protocol::Scene) -> Result<Scene, Malformed> {
+        let protocol::Scene {
+            cell,
+            epoch,
+            version,
+            tick,
+            stale,
+            coordinator,
+            voters,
+            view,
+            private,
+            attachment,
+            last_action,
+        } = scene.decode::<View, Private>()?;
+        let (satchel, mural) = (private.satchel, attachment);
+        Ok(Scene { cell, epoch, version, tick, stale, coordinator, voters, view, satchel, mural, last_action })
+    }
+
+    fn audit(protocol::Audit { cell, version, view, ledger, outbound }: protocol::Audit) -> Result<Audit, Malformed> {
+        let unpack = |protocol::Outbound { player, to, avatar }: protocol::Outbound| {
+            Ok(Outbound { player, to, items: Avatar::unpack(player, &avatar)?.items().to_vec() })
+        };
+        let outbound = outbound.into_iter().map(unpack).collect::<Result<_, _>>()?;
+        Ok(Audit { cell, version, view: decode(&view)?, ledger: decode(&ledger)?, outbound })
+    }
+
+    fn apply(scene: &mut Scene, player: PlayerId, Committed { tick, action, event, .. }: &Committed) {
+        if let Some(me) = scene.view.slot_of(player) {
+            scene.satchel.apply(me, *tick, event);
+            if let Some(id) = action.filter(|_| event.actor() == Some(me)) {
+                scene.last_action = scene.last_action.max(id);
+            }
+        }
+        if let Event::Painted { .. } = event {
+            // The event only names the new mural, which is read on demand.
+            scene.mural = Data::default();
+        }
+        scene.view.apply(*tick, event);
+    }
+}
+
+impl Progress for Scene {
+    fn position(&self) -> Position {
+        Position { cell: self.cell, version: self.version }
+    }
+
+    fn last_action(&self) -> ActionId {
+        self.last_action
+    }
+
+    fn stale(&mut self) -> &mut Option<Staleness> {
+        &mut self.stale
+    }
+
+    fn advance(&mut self, epoch: Epoch, version: Version, tick: Tick) {
+        (self.epoch, self.version, self.tick) = (self.epoch.max(epoch), self.version.max(version), self.tick.max(tick));
+    }
 }

@@ -4,8 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, SystemTime};
 
-use api::{Audit, Outcome, Refusal, Reply, Request, Scene, Status, Tag, WorldInfo};
-use rules::Action;
+use protocol::{Dialect, Outcome, Progress, Refusal, Reply, ReplyIn, Request, RequestIn, Status, Tag, WorldInfo};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use wire::{ActionId, Bytes, CellId, Hash, PlayerId};
@@ -24,17 +23,17 @@ const QUEUE: usize = 256;
 
 /// A player's hands and eyes. Clones share one connection, which is made again whenever it ends.
 #[derive(Clone)]
-pub struct Client {
+pub struct Client<D: Dialect> {
     player: PlayerId,
     world: WorldInfo,
-    commands: mpsc::Sender<Command>,
-    sight: watch::Receiver<Sight>,
-    news: broadcast::Sender<Reply>,
+    commands: mpsc::Sender<Command<D>>,
+    sight: watch::Receiver<Sight<D>>,
+    news: broadcast::Sender<ReplyIn<D>>,
     last_action: Arc<AtomicU64>,
     last_tag: Arc<AtomicU32>,
 }
 
-impl Client {
+impl<D: Dialect> Client<D> {
     /// Connects to the peer that is running in a data folder.
     pub async fn in_folder(folder: impl Into<PathBuf>) -> Result<Self, Error> {
         Self::start(Target::Folder(folder.into())).await
@@ -45,7 +44,7 @@ impl Client {
     }
 
     async fn start(target: Target) -> Result<Self, Error> {
-        let connection = target.open().await?;
+        let connection = target.open::<D>().await?;
         let (player, world) = (connection.player, connection.world);
         let (commands, inbox) = mpsc::channel(QUEUE);
         let (seeing, sight) = watch::channel(Sight::default());
@@ -71,37 +70,37 @@ impl Client {
     }
 
     /// Subscribes, if that has not been done. What it shows of a cell never goes backward.
-    pub async fn watch(&self) -> watch::Receiver<Sight> {
+    pub async fn watch(&self) -> watch::Receiver<Sight<D>> {
         let _ = self.commands.send(Command::Subscribe).await;
         self.sight.clone()
     }
 
     /// Subscribes, and gives each of the subscription's replies from now on, once [`watch`](Self::watch) shows it.
-    pub async fn news(&self) -> broadcast::Receiver<Reply> {
+    pub async fn news(&self) -> broadcast::Receiver<ReplyIn<D>> {
         let news = self.news.subscribe();
         self.watch().await;
         news
     }
 
     /// The player's scene, as soon as there is one.
-    pub async fn scene(&self) -> Scene {
+    pub async fn scene(&self) -> D::Scene {
         self.until(|_| true).await
     }
 
     /// Waits, without a limit, for the player's scene to be as `wanted`.
-    pub async fn until(&self, mut wanted: impl FnMut(&Scene) -> bool) -> Scene {
+    pub async fn until(&self, mut wanted: impl FnMut(&D::Scene) -> bool) -> D::Scene {
         let mut sight = self.watch().await;
         let found = sight.wait_for(|sight| sight.in_play().is_some_and(&mut wanted)).await;
         found.ok().and_then(|sight| sight.scene.clone()).expect("the session runs as long as any client")
     }
 
     /// Acts, at most once, and answers within 15 seconds.
-    pub async fn act(&self, action: Action) -> Outcome {
+    pub async fn act(&self, action: D::Action) -> Outcome<D::Breach> {
         self.act_within(PATIENCE, action).await
     }
 
     /// Acts, at most once, and retries for as long as the outcome is unknown and `patience` lasts.
-    pub async fn act_within(&self, patience: Duration, action: Action) -> Outcome {
+    pub async fn act_within(&self, patience: Duration, action: D::Action) -> Outcome<D::Breach> {
         let settle = async {
             // Earlier ids may have come from a clock that was ahead of ours, and an id far below them is never applied.
             if self.last_action.load(Relaxed) == 0 && self.sight.borrow().scene.is_none() {
@@ -114,7 +113,7 @@ impl Client {
                         self.learn_last_action().await;
                         (id, retry) = (self.next_action(), false);
                     }
-                    Ok(Reply::Outcome { outcome, .. }) if outcome != Outcome::Unknown => return outcome,
+                    Ok(Reply::Outcome { outcome, .. }) if !matches!(outcome, Outcome::Unknown) => return outcome,
                     _ => {
                         retry = true;
                         sleep(RETRY_AFTER).await;
@@ -127,32 +126,32 @@ impl Client {
 
     async fn learn_last_action(&self) {
         if let Ok(scene) = self.look().await {
-            self.last_action.fetch_max(scene.last_action.0, Relaxed);
+            self.last_action.fetch_max(scene.last_action().0, Relaxed);
         }
     }
 
     /// The time in microseconds, so that a player's clients need not agree on numbers, unless that has been passed.
     fn next_action(&self) -> ActionId {
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
-        let known = self.sight.borrow().scene.as_ref().map_or(0, |scene| scene.last_action.0);
+        let known = self.sight.borrow().scene.as_ref().map_or(0, |scene| scene.last_action().0);
         self.last_action.fetch_max(now.max(known), Relaxed);
         ActionId(self.last_action.fetch_add(1, Relaxed)).next()
     }
 
     /// The player's cell as it is now. Unless it is marked stale, it shows every action saved so far.
-    pub async fn look(&self) -> Result<Scene, Error> {
+    pub async fn look(&self) -> Result<D::Scene, Error> {
         let Reply::Look { scene, .. } = self.question(|tag| Request::Look { tag }).await? else { return Err(amiss()) };
         Ok(*scene)
     }
 
     /// Everything that a cell holds.
-    pub async fn audit(&self, cell: CellId) -> Result<Audit, Error> {
+    pub async fn audit(&self, cell: CellId) -> Result<D::Audit, Error> {
         let reply = self.question(|tag| Request::Audit { tag, cell }).await?;
         let Reply::Audit { audit, .. } = reply else { return Err(amiss()) };
         Ok(*audit)
     }
 
-    /// A page of a cell's logbook, or its mural.
+    /// One of a cell's chunks.
     pub async fn read(&self, cell: CellId, hash: Hash) -> Result<Bytes, Error> {
         let reply = self.question(|tag| Request::Read { tag, cell, hash }).await?;
         let Reply::Read { data, .. } = reply else { return Err(amiss()) };
@@ -179,7 +178,7 @@ impl Client {
         Ok(cells)
     }
 
-    async fn question(&self, request: impl FnOnce(Tag) -> Request) -> Result<Reply, Error> {
+    async fn question(&self, request: impl FnOnce(Tag) -> RequestIn<D>) -> Result<ReplyIn<D>, Error> {
         let tag = self.last_tag.fetch_add(1, Relaxed);
         match timeout(PATIENCE, self.ask(Ticket::Question(tag), request(tag))).await.map_err(|_| Error::TimedOut)?? {
             Reply::Error { message, .. } => Err(Error::Declined(message)),
@@ -187,7 +186,7 @@ impl Client {
         }
     }
 
-    async fn ask(&self, ticket: Ticket, request: Request) -> Result<Reply, Error> {
+    async fn ask(&self, ticket: Ticket, request: RequestIn<D>) -> Result<ReplyIn<D>, Error> {
         let (asker, reply) = oneshot::channel();
         let _ = self.commands.send(Command::Ask(ticket, request, asker)).await;
         reply.await.map_err(|_| Error::Lost("the client is shutting down".into()))

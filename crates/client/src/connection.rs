@@ -1,8 +1,10 @@
 //! One WebSocket to a peer: requests out, replies in, and nothing clever.
 
-use api::{API_VERSION, Reply, Request, WorldInfo};
+use std::marker::PhantomData;
+
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
+use protocol::{API_VERSION, Dialect, Reply, ReplyIn, RequestIn, WorldInfo};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::http::StatusCode;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
@@ -18,18 +20,18 @@ const READ_BUFFER: usize = 8 << 10;
 type Socket = WebSocketStream<TcpStream>;
 
 /// An open connection whose `hello` has been read. Its halves may go to different tasks.
-pub struct Connection {
+pub struct Connection<D> {
     pub player: PlayerId,
     pub world: WorldInfo,
-    pub requests: Requests,
-    pub replies: Replies,
+    pub requests: Requests<D>,
+    pub replies: Replies<D>,
 }
 
-pub struct Requests(SplitSink<Socket, Message>);
+pub struct Requests<D>(SplitSink<Socket, Message>, PhantomData<D>);
 
-pub struct Replies(SplitStream<Socket>);
+pub struct Replies<D>(SplitStream<Socket>, PhantomData<D>);
 
-impl Connection {
+impl<D: Dialect> Connection<D> {
     /// Has no time limit of its own: a paused peer accepts the connection and says nothing.
     pub async fn open(address: &Address) -> Result<Self, Error> {
         let stream = TcpStream::connect(address.http).await.map_err(Error::NotRunning)?;
@@ -43,10 +45,10 @@ impl Connection {
             Err(error) => return Err(lost(error)),
         };
         let (sink, stream) = socket.split();
-        let mut replies = Replies(stream);
+        let mut replies = Replies::<D>(stream, PhantomData);
         match replies.recv().await? {
             Reply::Hello { api: API_VERSION, player, world } => {
-                Ok(Self { player, world, requests: Requests(sink), replies })
+                Ok(Self { player, world, requests: Requests(sink, PhantomData), replies })
             }
             Reply::Hello { api, .. } => Err(Error::OtherVersion(api)),
             _ => Err(lost("it did not say hello")),
@@ -54,15 +56,15 @@ impl Connection {
     }
 }
 
-impl Requests {
-    pub async fn send(&mut self, request: &Request) -> Result<(), Error> {
+impl<D: Dialect> Requests<D> {
+    pub async fn send(&mut self, request: &RequestIn<D>) -> Result<(), Error> {
         self.0.send(Message::text(serde_json::to_string(request).map_err(lost)?)).await.map_err(lost)
     }
 }
 
-impl Replies {
+impl<D: Dialect> Replies<D> {
     /// Loses nothing if it is cancelled.
-    pub async fn recv(&mut self) -> Result<Reply, Error> {
+    pub async fn recv(&mut self) -> Result<ReplyIn<D>, Error> {
         loop {
             match self.0.next().await.transpose().map_err(lost)? {
                 Some(Message::Text(json)) => return serde_json::from_str(&json).map_err(lost),

@@ -1,10 +1,11 @@
-//! Play Driftmoor from Rust, through your own peer.
+//! Play from Rust, through your own peer, in any game's [`Dialect`](protocol::Dialect). In Driftmoor's:
 //!
 //! ```no_run
 //! # async fn play() -> Result<(), driftmoor_client::Error> {
-//! use driftmoor_client::{Action, Client};
+//! use driftmoor_client::Client;
+//! use rules::Action;
 //!
-//! let client = Client::in_folder("my-world").await?;
+//! let client = Client::<api::Driftmoor>::in_folder("my-world").await?;
 //! let outcome = client.act(Action::Gather { node: None }).await;
 //! let scene = client.until(|scene| !scene.satchel.items.is_empty()).await;
 //! println!("{outcome:?}: carrying {:?}", scene.satchel.items);
@@ -23,10 +24,8 @@ mod sight;
 use std::path::PathBuf;
 
 pub use address::{Address, URL_FILE};
-pub use api::{Outcome, Scene};
 pub use client::Client;
 pub use connection::{Connection, Replies, Requests};
-pub use rules::Action;
 pub use sight::Sight;
 
 #[derive(Debug, thiserror::Error)]
@@ -41,7 +40,7 @@ pub enum Error {
         "the peer at this address refuses the token, so it is another folder's. Start this one with `driftmoor run`"
     )]
     BadToken,
-    #[error("the peer speaks version {0} of the client API, and this program {ours}. Use the same release", ours = api::API_VERSION)]
+    #[error("the peer speaks version {0} of the client API, and this program {ours}. Use the same release", ours = protocol::API_VERSION)]
     OtherVersion(u16),
     #[error("the connection to the peer has ended: {0}")]
     Lost(String),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use api::{Reply, Request, Tag};
+use protocol::{Dialect, Reply, ReplyIn, Request, RequestIn, Tag};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use wire::ActionId;
@@ -22,7 +22,7 @@ pub enum Target {
 }
 
 impl Target {
-    pub async fn open(&self) -> Result<Connection, Error> {
+    pub async fn open<D: Dialect>(&self) -> Result<Connection<D>, Error> {
         let address = match self {
             Self::Folder(folder) => Address::in_folder(folder)?,
             Self::Fixed(address) => address.clone(),
@@ -31,9 +31,9 @@ impl Target {
     }
 }
 
-pub enum Command {
+pub enum Command<D: Dialect> {
     Subscribe,
-    Ask(Ticket, Request, oneshot::Sender<Reply>),
+    Ask(Ticket, RequestIn<D>, oneshot::Sender<ReplyIn<D>>),
 }
 
 /// What ties a reply to its request. Actions sort by id, which is the order in which they are sent again.
@@ -44,7 +44,7 @@ pub enum Ticket {
 }
 
 impl Ticket {
-    fn of(reply: &Reply) -> Option<Self> {
+    fn of<D: Dialect>(reply: &ReplyIn<D>) -> Option<Self> {
         match *reply {
             Reply::Outcome { id, .. } => Some(Self::Action(id)),
             Reply::Look { tag, .. }
@@ -59,18 +59,18 @@ impl Ticket {
     }
 }
 
-pub struct Session {
+pub struct Session<D: Dialect> {
     pub target: Target,
-    pub commands: mpsc::Receiver<Command>,
-    pub sight: watch::Sender<Sight>,
-    pub news: broadcast::Sender<Reply>,
+    pub commands: mpsc::Receiver<Command<D>>,
+    pub sight: watch::Sender<Sight<D>>,
+    pub news: broadcast::Sender<ReplyIn<D>>,
     pub subscribed: bool,
-    pub unanswered: BTreeMap<Ticket, (Request, oneshot::Sender<Reply>)>,
+    pub unanswered: BTreeMap<Ticket, (RequestIn<D>, oneshot::Sender<ReplyIn<D>>)>,
 }
 
-impl Session {
+impl<D: Dialect> Session<D> {
     /// Runs until the last client is dropped.
-    pub async fn run(mut self, mut connection: Connection) {
+    pub async fn run(mut self, mut connection: Connection<D>) {
         let whose = (connection.player, connection.world);
         while self.serve(connection).await.is_err() {
             self.sight.send_modify(Sight::lose_touch);
@@ -85,7 +85,10 @@ impl Session {
         }
     }
 
-    async fn serve(&mut self, Connection { player, mut requests, mut replies, .. }: Connection) -> Result<(), Error> {
+    async fn serve(
+        &mut self,
+        Connection { player, mut requests, mut replies, .. }: Connection<D>,
+    ) -> Result<(), Error> {
         if self.subscribed {
             let request = self.sight.borrow().subscription();
             requests.send(&request).await?;
@@ -110,7 +113,7 @@ impl Session {
         }
     }
 
-    fn accept(&mut self, command: Command) -> Option<Request> {
+    fn accept(&mut self, command: Command<D>) -> Option<RequestIn<D>> {
         match command {
             Command::Subscribe if self.subscribed => None,
             Command::Subscribe => {
@@ -125,8 +128,8 @@ impl Session {
         }
     }
 
-    fn deliver(&mut self, player: wire::PlayerId, reply: Reply) -> Result<(), Error> {
-        if let Some(ticket) = Ticket::of(&reply) {
+    fn deliver(&mut self, player: wire::PlayerId, reply: ReplyIn<D>) -> Result<(), Error> {
+        if let Some(ticket) = Ticket::of::<D>(&reply) {
             if let Some((_, asker)) = self.unanswered.remove(&ticket) {
                 let _ = asker.send(reply);
             }

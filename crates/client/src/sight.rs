@@ -2,18 +2,17 @@
 
 use std::collections::VecDeque;
 
-use api::{Committed, Position, Reply, Request, Scene, Staleness, Wait};
-use rules::Event;
-use wire::{Data, PlayerId};
+use protocol::{Dialect, Position, Progress, Reply, ReplyIn, Request, RequestIn, Staleness, Wait};
+use wire::{PlayerId, Version};
 
 /// Cells left behind whose positions are remembered: far more than a player crosses while a replica lags.
 const REMEMBERED: usize = 256;
 
 /// What a subscriber can see.
-#[derive(Clone, Debug, Default)]
-pub struct Sight {
+#[derive(Clone, Debug)]
+pub struct Sight<D: Dialect> {
     /// The player's cell, or while `waiting`, the last one.
-    pub scene: Option<Scene>,
+    pub scene: Option<D::Scene>,
     pub waiting: Option<Wait>,
     seen: VecDeque<Position>,
 }
@@ -22,85 +21,83 @@ pub struct Sight {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct OutOfStep;
 
-impl Sight {
+impl<D: Dialect> Default for Sight<D> {
+    fn default() -> Self {
+        Self { scene: None, waiting: None, seen: VecDeque::new() }
+    }
+}
+
+impl<D: Dialect> Sight<D> {
     /// The scene, unless the player is between cells.
-    pub fn in_play(&self) -> Option<&Scene> {
+    pub fn in_play(&self) -> Option<&D::Scene> {
         self.scene.as_ref().filter(|_| self.waiting.is_none())
     }
 
     /// The request that carries on from here and shows nothing older.
-    pub(crate) fn subscription(&self) -> Request {
-        Request::Subscribe { resume: self.scene.as_ref().map(position), seen: self.seen.iter().copied().collect() }
+    pub(crate) fn subscription(&self) -> RequestIn<D> {
+        Request::Subscribe {
+            resume: self.scene.as_ref().map(Progress::position),
+            seen: self.seen.iter().copied().collect(),
+        }
     }
 
     pub(crate) fn lose_touch(&mut self) {
         if let Some(scene) = &mut self.scene {
-            scene.stale.get_or_insert(Staleness::OutOfTouch);
+            scene.stale().get_or_insert(Staleness::OutOfTouch);
         }
     }
 
     /// Changes nothing if it fails.
-    pub(crate) fn follow(&mut self, player: PlayerId, reply: &Reply) -> Result<(), OutOfStep> {
+    pub(crate) fn follow(&mut self, player: PlayerId, reply: &ReplyIn<D>) -> Result<(), OutOfStep> {
         match reply {
             Reply::View { scene } => self.replace(scene)?,
             Reply::Waiting { why } => self.waiting = Some(*why),
             Reply::Resumed { cell, version } => {
-                let here = self.scene.as_mut().filter(|scene| (scene.cell, scene.version) == (*cell, *version));
-                here.ok_or(OutOfStep)?.stale = None;
+                let here =
+                    self.scene.as_mut().filter(|scene| scene.position() == Position { cell: *cell, version: *version });
+                *here.ok_or(OutOfStep)?.stale() = None;
                 self.waiting = None;
             }
             Reply::Stale { cell, why } => {
-                self.scene.iter_mut().filter(|scene| scene.cell == *cell).for_each(|scene| scene.stale = *why);
+                self.scene
+                    .iter_mut()
+                    .filter(|scene| scene.position().cell == *cell)
+                    .for_each(|scene| *scene.stale() = *why);
             }
             Reply::Events { cell, epoch, tick, events } => {
-                let scene = self.scene.as_mut().filter(|scene| scene.cell == *cell).ok_or(OutOfStep)?;
-                if !(scene.version.next().0..).zip(events.iter()).all(|(next, event)| event.version.0 == next) {
+                let scene = self.scene.as_mut().filter(|scene| scene.position().cell == *cell).ok_or(OutOfStep)?;
+                if !(scene.position().version.next().0..)
+                    .zip(events.iter())
+                    .all(|(next, event)| event.version.0 == next)
+                {
                     return Err(OutOfStep);
                 }
-                events.iter().for_each(|event| apply(scene, player, event));
-                (scene.epoch, scene.tick) = (scene.epoch.max(*epoch), scene.tick.max(*tick));
+                events.iter().for_each(|event| D::apply(scene, player, event));
+                scene.advance(*epoch, events.last().map_or(Version(0), |last| last.version), *tick);
             }
             _ => {}
         }
         Ok(())
     }
 
-    fn replace(&mut self, scene: &Scene) -> Result<(), OutOfStep> {
-        let old = self.scene.as_ref().map(position);
-        if self.seen.iter().chain(&old).any(|seen| seen.cell == scene.cell && seen.version > scene.version) {
+    fn replace(&mut self, scene: &D::Scene) -> Result<(), OutOfStep> {
+        let (old, new) = (self.scene.as_ref().map(Progress::position), scene.position());
+        if self.seen.iter().chain(&old).any(|seen| seen.cell == new.cell && seen.version > new.version) {
             return Err(OutOfStep);
         }
         self.seen.extend(old);
-        self.seen.retain(|seen| seen.cell != scene.cell);
+        self.seen.retain(|seen| seen.cell != new.cell);
         self.seen.drain(..self.seen.len().saturating_sub(REMEMBERED));
         (self.scene, self.waiting) = (Some(scene.clone()), None);
         Ok(())
     }
 }
 
-fn position(scene: &Scene) -> Position {
-    Position { cell: scene.cell, version: scene.version }
-}
-
-fn apply(scene: &mut Scene, player: PlayerId, Committed { version, tick, action, event }: &Committed) {
-    if let Some(me) = scene.view.slot_of(player) {
-        scene.satchel.apply(me, *tick, event);
-        if let Some(id) = action.filter(|_| event.actor() == Some(me)) {
-            scene.last_action = scene.last_action.max(id);
-        }
-    }
-    if let Event::Painted { .. } = event {
-        // The event only names the new mural, which is read on demand.
-        scene.mural = Data::default();
-    }
-    scene.view.apply(*tick, event);
-    scene.version = *version;
-}
-
 #[cfg(test)]
 mod tests {
-    use rules::{Cell, Satchel, Slot, Spot};
-    use wire::{ActionId, CellId, Epoch, PeerId, Tick, Version, World};
+    use api::{Committed, Driftmoor, Reply, Scene};
+    use rules::{Cell, Event, Satchel, Slot, Spot};
+    use wire::{ActionId, CellId, Data, Epoch, PeerId, Tick, World};
 
     use super::*;
 
@@ -132,7 +129,7 @@ mod tests {
 
     #[test]
     fn nothing_older_or_out_of_order_is_shown_even_after_a_crossing() {
-        let mut sight = Sight::default();
+        let mut sight = Sight::<Driftmoor>::default();
         for reply in [view(1, 5), events(1, &[6, 7]), view(2, 3)] {
             sight.follow(ME, &reply).unwrap();
         }
@@ -145,7 +142,7 @@ mod tests {
 
     #[test]
     fn a_scene_is_stale_from_losing_the_peer_until_it_resumes() {
-        let mut sight = Sight::default();
+        let mut sight = Sight::<Driftmoor>::default();
         sight.follow(ME, &view(1, 5)).unwrap();
         sight.lose_touch();
         assert_eq!(sight.in_play().unwrap().stale, Some(Staleness::OutOfTouch));

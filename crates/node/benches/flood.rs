@@ -14,12 +14,14 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use api::Outcome;
-use client::{Action, Client};
 use driftmoor::transport::{MTU, Transport};
 use peer::hostile::Demand;
 use peer::{Boot, Effect, Input, Origin, Peer};
+use rules::Action;
 use wire::{Blob, CellId, Contact, Hash, Identity, Invite, Lane, Packet, Planted, Time};
 use world::{World, eventually};
+
+type Client = client::Client<api::Driftmoor>;
 
 const PEERS: usize = 9;
 const SPAN: Duration = Duration::from_secs(10);
@@ -108,7 +110,7 @@ fn call(line: &mut Line, victim: Victim) {
         }
         let (now, socket, id) = (Instant::now(), number % line.sockets.len(), &mut ids[number % MAX_CALLERS]);
         callers.remove(id);
-        let mut caller = Transport::new(&new_identity(line), &victim.world).unwrap();
+        let mut caller = Transport::new(&new_identity(line), &victim.world, rules::id()).unwrap();
         caller.send(now, victim.contact, &packet);
         caller.flush(now, |to, datagram| {
             *id = connection_ids(datagram).unwrap().1.to_vec();
@@ -127,8 +129,9 @@ fn call(line: &mut Line, victim: Victim) {
 /// A real peer, so that it answers probes. It has no disk, and so never takes a seat.
 fn look_up(line: &mut Line, victim: Victim, at_once: usize) {
     let identity = new_identity(line);
-    let mut transport = Transport::new(&identity, &victim.world).unwrap();
+    let mut transport = Transport::new(&identity, &victim.world, rules::id()).unwrap();
     let boot = Boot {
+        game: &rules::Driftmoor,
         identity,
         world: victim.world,
         addr: line.sockets[0].local_addr().unwrap(),

@@ -16,10 +16,12 @@ use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 use api::{Outcome, Status};
-use client::{Action, Client};
 use futures_util::future::join_all;
 use internet::{Internet, Line, Namespace, UPLINK_MBIT, eventually};
+use rules::Action;
 use rules::limits::MAX_DATA;
+
+type Client = client::Client<api::Driftmoor>;
 
 const SPAN: Duration = Duration::from_secs(30);
 const BETWEEN_ACTIONS: Duration = Duration::from_millis(100);

@@ -56,7 +56,7 @@ fn main() -> anyhow::Result<()> {
     let peer = |number: u16| {
         let identity = Identity::from_secret(wire::Hash::of(&number.to_le_bytes()).0);
         let contact = Contact::new(identity.id(), SocketAddr::from(([10, 0, 0, 1], 1 + number)));
-        Transport::new(&identity, &world).map(|transport| (contact, transport))
+        Transport::new(&identity, &world, rules::id()).map(|transport| (contact, transport))
     };
     let players = (1..=PLAYERS).map(peer).collect::<Result<_, _>>()?;
     let mut star = Star { now: Instant::now(), hub: peer(0)?, players, busy: Duration::ZERO };

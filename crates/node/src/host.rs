@@ -13,7 +13,7 @@ use peer::{Boot, Origin, Peer};
 use store::{Disk, Folder, MarkFile, Profile};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
-use wire::{Admission, Hash, Identity, Invite, Map, Planted, World};
+use wire::{Admission, Hash, Identity, Invite, Map, Planted, RulesId, World};
 
 use crate::clock::Clock;
 use crate::event_loop::{self, EventLoop};
@@ -22,7 +22,7 @@ use crate::options::{Options, Upload};
 use crate::sockets::{self, Udp};
 use crate::throttle::Throttle;
 use crate::transport::Transport;
-use crate::{http, port_mapping, random};
+use crate::{App, http, port_mapping, random};
 
 /// Time for a first dial to fail.
 const LONELY_AFTER: Duration = Duration::from_secs(4);
@@ -35,7 +35,8 @@ pub enum Start {
 }
 
 /// Hosts in the foreground, until a signal.
-pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
+pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Result<()> {
+    let rules = app.game.id();
     let options = options.or(Options::in_folder(dir)?);
     let log = options.log_format.unwrap_or_default();
     log.install();
@@ -46,16 +47,16 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     }
     if let Start::Join(invite) = &start {
         let advice = "Nothing was changed. Get the release that your friend runs";
-        rules::id().check(invite.rules).map_err(|cause| anyhow!("this invite cannot be used: {cause}. {advice}"))?;
+        rules.check(invite.rules).map_err(|cause| anyhow!("this invite cannot be used: {cause}. {advice}"))?;
     }
     // A folder of another release is refused before even a lock is made in it.
-    store::read_profile(dir)?;
+    store::read_profile(dir, rules)?;
     let folder = Folder::lock(dir)?;
-    let (remembered, identity) = (store::read_profile(dir)?, store::read_identity(dir)?);
+    let (remembered, identity) = (store::read_profile(dir, rules)?, store::read_identity(dir)?);
     if identity.is_none() && remembered.is_some() {
         bail!("{} has lost its key. Restore it from a backup, or join afresh in another folder", dir.display());
     }
-    let (mut profile, origin) = choose_world(dir, start, remembered)?;
+    let (mut profile, origin) = choose_world(rules, dir, start, remembered)?;
 
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
     let (listener, http) = sockets::bind_http(options.http.unwrap_or(profile.http))?;
@@ -89,10 +90,11 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
         Disk::open(&folder, identity.id(), marks.as_deref(), options.max_disk.map(|size| size.0), done)
     })?;
 
-    let transport = Transport::new(&identity, &profile.world)?;
+    let transport = Transport::new(&identity, &profile.world, rules)?;
     let mut clock = Clock::start();
     let now = clock.now();
     let boot = Boot {
+        game: app.game,
         identity: identity.clone(),
         world: profile.world,
         addr,
@@ -108,10 +110,10 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     peer.set_limits(peer::Limits { disk: contents.room, upload: options.max_upload.is_some() });
 
     let out_of_time = tokio::spawn(event_loop::leave_on_signal(mail.clone())?);
-    greet(dir, &identity, &profile.world, addr, &address);
+    greet(app.name, dir, &identity, &profile.world, addr, &address);
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
     tokio::spawn(port_mapping::keep_mapped(options.map_port.unwrap_or_default(), udp.addr, mail.clone()));
-    tokio::spawn(http::serve(listener, address.token, mail));
+    tokio::spawn(http::serve(app, listener, address.token, mail));
     let throttle = Throttle::new(now, options.max_upload.map(Upload::kbit));
     let event_loop = EventLoop { peer, clock, transport, throttle, udp, disk, clients: Map::default(), log };
     let ended = tokio::select! {
@@ -123,10 +125,10 @@ pub async fn host(dir: &Path, start: Start, options: Options) -> Result<()> {
     ended
 }
 
-fn choose_world(dir: &Path, start: Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {
+fn choose_world(rules: RulesId, dir: &Path, start: Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {
     let fresh = |world, invite| {
         let (listen, http) = (sockets::anywhere(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
-        Profile { rules: rules::id(), world, invite, name: String::new(), listen, advertise: None, http }
+        Profile { rules, world, invite, name: String::new(), listen, advertise: None, http }
     };
     let shown = dir.display();
     let profile = match (start, remembered) {
@@ -172,12 +174,12 @@ fn once_there_is_room<T>(mut attempt: impl FnMut() -> Result<T, store::Error>) -
     }
 }
 
-fn greet(dir: &Path, identity: &Identity, world: &World, addr: SocketAddr, address: &Address) {
+fn greet(program: &str, dir: &Path, identity: &Identity, world: &World, addr: SocketAddr, address: &Address) {
     let _ = writeln!(
         std::io::stdout(),
         "Peer {:.8} is hosting world {:.8} at {addr}. Ctrl-C hands over and leaves.\n\n  \
          Play:             {}\n  \
-         Invite a friend:  driftmoor invite --dir {}\n",
+         Invite a friend:  {program} invite --dir {}\n",
         identity.id(),
         world.id(),
         address.page(),

@@ -8,7 +8,10 @@
 //!
 //! The transport and the peer share one thread, so a packet reaches the peer without a handover. The shell decides
 //! nothing about the world: all that it does, the simulator's shell does too, in its own way.
+//!
+//! It serves any game: a program is an [`App`] given to [`cli::main`]. Driftmoor's is in `src/bin`.
 
+mod app;
 pub mod cli;
 mod clock;
 mod event_loop;
@@ -23,6 +26,7 @@ mod throttle;
 pub mod transport;
 mod waiting;
 
+pub use app::{App, File, Json};
 pub use options::Options;
 
 /// Bytes from the operating system's generator.

@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use api::Reply;
 use peer::{ClientId, Input};
+use protocol::Reply;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use wire::Reach;
 
+use crate::Json;
 use crate::transport::Counters;
 
 /// Inputs of each kind in one turn, so that a flood of one starves neither the other nor the timers.
@@ -30,6 +31,7 @@ pub fn mailbox() -> (mpsc::Sender<Mail>, mpsc::Receiver<Mail>) {
 /// Where a client's replies are put, as JSON.
 #[derive(Clone)]
 pub struct Outbox {
+    json: Json,
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
     overflow: Arc<tokio::sync::Notify>,
@@ -39,14 +41,14 @@ pub struct Outbox {
 pub type Queued = (String, OwnedSemaphorePermit);
 
 impl Outbox {
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<Queued>) {
+    pub fn new(json: Json) -> (Self, mpsc::UnboundedReceiver<Queued>) {
         let (queue, replies) = mpsc::unbounded_channel();
-        (Self { queue, room: Arc::new(Semaphore::new(MAX_BACKLOG)), overflow: Arc::default() }, replies)
+        (Self { json, queue, room: Arc::new(Semaphore::new(MAX_BACKLOG)), overflow: Arc::default() }, replies)
     }
 
     /// Once one reply has not fitted, none is taken, so that the client never sees a gap.
-    pub fn push(&self, reply: &Reply) {
-        let json = serde_json::to_string(reply).expect("replies all serialise");
+    pub fn push(&self, reply: Reply) {
+        let json = (self.json.write)(reply);
         match self.room.clone().try_acquire_many_owned(json.len().try_into().unwrap_or(u32::MAX)) {
             Ok(room) => _ = self.queue.send((json, room)),
             Err(_) => {
@@ -67,13 +69,13 @@ mod tests {
 
     #[tokio::test]
     async fn a_client_that_keeps_up_is_served_for_ever_and_one_that_does_not_is_cut_off_without_a_gap() {
-        let (outbox, mut replies) = Outbox::new();
+        let (outbox, mut replies) = Outbox::new(Json::of::<protocol::Opaque>());
         let reply = |len| Reply::Error { tag: None, message: "x".repeat(len) };
         for _ in 0..5 {
-            outbox.push(&reply(MAX_BACKLOG / 2));
+            outbox.push(reply(MAX_BACKLOG / 2));
             assert!(replies.try_recv().is_ok());
         }
-        [MAX_BACKLOG / 2, MAX_BACKLOG / 2, 1].into_iter().for_each(|len| outbox.push(&reply(len)));
+        [MAX_BACKLOG / 2, MAX_BACKLOG / 2, 1].into_iter().for_each(|len| outbox.push(reply(len)));
         outbox.overflowed().await;
         assert_eq!(replies.len(), 1);
     }

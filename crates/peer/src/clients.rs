@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use api::{API_VERSION, Reply, Request, Status, Uplink, WorldInfo};
 use group::Standing;
 use link::{Class, Condition};
 use overlay::Key;
+use protocol::{API_VERSION, Reply, Request, Status, Uplink, WorldInfo};
 use wire::{Invite, Reach};
 
 use crate::cell::tree;
@@ -54,7 +54,7 @@ impl Peer {
         let others = near.iter().copied().chain(remembered).take(INVITE_CONTACTS);
         let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
         let contacts = [net.me].into_iter().chain(others).collect();
-        Invite { world: net.world, rules: rules::id(), inviter: net.me.id, cell, contacts }
+        Invite { world: net.world, rules: self.env.game.id(), inviter: net.me.id, cell, contacts }
     }
 
     /// Whether strangers can call this peer, and where others see it.

@@ -1,12 +1,13 @@
 //! What a peer sends, stores and makes of a log changes only with a version. See `crates/lab/formats`.
 
-use api::Refusal;
 use formats::Schema;
+use protocol::Refusal;
 use rules::Action;
 use wire::{ActionId, CellId, Contact, Epoch, Hash, Identity, MemberId, Planted, Rng, Tick, World, encode};
 
 use crate::cell::{
-    Applied, Command, Delivery, Login, NOWHERE, Proposal, SIGNED_ACTION, Start, State, Whereabouts, signed_form,
+    Applied, Command, Delivery, Instance, Login, NOWHERE, Proposal, SIGNED_ACTION, Start, State, Whereabouts,
+    signed_form,
 };
 use crate::env::{Batch, Stamp};
 use crate::host::Prepared;
@@ -14,8 +15,8 @@ use crate::message::Message;
 
 #[test]
 fn messages_change_only_with_their_version() {
-    // A batch and a view travel as bytes inside a message.
-    let schema = Schema::default().with::<Message>().with::<Batch>().with::<rules::View>();
+    // A batch travels as bytes inside a message.
+    let schema = Schema::default().with::<Message>().with::<Batch>();
     formats::check!("messages", wire::WIRE_VERSION, schema);
 }
 
@@ -29,7 +30,7 @@ fn records_change_only_with_their_version() {
 /// Entries and checkpoints are both sent and stored, and the rules' version is checked in both places.
 #[test]
 fn a_log_and_what_it_comes_to_change_only_with_the_version_of_the_rules() {
-    let schema = Schema::default().with::<Proposal>().with::<State>();
+    let schema = Schema::default().with::<Proposal>().with::<State<()>>();
     formats::check!("cell", rules::limits::RULES_VERSION, format!("{schema}\nrandom log {:.16}\n", random_log()));
 }
 
@@ -37,7 +38,7 @@ fn a_log_and_what_it_comes_to_change_only_with_the_version_of_the_rules() {
 fn random_log() -> Hash {
     let (world, mut rng) = (World::new([1; 32], 2, 3), Rng::with_seed(3));
     let players = [1, 2, 3, 4, 5].map(|byte| Identity::from_secret([byte; 32]));
-    let mut cells = [0, 1, 2].map(|cell| State::new(rules::Cell::new(&world, CellId(cell))));
+    let mut cells = [0, 1, 2].map(|cell| State::new(Instance::create(&rules::Driftmoor, &world, CellId(cell))));
     let (mut hash, mut events) = (Hash([0; 32]), 0);
     for step in 0..4000 {
         let (player, at) = (&players[usize::from(rng.u8(..5))], usize::from(rng.u8(..3)));
@@ -47,7 +48,7 @@ fn random_log() -> Hash {
             (group::Entry { epoch: Epoch(1), payload: group::Payload::Data(data) }, Applied::default());
         cells[at].apply(&world, Planted::default(), &entry, &mut applied);
         events += applied.events.len();
-        hash = Hash::of(&encode(&(hash, &cells[at], applied.events)));
+        hash = Hash::of(&encode(&(hash, cells[at].checkpoint().0, applied.events)));
     }
     assert!(events > 400, "only {events} events came of it");
     hash
@@ -66,7 +67,7 @@ fn random_command(
         (Contact::new(player, NOWHERE), Login { number: step as u32 / 300, nonce: [rng.u8(..2); 8] });
     let badge = here.passport(player).map(|(badge, _)| badge);
     // Some ids come twice, or out of order.
-    let (id, sail) = (ActionId(step / 8 + rng.u64(..4)), Action::Sail { cell: other.id() });
+    let (id, sail) = (ActionId(step / 8 + rng.u64(..4)), encode(&Action::Sail { cell: other.id() }));
     let crossings = rng.u64(..step / 100 + 1);
     Some(match rng.u8(..20) {
         0 => Command::Register {
@@ -85,15 +86,16 @@ fn random_command(
         }
         9 => {
             let has_landed = |player| cells.iter().any(|cell| cell.passport(player).is_some());
-            Command::Forget(*here.border.outbound.iter().find(|(_, (_, it))| has_landed(it.avatar.player()))?.0)
+            Command::Forget(*here.border.outbound.iter().find(|(_, (_, it))| has_landed(it.player))?.0)
         }
         10 => Command::Moved { player, to: Whereabouts { cell: other.id(), crossings }, teller: other.id() },
         11 => Command::Untrail(player, crossings),
         12 if rng.bool() => Command::Settle(other.id()),
         12 => Command::Beget(other.id(), vec![(MemberId(step), contact)]),
         _ => {
-            let item = here.game.satchel(player)?.items.first().map(|item| item.id).filter(|_| rng.bool());
-            let action = item.map_or(Action::Gather { node: None }, |item| Action::Drop { item });
+            let private: rules::Private = wire::decode(&here.game.cell().private(here.contact(player)?.id)).ok()?;
+            let item = private.satchel.items.first().map(|item| item.id).filter(|_| rng.bool());
+            let action = encode(&item.map_or(Action::Gather { node: None }, |item| Action::Drop { item }));
             let signature = rng.bool().then(|| who.sign(SIGNED_ACTION, &signed_form(world, id, &action)));
             Command::Act { badge: badge?, id, action, signature }
         }

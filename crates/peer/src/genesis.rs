@@ -1,11 +1,12 @@
 //! Writing a world that already exists straight to its peers' disks, as the lab does.
 
+use game::Game;
 use group::records::Stored;
 use group::{Image, Roster};
-use wire::{Bytes, CellId, Contact, Hash, MemberId, PlayerId, Rng, World, encode};
+use wire::{Bytes, CellId, Contact, Hash, MemberId, PlayerId, Rng, Tick, World, encode};
 
 pub use crate::cell::tree::home_of;
-use crate::cell::{Login, NOWHERE, Passport, State, Whereabouts, tree};
+use crate::cell::{Instance, Login, NOWHERE, Passport, State, Whereabouts, tree};
 use crate::env::{Record, Stamp};
 pub use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
 use crate::{Key, Mark};
@@ -18,16 +19,18 @@ pub struct SeededCell {
 }
 
 impl SeededCell {
-    /// `game` holds the avatars of `residents`, none of them present. `homed` says where the avatars are whose home
+    /// `contents` holds the avatars of `residents`, none of them present. `homed` says where the avatars are whose home
     /// this is.
     pub fn new(
+        rules: &'static dyn Game,
         world: &World,
-        game: rules::Cell,
+        cell: CellId,
+        contents: Box<dyn game::Cell>,
         residents: &[PlayerId],
         homed: &[(PlayerId, CellId)],
         voters: &[(MemberId, Contact)],
     ) -> Self {
-        let mut state = State::new(game);
+        let mut state = State::new(Instance::resume(rules, cell, contents, Tick(0), []));
         residents.iter().for_each(|&player| state.issue_badge(player, Passport::new(Login::default(), NOWHERE)));
         state.homed = homed.iter().map(|&(player, cell)| (player, Whereabouts { cell, crossings: 0 })).collect();
         state.children = tree::children(world, state.id()).map(|child| (CellId(child), Vec::new())).collect();

@@ -1,8 +1,7 @@
 //! What a peer that runs altered code might say. The lab's stories attack with it, and nothing else calls it.
 
-use api::Outcome;
-use rules::{Action, Avatar};
-use wire::{ActionId, CellId, Contact, Epoch, Index, MemberId, PlayerId, Tick, Version};
+use protocol::Outcome;
+use wire::{ActionId, Bytes, CellId, Contact, Epoch, Index, MemberId, PlayerId, Tick, Version};
 
 use crate::Peer;
 use crate::cell::{Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
@@ -49,7 +48,7 @@ pub enum Lie {
 /// Each is asked about some cell. Anybody may, but not without end.
 #[derive(Clone, Debug)]
 pub enum Demand {
-    Act { login: u32, id: ActionId, action: Action },
+    Act { login: u32, id: ActionId, action: Bytes },
     Knock(u32),
     Lookup,
     Where,
@@ -68,8 +67,9 @@ impl Peer {
         let message = match lie {
             Lie::Coordinating { with } => Message::Route(cell, RouteTalk::Here(hint([vec![me], with].concat()))),
             Lie::Deliver { to, player } => {
-                let (avatar, passport) = (Avatar::new(player, "Impostor"), Passport::new(Login::default(), me.addr));
-                let traveller = Traveller { avatar, passport, beside: None };
+                let (avatar, passport) =
+                    (self.env.game.avatar(player, "Impostor"), Passport::new(Login::default(), me.addr));
+                let traveller = Traveller { player, avatar, passport, beside: None };
                 word(to, Word::Deliver(Box::new(Delivery { number, floor: number, traveller })))
             }
             Lie::Delivered { to } => word(to, Word::Delivered(number)),
@@ -120,7 +120,9 @@ impl Peer {
             Demand::Where => Message::Route(cell, RouteTalk::Where { doubt: true, roster: Index(0) }),
             Demand::Peek => Message::Route(cell, RouteTalk::Peek),
             Demand::Audit => Message::Petition(cell, Petition::Audit(0)),
-            Demand::Events => Message::Feed(cell, FeedTalk::Tap { have: Some(Version(1)), mural: None, relay: true }),
+            Demand::Events => {
+                Message::Feed(cell, FeedTalk::Tap { have: Some(Version(1)), attachment: None, relay: true })
+            }
             Demand::Chunk(hash) => Message::Chunk(hash, ChunkTalk::Want { urgent: true }),
         };
         net.shout(&victim, &message);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use api::{Audit, Reply, Tag};
+use protocol::{Audit, Reply, Tag};
 use wire::{Blob, CellId, Data, Hash, Time};
 
 use crate::ClientId;

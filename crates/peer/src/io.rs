@@ -6,11 +6,13 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use game::Game;
 use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Identity, Invite, Packet, PeerId, Planted, World};
 
 /// Everything that a peer starts from.
 pub struct Boot {
+    pub game: &'static dyn Game,
     pub identity: Identity,
     pub world: World,
     /// Where others can reach this peer, as far as the shell can tell. The peer asks them.
@@ -74,7 +76,7 @@ pub enum Input {
     /// `None` if the chunk is missing or does not match its hash; the shell has then removed it.
     ChunkRead(Hash, Option<Blob>),
     ClientCame(ClientId),
-    Request(ClientId, api::Request),
+    Request(ClientId, protocol::Request),
     ClientLeft(ClientId),
     /// The router now forwards this address to us, or none.
     Mapped(Option<SocketAddr>),
@@ -97,7 +99,7 @@ pub enum Effect {
     StoreChunk(ChunkRef, Blob),
     ReadChunk(Hash),
     EraseChunk(Hash),
-    Reply(ClientId, api::Reply),
+    Reply(ClientId, protocol::Reply),
     Note(Note),
     Exit,
 }

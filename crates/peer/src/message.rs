@@ -3,9 +3,8 @@
 
 use std::time::Duration;
 
-use api::{Outcome, Tag};
 use link::Vitals;
-use rules::{Action, Satchel, Slot};
+use protocol::{Outcome, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{
     ActionId, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Index, MemberId, PeerId, PlayerId, Signature, Tick,
@@ -122,11 +121,11 @@ pub(crate) enum Petition {
     Act {
         login: u32,
         id: ActionId,
-        action: Action,
+        action: Bytes,
         signature: Option<Signature>,
         /// Since the client asked, perhaps through earlier coordinators.
         waited_ms: u16,
-        /// To where a `Sail` leads, if the player has looked.
+        /// To where a far crossing leads, if the player has looked.
         way: Option<Box<Hint>>,
     },
     /// Still watching.
@@ -205,9 +204,9 @@ pub(crate) enum Answer {
     /// One member's last committed state.
     Glimpse {
         crossings: u64,
-        scene: Box<api::Scene>,
+        scene: Box<protocol::Scene>,
     },
-    Audit(Tag, Box<api::Audit>),
+    Audit(Tag, Box<protocol::Audit>),
     /// To a newcomer, from its inviter: I am in this cell.
     Beside(Hint),
 }
@@ -221,8 +220,8 @@ pub(crate) struct Welcome {
     pub crossings: u64,
     pub version: Version,
     pub tick: Tick,
-    pub slot: Option<Slot>,
-    pub satchel: Satchel,
+    pub present: bool,
+    pub private: Bytes,
     pub last_action: ActionId,
     pub hint: Hint,
 }
@@ -251,10 +250,10 @@ pub(crate) enum FeedTalk {
         parent: Contact,
         relay: bool,
     },
-    /// Send me what follows this version, or a snapshot, and the mural unless it is this one.
+    /// Send me what follows this version, or a snapshot, and the attachment unless it is this one.
     Tap {
         have: Option<Version>,
-        mural: Option<Hash>,
+        attachment: Option<Hash>,
         relay: bool,
     },
     Renew,
@@ -268,7 +267,7 @@ pub(crate) enum FeedTalk {
         proof: Option<Sealed>,
     },
     /// In the body.
-    Mural,
+    Attachment,
 }
 
 /// An encoded batch of events, signed by its coordinator if it may pass through other hands.

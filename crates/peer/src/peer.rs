@@ -64,7 +64,7 @@ enum Course {
 
 impl Peer {
     pub fn boot(now: Time, boot: Boot) -> Result<Self, Unreadable> {
-        let Boot { identity, world, addr, name, origin, entropy, records, chunks, mark, planted } = boot;
+        let Boot { game, identity, world, addr, name, origin, entropy, records, chunks, mark, planted } = boot;
         let (mut rng, me) = (Rng::with_seed(entropy), Contact::new(identity.id(), addr));
         let (cells, own) = records.split_at(records.partition_point(|(key, _)| key.shelf < PEER_SHELF));
         let record = |record: Record| own.iter().find(|(key, _)| *key == record.key()).map(|(_, value)| value);
@@ -99,11 +99,12 @@ impl Peer {
         net.links.listen_at(now, addr);
         let disk = Disk::new(proven.unwrap_or_else(|| Stamp::first(&mut rng)));
         let mut env = Env {
+            game,
             net,
             disk,
             routes: Routes::default(),
             chunks: Chunks::new(&chunks),
-            feeds: Feeds::default(),
+            feeds: Feeds::new(game),
             planted,
         };
         let mut host = Host::load(&mut env, cells, proven.is_some())?;
@@ -154,7 +155,7 @@ impl Peer {
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => {
                 for cell in chunks.on_read(net, hash, contents.as_ref()) {
-                    contents.clone().into_iter().for_each(|contents| feeds.on_mural_read(net, cell, contents));
+                    contents.clone().into_iter().for_each(|contents| feeds.on_attachment_read(net, cell, contents));
                 }
             }
             Input::ClientCame(client) => self.greet(client),

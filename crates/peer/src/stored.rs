@@ -1,5 +1,6 @@
 //! Reading a peer's records from outside, without taking the peer's word for anything.
 
+use game::Game;
 use group::records::{ROSTER, Stored, read_roster};
 use group::{Change, Payload, Roster};
 use wire::{Bytes, CellId, ChunkRef, Index, MemberId, PeerId, Planted, World};
@@ -59,9 +60,10 @@ pub fn chunks(shelf: &[(Key, Bytes)]) -> Option<Vec<ChunkRef>> {
 }
 
 /// A replica's contents, as far as it knows its log to be committed, and how far that is.
-pub fn audit(world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, api::Audit)> {
+pub fn audit(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, protocol::Audit)> {
     let image = read(shelf)?.image;
-    let state = State::replay(world, Planted::default(), &image.checkpoint, image.history(), &mut Applied::default())?;
+    let state =
+        State::replay(rules, world, Planted::default(), &image.checkpoint, image.history(), &mut Applied::default())?;
     Some((image.committed, state.audit()))
 }
 

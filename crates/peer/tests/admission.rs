@@ -4,8 +4,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use api::{Reply, Request};
 use driftmoor_peer::{Boot, ClientId, Effect, Input, Origin, Peer};
+use protocol::{Reply, Request};
 use wire::{Admission, Contact, Identity, Planted, Time, World};
 
 /// Secrets that begin with these numbers, and are otherwise zero, make keys that are admitted.
@@ -42,8 +42,19 @@ impl Net {
         let origin = self.peers.first().map_or(Origin::Found, |(_, founder)| Origin::Invited(founder.invite()));
         let (contact, entropy) = (Contact::new(identity.id(), addr), self.peers.len() as u64);
         let (name, records, chunks, planted) = (String::new(), Vec::new(), Vec::new(), Planted::default());
-        let boot =
-            Boot { identity, world: self.world, addr, name, origin, entropy, records, chunks, mark: None, planted };
+        let boot = Boot {
+            game: &rules::Driftmoor,
+            identity,
+            world: self.world,
+            addr,
+            name,
+            origin,
+            entropy,
+            records,
+            chunks,
+            mark: None,
+            planted,
+        };
         self.peers.push((contact, Peer::boot(self.now, boot).unwrap()));
         self.run_for(4 * STEP);
     }

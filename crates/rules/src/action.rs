@@ -1,5 +1,6 @@
 //! What a player may ask for, and why the answer may be no.
 
+use game::Way;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{CellId, Data, PlayerId};
@@ -90,7 +91,15 @@ impl Action {
     }
 
     pub fn is_crossing(&self) -> bool {
-        matches!(self, Self::Cross { .. } | Self::Sail { .. })
+        self.way().is_some()
+    }
+
+    pub(crate) fn way(&self) -> Option<Way> {
+        match *self {
+            Self::Cross { direction } => Some(Way::Across(direction)),
+            Self::Sail { cell } => Some(Way::To(cell)),
+            _ => None,
+        }
     }
 }
 
@@ -146,4 +155,6 @@ pub enum Breach {
     AlreadyThere,
     #[error("a crossing takes two cells, and cannot be done by one alone")]
     NeedsTransfer,
+    #[error("that is no action of this game")]
+    Malformed,
 }

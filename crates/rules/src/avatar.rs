@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use wire::{PlayerId, Tick};
+use wire::{Bytes, Malformed, PlayerId, Tick, decode, encode, printable};
 
 use crate::limits::{MAX_CARRIED, MAX_NAME};
 use crate::{Event, Item, ItemId, Kind};
@@ -34,6 +34,15 @@ impl Avatar {
         Self { player, name, items: Vec::new() }
     }
 
+    /// As it crosses a border, where the platform knows whose it is.
+    pub fn pack(&self) -> Bytes {
+        encode(&(&self.name, &self.items))
+    }
+
+    pub fn unpack(player: PlayerId, packed: &[u8]) -> Result<Self, Malformed> {
+        decode(packed).map(|(name, items)| Self { player, name, items })
+    }
+
     pub fn player(&self) -> PlayerId {
         self.player
     }
@@ -45,11 +54,6 @@ impl Avatar {
     pub fn items(&self) -> &[Item] {
         &self.items
     }
-}
-
-/// Whether a character is safe to show to others: it cannot drive a terminal, break a line or reverse the text.
-pub fn printable(c: char) -> bool {
-    !c.is_control() && !matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 /// What one player carries. Only that player is shown it.

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use game::Grid;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Data, PlayerId, Tick, World};
 
 use crate::decide::Turn;
-use crate::grid::{Grid, mix};
-use crate::limits::MAX_PRESENT;
+use crate::grid::mix;
 use crate::logbook::{self, OpenPage};
 use crate::{
     Action, Avatar, Breach, BuildingId, Direction, Event, Inscription, Item, Ledger, Place, Satchel, Slot, Spot, View,
@@ -105,22 +105,12 @@ impl Cell {
 
     /// Where a crossing leads, or `None` if the action is not one.
     pub fn destination(&self, player: PlayerId, action: &Action) -> Option<Result<CellId, Breach>> {
-        let to = match *action {
-            Action::Cross { direction } => self.grid.neighbour(self.id(), direction),
-            Action::Sail { cell } => self.grid.contains(cell).then_some(cell),
-            _ => return None,
-        };
-        Some(match to {
+        Some(match action.way()?.end(self.grid, self.id()) {
             _ if !self.is_present(player) => Err(Breach::NotHere),
             None => Err(Breach::EdgeOfWorld),
             Some(to) if to == self.id() => Err(Breach::AlreadyThere),
             Some(to) => Ok(to),
         })
-    }
-
-    /// Whether one more avatar is welcome, beside `reserved` that are on their way. It is only advice.
-    pub fn has_room(&self, reserved: usize) -> bool {
-        self.present_count().saturating_add(reserved) < MAX_PRESENT
     }
 
     /// Takes an avatar out of the cell, present or not, with all that it owns. Its crafts finish on the way.
@@ -210,6 +200,11 @@ impl Cell {
     /// The logbook's newest entries, which are in no chunk yet.
     pub fn open_page(&self) -> Data {
         self.open_page.data()
+    }
+
+    /// The bytes that the open page takes before it is sealed.
+    pub(crate) fn page_room(&self) -> usize {
+        self.open_page.room()
     }
 
     /// The chunks that belong to this cell, and must be kept with it: its pages, and then its mural.

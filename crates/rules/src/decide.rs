@@ -2,9 +2,8 @@
 //!
 //! Deciding only reads the cell, which is why a breach can change nothing.
 
-use wire::{Data, PlayerId, Tick};
+use wire::{Data, PlayerId, Tick, printable};
 
-use crate::avatar::printable;
 use crate::item::distinct;
 use crate::limits::{MAX_CRAFTS, MAX_DATA, MAX_INSCRIPTION, MAX_SAY, MAX_TRADED};
 use crate::{

@@ -2,56 +2,13 @@
 //!
 //! The map is drawn by clients too, so all arithmetic here is on 32 bits, as JavaScript's `Math.imul` and `>>>` are.
 
-use serde::{Deserialize, Serialize};
-use ts_rs::TS;
+use game::{Direction, Grid};
 use wire::{CellId, World};
 
 use crate::Biome;
 
 /// Cells along the side of a patch of one biome: a region to live in, with another a short walk away.
 const PATCH: u32 = 3;
-
-/// North is towards row 0, and west towards column 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
-#[serde(rename_all = "snake_case")]
-pub enum Direction {
-    North,
-    East,
-    South,
-    West,
-}
-
-impl Direction {
-    pub const ALL: [Self; 4] = [Self::North, Self::East, Self::South, Self::West];
-}
-
-/// The shape of a world, without its secret.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Grid {
-    width: u32,
-    cells: u32,
-}
-
-impl Grid {
-    pub fn of(world: &World) -> Self {
-        Self { width: world.width, cells: world.cells }
-    }
-
-    pub fn contains(self, cell: CellId) -> bool {
-        cell.0 < self.cells
-    }
-
-    pub fn neighbour(self, cell: CellId, direction: Direction) -> Option<CellId> {
-        let column = cell.0.checked_rem(self.width)?;
-        let next = match direction {
-            Direction::North => cell.0.checked_sub(self.width),
-            Direction::South => cell.0.checked_add(self.width),
-            Direction::West => cell.0.checked_sub(1).filter(|_| column > 0),
-            Direction::East => cell.0.checked_add(1).filter(|_| column + 1 < self.width),
-        };
-        next.map(CellId).filter(|next| self.contains(cell) && self.contains(*next))
-    }
-}
 
 /// The cell across a border. The world does not wrap, and its last row may be short.
 pub fn neighbour(world: &World, cell: CellId, direction: Direction) -> Option<CellId> {

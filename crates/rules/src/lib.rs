@@ -17,6 +17,8 @@
 //! node has regrown and whether an offer has lapsed are all functions of the tick. Only a craft that finishes makes
 //! an event by itself.
 //!
+//! The platform sees all this as bytes, through [`Driftmoor`].
+//!
 //! What can be found, made and built is data, in `data/catalog.toml`. Every cap and pace is in [`limits`].
 
 mod action;
@@ -33,17 +35,20 @@ mod ledger;
 pub mod limits;
 mod logbook;
 mod permits;
+mod platform;
 mod view;
 
 pub use action::{Action, Breach};
-pub use avatar::{Avatar, Craft, Satchel, Slot, printable};
+pub use avatar::{Avatar, Craft, Satchel, Slot};
 pub use catalog::{Biome, BiomeInfo, Catalog, Cost, Design, DesignInfo, Kind, KindInfo, Recipe, catalog, recipes};
 pub use cell::{Cell, Effects};
 pub use event::Event;
-pub use grid::{Direction, biome_of, neighbour};
+pub use game::Direction;
+pub use grid::{biome_of, neighbour};
 pub use id::id;
 pub use island::{Node, NodeId, Spot, Walk};
 pub use item::{Item, ItemId};
 pub use ledger::{Ledger, LedgerEntry, Place, Who};
 pub use logbook::{Inscription, read_page};
+pub use platform::{Driftmoor, Private};
 pub use view::{Building, BuildingId, Figure, Line, Litter, Offer, OfferId, View};

@@ -2,10 +2,8 @@
 
 /// Raised whenever the same actions would give other events, the same events another view, or the same log
 /// another state. Then run `cargo xtask formats`.
-pub const RULES_VERSION: u16 = 2;
+pub const RULES_VERSION: u16 = 3;
 
-/// Present avatars beyond which a cell asks travellers to stay away: over four times the largest crowd planned for.
-pub const MAX_PRESENT: usize = 4096;
 /// Bytes in a name. It is in every view and every chat line.
 pub const MAX_NAME: usize = 20;
 /// Items that an avatar carries, crafts in progress included. Their ids are in both events of every crossing.

@@ -43,6 +43,10 @@ impl OpenPage {
         (self.0.len() >= PAGE_BYTES).then(|| std::mem::take(&mut self.0).into())
     }
 
+    pub fn room(&self) -> usize {
+        PAGE_BYTES.saturating_sub(self.0.len())
+    }
+
     pub fn data(&self) -> Data {
         Data(Bytes::copy_from_slice(&self.0))
     }

@@ -75,9 +75,9 @@ pub fn read_identity(folder: &Path) -> Result<Option<Identity>, Error> {
 }
 
 /// The profile in a folder, whose peer may be running. It is an error if this program cannot serve that folder exactly.
-pub fn read_profile(folder: &Path) -> Result<Option<Profile>, Error> {
+pub fn read_profile(folder: &Path, rules: RulesId) -> Result<Option<Profile>, Error> {
     let Some(profile): Option<Profile> = files::read_triplicate(&folder.join(PROFILE_FILE))? else { return Ok(None) };
-    rules::id().check(profile.rules).map_err(|cause| Error::OtherRules { path: folder.to_owned(), cause })?;
+    rules.check(profile.rules).map_err(|cause| Error::OtherRules { path: folder.to_owned(), cause })?;
     Ok(Some(profile))
 }
 

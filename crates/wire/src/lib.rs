@@ -13,6 +13,7 @@ mod packed;
 mod packet;
 mod planted;
 mod prefetch;
+mod text;
 mod time;
 mod versions;
 mod world;
@@ -32,6 +33,7 @@ pub use planted::{Bug, Planted};
 pub use prefetch::{prefetch, prefetch_spare};
 /// Hash tables without a random seed, so that iterating one repeats from run to run.
 pub use rustc_hash::{FxHashMap as Map, FxHashSet as Set};
+pub use text::printable;
 pub use time::Time;
 pub use versions::{DISK_VERSION, OtherRules, RulesId, WIRE_VERSION};
 pub use world::{BadInvite, Invite, World};

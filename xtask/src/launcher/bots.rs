@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use api::Scene;
 use bot::Deed;
-use client::{Action, Client, Scene};
 use rules::limits::MAX_TRADED;
-use rules::{Design, Direction, Kind, NodeId, Spot};
+use rules::{Action, Design, Direction, Kind, NodeId, Spot};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use wire::{CellId, Data, PlayerId, Rng};
+
+use crate::Client;
 
 const NAMES: [&str; 15] = [
     "Alder", "Briar", "Cirrus", "Dunlin", "Ember", "Fennel", "Gale", "Heron", "Isla", "Juniper", "Kestrel", "Linnet",

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use api::Status;
-use client::{Address, Client};
+use client::Address;
 use futures_util::future::join_all;
 pub use orders::Order;
 use processes::Processes;
@@ -27,6 +27,8 @@ use switchboard::Switchboard;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use wire::Rng;
+
+use crate::Client;
 
 /// The peer whose player is the person at the browser.
 const VISITOR: usize = 0;

@@ -7,12 +7,13 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use client::{Address, Client};
+use client::Address;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Switchboard;
+use crate::Client;
 
 /// A peer takes two seconds at most to leave.
 const STOP_WITHIN: Duration = Duration::from_secs(3);

@@ -12,7 +12,7 @@ use crate::peers::{self, documented};
 use crate::tape::{IDENTITIES, contact};
 
 fn transport(peer: usize) -> Transport {
-    Transport::new(&IDENTITIES[peer], &peers::world()).expect("the keys are sound")
+    Transport::new(&IDENTITIES[peer], &peers::world(), rules::id()).expect("the keys are sound")
 }
 
 /// What arrives at the socket: the input as it is, and laid over each datagram of a live connection, whose numbers no

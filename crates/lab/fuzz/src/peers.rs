@@ -49,6 +49,7 @@ impl Home {
     /// `entropy` must be the same whenever a tape is played.
     fn boot(me: usize, entropy: usize, disk: Disk) -> Option<Self> {
         let boot = Boot {
+            game: &rules::Driftmoor,
             identity: IDENTITIES[me].clone(),
             world: world(),
             addr: contact(me).addr,
@@ -249,7 +250,7 @@ pub fn messages() -> Vec<Vec<u8>> {
 pub fn run_records(input: &[u8]) {
     let record = |part| postcard::take_from_bytes(part).ok().map(|(key, value)| (key, Bytes::copy_from_slice(value)));
     let records = Records(tape::parts(input).filter_map(record).collect());
-    stored::audit(&world(), &records.shelf(0));
+    stored::audit(&rules::Driftmoor, &world(), &records.shelf(0));
     if let Some(mut home) = Home::boot(0, 0, Disk { records, ..Disk::default() }) {
         home.run_until(Time::default() + Duration::from_millis(30));
     }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::{Reply, Request};
-use client::{Address, Connection};
+use client::Address;
 use judge::Happening;
 use stage::{StartingCell, StartingWorld, dice};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use wire::{CellId, Hash, Invite, Time};
 
+use crate::Connection;
 use crate::net::Plan;
 use crate::seat::{Seat, Venue};
 

@@ -101,3 +101,5 @@ fn histogram() -> Histogram<u64> {
 fn entropy() -> u64 {
     RandomState::new().hash_one(0)
 }
+
+type Connection = client::Connection<api::Driftmoor>;

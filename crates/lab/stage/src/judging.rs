@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use api::Dialect;
 use judge::{CutKind, Expect, Happening, Judge, Mode, Setup};
 use wire::{CellId, Map, PeerId, Time};
 
@@ -88,4 +89,10 @@ impl Groups for JudgedGroups<'_> {
         let voters = self.judge.voters(cell).into_iter().filter_map(number).collect();
         Group { coordinator: self.judge.coordinator(cell).and_then(number), voters }
     }
+}
+
+/// What a replica of one of Driftmoor's cells holds, and how far its log is known to be committed.
+pub fn audit(world: &wire::World, shelf: &[(peer::Key, wire::Bytes)]) -> Option<(wire::Index, api::Audit)> {
+    let (index, audit) = peer::stored::audit(&rules::Driftmoor, world, shelf)?;
+    Some((index, api::Driftmoor::audit(audit).ok()?))
 }

@@ -118,7 +118,12 @@ impl StartingWorld {
             }
             let members: Vec<_> = voters.iter().map(|(member, peer)| (*member, contacts[peer.index()])).collect();
             let ledger = game.ledger();
-            StartingCell { seeded: SeededCell::new(world, game, &players, &homed, &members), voters, chunks, ledger }
+            StartingCell {
+                seeded: SeededCell::new(&rules::Driftmoor, world, id, Box::new(game), &players, &homed, &members),
+                voters,
+                chunks,
+                ledger,
+            }
         });
         Self { population: population.clone(), cells: cells.collect(), contacts, directory, seats }
     }

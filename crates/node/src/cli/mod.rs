@@ -1,40 +1,46 @@
-//! The `driftmoor` command. `new`, `join` and `run` are the peer; the others are clients of a running one.
+//! A game's command. `new`, `join` and `run` are the peer; the others are clients of a running one.
 
-mod act;
 mod doctor;
 pub mod key;
-mod look;
+mod plain;
 mod status;
-mod text;
+pub mod text;
 mod vouch;
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::{CommandFactory, Parser, Subcommand};
-use client::Client;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
+pub use self::plain::Plain;
+use crate::App;
 use crate::host::{Start, host};
 use crate::options::Options;
 
-/// Driftmoor: a world of drifting islands, hosted by nobody but its players.
+/// For questions about the peer, which are the same in every game.
+type Client = client::Client<protocol::Opaque>;
+
+/// A game's own subcommands. [`Plain`] will do for any.
+pub trait Play: Subcommand {
+    fn run(self, dir: &Path) -> impl Future<Output = Result<ExitCode>>;
+}
+
 #[derive(Parser)]
-#[command(name = "driftmoor", version, max_term_width = 110)]
-struct Cli {
-    /// The data folder: your key, and your share of the world [default: ~/.local/share/driftmoor]
+#[command(version, max_term_width = 110)]
+struct Cli<P: Play> {
     #[arg(long, global = true, value_name = "D", env = "DRIFTMOOR_DIR")]
     dir: Option<PathBuf>,
     #[command(subcommand)]
-    command: Command,
+    command: Command<P>,
 }
 
 #[derive(Subcommand)]
-enum Command {
+enum Command<P: Play> {
     /// Found a world, and host it in the foreground
     New {
-        /// How many islands it has. One that nobody has entered costs nothing
+        /// How many cells it has. One that nobody has entered costs nothing
         #[arg(long, value_name = "N", default_value_t = 200_000)]
         #[arg(value_parser = clap::value_parser!(u32).range(1..=MAX_CELLS))]
         cells: u32,
@@ -61,21 +67,8 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Show the island that you are on, and what you carry
-    Look {
-        /// Print one JSON object
-        #[arg(long)]
-        json: bool,
-    },
-    /// Do something
-    #[command(after_help = act::EXIT_CODES, subcommand_value_name = "ACTION", subcommand_help_heading = "Actions")]
-    Act {
-        /// Print the outcome as JSON
-        #[arg(long, global = true)]
-        json: bool,
-        #[command(subcommand)]
-        verb: act::Verb,
-    },
+    #[command(flatten)]
+    Play(P),
     /// Say what is wrong with this peer's disk, clock, reachability or uplink, and what to do. Exits 1 on a problem
     Doctor,
     /// After a reboot, give your word that this folder is no old copy, so that its cells need not wait for one more voter
@@ -94,57 +87,59 @@ enum Command {
 /// Leaves the numbers above for the peer's own use.
 const MAX_CELLS: i64 = 1 << 30;
 
-pub fn main() -> ExitCode {
-    let cli = Cli::parse();
+pub fn main<P: Play>(app: App) -> ExitCode {
+    let cli = Cli::<P>::from_arg_matches(&grammar::<P>(app).get_matches()).unwrap_or_else(|error| error.exit());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(cli))).unwrap_or_else(|error| {
+    runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(app, cli))).unwrap_or_else(|error| {
         complain(&format!("{error:#}"));
         ExitCode::FAILURE
     })
 }
 
-async fn run(Cli { dir, command }: Cli) -> Result<ExitCode> {
-    let dir = dir.or_else(default_dir).context("there is no home directory. Name a data folder with --dir")?;
+fn grammar<P: Play>(app: App) -> clap::Command {
+    let folder =
+        format!("The data folder: your key, and your share of the world [default: ~/.local/share/{}]", app.name);
+    Cli::<P>::command().name(app.name).about(app.about).long_about(None).mut_arg("dir", |dir| dir.help(folder))
+}
+
+async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode> {
+    let dir =
+        dir.or_else(|| default_dir(app.name)).context("there is no home directory. Name a data folder with --dir")?;
     match command {
         Command::New { cells, local, options } => {
             let admission = if local { wire::Admission::Relaxed } else { wire::Admission::Guarded };
-            host(&dir, Start::New { cells, admission }, options).await?
+            host(app, &dir, Start::New { cells, admission }, options).await?
         }
-        Command::Join { invite, options } => host(&dir, Start::Join(Box::new(invite.parse()?)), options).await?,
-        Command::Run(options) => host(&dir, Start::Run, options).await?,
+        Command::Join { invite, options } => host(app, &dir, Start::Join(Box::new(invite.parse()?)), options).await?,
+        Command::Run(options) => host(app, &dir, Start::Run, options).await?,
         Command::Invite => print(&Client::in_folder(dir).await?.invite().await?),
         Command::Status { json } => {
             let status = Client::in_folder(dir).await?.status().await?;
             print(&if json { serde_json::to_string(&status)? } else { status::describe(&status) });
         }
-        Command::Look { json } => {
-            let client = Client::in_folder(dir).await?;
-            let (scene, player) = (client.look().await?, client.player());
-            print(&if json { look::json(&scene, player).to_string() } else { look::describe(&scene, player) });
-        }
-        Command::Act { json, verb } => return Ok(act::act(&dir, verb, json).await),
-        Command::Doctor => return Ok(doctor::doctor(&dir).await),
+        Command::Play(command) => return command.run(&dir).await,
+        Command::Doctor => return Ok(doctor::doctor(&dir, app.game.id()).await),
         Command::Vouch { not_a_copy } => print(&vouch::vouch(&dir, not_a_copy).await?),
         Command::Key(command) => print(&command.run(&dir)?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
-            clap_complete::generate(shell, &mut Cli::command(), "driftmoor", &mut script);
+            clap_complete::generate(shell, &mut grammar::<P>(app), app.name, &mut script);
             print(&String::from_utf8_lossy(&script));
         }
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn default_dir() -> Option<PathBuf> {
+fn default_dir(name: &str) -> Option<PathBuf> {
     let data = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from).filter(|dir| dir.is_absolute());
-    Some(data.or_else(|| Some(std::env::home_dir()?.join(".local/share")))?.join("driftmoor"))
+    Some(data.or_else(|| Some(std::env::home_dir()?.join(".local/share")))?.join(name))
 }
 
 /// Unlike `println!`, does not panic when the reader has gone, as `head` does.
-fn print(text: &str) {
+pub fn print(text: &str) {
     let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
 }
 
-fn complain(message: &str) {
+pub fn complain(message: &str) {
     let _ = writeln!(std::io::stderr(), "error: {}", text::plain(message));
 }

@@ -1,6 +1,6 @@
 //! `driftmoor status`.
 
-use api::{Hosted, Limit, Role, Status};
+use protocol::{Hosted, Limit, Role, Status};
 use wire::Reach;
 
 use super::text::{Sheet, bytes, list, wrap};

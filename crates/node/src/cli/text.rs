@@ -3,7 +3,7 @@
 /// Text from another player, with nothing left in it that could drive a terminal, break a line or reverse the text.
 /// The rules refuse such text, but a terminal should not depend on the honesty of a cell's hosts.
 pub fn plain(text: &str) -> String {
-    text.replace(|c| !rules::printable(c), "\u{fffd}")
+    text.replace(|c| !wire::printable(c), "\u{fffd}")
 }
 
 /// Lines under labels, in two columns.

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
+use crate::cli::Client;
 use anyhow::{Result, ensure};
-use client::Client;
 
 use super::text::list;
 

@@ -123,7 +123,7 @@ impl EventLoop {
                 Effect::StoreChunk(_, Blob::StandIn(_)) => unreachable!("only the simulator makes stand-ins"),
                 Effect::ReadChunk(hash) => self.disk.read_chunk(hash),
                 Effect::EraseChunk(hash) => self.disk.erase_chunk(hash),
-                Effect::Reply(client, reply) => self.clients.get(&client).map_or((), |outbox| outbox.push(&reply)),
+                Effect::Reply(client, reply) => self.clients.get(&client).map_or((), |outbox| outbox.push(reply)),
                 Effect::Note(note) => self.log.note(note),
                 Effect::Exit => {}
             }

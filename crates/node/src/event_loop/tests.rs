@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 
-use api::Request;
 use peer::{Boot, Origin};
+use protocol::Request;
 use serde_json::Value;
 use store::Folder;
 use tempfile::TempDir;
@@ -31,7 +31,7 @@ impl Machine {
         let world = World { admission: Admission::Relaxed, ..World::new([1; 32], 1, 1000) };
         let (identity, dir) = (Identity::from_secret([number; 32]), TempDir::new().unwrap());
         let (folder, udp) = (Folder::lock(dir.path()).unwrap(), Udp::bind(([127, 0, 0, 1], 0).into()).unwrap());
-        let ((mail, mailbox), (outbox, replies)) = (mail::mailbox(), Outbox::new());
+        let ((mail, mailbox), (outbox, replies)) = (mail::mailbox(), Outbox::new(crate::Json::of::<api::Driftmoor>()));
         let subscribe = Input::Request(CLIENT, Request::Subscribe { resume: None, seen: Vec::new() });
         assert!(
             [Mail::ClientCame(CLIENT, outbox), Mail::Input(subscribe)].into_iter().all(|it| mail.try_send(it).is_ok())
@@ -39,10 +39,22 @@ impl Machine {
         let done = move |input| mail.blocking_send(Mail::Input(input)).unwrap_or(());
         let (disk, _) = Disk::open(&folder, identity.id(), None, None, done).unwrap();
 
-        let (now, transport) = (clock.now(), Transport::new(&identity, &world).unwrap());
+        let (now, transport) = (clock.now(), Transport::new(&identity, &world, rules::id()).unwrap());
         let (name, records, chunks) = (format!("P{number}"), Vec::new(), Vec::new());
         let (addr, entropy, planted) = (udp.addr, number.into(), Planted::default());
-        let boot = Boot { identity, world, addr, name, origin, entropy, records, chunks, mark: None, planted };
+        let boot = Boot {
+            game: &rules::Driftmoor,
+            identity,
+            world,
+            addr,
+            name,
+            origin,
+            entropy,
+            records,
+            chunks,
+            mark: None,
+            planted,
+        };
         let (peer, throttle) = (Peer::boot(clock.at(now), boot).unwrap(), Throttle::new(now, None));
         let (clients, log) = (Map::default(), LogFormat::default());
         let event_loop = EventLoop { peer, clock, transport, throttle, udp, disk, clients, log };

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use api::Request;
 use peer::{ClientId, Input};
+use protocol::Request;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use crate::App;
 use crate::mail::{Mail, Outbox, Queued};
 
 /// A player has a page or two and some bots.
 const MAX_CLIENTS: usize = 256;
 
 pub struct Clients {
+    pub app: App,
     pub mail: mpsc::Sender<Mail>,
     places: Arc<Semaphore>,
     last_id: AtomicU64,
@@ -27,15 +29,15 @@ pub struct Visit {
 }
 
 impl Clients {
-    pub fn new(mail: mpsc::Sender<Mail>) -> Self {
-        Self { mail, places: Arc::new(Semaphore::new(MAX_CLIENTS)), last_id: AtomicU64::new(0) }
+    pub fn new(app: App, mail: mpsc::Sender<Mail>) -> Self {
+        Self { app, mail, places: Arc::new(Semaphore::new(MAX_CLIENTS)), last_id: AtomicU64::new(0) }
     }
 
     /// `None` if there are too many clients, or the peer has left.
     pub async fn admit(&self) -> Option<(Visit, mpsc::UnboundedReceiver<Queued>)> {
         let place = self.places.clone().try_acquire_owned().ok()?;
         let id = ClientId(self.last_id.fetch_add(1, Ordering::Relaxed));
-        let (outbox, replies) = Outbox::new();
+        let (outbox, replies) = Outbox::new(self.app.json);
         self.mail.send(Mail::ClientCame(id, outbox.clone())).await.ok()?;
         Some((Visit { id, mail: self.mail.clone(), outbox, _place: place }, replies))
     }

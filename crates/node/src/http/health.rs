@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use api::{Reply, Request, Role, Status};
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
@@ -10,6 +9,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use protocol::{Reply, Request, Role, Status};
 use tokio::sync::oneshot;
 
 use super::clients::Clients;
@@ -39,7 +39,7 @@ async fn status(clients: &Clients) -> Option<Box<Status>> {
     let (visit, mut replies) = clients.admit().await?;
     visit.request(Request::Status { tag: 0 }).await;
     loop {
-        match serde_json::from_str(&replies.recv().await?.0).ok()? {
+        match serde_json::from_str::<Reply>(&replies.recv().await?.0).ok()? {
             Reply::Status { status, .. } => return Some(status),
             Reply::Error { .. } => return None,
             _ => {}

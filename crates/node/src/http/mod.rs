@@ -15,16 +15,17 @@ use clients::Clients;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
+use crate::App;
 use crate::mail::Mail;
 
-pub async fn serve(listener: TcpListener, token: String, mail: mpsc::Sender<Mail>) {
+pub async fn serve(app: App, listener: TcpListener, token: String, mail: mpsc::Sender<Mail>) {
     let router = Router::new()
         .route("/api", get(socket::upgrade).layer(middleware::from_fn_with_state(token.into(), guard::token)))
         .route("/healthz", get(health::healthz))
         .route("/metrics", get(health::metrics))
         .fallback(page::file)
         .layer(middleware::from_fn(guard::same_origin))
-        .with_state(Arc::new(Clients::new(mail)));
+        .with_state(Arc::new(Clients::new(app, mail)));
     let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
     if let Err(error) = axum::serve(listener, router).await {
         tracing::error!(%error, "the client API has stopped; restart this peer to play again");

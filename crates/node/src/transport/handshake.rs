@@ -22,7 +22,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{AlertDescription, CertificateError, DigitallySignedStruct, Error, SignatureScheme};
-use wire::{Identity, PeerId, WIRE_VERSION, World};
+use wire::{Identity, PeerId, RulesId, WIRE_VERSION, World};
 
 use super::tuning;
 
@@ -31,8 +31,8 @@ const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PURPOSE: &str = "driftmoor handshake";
 
 /// What two peers must agree on in order to talk.
-pub fn release() -> String {
-    format!("driftmoor/{WIRE_VERSION}/{}", rules::id())
+pub fn release(rules: RulesId) -> String {
+    format!("driftmoor/{WIRE_VERSION}/{rules}")
 }
 
 /// Connection ids whose last twelve bits show that this peer made them, in this run or an earlier one. Only a packet with

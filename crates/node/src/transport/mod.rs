@@ -90,8 +90,8 @@ pub struct Counters {
 }
 
 impl Transport {
-    pub fn new(identity: &Identity, world: &World) -> anyhow::Result<Self> {
-        Self::of_release(identity, world, handshake::release(), None)
+    pub fn new(identity: &Identity, world: &World, rules: wire::RulesId) -> anyhow::Result<Self> {
+        Self::of_release(identity, world, handshake::release(rules), None)
     }
 
     /// QUIC skips packet numbers and changes keys at random, which costs a datagram now and then. Tests fix the `seed`.

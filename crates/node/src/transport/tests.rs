@@ -38,8 +38,9 @@ struct Network {
 
 impl Network {
     fn of(count: usize) -> Self {
-        let seeded =
-            |peer| Transport::of_release(&identity(peer), &world(), handshake::release(), Some([peer as u8; 32]));
+        let seeded = |peer| {
+            Transport::of_release(&identity(peer), &world(), handshake::release(rules::id()), Some([peer as u8; 32]))
+        };
         let peers = (0..count).map(|peer| seeded(peer).unwrap()).collect();
         let (got, rng) = (vec![Vec::new(); count], Rng::with_seed(1));
         Self { now: Instant::now(), peers, in_flight: VecDeque::new(), got, loss: 0.0, rng }
@@ -165,7 +166,7 @@ fn simultaneous_diallers_lose_nothing_and_settle_on_one_connection() {
 fn a_restarted_peer_resets_a_forgotten_connection_in_one_round_trip() {
     for (survivor, restarted) in [(0, 1), (1, 0)] {
         let mut network = Network::connected();
-        network.peers[restarted] = Transport::new(&identity(restarted), &world()).unwrap();
+        network.peers[restarted] = Transport::new(&identity(restarted), &world(), rules::id()).unwrap();
         network.say(survivor, restarted, 1);
         network.run(2 * ONE_WAY);
         network.say(survivor, restarted, 2);
@@ -179,7 +180,7 @@ fn a_restarted_peer_that_dials_is_answered_on_the_new_connection() {
     for (survivor, restarted) in [(0, 1), (1, 0)] {
         let mut network = Network::connected();
         for number in 0..10 {
-            network.peers[restarted] = Transport::new(&identity(restarted), &world()).unwrap();
+            network.peers[restarted] = Transport::new(&identity(restarted), &world(), rules::id()).unwrap();
             network.say(restarted, survivor, number);
             network.run(3 * ONE_WAY);
             network.say(survivor, restarted, number);
@@ -204,7 +205,7 @@ fn a_packet_sent_just_as_a_connection_idles_out_arrives() {
 #[test]
 fn a_stranger_to_the_world_gets_no_answer() {
     let mut network = Network::of(2);
-    network.peers[0] = Transport::new(&identity(0), &World { secret: [8; 32], ..world() }).unwrap();
+    network.peers[0] = Transport::new(&identity(0), &World { secret: [8; 32], ..world() }, rules::id()).unwrap();
     network.say(0, 1, 1);
     network.run(5 * SECOND);
     assert_eq!((network.peers[1].counters().datagrams_sent, network.numbers(1)), (0, vec![]));
@@ -225,7 +226,8 @@ fn neither_an_unknown_version_nor_a_stray_packet_gets_an_answer() {
 fn a_stranger_that_gets_past_the_knock_fails_the_handshake_on_either_side() {
     for stranger in 0..2 {
         let mut network = Network::of(2);
-        network.peers[stranger] = Transport::new(&identity(stranger), &World { secret: [8; 32], ..world() }).unwrap();
+        network.peers[stranger] =
+            Transport::new(&identity(stranger), &World { secret: [8; 32], ..world() }, rules::id()).unwrap();
         // The answering side now checks knocks, though nothing else, by the dialler's secret.
         network.peers[1].credentials = network.peers[0].credentials.clone();
         network.say(0, 1, 1);
@@ -348,7 +350,7 @@ fn postcards_open_once_in_any_order_and_never_when_damaged_or_turned_back() {
 #[test]
 fn a_few_unanswered_probes_find_out_that_a_peer_has_restarted() {
     let mut network = Network::connected();
-    network.peers[1] = Transport::new(&identity(1), &world()).unwrap();
+    network.peers[1] = Transport::new(&identity(1), &world(), rules::id()).unwrap();
     for number in 0..=MAX_UNANSWERED + 1 {
         network.probe(0, 1, number);
         network.run(3 * ONE_WAY);
@@ -358,7 +360,8 @@ fn a_few_unanswered_probes_find_out_that_a_peer_has_restarted() {
 
 fn guarded(number: u16) -> (Contact, Transport) {
     let identity = Identity::from_secret(Hash::of(&number.to_le_bytes()).0);
-    let transport = Transport::new(&identity, &World { admission: Admission::Guarded, ..world() }).unwrap();
+    let transport =
+        Transport::new(&identity, &World { admission: Admission::Guarded, ..world() }, rules::id()).unwrap();
     (Contact::new(identity.id(), ([10, 0, 0, 1], number).into()), transport)
 }
 

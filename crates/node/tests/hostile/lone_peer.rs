@@ -35,6 +35,7 @@ impl LonePeer {
 
     pub fn boot(world: World, origin: Origin, records: Records) -> Result<Self, Unreadable> {
         let boot = Boot {
+            game: &rules::Driftmoor,
             identity: identity(),
             world,
             addr: ([127, 0, 0, 1], 7470).into(),
@@ -57,7 +58,7 @@ impl LonePeer {
     }
 
     pub fn ask(&mut self, request: Request) {
-        self.peer.handle(self.now, Input::Request(CLIENT, request));
+        self.peer.handle(self.now, Input::Request(CLIENT, request.encode()));
         self.run_for(Duration::from_millis(300));
     }
 
@@ -92,7 +93,7 @@ impl LonePeer {
                 return Some(Input::ChunkStored(chunk.hash));
             }
             Effect::ReadChunk(hash) => return Some(Input::ChunkRead(hash, self.chunks.get(&hash).cloned())),
-            Effect::Reply(_, reply) => self.replies.push(reply),
+            Effect::Reply(_, reply) => self.replies.push(reply.decode::<api::Driftmoor>()),
             _ => {}
         }
         None

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use client::{Action, Client};
-use rules::{Item, Kind, NodeId, Place, Who};
+use rules::{Action, Item, Kind, NodeId, Place, Who};
 use wire::{CellId, PlayerId};
 
+use crate::Client;
 use crate::world::{eventually, fresh, save};
 
 /// What the players were told they have, and have said.

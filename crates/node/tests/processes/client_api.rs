@@ -1,14 +1,16 @@
 //! The client API, attacked and misused.
 
 use api::{Outcome, Reply, Request};
-use client::{Action, Address, Connection};
+use client::Address;
 use futures_util::future::join_all;
 use futures_util::{SinkExt, StreamExt};
+use rules::Action;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
 use wire::ActionId;
 
+use crate::Connection;
 use crate::world::{World, fresh, within};
 
 pub async fn get(address: &Address, path: &str, headers: &str) -> BufReader<TcpStream> {

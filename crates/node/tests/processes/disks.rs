@@ -3,13 +3,14 @@
 use std::fs;
 
 use api::{Outcome, Refusal, Role};
-use client::{Action, Client};
 use futures_util::future::join_all;
+use rules::Action;
 use rules::limits::MAX_DATA;
 use rustix::process::Signal;
 use store::Chunks;
 use wire::{CellId, ChunkRef, Data, Rng};
 
+use crate::Client;
 use crate::belongings::{Belongings, gather};
 use crate::scribe::Scribe;
 use crate::world::{PATIENCE, World, copy_folder, eventually, fresh, save};

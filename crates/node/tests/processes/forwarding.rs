@@ -27,7 +27,7 @@ impl Guest {
         let (identity, socket) = (Identity::from_secret([number; 32]), UdpSocket::bind("127.0.0.1:0").unwrap());
         socket.set_nonblocking(true).unwrap();
         let me = Contact::new(identity.id(), socket.local_addr().unwrap());
-        let transport = Transport::new(&identity, &invite.world).unwrap();
+        let transport = Transport::new(&identity, &invite.world, rules::id()).unwrap();
         let tuning = Tuning { pacing: false, ..Tuning::default() };
         let links = Links::tuned(identity, Rng::with_seed(number.into()), Time::default(), tuning);
         Self { me, socket, transport, links, datagram_bytes: 0, message_bytes: 0 }

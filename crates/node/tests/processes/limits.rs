@@ -7,12 +7,14 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use api::{Limit, Outcome, Refusal};
-use client::{Action, Address, Client};
+use client::Address;
 use futures_util::future::join_all;
+use rules::Action;
 use rules::limits::MAX_DATA;
 use tokio::io::AsyncReadExt;
 use wire::Data;
 
+use crate::Client;
 use crate::client_api::get;
 use crate::disks::{fill_logbook, pages, until_it_holds};
 use crate::scribe::{Scribe, logbook};

@@ -11,3 +11,6 @@ mod releases;
 mod scribe;
 mod survival;
 mod world;
+
+type Client = client::Client<api::Driftmoor>;
+type Connection = client::Connection<api::Driftmoor>;

@@ -3,7 +3,7 @@
 use std::fs;
 
 use api::{Outcome, Refusal};
-use client::Action;
+use rules::Action;
 use wire::CellId;
 
 use crate::belongings::{Belongings, gather};

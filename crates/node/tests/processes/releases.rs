@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use client::Action;
+use rules::Action;
 use rustix::process::Signal;
 use store::{Folder, Profile};
 use wire::{Invite, RulesId};
@@ -43,7 +43,7 @@ async fn a_folder_of_other_rules_is_refused_and_is_whole_for_its_own() {
     let mut world = World::of(1).await;
     save(world.client(0), Action::Say { text: "by the old rules".into() }).await;
     world.stop(0, Signal::TERM).await;
-    let (folder, profile) = (world.folder(0), store::read_profile(&world.folder(0)).unwrap().unwrap());
+    let (folder, profile) = (world.folder(0), store::read_profile(&world.folder(0), rules::id()).unwrap().unwrap());
     let written_by =
         |rules| Folder::lock(&folder).unwrap().save_profile(&Profile { rules, ..profile.clone() }).unwrap();
 

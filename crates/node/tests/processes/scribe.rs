@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use api::Outcome;
-use client::{Action, Client};
+use rules::Action;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use wire::{CellId, Data};
 
+use crate::Client;
 use crate::world::{PATIENCE, eventually, within};
 
 const PAUSE: Duration = Duration::from_millis(25);

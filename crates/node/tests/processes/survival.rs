@@ -4,11 +4,11 @@ use std::fs;
 use std::time::Duration;
 
 use api::Scene;
-use client::{Action, Client};
 use futures_util::future::join_all;
-use rules::Direction;
+use rules::{Action, Direction};
 use rustix::process::Signal;
 
+use crate::Client;
 use crate::belongings::{Belongings, gather, kind};
 use crate::scribe::Scribe;
 use crate::world::{World, eventually, fresh, save, within};

@@ -8,13 +8,15 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use api::{Outcome, Scene};
-use client::{Action, Client};
+use rules::Action;
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 use wire::PeerId;
+
+use crate::Client;
 
 /// For anything that must happen in the end. It takes seconds, even on a loaded machine.
 pub const PATIENCE: Duration = Duration::from_secs(90);

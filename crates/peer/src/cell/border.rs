@@ -17,11 +17,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rules::Avatar;
 use serde::{Deserialize, Serialize};
-use wire::{CellId, PlayerId, Tick};
+use wire::{Bytes, CellId, PlayerId, Tick};
 
-use super::Passport;
+use super::lodging::MAX_PRESENT;
+use super::{Instance, Passport};
 
 /// How long a place is held: well past the time after which a source gives up.
 const RESERVATION_TICKS: u64 = 10 * Tick::PER_SECOND;
@@ -47,7 +47,8 @@ pub(crate) struct Whereabouts {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Traveller {
-    pub avatar: Avatar,
+    pub player: PlayerId,
+    pub avatar: Bytes,
     pub passport: Passport,
     pub beside: Option<PlayerId>,
 }
@@ -107,8 +108,8 @@ impl Border {
         fresh
     }
 
-    pub(super) fn reserve(&mut self, game: &rules::Cell, player: PlayerId) -> bool {
-        let room = self.reserved.contains_key(&player) || game.has_room(self.reserved.len());
+    pub(super) fn reserve(&mut self, game: &Instance, player: PlayerId) -> bool {
+        let room = self.reserved.contains_key(&player) || game.present_count() + self.reserved.len() < MAX_PRESENT;
         if room {
             self.reserved.insert(player, Tick(game.tick().0.saturating_add(RESERVATION_TICKS)));
         }

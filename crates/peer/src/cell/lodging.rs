@@ -6,6 +6,8 @@
 
 use super::{Setting, State, tree};
 
+/// Players present or on their way, beyond which a cell turns travellers away: four times the largest crowd planned for.
+pub(super) const MAX_PRESENT: usize = 4096;
 /// Avatars that a cell keeps, present or not: well over the largest crowd that it lets in.
 const MAX_LODGED: usize = 6_000;
 /// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit an image.
@@ -28,7 +30,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use api::Outcome;
+    use protocol::Outcome;
     use rules::limits::{MAX_CARRIED, MAX_NAME};
     use rules::{Action, Avatar, Item, ItemId, Kind};
     use wire::{ActionId, CellId, Contact, Hash, PeerId, Planted, PlayerId, Version, World};
@@ -65,11 +67,11 @@ mod tests {
         let mut passport = Passport::new(Login::default(), "[2001:db8::1]:7470".parse().unwrap());
         for id in 0..RECORDED_ACTIONS as u64 {
             let saved = Outcome::Saved { cell: far, version: Version(1 << 34) };
-            passport.record(ActionId((1 << 50) + id), &Action::Sail { cell: far }, saved);
+            passport.record(ActionId((1 << 50) + id), &wire::encode(&Action::Sail { cell: far }), saved);
         }
         let items: Vec<_> = (0..MAX_CARRIED as u64).map(item).collect();
-        let avatar: Avatar = wire::decode(&wire::encode(&(player, "a".repeat(MAX_NAME), items))).unwrap();
-        Traveller { avatar, passport, beside: None }
+        let avatar = wire::encode(&("a".repeat(MAX_NAME), items));
+        Traveller { player, avatar, passport, beside: None }
     }
 
     /// The avatar arrives, and its player goes offline.
@@ -84,7 +86,8 @@ mod tests {
 
     #[test]
     fn a_full_cell_sends_home_whoever_has_been_offline_there_longest_with_all_their_things() {
-        let (mut state, mut elsewhere) = (State::new(rules::Cell::new(&world(), HERE)), Border::default());
+        let (mut state, mut elsewhere) =
+            (State::new(Instance::create(&rules::Driftmoor, &world(), HERE)), Border::default());
         let guests: Vec<_> = players(false).take(MAX_LODGED + 1).collect();
         let (playing, oldest, newcomer) = (guests[0], guests[1], guests[MAX_LODGED]);
         guests[..MAX_LODGED].iter().for_each(|&guest| _ = lodge(&mut state, &mut elsewhere, guest));
@@ -95,14 +98,31 @@ mod tests {
         assert!(facts.iter().any(|fact| matches!(fact, Fact::Departed { player, .. } if *player == oldest)));
         let (home, audit) = (tree::home_of(&world(), oldest), state.audit());
         let [transfer] = &audit.outbound[..] else { panic!("{} are on their way", audit.outbound.len()) };
-        assert_eq!((transfer.player, transfer.to, transfer.items.len()), (oldest, home, MAX_CARRIED));
+        let carried = Avatar::unpack(oldest, &transfer.avatar).unwrap().items().len();
+        assert_eq!((transfer.player, transfer.to, carried), (oldest, home, MAX_CARRIED));
         assert_eq!(state.lead_to(oldest), Some(Whereabouts { cell: home, crossings: 1 }));
-        assert!(audit.ledger.avatars.len() == MAX_LODGED && !audit.ledger.avatars.contains(&oldest));
+        let ledger: rules::Ledger = wire::decode(&audit.ledger).unwrap();
+        assert!(ledger.avatars.len() == MAX_LODGED && !ledger.avatars.contains(&oldest));
+    }
+
+    #[test]
+    fn a_crowded_cell_turns_travellers_away_and_still_takes_whoever_arrives() {
+        let mut state = State::new(Instance::create(&rules::Driftmoor, &world(), HERE));
+        let mut travellers = players(false);
+        let mut has_room = |state: &mut State| {
+            let reserve = Command::Reserve { player: travellers.next().unwrap(), from: CellId(1), id: ActionId(1) };
+            matches!(obey(state, reserve)[..], [Fact::Reserved { room: true, .. }])
+        };
+        players(true).take(MAX_PRESENT - 1).for_each(|player| register(&mut state, player));
+        assert_eq!([has_room(&mut state), has_room(&mut state)], [true, false]);
+        players(true).skip(MAX_PRESENT).take(2).for_each(|player| register(&mut state, player));
+        assert_eq!(state.game.present_count(), MAX_PRESENT + 1);
     }
 
     #[test]
     fn no_number_of_keys_makes_a_cell_too_big_for_a_recruit() {
-        let (mut state, mut elsewhere) = (State::new(rules::Cell::new(&world(), HERE)), Border::default());
+        let (mut state, mut elsewhere) =
+            (State::new(Instance::create(&rules::Driftmoor, &world(), HERE)), Border::default());
         for player in players(true).take(MAX_HOMED + 50) {
             register(&mut state, player);
             state

@@ -6,6 +6,7 @@
 
 mod border;
 mod clock;
+mod instance;
 mod lodging;
 mod passport;
 mod skim;
@@ -14,12 +15,13 @@ pub(crate) mod tree;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use api::{Committed, Outcome, Refusal};
 pub(crate) use border::{Border, Delivery, TransferNumber, Traveller, Whereabouts};
 pub(crate) use clock::Clock;
+use game::{Arrival, Effects, Game, Saved};
+pub(crate) use instance::Instance;
 use link::Vitals;
 pub(crate) use passport::{Badge, Login, Passport, RECORDED_ACTIONS, Recall, SIGNED_ACTION, signed_form};
-use rules::{Action, Avatar, Effects};
+use protocol::{Committed, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 pub(crate) use skim::Skim;
 use wire::{
@@ -39,7 +41,7 @@ pub(crate) enum Command {
     Act {
         badge: Badge,
         id: ActionId,
-        action: Action,
+        action: Bytes,
         signature: Option<Signature>,
     },
     Login {
@@ -65,12 +67,12 @@ pub(crate) enum Command {
     Depart {
         badge: Badge,
         id: ActionId,
-        action: Action,
+        action: Bytes,
     },
     Abort {
         badge: Badge,
         id: ActionId,
-        action: Action,
+        action: Bytes,
         why: Refusal,
     },
     Arrive(CellId, Box<Delivery>),
@@ -159,9 +161,10 @@ pub(crate) struct Applied {
     pub facts: Vec<Fact>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct State {
-    pub game: rules::Cell,
+/// In a checkpoint the game is bytes, beside a `State<()>`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct State<G = Instance> {
+    pub game: G,
     pub version: Version,
     /// One for each avatar in the cell.
     passports: BTreeMap<PlayerId, (Badge, Passport)>,
@@ -184,7 +187,7 @@ struct Setting<'a> {
 }
 
 impl State {
-    pub fn new(game: rules::Cell) -> Self {
+    pub fn new(game: Instance) -> Self {
         Self {
             game,
             version: Version(0),
@@ -198,28 +201,31 @@ impl State {
         }
     }
 
-    /// The two parts of a checkpoint. The names of the pages are most of a quiet cell, so only the list has them.
+    /// The two parts of a checkpoint.
     pub fn checkpoint(&mut self) -> (Bytes, group::ChunkList) {
-        let (chunks, view) = (self.game.chunks().collect(), self.game.as_view());
-        let (pages, mural) = (view.pages.clone(), view.mural);
-        self.game.furnish(Vec::new(), mural);
-        let state = wire::encode(self);
-        self.game.furnish(pages, mural);
-        (state, chunks)
+        let Saved { state, chunks } = self.game.save();
+        let present: Vec<Badge> = self.game.present().filter_map(|player| Some(self.passport(player)?.0)).collect();
+        (wire::encode(&(&*self, self.id(), self.game.tick(), present, state)), chunks.into_iter().collect())
+    }
+
+    fn load(rules: &'static dyn Game, checkpoint: &group::Checkpoint) -> Option<Self> {
+        let (records, id, tick, present, state): (State<()>, _, _, Vec<Badge>, _) = decode(&checkpoint.state).ok()?;
+        let State { game: (), version, passports, badges, next_badge, border, homed, children, crew } = records;
+        let cell = rules.load(&Saved { state, chunks: checkpoint.chunks.to_vec() }).ok()?;
+        let game = Instance::resume(rules, id, cell, tick, present.iter().filter_map(|it| badges.get(it).copied()));
+        Some(Self { game, version, passports, badges, next_badge, border, homed, children, crew })
     }
 
     /// The state after a checkpoint and some entries. `None` if the checkpoint cannot be read.
     pub fn replay<'a>(
+        rules: &'static dyn Game,
         world: &World,
         planted: Planted,
         checkpoint: &group::Checkpoint,
         entries: impl Iterator<Item = &'a group::Entry>,
         out: &mut Applied,
     ) -> Option<Self> {
-        let mut state: Self = decode(&checkpoint.state).ok()?;
-        let (mut pages, mural) = (checkpoint.chunks.to_vec(), state.game.as_view().mural);
-        pages.truncate(pages.len().checked_sub(mural.iter().len())?);
-        state.game.furnish(pages, mural);
+        let mut state = Self::load(rules, checkpoint)?;
         entries.for_each(|entry| state.apply(world, planted, entry, out));
         Some(state)
     }
@@ -238,7 +244,7 @@ impl State {
 
     /// The players who are in sight.
     pub fn present(&self) -> impl Iterator<Item = Contact> {
-        self.game.as_view().figures().filter_map(|(_, figure)| self.contact(figure.player))
+        self.game.present().filter_map(|player| self.contact(player))
     }
 
     /// Where to look next for an avatar that is not here.
@@ -247,14 +253,14 @@ impl State {
         leads.into_iter().flatten().copied().max_by_key(|lead| lead.crossings)
     }
 
-    pub fn audit(&self) -> api::Audit {
-        let outbound = self.border.outbound.values().map(|(to, traveller)| api::Outbound {
-            player: traveller.avatar.player(),
+    pub fn audit(&self) -> protocol::Audit {
+        let outbound = self.border.outbound.values().map(|(to, traveller)| protocol::Outbound {
+            player: traveller.player,
             to: *to,
-            items: traveller.avatar.items().to_vec(),
+            avatar: traveller.avatar.clone(),
         });
-        let (view, ledger) = (self.game.view(), self.game.ledger());
-        api::Audit { cell: self.id(), version: self.version, view, ledger, outbound: outbound.collect() }
+        let (view, ledger) = (self.game.cell().view(), self.game.cell().audit());
+        protocol::Audit { cell: self.id(), version: self.version, view, ledger, outbound: outbound.collect() }
     }
 
     pub fn apply(&mut self, world: &World, planted: Planted, entry: &group::Entry, out: &mut Applied) {
@@ -340,20 +346,22 @@ impl State {
         }
     }
 
-    /// Runs a step of the game, and numbers its events.
+    /// Runs a step of the game, and numbers its events. The last of them answers `action`.
     fn play<T>(
         &mut self,
         setting: &mut Setting,
         action: Option<ActionId>,
-        step: impl FnOnce(&mut rules::Cell, &mut Effects) -> T,
+        step: impl FnOnce(&mut Instance, &mut Effects) -> T,
     ) -> T {
         let mut effects = Effects::default();
         let result = step(&mut self.game, &mut effects);
-        for (tick, event) in effects.events {
+        let count = effects.events.len();
+        for (number, (tick, event)) in (1..).zip(effects.events) {
             self.version = self.version.next();
+            let action = action.filter(|_| number == count);
             setting.out.events.push(Committed { version: self.version, tick, action, event });
         }
-        setting.out.sealed.append(&mut effects.sealed);
+        setting.out.sealed.append(&mut effects.chunks);
         result
     }
 
@@ -363,7 +371,7 @@ impl State {
         setting: &mut Setting,
         badge: Badge,
         id: ActionId,
-        action: &Action,
+        action: &[u8],
         first_time: impl FnOnce(&mut Self, &mut Setting, PlayerId) -> Option<Outcome>,
     ) {
         let player = self.badges.get(&badge).and_then(|&player| self.contact(player));
@@ -373,11 +381,12 @@ impl State {
                 Recall::Known(outcome) => Some(outcome),
                 Recall::New => {
                     self.play(setting, None, |game, effects| game.set_present(player, true, effects));
+                    let before = self.version;
                     let outcome = first_time(self, setting, player);
                     if let Some((outcome, (_, passport))) = outcome.zip(self.passports.get_mut(&player)) {
                         passport.record(id, action, outcome);
                     }
-                    evident = matches!(outcome, Some(Outcome::Saved { .. })) && !action.is_crossing();
+                    evident = self.version > before && self.passports.contains_key(&player);
                     outcome
                 }
             };
@@ -390,16 +399,17 @@ impl State {
         setting: &mut Setting,
         player: PlayerId,
         id: ActionId,
-        action: &Action,
+        action: &[u8],
         signature: Option<Signature>,
     ) -> Option<Outcome> {
         let signed = |signature| player.signed(SIGNED_ACTION, &signed_form(setting.world, id, action), &signature);
-        if action.parts_with_items() && !signature.is_some_and(signed) {
+        let intent = self.game.rules().inspect(action).ok()?;
+        if intent.signed && !signature.is_some_and(signed) {
             return None;
         }
-        let result = match self.game.destination(player, action) {
+        let result = match intent.way {
             // A crossing that the rules allow goes by way of `Depart`.
-            Some(destination) => Err(destination.err()?),
+            Some(_) => Err(self.game.cell().destination(player, action).err()?),
             None => self.play(setting, Some(id), |game, effects| game.act(player, action, effects)),
         };
         Some(result.map_or_else(|why| Outcome::AgainstRules { why }, |()| self.saved()))
@@ -409,7 +419,7 @@ impl State {
         Outcome::Saved { cell: self.id(), version: self.version }
     }
 
-    fn depart(&mut self, setting: &mut Setting, player: PlayerId, id: ActionId, action: &Action) -> Option<Outcome> {
+    fn depart(&mut self, setting: &mut Setting, player: PlayerId, id: ActionId, action: &[u8]) -> Option<Outcome> {
         let to = match self.game.destination(player, action)? {
             Ok(to) => to,
             Err(why) => return Some(Outcome::AgainstRules { why }),
@@ -424,10 +434,10 @@ impl State {
         setting: &mut Setting,
         player: PlayerId,
         to: CellId,
-        by: Option<(ActionId, &Action)>,
+        by: Option<(ActionId, &[u8])>,
     ) -> Option<()> {
-        let avatar = self.play(setting, by.map(|(id, _)| id), |game, effects| game.depart(player, to, effects))?;
-        let (badge, mut passport) = self.passports.remove(&player).expect("every avatar has a passport");
+        let (badge, mut passport) = self.passports.remove(&player)?;
+        let avatar = self.play(setting, by.map(|(id, _)| id), |game, effects| game.depart(player, to, effects));
         self.badges.remove(&badge);
         by.inspect(|&(id, action)| passport.record(id, action, self.saved()));
         passport.crossings = passport.crossings.saturating_add(1);
@@ -439,16 +449,18 @@ impl State {
         if !self.note_at_home(player, trail) {
             self.border.trails.insert(player, trail);
         }
-        let number = self.border.send(to, Traveller { avatar, passport, beside: None });
+        let number = self.border.send(to, Traveller { player, avatar, passport, beside: None });
         setting.out.facts.push(Fact::Departed { player, number });
         Some(())
     }
 
-    fn admit(&mut self, setting: &mut Setting, from: CellId, Traveller { avatar, passport, beside }: Traveller) {
-        let player = avatar.player();
+    fn admit(&mut self, setting: &mut Setting, from: CellId, traveller: Traveller) {
+        let Traveller { player, avatar, passport, beside } = traveller;
         self.border.end_journey(player);
         self.note_at_home(player, Whereabouts { cell: self.id(), crossings: passport.crossings });
-        self.play(setting, None, |game, effects| game.arrive(avatar, from, beside, true, effects));
+        self.play(setting, None, |game, effects| {
+            game.arrive(Arrival { player, avatar: &avatar, from, beside }, effects)
+        });
         self.issue_badge(player, passport);
         setting.out.facts.push(Fact::Arrived(player));
         self.make_room(setting);
@@ -483,9 +495,9 @@ impl State {
             return;
         }
         self.homed.insert(player.id, Whereabouts { cell: start.cell, crossings: 0 });
-        let avatar = Avatar::new(player.id, &start.name);
+        let avatar = self.game.rules().avatar(player.id, &start.name);
         let passport = Passport { via: player.via, ..Passport::new(login, player.addr) };
-        let traveller = Traveller { avatar, passport, beside: start.beside };
+        let traveller = Traveller { player: player.id, avatar, passport, beside: start.beside };
         if start.cell == self.id() {
             self.admit(setting, start.cell, traveller);
         } else {

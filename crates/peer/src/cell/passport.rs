@@ -2,18 +2,17 @@
 
 use std::net::SocketAddr;
 
-use api::{Outcome, Refusal};
-use rules::Action;
+use protocol::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, GoBetween, Hash, World, encode};
 
 /// How many outcomes an avatar remembers. They cross every border with it, at about a dozen bytes each.
 pub(crate) const RECORDED_ACTIONS: usize = 40;
 
-/// The purpose under which a player signs an action that parts them from an item.
+/// The purpose under which a player signs the actions that the game wants signed.
 pub(crate) const SIGNED_ACTION: &str = "driftmoor action";
 
-pub(crate) fn signed_form(world: &World, id: ActionId, action: &Action) -> Bytes {
+pub(crate) fn signed_form(world: &World, id: ActionId, action: &[u8]) -> Bytes {
     encode(&(world, id, action))
 }
 
@@ -78,7 +77,7 @@ impl Passport {
         self.recent.last().map_or(ActionId(0), |record| record.id)
     }
 
-    pub fn recall(&self, id: ActionId, action: &Action) -> Recall {
+    pub fn recall(&self, id: ActionId, action: &[u8]) -> Recall {
         match self.recent.binary_search_by_key(&id, |record| record.id).map(|at| &self.recent[at]) {
             Ok(record) if record.fingerprint == fingerprint(action) => Recall::Known(record.outcome),
             Ok(_) => Recall::Known(Outcome::Refused { why: Refusal::IdTaken }),
@@ -87,7 +86,7 @@ impl Passport {
         }
     }
 
-    pub(super) fn record(&mut self, id: ActionId, action: &Action, outcome: Outcome) {
+    pub(super) fn record(&mut self, id: ActionId, action: &[u8], outcome: Outcome) {
         let at = self.recent.partition_point(|record| record.id < id);
         self.recent.insert(at, Record { id, fingerprint: fingerprint(action), outcome });
         if self.recent.len() > RECORDED_ACTIONS {
@@ -102,8 +101,8 @@ impl Passport {
     }
 }
 
-fn fingerprint(action: &Action) -> [u8; 4] {
-    *Hash::of(&encode(action)).0.first_chunk().expect("32 bytes hold 4")
+fn fingerprint(action: &[u8]) -> [u8; 4] {
+    *Hash::of(action).0.first_chunk().expect("32 bytes hold 4")
 }
 
 #[cfg(test)]
@@ -113,8 +112,8 @@ mod tests {
     use super::*;
     use crate::cell::NOWHERE;
 
-    fn say(text: &str) -> Action {
-        Action::Say { text: text.into() }
+    fn say(text: &str) -> Bytes {
+        encode(text)
     }
 
     fn saved(version: u64) -> Outcome {

@@ -15,12 +15,13 @@ mod tree;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use api::{Outcome, Tag};
+use game::{Direction, Grid};
 use group::Group;
 use link::Vitals;
-use rules::Action;
+use protocol::{Outcome, Tag};
 use wire::{
-    ActionId, Bug, CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Signature, Tick, Time, Version, encode,
+    ActionId, Bug, Bytes, CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Signature, Tick, Time, Version,
+    encode,
 };
 
 use self::audience::Audience;
@@ -156,7 +157,8 @@ impl Coordinator {
         match petition {
             Petition::Act { login, id, action, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
-                if let Some((way, Ok(to))) = way.filter(|_| fresh).zip(desk.state.game.destination(from.id, &action))
+                if let Some(way) = way.filter(|_| fresh && desk.state.passport(from.id).is_some())
+                    && let Some(Ok(to)) = desk.state.game.destination(from.id, &action)
                     && desk.env.routes.vouched(now, to).is_none()
                 {
                     desk.env.routes.learn(&mut desk.env.net, to, from, way.into_hearsay());
@@ -236,7 +238,7 @@ impl Coordinator {
         player: Contact,
         login: u32,
         id: ActionId,
-        action: Action,
+        action: Bytes,
         signature: Option<Signature>,
     ) {
         let (net, cell) = (&mut desk.env.net, self.cell);
@@ -255,6 +257,7 @@ impl Coordinator {
                 net.rare(cell, Rare::RetryAnsweredFromRecord);
                 return net.answer(&player, cell, Answer::Outcome(id, outcome));
             }
+            Recall::New if desk.env.game.inspect(&action).is_err() => return,
             Recall::New => {}
         }
 
@@ -271,7 +274,7 @@ impl Coordinator {
             return self.begin_crossing(desk, player, badge, id, action, to);
         }
         let members = desk.group.roster().members.len() - 1;
-        if self.audience.len() > 1 && !self.budget.admits(net, player.id, wire::encoded_len(&action), members) {
+        if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
             return;
         }
         self.undecided.entry(badge).or_default().push(id);
@@ -280,9 +283,9 @@ impl Coordinator {
 
     fn enrol(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals, perch: Option<PeerId>) {
         self.root_feed(desk);
-        let view = desk.state.game.as_view();
+        let attachment = desk.env.feeds.mirror(self.cell).and_then(|mirror| mirror.view.attachment());
         let welcome_bytes =
-            VIEW_BYTES.0 + VIEW_BYTES.1 * view.present as usize + view.mural.map_or(0, |mural| mural.len as usize);
+            VIEW_BYTES.0 + VIEW_BYTES.1 * desk.state.game.present_count() + attachment.map_or(0, |it| it.len as usize);
         let newcomer = !desk.state.game.is_present(player.id);
         self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { welcome_bytes } else { 0 }, perch);
         if newcomer && self.audience.len() > 1 {
@@ -294,7 +297,7 @@ impl Coordinator {
 
     fn root_feed(&self, desk: &mut Desk) {
         let (Env { net, chunks, feeds, .. }, state) = (&mut *desk.env, desk.state);
-        feeds.host(net, chunks, state.game.as_view(), state.version, state.game.tick(), self.epoch);
+        feeds.host(net, chunks, self.cell, (state.version, state.game.tick()), self.epoch, || state.game.cell().view());
     }
 
     fn redirect(&self, desk: &mut Desk, player: Contact) {
@@ -309,7 +312,7 @@ impl Coordinator {
     fn welcome(&mut self, desk: &mut Desk, player: Contact, login: Login, asked: u32, roster: Index) {
         self.under_way.remove(&Repeatable::Knock(player.id, asked));
         let state = desk.state;
-        let Some(((_, passport), satchel)) = state.passport(player.id).zip(state.game.satchel(player.id)) else {
+        let Some((_, passport)) = state.passport(player.id) else {
             return self.redirect(desk, player);
         };
         if passport.login != login {
@@ -324,8 +327,8 @@ impl Coordinator {
             crossings: passport.crossings,
             version: state.version,
             tick: state.game.tick(),
-            slot: state.game.slot_of(player.id),
-            satchel,
+            present: state.game.is_present(player.id),
+            private: state.game.cell().private(player.id),
             last_action: passport.last_action(),
             hint: desk.env.net.hint_of(desk.group).beyond(roster),
         };
@@ -376,9 +379,9 @@ impl Coordinator {
         if !self.audience.is_empty() {
             let batch = Batch::new(self.epoch, before, desk.state.game.tick(), events);
             let Env { net, chunks, feeds, .. } = &mut *desk.env;
-            let view = Some(desk.state.game.as_view()).filter(|_| self.audience.needs_signatures());
+            let view = self.audience.needs_signatures().then(|| desk.state.game.cell().view());
             // If the root's mirror is not at `before`, it starts afresh from the state after the batch.
-            let bytes = feeds.publish(net, chunks, self.cell, batch, view);
+            let bytes = feeds.publish(net, chunks, self.cell, batch, view.as_deref());
             let bytes = self.audience.count_published(net.now, bytes);
             self.budget.charge(net, bytes * self.audience.direct());
             self.root_feed(desk);
@@ -465,10 +468,8 @@ impl Coordinator {
         let births = self.tend_births(desk);
         if !self.audience.is_empty() && desk.env.net.now >= self.warm_at {
             self.warm_at = desk.env.net.now + WARM_NEIGHBOURS;
-            let world = desk.env.net.world;
-            for neighbour in
-                rules::Direction::ALL.into_iter().filter_map(|side| rules::neighbour(&world, self.cell, side))
-            {
+            let grid = Grid::of(&desk.env.net.world);
+            for neighbour in Direction::ALL.into_iter().filter_map(|side| grid.neighbour(self.cell, side)) {
                 desk.env.routes.warm(&mut desk.env.net, neighbour);
             }
         }
@@ -477,8 +478,13 @@ impl Coordinator {
 
     fn next_proposal(&self, desk: &Desk) -> Time {
         let (last, stamped) = (self.budget.last_proposal(), self.stamped);
-        let due =
-            desk.state.game.next_due().filter(|&due| due > stamped).map_or(Time::NEVER, |due| desk.clock.time_of(due));
+        let due = desk
+            .state
+            .game
+            .cell()
+            .next_due()
+            .filter(|&due| due > stamped)
+            .map_or(Time::NEVER, |due| desk.clock.time_of(due));
         let quiet = if self.audience.has_relays() { QUIET_RELAYED } else { QUIET };
         let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + quiet) };
         self.propose_by.min(ticking).max(self.budget.opens_at(&desk.env.net))

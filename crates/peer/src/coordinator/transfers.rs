@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use api::Refusal;
-use rules::Action;
-use wire::{ActionId, CellId, Contact, PlayerId, Time};
+use protocol::Refusal;
+use wire::{ActionId, Bytes, CellId, Contact, PlayerId, Time};
 
 use super::errands::Errand;
 use super::{Coordinator, Desk, Repeatable};
@@ -28,7 +27,7 @@ pub(super) struct Crossing {
     player: Contact,
     badge: Badge,
     id: ActionId,
-    action: Action,
+    action: Bytes,
     to: CellId,
     offer_at: Time,
     /// Offers since the destination last put one off. Doubting one that does so would only add to its troubles.
@@ -53,7 +52,7 @@ impl Coordinator {
         player: Contact,
         badge: Badge,
         id: ActionId,
-        action: Action,
+        action: Bytes,
         to: CellId,
     ) {
         let now = desk.env.net.now;
@@ -137,7 +136,7 @@ impl Coordinator {
                 }
             }
             Word::Offer { player, id, vitals } => {
-                // The view, the mural and both handshakes then overlap the commits that follow.
+                // The view, the attachment and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
                     self.enrol(desk, player, vitals, None);
                 }
@@ -162,7 +161,7 @@ impl Coordinator {
                 if let Some((_, traveller)) = desk.state.border.outbound.get(&number).filter(|(to, _)| *to == from)
                     && self.errands.finish(Errand::Deliver(number))
                 {
-                    self.errands.add(now, Errand::TellHome(traveller.avatar.player()));
+                    self.errands.add(now, Errand::TellHome(traveller.player));
                     self.submit_casually(now, Command::Forget(number));
                 }
             }

@@ -17,7 +17,7 @@ use wire::{Map, PeerId, Time};
 /// The share of an uplink that one cell's events may take, in percent. The rest is for bursts and for other cells.
 const RELAY_SHARE: u32 = 55;
 const ROOT_SHARE: u32 = 70;
-/// And the share that newcomers' views and murals may take.
+/// And the share that newcomers' views and attachments may take.
 const WELCOME_SHARE: u64 = 25;
 const TRICKLE_SHARE: u64 = 8;
 /// A parent with this much of those still to send is passed over.
@@ -133,7 +133,7 @@ impl Tree {
         }
     }
 
-    /// Its parent will have to send it `welcome_bytes` of view and mural. If `perch` is a relay, that is its parent.
+    /// Its parent will have to send it `welcome_bytes` of view and attachment. If `perch` is a relay, that is its parent.
     pub fn join(&mut self, now: Time, peer: PeerId, vitals: Vitals, welcome_bytes: usize, perch: Parent) {
         self.now = now;
         if let Some(node) = self.nodes.get_mut(&peer) {

@@ -64,7 +64,7 @@ enum Presence {
 #[derive(Clone, Copy)]
 pub(crate) enum Reader {
     Peer(Contact, Class),
-    Mural(CellId),
+    Attachment(CellId),
     /// It is read only to see that it is whole.
     Nobody,
 }
@@ -225,24 +225,24 @@ impl Chunks {
         true
     }
 
-    /// Serves the peers that waited for a chunk, and returns the cells that wanted it as their mural.
+    /// Serves the peers that waited for a chunk, and returns the cells that wanted it as their attachment.
     pub fn on_read(&mut self, net: &mut Net, hash: Hash, contents: Option<&Blob>) -> Vec<CellId> {
         if contents.is_none() && self.has(hash) {
             self.lose(hash);
             net.signals.push_back(Signal::ChunkLost(hash));
         }
-        let mut murals = Vec::new();
+        let mut attachments = Vec::new();
         for reader in self.readers.remove(&hash).unwrap_or_default() {
             match (reader, contents) {
                 (Reader::Peer(to, class), Some(blob)) => {
                     net.send_as(class, &to, Message::Chunk(hash, ChunkTalk::Have), blob.clone())
                 }
                 (Reader::Peer(to, _), None) => net.send(&to, Message::Chunk(hash, ChunkTalk::Lack)),
-                (Reader::Mural(cell), _) => murals.push(cell),
+                (Reader::Attachment(cell), _) => attachments.push(cell),
                 (Reader::Nobody, _) => {}
             }
         }
-        murals
+        attachments
     }
 
     /// Fetches those of a cell's pinned `chunks` that are missing. [`Signal::Copied`] follows.

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use game::Game;
 use link::Class;
-use rules::View;
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Tick, Time, Version, decode, encode};
 
 use super::mirror::Reach;
@@ -21,12 +21,12 @@ const TAP_AGAIN: Duration = Duration::from_millis(700);
 /// sooner than its children do on it.
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(450));
 const LEAF_PATIENCE: Duration = Duration::from_millis(150);
-/// A snapshot or a mural is not sent to one child again within this long. If it is slow, another would be slower.
+/// A snapshot or an attachment is not sent to one child again within this long. If it is slow, another would be slower.
 const SERVE_AGAIN: Duration = Duration::from_secs(3);
 /// With fewer players than this, the next batch is too long in coming to show a loss, so events are sent twice.
 const QUIET_CELL: usize = 12;
-/// The share of the uplink, in percent, that a painter may take. Watchers skip the murals that do not fit.
-const REPAINT_SHARE: u64 = 10;
+/// The share of the uplink, in percent, that changes of the attachment may take. Watchers skip the attachments that do not fit.
+const ATTACHMENT_SHARE: u64 = 10;
 /// With more than this waiting for the uplink, a snapshot would be out of date when it came, and its child would only ask
 /// for another. So the child waits here, and each new batch is a chance to serve it.
 const MAX_VIEW_BACKLOG: usize = 64 << 10;
@@ -59,8 +59,8 @@ pub(super) struct Feed {
     pub tapped: Time,
     /// When to go on with children that are behind.
     pub pour_at: Time,
-    /// When a changed mural may next be sent to the children.
-    repaint_at: Time,
+    /// When a changed attachment may next be sent to the children.
+    reattach_at: Time,
     /// When the parent was last heard, and the usual gap.
     pub heard: Time,
     gap: Duration,
@@ -69,12 +69,12 @@ pub(super) struct Feed {
 pub(super) struct Child {
     contact: Contact,
     until: Time,
-    mural: Option<Hash>,
-    /// It has not been sent a mural yet.
+    attachment: Option<Hash>,
+    /// It has not been sent an attachment yet.
     newcomer: bool,
     /// How far it has been sent the stream. `None` while it waits for a snapshot that we cannot give yet.
     sent: Option<Reach>,
-    /// Until when a snapshot or a mural may still be on its way to it.
+    /// Until when a snapshot or an attachment may still be on its way to it.
     served_until: Time,
 }
 
@@ -104,20 +104,20 @@ impl Feed {
             unvouched: Vec::new(),
             tapped: now,
             pour_at: Time::NEVER,
-            repaint_at: now,
+            reattach_at: now,
             heard: now,
             gap: PATIENCE.1,
         }
     }
 
-    /// The mural that the view names, whether or not it is at hand.
-    pub fn mural(&self) -> Option<Hash> {
-        Some(self.mirror.as_ref()?.view.mural?.hash)
+    /// The attachment that the view names, whether or not it is at hand.
+    pub fn attachment(&self) -> Option<Hash> {
+        Some(self.mirror.as_ref()?.view.attachment()?.hash)
     }
 
     pub fn is_in_a_crowd(&self) -> bool {
         self.parent.is_some()
-            && self.mirror.as_ref().is_some_and(|mirror| mirror.view.present as usize >= NEEDS_RELAYS_SOON)
+            && self.mirror.as_ref().is_some_and(|mirror| mirror.view.population() >= NEEDS_RELAYS_SOON)
     }
 
     pub fn due(&self) -> Time {
@@ -147,14 +147,14 @@ impl Feed {
         self.parent.iter().chain(&self.outgoing).any(|parent| parent.id == peer)
     }
 
-    pub fn recognise(&mut self, net: &mut Net, epoch: Epoch, coordinator: PeerId, mural: Option<Hash>) {
+    pub fn recognise(&mut self, net: &mut Net, epoch: Epoch, coordinator: PeerId, attachment: Option<Hash>) {
         if self.signers.front().is_none_or(|&(latest, _)| latest < epoch) {
             self.signers.truncate(2);
             self.signers.push_front((epoch, coordinator));
             // The silence was not our parent's fault.
             self.heard = net.now;
             for (from, sealed) in std::mem::take(&mut self.unvouched) {
-                self.on_batch(net, from, sealed, mural);
+                self.on_batch(net, from, sealed, attachment);
             }
         }
     }
@@ -166,9 +166,9 @@ impl Feed {
         epoch: Epoch,
         parent: Contact,
         relay: bool,
-        mural: Option<Hash>,
+        attachment: Option<Hash>,
     ) {
-        self.recognise(net, epoch, from.id, mural);
+        self.recognise(net, epoch, from.id, attachment);
         if !self.has_latest_signer(epoch, from.id) {
             return;
         }
@@ -185,26 +185,33 @@ impl Feed {
         } else if relay && net.now - self.heard < PATIENCE.0 {
             return;
         }
-        self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), mural);
+        self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), attachment);
     }
 
-    fn tap(&mut self, net: &mut Net, have: Option<Version>, mural: Option<Hash>) {
+    fn tap(&mut self, net: &mut Net, have: Option<Version>, attachment: Option<Hash>) {
         if let Some(parent) = self.parent {
             self.tapped = net.now;
-            net.send(&parent, Message::Feed(self.cell, FeedTalk::Tap { have, mural, relay: self.relay }));
+            net.send(&parent, Message::Feed(self.cell, FeedTalk::Tap { have, attachment, relay: self.relay }));
         }
     }
 
-    pub fn renew(&mut self, net: &mut Net, parent: Contact, has_mural: bool, mural: Option<Hash>) {
-        if has_mural && self.mirror.is_some() && net.now - self.heard < LEASE / 3 {
+    pub fn renew(&mut self, net: &mut Net, parent: Contact, has_attachment: bool, attachment: Option<Hash>) {
+        if has_attachment && self.mirror.is_some() && net.now - self.heard < LEASE / 3 {
             self.tapped = net.now;
             net.send(&parent, Message::Feed(self.cell, FeedTalk::Renew));
         } else {
-            self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), mural);
+            self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), attachment);
         }
     }
 
-    pub fn on_tap(&mut self, net: &mut Net, from: Contact, have: Option<Version>, mural: Option<Hash>, relay: bool) {
+    pub fn on_tap(
+        &mut self,
+        net: &mut Net,
+        from: Contact,
+        have: Option<Version>,
+        attachment: Option<Hash>,
+        relay: bool,
+    ) {
         let root = self.parent.is_none();
         let can_follow = |&(mirror, have): &(&Mirror, Version)| {
             mirror.since(have).is_some_and(|mut missed| root || missed.all(|recent| recent.sealed.signature.is_some()))
@@ -224,8 +231,8 @@ impl Feed {
         }
         let served_until = earlier.as_ref().map_or(net.now, |earlier| earlier.served_until);
         let newcomer = earlier.is_none();
-        let mural = earlier.filter(|_| net.now < served_until).map_or(mural, |earlier| earlier.mural);
-        let child = Child { contact: from, until: net.now + LEASE, mural, newcomer, sent, served_until };
+        let attachment = earlier.filter(|_| net.now < served_until).map_or(attachment, |earlier| earlier.attachment);
+        let child = Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until };
         self.children.insert(if relay { 0 } else { self.children.len() }, child);
         self.pour(net, false);
     }
@@ -242,17 +249,17 @@ impl Feed {
         self.children.retain(|child| child.until > now);
     }
 
-    pub fn pass_on_mural(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
-        let may_repaint = net.now >= self.repaint_at;
-        let wants = |child: &&mut Child| child.mural != Some(hash) && (child.newcomer || may_repaint);
+    pub fn pass_on_attachment(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
+        let may_reattach = net.now >= self.reattach_at;
+        let wants = |child: &&mut Child| child.attachment != Some(hash) && (child.newcomer || may_reattach);
         for child in self.children.iter_mut().filter(wants) {
             if !std::mem::take(&mut child.newcomer) {
-                let kbit = u64::from(net.links.own_vitals().uplink_kbit).max(1000) * REPAINT_SHARE / 100;
-                self.repaint_at =
-                    self.repaint_at.max(net.now) + Duration::from_millis(contents.len() as u64 * 8 / kbit);
+                let kbit = u64::from(net.links.own_vitals().uplink_kbit).max(1000) * ATTACHMENT_SHARE / 100;
+                self.reattach_at =
+                    self.reattach_at.max(net.now) + Duration::from_millis(contents.len() as u64 * 8 / kbit);
             }
-            child.mural = Some(hash);
-            net.send_with(&child.contact, Message::Feed(self.cell, FeedTalk::Mural), contents.clone());
+            child.attachment = Some(hash);
+            net.send_with(&child.contact, Message::Feed(self.cell, FeedTalk::Attachment), contents.clone());
         }
     }
 
@@ -297,7 +304,7 @@ impl Feed {
             .then_some(batch)
     }
 
-    pub fn on_batch(&mut self, net: &mut Net, from: Contact, sealed: Sealed, mural: Option<Hash>) {
+    pub fn on_batch(&mut self, net: &mut Net, from: Contact, sealed: Sealed, attachment: Option<Hash>) {
         if !self.is_fed_by(from.id) {
             return net.send(&from, Message::Feed(self.cell, FeedTalk::Untap));
         }
@@ -315,7 +322,9 @@ impl Feed {
             self.early.push((batch, sealed));
             // A parent sends what we lack first, unless that is a snapshot on its way or cannot be checked.
             match &self.mirror {
-                Some(mirror) if overdue => self.tap(net, Some(mirror.version).filter(|_| self.early.len() == 1), mural),
+                Some(mirror) if overdue => {
+                    self.tap(net, Some(mirror.version).filter(|_| self.early.len() == 1), attachment)
+                }
                 Some(_) => {}
                 None => self.hear(net, from.id),
             }
@@ -338,7 +347,7 @@ impl Feed {
 
     pub fn take(&mut self, net: &mut Net, batch: Batch, sealed: Sealed) {
         let Some(mirror) = self.mirror.as_mut().filter(|mirror| mirror.is_next(&batch)) else { return };
-        let twice = batch.version() > batch.after && (mirror.view.present as usize) < QUIET_CELL;
+        let twice = batch.version() > batch.after && mirror.view.population() < QUIET_CELL;
         mirror.take(batch, sealed);
         mirror.forget_old(!self.children.is_empty());
         self.pour(net, twice);
@@ -357,6 +366,7 @@ impl Feed {
 
     pub fn on_snapshot(
         &mut self,
+        game: &dyn Game,
         net: &mut Net,
         from: Contact,
         (version, tick): (Version, Tick),
@@ -368,7 +378,7 @@ impl Feed {
         }
         let proves = |batch: &Batch| batch.version() == version && batch.digest == Some(Batch::digest_of(view));
         let proof = proof.and_then(|sealed| Some((self.open(net, from.id, &sealed).filter(proves)?, sealed)));
-        let Some(view) = decode::<View>(view).ok().filter(|view| view.cell == self.cell) else { return };
+        let Some(view) = game.load_view(view).ok() else { return };
         let (tick, epoch) = match (&proof, self.signers.front()) {
             (_, Some(&(epoch, signer))) if signer == from.id => (tick, epoch),
             (Some((batch, _)), _) => (batch.tick, batch.epoch),

@@ -9,23 +9,24 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rules::View;
-use wire::{Blob, CellId, Contact, Epoch, Hash, PeerId, Tick, Time, Version, encode};
+use game::Game;
+use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Time};
 
 use super::feed::{Feed, LEASE, seal};
+use super::mirror::Reach;
 use super::{Batch, Chunks, Mirror, Net, Reader, Routes};
 use crate::message::{FeedTalk, Message, Petition};
 
 /// Feeds that this peer keeps at others' bidding.
 const MAX_FEEDS: usize = 16;
 /// A player mostly strays to a neighbour and comes back.
-const MURALS_KEPT: usize = 6;
+const ATTACHMENTS_KEPT: usize = 6;
 
-#[derive(Default)]
 pub(crate) struct Feeds {
+    game: &'static dyn Game,
     feeds: BTreeMap<CellId, Feed>,
     /// The latest first.
-    murals: VecDeque<(CellId, Hash, Blob)>,
+    attachments: VecDeque<(CellId, Hash, Blob)>,
     /// The player's cell, whose feed is never dropped.
     followed: Option<CellId>,
     /// Something has changed that the player may be waiting for.
@@ -34,12 +35,16 @@ pub(crate) struct Feeds {
 }
 
 impl Feeds {
+    pub fn new(game: &'static dyn Game) -> Self {
+        Self { game, feeds: BTreeMap::new(), attachments: VecDeque::new(), followed: None, stirred: false, wake: None }
+    }
+
     pub fn mirror(&self, cell: CellId) -> Option<&Mirror> {
         self.feeds.get(&cell)?.mirror.as_ref()
     }
 
-    pub fn mural(&self, hash: Hash) -> Option<&Blob> {
-        self.murals.iter().find(|(_, kept, _)| *kept == hash).map(|(.., contents)| contents)
+    pub fn attachment(&self, hash: Hash) -> Option<&Blob> {
+        self.attachments.iter().find(|(_, kept, _)| *kept == hash).map(|(.., contents)| contents)
     }
 
     pub fn children(&self) -> usize {
@@ -82,24 +87,25 @@ impl Feeds {
         &mut self,
         net: &mut Net,
         chunks: &mut Chunks,
-        view: &View,
-        version: Version,
-        tick: Tick,
+        cell: CellId,
+        (version, tick): Reach,
         epoch: Epoch,
+        view: impl FnOnce() -> Bytes,
     ) {
-        let feed = self.feeds.entry(view.cell).or_insert_with(|| Feed::new(net, view.cell));
+        let feed = self.feeds.entry(cell).or_insert_with(|| Feed::new(net, cell));
         feed.until = net.now + LEASE;
         if let Some(parent) = feed.parent.take() {
-            net.send(&parent, Message::Feed(view.cell, FeedTalk::Untap));
+            net.send(&parent, Message::Feed(cell, FeedTalk::Untap));
         }
         if feed.mirror.as_ref().is_none_or(|mirror| mirror.version < version) {
-            feed.mirror = Some(Mirror::new(view.clone(), version, tick, epoch));
+            let view = self.game.load_view(&view()).expect("a game can read its own views");
+            feed.mirror = Some(Mirror::new(view, version, tick, epoch));
             feed.pour_at = net.now;
             self.wake = Some(net.now);
             self.stirred = true;
         }
         self.wake.get_or_insert(net.now + LEASE / 3);
-        self.mind_mural(net, chunks, view.cell);
+        self.mind_attachment(net, chunks, cell);
     }
 
     /// Sends a committed batch down from the root. `view` is the one after it, if the batch is to be signed.
@@ -109,16 +115,16 @@ impl Feeds {
         chunks: &mut Chunks,
         cell: CellId,
         mut batch: Batch,
-        view: Option<&View>,
+        view: Option<&[u8]>,
     ) -> usize {
-        batch.digest = view.map(|view| Batch::digest_of(&encode(view)));
+        batch.digest = view.map(Batch::digest_of);
         let sealed = seal(net, cell, &batch, view.is_some());
         let size = wire::encoded_len(&sealed);
         if let Some(feed) = self.feeds.get_mut(&cell) {
             feed.take(net, batch, sealed);
             self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.pour_at));
             self.stirred = true;
-            self.mind_mural(net, chunks, cell);
+            self.mind_attachment(net, chunks, cell);
         }
         size
     }
@@ -140,7 +146,7 @@ impl Feeds {
 
     /// `coordinator` has called us. Its batches may have come already, by way of our parent.
     pub fn recognise(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, coordinator: PeerId) {
-        let kept = self.kept_mural(cell);
+        let kept = self.kept_attachment(cell);
         if let Some(feed) = self.feeds.get_mut(&cell) {
             feed.recognise(net, epoch, coordinator, kept);
             self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.due()));
@@ -148,8 +154,8 @@ impl Feeds {
         }
     }
 
-    fn kept_mural(&self, cell: CellId) -> Option<Hash> {
-        self.murals.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash)
+    fn kept_attachment(&self, cell: CellId) -> Option<Hash> {
+        self.attachments.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash)
     }
 
     /// Whether an assignment would make its sender the source of a cell's events, as only a voter may become.
@@ -166,7 +172,7 @@ impl Feeds {
         if matches!(talk, FeedTalk::Assign { .. }) && (self.followed == Some(cell) || expected && has_room()) {
             self.feeds.entry(cell).or_insert_with(|| Feed::new(net, cell));
         }
-        let kept = self.kept_mural(cell);
+        let kept = self.kept_attachment(cell);
         let Some(feed) = self.feeds.get_mut(&cell) else {
             if matches!(talk, FeedTalk::Batch(_)) {
                 net.send(&from, Message::Feed(cell, FeedTalk::Untap));
@@ -175,55 +181,57 @@ impl Feeds {
         };
         match talk {
             FeedTalk::Assign { epoch, parent, relay } => feed.on_assign(net, from, epoch, parent, relay, kept),
-            FeedTalk::Tap { have, mural, relay } => feed.on_tap(net, from, have, mural, relay),
+            FeedTalk::Tap { have, attachment, relay } => feed.on_tap(net, from, have, attachment, relay),
             FeedTalk::Renew => feed.on_renew(net.now, from.id),
             FeedTalk::Untap => feed.on_untap(from.id),
             FeedTalk::Batch(sealed) => feed.on_batch(net, from, sealed, kept),
             FeedTalk::Snapshot { version, tick, view, proof } => {
-                feed.on_snapshot(net, from, (version, tick), &view, proof)
+                feed.on_snapshot(self.game, net, from, (version, tick), &view, proof)
             }
-            FeedTalk::Mural if feed.is_fed_by(from.id) => self.keep_mural(cell, body),
-            FeedTalk::Mural => {}
+            FeedTalk::Attachment if feed.is_fed_by(from.id) => self.keep_attachment(cell, body),
+            FeedTalk::Attachment => {}
         }
-        self.pass_on_mural(net, cell);
+        self.pass_on_attachment(net, cell);
         self.stirred = true;
         let due = self.feeds.get(&cell).map_or(Time::NEVER, Feed::due);
         self.wake = Some(self.wake().min(due));
     }
 
-    pub fn on_mural_read(&mut self, net: &mut Net, cell: CellId, contents: Blob) {
-        self.keep_mural(cell, contents);
-        self.pass_on_mural(net, cell);
+    pub fn on_attachment_read(&mut self, net: &mut Net, cell: CellId, contents: Blob) {
+        self.keep_attachment(cell, contents);
+        self.pass_on_attachment(net, cell);
         self.stirred = true;
     }
 
-    fn keep_mural(&mut self, cell: CellId, contents: Blob) {
-        // A short mural may overtake a long one, or the snapshot that names it. So the one on show stays too.
-        let shown = self.feeds.get(&cell).and_then(Feed::mural);
+    fn keep_attachment(&mut self, cell: CellId, contents: Blob) {
+        // A short attachment may overtake a long one, or the snapshot that names it. So the one on show stays too.
+        let shown = self.feeds.get(&cell).and_then(Feed::attachment);
         let hash = contents.name().hash;
-        self.murals.retain(|&(of, kept, _)| of != cell || Some(kept) == shown && kept != hash);
-        self.murals.push_front((cell, hash, contents));
+        self.attachments.retain(|&(of, kept, _)| of != cell || Some(kept) == shown && kept != hash);
+        self.attachments.push_front((cell, hash, contents));
         // Those of cells with a feed stay.
         let mut spare = 0;
-        self.murals.retain(|(of, ..)| {
+        self.attachments.retain(|(of, ..)| {
             spare += usize::from(!self.feeds.contains_key(of));
-            self.feeds.contains_key(of) || spare <= MURALS_KEPT
+            self.feeds.contains_key(of) || spare <= ATTACHMENTS_KEPT
         });
     }
 
-    /// At the root, reads the mural from disk if it is not at hand.
-    fn mind_mural(&mut self, net: &mut Net, chunks: &mut Chunks, cell: CellId) {
-        match self.mirror(cell).and_then(|mirror| mirror.view.mural) {
-            Some(mural) if self.mural(mural.hash).is_none() => _ = chunks.read(net, mural.hash, Reader::Mural(cell)),
-            _ => self.pass_on_mural(net, cell),
+    /// At the root, reads the attachment from disk if it is not at hand.
+    fn mind_attachment(&mut self, net: &mut Net, chunks: &mut Chunks, cell: CellId) {
+        match self.mirror(cell).and_then(|mirror| mirror.view.attachment()) {
+            Some(attachment) if self.attachment(attachment.hash).is_none() => {
+                _ = chunks.read(net, attachment.hash, Reader::Attachment(cell))
+            }
+            _ => self.pass_on_attachment(net, cell),
         }
     }
 
-    fn pass_on_mural(&mut self, net: &mut Net, cell: CellId) {
+    fn pass_on_attachment(&mut self, net: &mut Net, cell: CellId) {
         let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| !feed.children.is_empty()) else { return };
-        let Some(hash) = feed.mural() else { return };
-        let Some((.., contents)) = self.murals.iter().find(|(_, kept, _)| *kept == hash) else { return };
-        feed.pass_on_mural(net, hash, contents);
+        let Some(hash) = feed.attachment() else { return };
+        let Some((.., contents)) = self.attachments.iter().find(|(_, kept, _)| *kept == hash) else { return };
+        feed.pass_on_attachment(net, hash, contents);
     }
 
     pub fn wake(&self) -> Time {
@@ -250,8 +258,8 @@ impl Feeds {
                 routes.petition(net, feed.cell, Petition::Starved(parent.id));
             }
             if now >= feed.tapped + LEASE / 3 {
-                let wanted = feed.mural();
-                let kept = wanted.filter(|wanted| self.murals.iter().any(|(_, kept, _)| kept == wanted));
+                let wanted = feed.attachment();
+                let kept = wanted.filter(|wanted| self.attachments.iter().any(|(_, kept, _)| kept == wanted));
                 feed.renew(net, parent, kept == wanted, kept);
             }
         }

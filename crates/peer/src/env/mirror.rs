@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use api::Committed;
-use rules::{Event, View};
+use game::View;
+use protocol::Committed;
 use serde::{Deserialize, Serialize};
-use wire::{ActionId, Epoch, Hash, Tick, Version, encode};
+use wire::{ActionId, Bytes, Epoch, Hash, Tick, Version};
 
 use crate::message::Sealed;
 
@@ -27,15 +27,27 @@ pub(crate) struct Batch {
     /// The version before the first event.
     pub after: Version,
     pub tick: Tick,
-    /// Each with how many ticks before `tick` it happened, which is nearly always none.
-    events: Vec<(u64, Option<ActionId>, Event)>,
+    events: Vec<(Cause, Bytes)>,
     /// Of the view after the last event, in a signed batch. By it a watcher checks the view that a relay gave it.
     pub digest: Option<[u8; 16]>,
 }
 
+/// Which action an event answers, and how many ticks before its batch's it happened. That is nearly always none, and
+/// then costs nothing.
+#[derive(Debug, Serialize, Deserialize)]
+enum Cause {
+    Other,
+    Action(ActionId),
+    Earlier(u64, Option<ActionId>),
+}
+
 impl Batch {
     pub fn new(epoch: Epoch, after: Version, tick: Tick, events: Vec<Committed>) -> Self {
-        let events = events.into_iter().map(|it| (tick.0.saturating_sub(it.tick.0), it.action, it.event)).collect();
+        let cause = |it: &Committed| match tick.0.saturating_sub(it.tick.0) {
+            0 => it.action.map_or(Cause::Other, Cause::Action),
+            ago => Cause::Earlier(ago, it.action),
+        };
+        let events = events.into_iter().map(|it| (cause(&it), it.event)).collect();
         Self { epoch, after, tick, events, digest: None }
     }
 
@@ -45,11 +57,18 @@ impl Batch {
 
     fn into_events(self) -> impl Iterator<Item = Committed> {
         let (after, tick) = (self.after, self.tick);
-        (1..).zip(self.events).map(move |(n, (ago, action, event))| Committed {
-            version: Version(after.0.saturating_add(n)),
-            tick: Tick(tick.0.saturating_sub(ago)),
-            action,
-            event,
+        (1..).zip(self.events).map(move |(n, (cause, event))| {
+            let (ago, action) = match cause {
+                Cause::Other => (0, None),
+                Cause::Action(id) => (0, Some(id)),
+                Cause::Earlier(ago, action) => (ago, action),
+            };
+            Committed {
+                version: Version(after.0.saturating_add(n)),
+                tick: Tick(tick.0.saturating_sub(ago)),
+                action,
+                event,
+            }
         })
     }
 
@@ -59,7 +78,7 @@ impl Batch {
 }
 
 pub(crate) struct Mirror {
-    pub view: View,
+    pub view: Box<dyn View>,
     pub version: Version,
     pub tick: Tick,
     pub epoch: Epoch,
@@ -76,7 +95,7 @@ pub(crate) struct Recent {
 }
 
 impl Mirror {
-    pub fn new(view: View, version: Version, tick: Tick, epoch: Epoch) -> Self {
+    pub fn new(view: Box<dyn View>, version: Version, tick: Tick, epoch: Epoch) -> Self {
         Self { view, version, tick, epoch, recent: VecDeque::new() }
     }
 
@@ -141,7 +160,7 @@ impl Mirror {
     }
 
     pub fn snapshot(&self) -> crate::message::FeedTalk {
-        let (view, proof) = (encode(&self.view), self.proof().cloned());
+        let (view, proof) = (self.view.save(), self.proof().cloned());
         crate::message::FeedTalk::Snapshot { version: self.version, tick: self.tick, view, proof }
     }
 }

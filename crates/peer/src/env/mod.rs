@@ -17,6 +17,7 @@ pub(crate) use chunks::{Chunks, Reader};
 pub(crate) use crowd::Company;
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
 pub(crate) use feeds::Feeds;
+use game::Game;
 pub(crate) use go_betweens::GoBetweens;
 pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{Net, Peers, Quest, Signal};
@@ -27,6 +28,7 @@ use wire::{CellId, Planted};
 use crate::message::Petition;
 
 pub(crate) struct Env {
+    pub game: &'static dyn Game,
     pub net: Net,
     pub disk: Disk,
     pub routes: Routes,

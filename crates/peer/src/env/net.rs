@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use api::Reply;
 use group::{Group, Liveness, Standing};
 use link::{Class, Condition, Health, Links, Vitals};
 use overlay::{Key, LookupId, Overlay};
+use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
 
 use crate::message::{Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};

@@ -11,8 +11,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use api::Committed;
 use group::Group;
+use protocol::Committed;
 use wire::{Epoch, PlayerId, Time, Version};
 
 use crate::cell::State;

@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use api::Limit;
+use protocol::Limit;
 use wire::{CellId, ChunkRef, Time};
 
 use super::Host;

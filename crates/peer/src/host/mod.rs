@@ -24,7 +24,7 @@ use self::replica::{Fate, Replica};
 #[cfg(test)]
 pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};
-use crate::cell::{Clock, State, tree};
+use crate::cell::{Clock, Instance, State, tree};
 use crate::env::{Env, Net, Quest, Reader, Waiter};
 use crate::message::{Answer, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
 use crate::sizes::GROUP_SIZE;
@@ -59,8 +59,8 @@ pub(crate) struct Host {
 }
 
 /// A cell as it is when born.
-fn newborn(net: &Net, cell: CellId, founders: &[(MemberId, Contact)]) -> Image {
-    let (state, chunks) = State::new(rules::Cell::new(&net.world, cell)).checkpoint();
+fn newborn(env: &Env, cell: CellId, founders: &[(MemberId, Contact)]) -> Image {
+    let (state, chunks) = State::new(Instance::create(env.game, &env.net.world, cell)).checkpoint();
     Image::first(Roster::of_voters(founders), state, chunks)
 }
 
@@ -87,7 +87,7 @@ impl Host {
     /// Begins a world, as the one voter of its root.
     pub fn found(&mut self, env: &mut Env) {
         let seat = MemberId::draw(&mut env.net.rng);
-        let image = newborn(&env.net, tree::ROOT, &[(seat, env.net.me)]);
+        let image = newborn(env, tree::ROOT, &[(seat, env.net.me)]);
         self.fill(env, tree::ROOT, seat, Seat { proven: true, clock: Clock::new(env.net.now) }, image);
     }
 
@@ -127,7 +127,7 @@ impl Host {
         self.replicas.get(&cell).map(|replica| net.hint_of(&replica.group))
     }
 
-    pub fn status(&self, env: &Env) -> (Vec<api::Hosted>, Vec<CellId>) {
+    pub fn status(&self, env: &Env) -> (Vec<protocol::Hosted>, Vec<CellId>) {
         (self.replicas.values().map(|replica| replica.status(env)).collect(), self.seats.copying().collect())
     }
 
@@ -276,7 +276,7 @@ impl Host {
                 if let Some((member, seat)) =
                     self.seats.prepared(cell).and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
                 {
-                    let image = newborn(&env.net, cell, &voters);
+                    let image = newborn(env, cell, &voters);
                     self.fill(env, cell, member, seat, image);
                     self.drive(env);
                 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use api::{Hosted, Scene, Staleness};
 use group::{ChunkList, Group, Notable, Output, Payload, Role};
 use link::Condition;
+use protocol::{Hosted, Scene, Staleness};
 use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, prefetch};
 
 use super::heir::Heir;
@@ -150,10 +150,10 @@ impl Replica {
         Hosted {
             cell: self.cell,
             role: match self.group.role() {
-                Role::Coordinator => api::Role::Coordinator,
-                Role::Follower => api::Role::Follower,
-                Role::Learner => api::Role::Learner,
-                Role::Unconfirmed => api::Role::Unconfirmed,
+                Role::Coordinator => protocol::Role::Coordinator,
+                Role::Follower => protocol::Role::Follower,
+                Role::Learner => protocol::Role::Learner,
+                Role::Unconfirmed => protocol::Role::Unconfirmed,
             },
             epoch: self.group.epoch(),
             coordinator: self.group.coordinator().map(|coordinator| coordinator.id),
@@ -173,7 +173,14 @@ impl Replica {
     pub fn mend(&mut self, env: &mut Env) {
         if self.awake.as_ref().is_some_and(|awake| !env.chunks.has_all(&awake.sealed)) {
             let mut applied = Applied::default();
-            State::replay(&env.net.world, env.planted, self.group.checkpoint(), self.group.history(), &mut applied);
+            State::replay(
+                env.game,
+                &env.net.world,
+                env.planted,
+                self.group.checkpoint(),
+                self.group.history(),
+                &mut applied,
+            );
             for (name, contents) in applied.sealed {
                 env.chunks.store(&mut env.net, name, wire::Blob::Bytes(contents));
             }
@@ -217,9 +224,7 @@ impl Replica {
         }
         let (hint, cell) = (env.net.hint_of(&self.group), self.cell);
         let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
-        let Some(((_, passport), satchel)) = state.passport(player.id).zip(state.game.satchel(player.id)) else {
-            return;
-        };
+        let Some((_, passport)) = state.passport(player.id) else { return };
         let scene = Scene {
             cell,
             epoch: hint.epoch,
@@ -228,9 +233,9 @@ impl Replica {
             stale: Some(if hint.is_stranded() { Staleness::NoMajority } else { Staleness::OutOfTouch }),
             coordinator: hint.coordinator.map(|coordinator| coordinator.id),
             voters: hint.voters.iter().map(|voter| voter.id).collect(),
-            view: state.game.view(),
-            satchel,
-            mural: Default::default(),
+            view: state.game.cell().view(),
+            private: state.game.cell().private(player.id),
+            attachment: Default::default(),
             last_action: passport.last_action(),
         };
         env.net.answer(&player, cell, Answer::Glimpse { crossings: passport.crossings, scene: Box::new(scene) });
@@ -262,7 +267,7 @@ impl Replica {
         if self.awake.is_none() {
             let (checkpoint, mut applied) = (self.group.checkpoint(), Applied::default());
             let entries = self.group.history().take((index.0 - checkpoint.index.0) as usize);
-            let state = State::replay(&env.net.world, env.planted, checkpoint, entries, &mut applied)?;
+            let state = State::replay(env.game, &env.net.world, env.planted, checkpoint, entries, &mut applied)?;
             self.loaded.take().inspect(|&loaded| self.clock.observe(state.game.tick(), loaded));
             let (active, gauge_at) =
                 self.skimming.take().map_or((env.net.now, FIRST_GAUGE), |it| (it.active, it.gauge_at));
@@ -430,7 +435,7 @@ impl Replica {
             entries.iter().any(|(_, entry)| matches!(&entry.payload, Payload::Data(data) if !data.is_empty()));
         if let Some(skimming) = self.skimming.as_mut().filter(|_| self.group.role() != Role::Coordinator) {
             for (_, entry) in entries {
-                skimming.skim.take(entry);
+                skimming.skim.take(env.game, entry);
                 skimming.log_bytes += log_bytes(entry);
             }
             if skimming.skim.crowd < FIRST_GAUGE && !skimming.skim.may_have_sealed() {

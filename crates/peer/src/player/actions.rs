@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use api::{Outcome, Refusal, Reply};
-use rules::Action;
-use wire::{ActionId, CellId, Signature, Time, World};
+use game::{Game, Grid, Way};
+use protocol::{Outcome, Refusal, Reply};
+use wire::{ActionId, Bytes, CellId, Signature, Time, World};
 
 use crate::ClientId;
 use crate::cell::{RECORDED_ACTIONS, SIGNED_ACTION, signed_form};
@@ -22,7 +22,7 @@ const DEADLINE: Duration = Duration::from_secs(10);
 const OVERDUE: Duration = Duration::from_millis(350);
 /// A coordinator that has not answered is more often slow than deaf, so this grows with each copy that it is sent.
 const SEND_AGAIN: Duration = Duration::from_secs(1);
-/// Whoever sails from a crowd looks for the way first, for at most this long. A lookup is some fifteen handshakes, and when
+/// Whoever travels far from a crowd looks for the way first, for at most this long. A lookup is some fifteen handshakes, and when
 /// a crowd goes home its coordinator would have dozens to make each second.
 const SEEK_WAY: Duration = Duration::from_secs(1);
 /// Fewer than a passport records, so that none is forgotten while it is open.
@@ -37,7 +37,9 @@ pub(super) struct Actions {
 }
 
 struct Open {
-    action: Action,
+    action: Bytes,
+    /// If it is a crossing.
+    way: Option<Way>,
     signature: Option<Signature>,
     askers: Vec<ClientId>,
     taken: Time,
@@ -64,8 +66,8 @@ impl Open {
 
     /// Where it leads, if the player is to find the way there.
     fn far_cell(&self, env: &Env) -> Option<CellId> {
-        match self.action {
-            Action::Sail { cell } if env.routes.is_in_a_crowd() && env.net.world.contains(cell) => Some(cell),
+        match self.way {
+            Some(Way::To(cell)) if env.routes.is_in_a_crowd() && env.net.world.contains(cell) => Some(cell),
             _ => None,
         }
     }
@@ -73,23 +75,23 @@ impl Open {
 
 impl Actions {
     pub fn is_crossing(&self) -> bool {
-        self.open.values().any(|open| open.action.is_crossing())
+        self.open.values().any(|open| open.way.is_some())
     }
 
     /// Whether an open action leads from the one cell to the other.
     pub fn is_bound_for(&self, world: &World, from: CellId, to: CellId) -> bool {
-        self.open.values().any(|open| match open.action {
-            Action::Cross { direction } => rules::neighbour(world, from, direction) == Some(to),
-            Action::Sail { cell } => cell == to,
-            _ => false,
-        })
+        self.open.values().filter_map(|open| open.way).any(|way| way.end(Grid::of(world), from) == Some(to))
     }
 
     pub fn was_put_to(&self, id: ActionId, cell: CellId) -> bool {
         self.open.get(&id).is_some_and(|open| open.put_to.contains(&Some(cell)))
     }
 
-    pub fn take(&mut self, net: &mut Net, client: ClientId, id: ActionId, action: Action, retry: bool) {
+    pub fn take(&mut self, env: &mut Env, client: ClientId, id: ActionId, action: Bytes, retry: bool) {
+        let net = &mut env.net;
+        let Ok(intent) = env.game.inspect(&action) else {
+            return net.reply(client, Reply::Error { tag: None, message: format!("action {id} is not of this game") });
+        };
         let used = retry || id <= self.last;
         let full = self.open.len() >= MAX_OPEN;
         let outcome = match self.open.get_mut(&id) {
@@ -100,12 +102,13 @@ impl Actions {
             None if full => Outcome::Refused { why: Refusal::Overloaded },
             None => {
                 let sign = || net.identity.sign(SIGNED_ACTION, &signed_form(&net.world, id, &action));
-                let signature = action.parts_with_items().then(sign);
+                let signature = intent.signed.then(sign);
                 let (askers, taken) = (vec![client], net.now);
                 self.open.insert(
                     id,
                     Open {
                         action,
+                        way: intent.way,
                         signature,
                         askers,
                         taken,
@@ -131,9 +134,16 @@ impl Actions {
     }
 
     /// An event of the player's own says that the action with this id was saved.
-    pub fn witness(&mut self, net: &mut Net, cell: CellId, id: ActionId, committed: &api::Committed) {
+    pub fn witness(
+        &mut self,
+        game: &dyn Game,
+        net: &mut Net,
+        cell: CellId,
+        id: ActionId,
+        committed: &protocol::Committed,
+    ) {
         self.last = self.last.max(id);
-        if self.open.get(&id).is_some_and(|open| committed.event.answers(&open.action)) {
+        if self.open.get(&id).is_some_and(|open| game.answers(&committed.event, &open.action)) {
             self.conclude(net, id, Outcome::Saved { cell, version: committed.version });
         }
     }
@@ -165,11 +175,11 @@ impl Actions {
             (self.open.values().map(|open| open.deadline()).min().unwrap_or(Time::NEVER), false);
         let Ok((cell, login)) = way else { return (wake, spoke) };
         // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
-        let deadlines = self.open.values().filter(|open| open.action.is_crossing()).map(|open| open.deadline());
+        let deadlines = self.open.values().filter(|open| open.way.is_some()).map(|open| open.deadline());
         let (mut crossings, most_pressing) = (0, deadlines.min());
         for (&id, open) in &mut self.open {
             // The avatar is in play until it departs, but a second crossing starts from where the first ends.
-            let crossing = open.action.is_crossing();
+            let crossing = open.way.is_some();
             crossings += usize::from(crossing);
             if crossing && crossings > 1 {
                 continue;

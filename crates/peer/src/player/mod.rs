@@ -10,14 +10,13 @@ mod visit;
 
 use std::time::Duration;
 
-use api::{Position, Refusal, Scene, Staleness, Tag, Wait};
-use rules::Action;
-use wire::{ActionId, CellId, Contact, Index, Invite, Time, encode};
+use protocol::{Position, Refusal, Scene, Staleness, Tag, Wait};
+use wire::{ActionId, Bytes, CellId, Contact, Index, Invite, Time, encode};
 
 use self::actions::Actions;
 use self::proof::Proof;
-use self::viewers::{Showing, Viewers};
-use self::visit::{Progress, Visit, has_mural};
+use self::viewers::{History, Showing, Viewers};
+use self::visit::{Progress, Visit, has_attachment};
 use crate::ClientId;
 use crate::cell::{Login, Start, Whereabouts, tree};
 use crate::env::{Company, Env, Record};
@@ -32,7 +31,7 @@ const STALE: Duration = Duration::from_secs(3);
 /// What arrives may have been long on the way. So however lately the player has heard, the view is also stale this
 /// long after the cell is last known to have committed: just within the five seconds that are promised.
 const UNPROVEN: Duration = Duration::from_millis(4500);
-/// How long a welcome waits for what should come with it: the mural, or the last events of the cell that was left.
+/// How long a welcome waits for what should come with it: the attachment, or the last events of the cell that was left.
 const TRIMMINGS: Duration = Duration::from_millis(1200);
 /// How long a newcomer waits to hear where its inviter is now.
 const INVITER: Duration = Duration::from_secs(1);
@@ -126,8 +125,8 @@ impl Player {
         tree::home_of(&env.net.world, env.net.me.id)
     }
 
-    pub fn act(&mut self, env: &mut Env, client: ClientId, id: ActionId, action: Action, retry: bool) {
-        self.actions.take(&mut env.net, client, id, action, retry);
+    pub fn act(&mut self, env: &mut Env, client: ClientId, id: ActionId, action: Bytes, retry: bool) {
+        self.actions.take(env, client, id, action, retry);
         self.wake = env.net.now;
     }
 
@@ -297,12 +296,7 @@ impl Player {
             Place::In(visit) if !visit.is_out_of_sight() => {
                 let (cell, heard) = (visit.cell, visit.heard);
                 let is_relayed = env.feeds.perch(cell) != env.routes.coordinator(cell).map(|it| it.id);
-                env.feeds.mirror(cell).map(|mirror| Company {
-                    cell,
-                    size: mirror.view.present as usize,
-                    heard,
-                    is_relayed,
-                })
+                env.feeds.mirror(cell).map(|mirror| Company { cell, size: mirror.view.population(), heard, is_relayed })
             }
             _ => None,
         });
@@ -360,8 +354,9 @@ impl Player {
         let (Place::In(visit), Some(lead)) = (&mut self.place, self.lead) else { return };
         let mirror = env.feeds.mirror(visit.cell);
         let before = visit.counted();
-        let progress = mirror
-            .map_or(Progress::Gap, |mirror| visit.follow(&mut env.net, mirror, &mut self.actions, &mut self.viewers));
+        let progress = mirror.map_or(Progress::Gap, |mirror| {
+            visit.follow(env.game, &mut env.net, mirror, &mut self.actions, &mut self.viewers)
+        });
         self.proof.on_ticks(now, before, visit.counted());
         match progress {
             Progress::Stayed => {}
@@ -407,7 +402,7 @@ impl Player {
                 let Some(mirror) = env.feeds.mirror(cell).filter(|mirror| mirror.version >= welcome.version) else {
                     return Time::NEVER;
                 };
-                if !has_mural(&env.feeds, mirror) && now < impatient {
+                if !has_attachment(&env.feeds, mirror) && now < impatient {
                     return impatient;
                 }
                 if let Some((_, welcome, _)) = self.welcome.take() {
@@ -474,7 +469,7 @@ impl Player {
     }
 
     fn show(&mut self, env: &mut Env, lapse: Staleness) -> Time {
-        let Env { net, feeds, routes, .. } = env;
+        let Env { game, net, feeds, routes, .. } = env;
         let wait = match (&self.place, self.lead) {
             (Place::Out(Refusal::PlayingElsewhere), _) => Wait::PlayingElsewhere,
             (Place::Seeking { landed: false, .. }, Some(lead)) if self.logged_in => Wait::InTransit { to: lead.cell },
@@ -485,12 +480,13 @@ impl Player {
             Place::In(visit) if let Some(mirror) = feeds.mirror(visit.cell) => {
                 let scene = &|| visit.scene(feeds, routes.hint(visit.cell), mirror, last_action);
                 let position = Position { cell: visit.cell, version: visit.version };
+                let me = net.me.id;
                 let showing = Showing {
                     fresh: visit.fresh,
                     stale: visit.stale,
                     position,
-                    complete: has_mural(feeds, mirror),
-                    mirror: Some(mirror),
+                    complete: has_attachment(feeds, mirror),
+                    history: Some(History { mirror, departs: &|committed| visit.is_departure(*game, me, committed) }),
                     scene,
                 };
                 self.viewers.serve(net, Some(showing), wait, lapse)
@@ -500,7 +496,7 @@ impl Player {
                 let position = Position { cell: glimpse.cell, version: glimpse.version };
                 self.viewers.serve(
                     net,
-                    Some(Showing { fresh: 0, stale: glimpse.stale, position, complete: true, mirror: None, scene }),
+                    Some(Showing { fresh: 0, stale: glimpse.stale, position, complete: true, history: None, scene }),
                     wait,
                     lapse,
                 )

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
+use protocol::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
 use wire::{CellId, Epoch, Tick, Time, Version};
 
 use crate::env::{Mirror, Net};
@@ -57,11 +57,19 @@ pub(super) struct Showing<'a> {
     pub fresh: u32,
     pub stale: Option<Staleness>,
     pub position: Position,
-    /// False while a new mural is on its way.
+    /// False while a new attachment is on its way.
     pub complete: bool,
     /// `None` for a member's glimpse, which no events follow.
-    pub mirror: Option<&'a Mirror>,
+    pub history: Option<History<'a>>,
     pub scene: &'a dyn Fn() -> Scene,
+}
+
+/// The events that led to what is shown.
+#[derive(Clone, Copy)]
+pub(super) struct History<'a> {
+    pub mirror: &'a Mirror,
+    /// Whether an event is the player's own departure.
+    pub departs: &'a dyn Fn(&Committed) -> bool,
 }
 
 impl Viewers {
@@ -162,7 +170,7 @@ impl Viewers {
                 return None;
             }
             let given_up =
-                now >= request.since + SETTLE_FOR_STALE || showing.stale.is_some() && showing.mirror.is_some();
+                now >= request.since + SETTLE_FOR_STALE || showing.stale.is_some() && showing.history.is_some();
             (current || given_up).then_some((showing, showing.stale.or(Some(lapse)).filter(|_| !current)))
         };
         let mut wake = Time::NEVER;
@@ -213,13 +221,13 @@ impl Viewers {
                     let cell = showing.position.cell;
                     let resume = resume.take().filter(|resume| resume.cell == cell && stale.is_none());
                     match resume
-                        .zip(showing.mirror)
-                        .and_then(|(from, mirror)| Some((from.version, mirror, mirror.since(from.version)?)))
-                        // This cell's events do not tell what became of the satchel on a journey.
-                        .filter(|(.., missed)| {
-                            missed.clone().all(|recent| !recent.events.iter().any(|it| departs(it, net.me.id)))
+                        .zip(showing.history)
+                        .and_then(|(from, history)| Some((from.version, history, history.mirror.since(from.version)?)))
+                        // This cell's events do not tell what became of the avatar on a journey.
+                        .filter(|(_, history, missed)| {
+                            missed.clone().all(|recent| !recent.events.iter().any(history.departs))
                         }) {
-                        Some((version, mirror, missed)) => {
+                        Some((version, History { mirror, .. }, missed)) => {
                             net.reply(client, Reply::Resumed { cell, version });
                             for recent in missed {
                                 net.reply(
@@ -273,10 +281,6 @@ fn is_behind(showing: &Showing, seen: &[Position]) -> bool {
     seen.iter().any(|seen| seen.cell == showing.position.cell && seen.version > showing.position.version)
 }
 
-pub(super) fn departs(committed: &api::Committed, who: wire::PlayerId) -> bool {
-    matches!(committed.event, rules::Event::Departed { player, .. } if player == who)
-}
-
 #[cfg(test)]
 mod tests {
     use link::Links;
@@ -301,10 +305,11 @@ mod tests {
     fn what_a_resumed_client_was_sent_binds_every_later_view() {
         let (mut net, mut viewers) = (net(), Viewers::default());
         let at = |version| Position { cell: CELL, version: Version(version) };
-        let mirror = Mirror::new(rules::Cell::new(&net.world, CELL).view(), Version(41), Tick(0), Epoch(1));
-        let serve = |viewers: &mut Viewers, net: &mut Net, position, stale, mirror| {
+        let mirror = Mirror::new(Box::new(rules::Cell::new(&net.world, CELL).view()), Version(41), Tick(0), Epoch(1));
+        let serve = |viewers: &mut Viewers, net: &mut Net, position, stale, mirror: Option<&Mirror>| {
+            let history = mirror.map(|mirror| History { mirror, departs: &|_| false });
             let scene = || panic!("a view of {position:?} was shown");
-            let showing = Showing { fresh: 1, stale, position, complete: true, mirror, scene: &scene };
+            let showing = Showing { fresh: 1, stale, position, complete: true, history, scene: &scene };
             viewers.serve(net, Some(showing), Wait::Joining, Staleness::OutOfTouch);
         };
         viewers.subscribe(net.now, ClientId(1), 1, Some(at(41)), Vec::new());

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use api::{Scene, Staleness};
-use rules::{Event, Satchel, Slot};
-use wire::{ActionId, Blob, CellId, Data, Tick, Time, Version};
+use game::{Concern, Game};
+use protocol::{Committed, Scene, Staleness};
+use wire::{ActionId, Blob, Bytes, CellId, Data, PlayerId, Tick, Time, Version};
 
 use super::actions::Actions;
-use super::viewers::{Viewers, departs};
+use super::viewers::Viewers;
 use crate::env::{Feeds, Mirror, Net};
 use crate::message::{Hint, Welcome};
 
@@ -17,8 +17,8 @@ pub(super) struct Visit {
     /// Zero until the mirror has been followed once.
     pub tick: Tick,
     welcomed: Tick,
-    slot: Option<Slot>,
-    satchel: Satchel,
+    present: bool,
+    private: Bytes,
     /// The last knock whose welcome we have caught up with.
     pub fresh: u32,
     /// When the cell last moved on, or a welcome came.
@@ -37,14 +37,14 @@ pub(super) enum Progress {
 
 impl Visit {
     pub fn begin(now: Time, cell: CellId, welcome: Welcome) -> Self {
-        let Welcome { version, tick: welcomed, slot, satchel, asked, .. } = welcome;
+        let Welcome { version, tick: welcomed, present, private, asked, .. } = welcome;
         Self {
             cell,
             version,
             tick: Tick(0),
             welcomed,
-            slot,
-            satchel,
+            present,
+            private,
             fresh: asked,
             heard: now,
             moved: now,
@@ -53,32 +53,42 @@ impl Visit {
     }
 
     /// Takes in the mirror's events up to its end, or up to the player's own departure.
-    pub fn follow(&mut self, net: &mut Net, mirror: &Mirror, actions: &mut Actions, viewers: &mut Viewers) -> Progress {
+    pub fn follow(
+        &mut self,
+        game: &dyn Game,
+        net: &mut Net,
+        mirror: &Mirror,
+        actions: &mut Actions,
+        viewers: &mut Viewers,
+    ) -> Progress {
         let Some(missed) = mirror.since(self.version) else { return Progress::Gap };
         for recent in missed {
             let events = recent.events_after(self.version);
-            let me = net.me.id;
-            let departure = events.iter().position(|it| departs(it, me));
-            let events: Arc<[_]> = departure.map_or(events.clone(), |last| events[..=last].into());
             if events.is_empty() {
                 continue;
             }
-            viewers.pass_on(net, self.cell, mirror.epoch, recent.tick, &events);
-            (self.tick, self.heard, self.moved) = (recent.tick, net.now, net.now);
-            for committed in events.iter() {
+            let (mut own, mut departure) = (Vec::new(), None);
+            for (index, committed) in events.iter().enumerate() {
                 self.version = committed.version;
-                if let Some(slot) = self.slot {
-                    self.satchel.apply(slot, committed.tick, &committed.event);
-                    if let Some(id) = committed.action.filter(|_| committed.event.actor() == Some(slot)) {
-                        actions.witness(net, self.cell, id, committed);
+                match game.follow(net.me.id, &mut self.private, committed.tick, &committed.event) {
+                    Concern::None => {}
+                    Concern::Acted => own.push(committed),
+                    Concern::Present(present) => self.present = present,
+                    Concern::Departed(to) => {
+                        own.push(committed);
+                        departure = Some((index, to));
+                        break;
                     }
                 }
-                match committed.event {
-                    Event::Left { player, .. } if player == me => self.slot = None,
-                    Event::Returned { player, slot, .. } if player == me => self.slot = Some(slot),
-                    Event::Departed { player, to, .. } if player == me => return Progress::Departed(to),
-                    _ => {}
-                }
+            }
+            let shown = departure.map_or(events.clone(), |(last, _)| events[..=last].into());
+            viewers.pass_on(net, self.cell, mirror.epoch, recent.tick, &shown);
+            (self.tick, self.heard, self.moved) = (recent.tick, net.now, net.now);
+            for (id, committed) in own.into_iter().filter_map(|it| Some((it.action?, it))) {
+                actions.witness(game, net, self.cell, id, committed);
+            }
+            if let Some((_, to)) = departure {
+                return Progress::Departed(to);
             }
         }
         if mirror.tick > self.tick {
@@ -88,17 +98,21 @@ impl Visit {
         Progress::Stayed
     }
 
+    pub fn is_departure(&self, game: &dyn Game, me: PlayerId, committed: &Committed) -> bool {
+        matches!(game.follow(me, &mut self.private.clone(), committed.tick, &committed.event), Concern::Departed(_))
+    }
+
     /// The latest tick that this visit is known to have reached, by its welcome or its events.
     pub fn counted(&self) -> Tick {
         self.tick.max(self.welcomed)
     }
 
     pub fn is_out_of_sight(&self) -> bool {
-        self.slot.is_none()
+        !self.present
     }
 
     pub fn scene(&self, feeds: &Feeds, hint: Option<&Hint>, mirror: &Mirror, last_action: ActionId) -> Scene {
-        let mural = match mirror.view.mural.and_then(|mural| feeds.mural(mural.hash)) {
+        let attachment = match mirror.view.attachment().and_then(|attachment| feeds.attachment(attachment.hash)) {
             Some(Blob::Bytes(bytes)) => Data(bytes.clone()),
             _ => Data::default(),
         };
@@ -110,15 +124,15 @@ impl Visit {
             stale: self.stale,
             coordinator: hint.and_then(|hint| hint.coordinator).map(|coordinator| coordinator.id),
             voters: hint.iter().flat_map(|hint| &hint.voters).map(|voter| voter.id).collect(),
-            view: mirror.view.clone(),
-            satchel: self.satchel.clone(),
-            mural,
+            view: mirror.view.save(),
+            private: self.private.clone(),
+            attachment,
             last_action,
         }
     }
 }
 
 /// Whether all that a newcomer must see has arrived.
-pub(super) fn has_mural(feeds: &Feeds, mirror: &Mirror) -> bool {
-    mirror.view.mural.is_none_or(|mural| feeds.mural(mural.hash).is_some())
+pub(super) fn has_attachment(feeds: &Feeds, mirror: &Mirror) -> bool {
+    mirror.view.attachment().is_none_or(|attachment| feeds.attachment(attachment.hash).is_some())
 }

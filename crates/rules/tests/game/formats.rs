@@ -62,7 +62,12 @@ fn an_avatar_costs_about_fifty_bytes_in_the_view_or_out_of_it() {
 /// Programs that gave different events for one log would fork the world, and only the rules' id keeps them apart.
 #[test]
 fn the_rules_do_not_change_without_their_version() {
-    let schema = formats::Schema::default().with::<Cell>().with::<Action>().with::<Event>().with::<Inscription>();
+    let schema = formats::Schema::default()
+        .with::<Cell>()
+        .with::<Action>()
+        .with::<Event>()
+        .with::<Inscription>()
+        .with::<Private>();
     let history = Hash::of(&encode(&play(1, 4000).map(|island| (island.history, island.cell))));
     formats::check!("game", limits::RULES_VERSION, format!("{schema}\nrules {}\nrandom play {history:.16}\n", id()));
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use driftmoor_rules::*;
-use wire::{CellId, PeerId, World};
+use wire::{CellId, World};
 
 use crate::island::*;
 
@@ -77,17 +77,6 @@ fn a_player_who_comes_back_finds_avatar_and_things_where_they_were() {
     island.set_present(ADA, true);
     assert_eq!((island.spot(ADA), island.satchel(ADA).items), (spot, vec![item]));
     assert_eq!(island.history.len(), 4);
-}
-
-#[test]
-fn a_full_cell_says_so_and_still_takes_whoever_arrives() {
-    let (mut cell, mut out) = (Cell::new(&world(), CellId(6)), Effects::default());
-    for count in 0..=limits::MAX_PRESENT {
-        assert_eq!(cell.has_room(1), count + 1 < limits::MAX_PRESENT);
-        let key = PeerId(wire::Hash::of(&count.to_le_bytes()).0);
-        cell.arrive(Avatar::new(key, ""), CellId(0), None, true, &mut out);
-    }
-    assert_eq!(cell.present_count(), limits::MAX_PRESENT + 1);
 }
 
 #[test]

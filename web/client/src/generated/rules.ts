@@ -31,6 +31,7 @@ export const breaches: Record<Breach, string> = {
   "gone": "that is no longer there",
   "hands_full": "you are already crafting 4 things. Wait for one to finish",
   "logbook_full": "this island's logbook is full. Write on another island",
+  "malformed": "that is no action of this game",
   "missing_items": "you do not have all that this takes",
   "needs_transfer": "a crossing takes two cells, and cannot be done by one alone",
   "no_recipe": "that cannot be crafted. Gather it, or trade for it",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::{Reply, Request};
-use client::{Address, Connection};
+use client::Address;
 use judge::{Life, Recorder};
 use parking_lot::Mutex;
 use stage::{Move, PeerNo, Player};
@@ -16,6 +16,7 @@ use wire::{CellId, PeerId, Time};
 use super::Venue;
 use super::hearsay::Hearsay;
 use crate::Clock;
+use crate::Connection;
 
 /// How often a client knocks at a peer that does not answer yet. It is the error in `join_ms`.
 const KNOCK_EVERY: Duration = Duration::from_millis(20);

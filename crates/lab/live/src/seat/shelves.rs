@@ -68,7 +68,7 @@ impl Shelves {
 
     /// The cells that have players in them, as of the last survey.
     pub fn occupied(&self, world: &World) -> Vec<CellId> {
-        let audits = self.told.keys().filter_map(|shelf| stored::audit(world, &self.records.shelf(*shelf)));
+        let audits = self.told.keys().filter_map(|shelf| stage::judging::audit(world, &self.records.shelf(*shelf)));
         audits.filter(|(_, audit)| audit.view.present > 0).map(|(_, audit)| audit.cell).collect()
     }
 

@@ -22,6 +22,7 @@ impl Host {
             self.invite = Some(invite.clone());
         }
         let boot = Boot {
+            game: &rules::Driftmoor,
             identity: population.identity(no),
             world: *population.world(),
             addr: address::main(no),

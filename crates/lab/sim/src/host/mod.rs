@@ -166,7 +166,7 @@ impl Host {
     pub fn make_invite(&mut self, context: &mut Context) -> Option<Invite> {
         self.made_invite = None;
         if self.is_running() {
-            self.inputs.push(Input::Request(CLIENT, Request::Invite { tag: 0 }));
+            self.inputs.push(Input::Request(CLIENT, Request::Invite { tag: 0 }.encode()));
             self.react(context);
         }
         self.made_invite.take()?.parse().ok()
@@ -235,7 +235,7 @@ impl Host {
     fn make_moves(&mut self, now: Time) {
         for request in self.moves.drain(..).filter_map(|play| play.record(now, &mut self.recorder)) {
             trace::request(&request, self.player.sight().map(|sight| sight.position.cell));
-            self.inputs.extend(self.process.is_some().then_some(Input::Request(CLIENT, request)));
+            self.inputs.extend(self.process.is_some().then_some(Input::Request(CLIENT, request.encode())));
         }
     }
 
@@ -261,7 +261,7 @@ impl Host {
             Effect::StoreChunk(chunk, blob) => self.disk.submit(now, ChunkJob::Store(chunk, blob)),
             Effect::ReadChunk(hash) => self.disk.submit(now, ChunkJob::Read(hash)),
             Effect::EraseChunk(hash) => self.disk.submit(now, ChunkJob::Erase(hash)),
-            Effect::Reply(_, reply) => self.reply(now, reply),
+            Effect::Reply(_, reply) => self.reply(now, reply.decode::<api::Driftmoor>()),
             Effect::Note(note) => {
                 trace::note(&note);
                 self.recorder.note(now, note);

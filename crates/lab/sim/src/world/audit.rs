@@ -39,7 +39,7 @@ impl Sim {
 /// The replica that has got furthest speaks for the cell. Each page that it names must be on some voter's disk.
 fn audit(world: &wire::World, cell: CellId, disks: &[&Contents]) -> Vec<Happening> {
     let shelf = stored::group_key(cell).shelf;
-    let replicas = disks.iter().filter_map(|disk| stored::audit(world, &disk.shelf(shelf)));
+    let replicas = disks.iter().filter_map(|disk| stage::judging::audit(world, &disk.shelf(shelf)));
     let Some((_, audit)) = replicas.max_by_key(|(index, _)| *index) else { return vec![Happening::AuditFailed(cell)] };
     let pages = audit.ledger.pages.iter().chain(&audit.ledger.mural);
     let lost = pages.filter(|page| !disks.iter().any(|disk| disk.has_intact(page.hash)));

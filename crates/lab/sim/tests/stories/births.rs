@@ -2,7 +2,6 @@
 
 use driftmoor_sim::Sim;
 use peer::genesis::home_of;
-use peer::stored;
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
@@ -19,7 +18,7 @@ fn young_world() -> (Sim, CellId) {
 }
 
 fn holders(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
-    let holds = |peer: &PeerNo| stored::audit(sim.population().world(), &sim.shelf(*peer, cell)).is_some();
+    let holds = |peer: &PeerNo| stage::judging::audit(sim.population().world(), &sim.shelf(*peer, cell)).is_some();
     sim.peers().filter(holds).collect()
 }
 
@@ -123,7 +122,7 @@ fn newcomers_bound_for_an_unborn_cell_land_there_once_its_frozen_parent_resumes(
     let world = *sim.population().world();
     let has_departed = |newcomer: &PeerNo| {
         let home = home_of(&world, sim.id(*newcomer));
-        let mut audits = sim.peers().filter_map(|peer| stored::audit(&world, &sim.shelf(peer, home)));
+        let mut audits = sim.peers().filter_map(|peer| stage::judging::audit(&world, &sim.shelf(peer, home)));
         audits.any(|(_, audit)| audit.outbound.iter().any(|transfer| transfer.to == unborn))
     };
     assert!(newcomers.iter().any(has_departed));

@@ -200,6 +200,7 @@ fn a_laggard_cannot_show_a_returning_player_the_satchel_of_its_earlier_stay() {
 fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
     let (world, friend) = (*sim.population().world(), sim.contact(sim.all_but(&[player])[0]));
     let boot = Boot {
+        game: &rules::Driftmoor,
         identity: sim.population().identity(player),
         world,
         addr: sim.contact(player).addr,
@@ -223,7 +224,7 @@ fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
         diverted.lock().unwrap().extend((to == player).then(|| (from, to, packet.clone())));
         if to == player { Verdict::Drop } else { Verdict::Pass }
     });
-    twin.handle(sim.now(), Input::Request(ClientId(1), Request::Subscribe { resume: None, seen: Vec::new() }));
+    twin.handle(sim.now(), Input::Request(ClientId(1), Request::Subscribe { resume: None, seen: Vec::new() }.encode()));
     sim.within(15, "the second login", |sim| {
         let (now, mut effects, mut shown) = (sim.now(), Vec::new(), false);
         for (from, _, packet) in std::mem::take(&mut *inbox.lock().unwrap()) {
@@ -234,7 +235,9 @@ fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
             match effect {
                 Effect::Send { to, packet } => sim.inject(player, sim.number(to.id), packet),
                 Effect::Write(batch) => twin.handle(now, Input::Written { seq: batch.seq }),
-                Effect::Reply(_, Reply::View { scene }) => shown = scene.stale.is_none(),
+                Effect::Reply(_, reply) if let Reply::View { scene } = reply.clone().decode::<api::Driftmoor>() => {
+                    shown = scene.stale.is_none()
+                }
                 _ => {}
             }
         }

@@ -2,7 +2,7 @@
 
 use api::{Reply, Request, Staleness};
 use driftmoor_sim::Sim;
-use peer::{Rare, stored};
+use peer::Rare;
 use stage::Conditions;
 use stage::scenario::DiskFate;
 use wire::CellId;
@@ -92,7 +92,8 @@ fn a_coordinator_that_comes_straight_back_with_a_wrong_disk_is_put_right() {
         let world = *sim.population().world();
         let before = sim.look(player).version;
         sim.within(30, "it holds the cell again", |sim| {
-            let current = stored::audit(&world, &sim.shelf(victim, cell)).is_some_and(|(_, it)| it.version >= before);
+            let current =
+                stage::judging::audit(&world, &sim.shelf(victim, cell)).is_some_and(|(_, it)| it.version >= before);
             current && every_cell_has_nine_voters(sim)
         });
         assert!(fate != DiskFate::Old || sim.has_taken(Rare::OldDiskRefuted, crashed));

@@ -58,7 +58,7 @@ fn assert_others_stay_prompt(a_second: u64, demand: impl Fn(u64, &api::Audit) ->
 
 fn writing(len: usize) -> impl Fn(u64, &api::Audit) -> Demand {
     let action = Action::Write { data: Data(vec![7; len].into()) };
-    move |n, _| Demand::Act { login: LOGIN, id: ActionId(1000 + n), action: action.clone() }
+    move |n, _| Demand::Act { login: LOGIN, id: ActionId(1000 + n), action: wire::encode(&action) }
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn a_flood_of_small_actions_leaves_the_others_prompt() {
     assert_others_stay_prompt(3000, |n, _| Demand::Act {
         login: LOGIN,
         id: ActionId(1000 + n),
-        action: action.clone(),
+        action: wire::encode(&action),
     });
 }
 

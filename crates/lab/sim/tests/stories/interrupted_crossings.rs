@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use api::{Outcome, Refusal};
 use driftmoor_sim::{Sim, Verdict};
-use peer::stored;
 use rayon::prelude::*;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
@@ -50,7 +49,7 @@ fn steps() -> Vec<Time> {
         sim.run_for(GLANCE);
         if std::mem::replace(&mut written, disks(&sim)) != written {
             steps.lock().unwrap().insert(sim.now());
-            let (_, left) = stored::audit(&world, &written[0]).unwrap();
+            let (_, left) = stage::judging::audit(&world, &written[0]).unwrap();
             if !left.ledger.avatars.contains(&player) && left.outbound.is_empty() {
                 break;
             }

@@ -5,8 +5,8 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use api::{Role, Status};
-use wire::{DISK_VERSION, Reach, WIRE_VERSION, is_local};
+use protocol::{Role, Status};
+use wire::{DISK_VERSION, Reach, RulesId, WIRE_VERSION, is_local};
 
 use crate::cli::status::at_limit;
 use crate::cli::text::{bytes, list};
@@ -60,8 +60,8 @@ pub struct Storage {
 }
 
 /// For friends to compare. A folder of another release never gets this far.
-pub fn release() -> Finding {
-    let words = format!("Protocol {WIRE_VERSION}, disk format {DISK_VERSION}, rules {}.", rules::id());
+pub fn release(rules: RulesId) -> Finding {
+    let words = format!("Protocol {WIRE_VERSION}, disk format {DISK_VERSION}, rules {rules}.");
     Finding::about("Release", (Fine, words))
 }
 
@@ -197,7 +197,7 @@ mod tests {
             disk_stalled: false,
             at_limit: None,
             chunk_bytes: 0,
-            uplink: api::Uplink { kbit: Some(10_000), sent: Default::default() },
+            uplink: protocol::Uplink { kbit: Some(10_000), sent: Default::default() },
             hosted: Vec::new(),
             copying: Vec::new(),
             feeding: 0,
@@ -230,7 +230,7 @@ mod tests {
     #[test]
     fn a_slow_uplink_a_slow_or_full_disk_and_a_clock_set_back_are_each_pointed_out() {
         let well = status("198.51.100.4:7470");
-        let narrow = Status { uplink: api::Uplink { kbit: Some(400), sent: Default::default() }, ..well.clone() };
+        let narrow = Status { uplink: protocol::Uplink { kbit: Some(400), sent: Default::default() }, ..well.clone() };
         let far = Status { round_trip_ms: Some(600), ..well.clone() };
         assert_eq!([well, narrow, far].map(|status| uplink(&status).gravity), [Fine, Notable, Notable]);
 

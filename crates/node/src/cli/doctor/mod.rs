@@ -9,11 +9,12 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
+use crate::cli::Client;
 use anyhow::{Context, Result};
-use api::Status;
-use client::Client;
 use diagnosis::{Finding, Gravity, Storage};
+use protocol::Status;
 use wire::Invite;
+use wire::RulesId;
 
 use super::print;
 use super::text::{Sheet, wrap};
@@ -22,8 +23,9 @@ use crate::options::Options;
 /// Enough for a median that one hiccup does not decide.
 const TRIAL_SYNCS: usize = 5;
 
-pub async fn doctor(dir: &Path) -> ExitCode {
-    let findings = examine(dir).await.unwrap_or_else(|error| vec![Finding::problem("Folder", format!("{error:#}."))]);
+pub async fn doctor(dir: &Path, rules: RulesId) -> ExitCode {
+    let findings =
+        examine(dir, rules).await.unwrap_or_else(|error| vec![Finding::problem("Folder", format!("{error:#}."))]);
     let mut sheet = Sheet::default();
     for Finding { subject, gravity, words } in &findings {
         let flag = match gravity {
@@ -37,8 +39,8 @@ pub async fn doctor(dir: &Path) -> ExitCode {
     u8::from(findings.iter().any(|finding| finding.gravity == Gravity::Problem)).into()
 }
 
-async fn examine(dir: &Path) -> Result<Vec<Finding>> {
-    let profile = store::read_profile(dir)?.with_context(|| crate::host::no_world(dir))?;
+async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
+    let profile = store::read_profile(dir, rules)?.with_context(|| crate::host::no_world(dir))?;
     store::read_identity(dir)?
         .context("the key is gone. Restore it from a backup, or join afresh in another folder")?;
     Options::in_folder(dir)?;
@@ -53,7 +55,7 @@ async fn examine(dir: &Path) -> Result<Vec<Finding>> {
     let written = dir.join(store::LOG_FILE).metadata().and_then(|log| log.modified());
     let set_back = written.ok().and_then(|written| written.duration_since(SystemTime::now()).ok());
 
-    let mut findings = vec![diagnosis::release()];
+    let mut findings = vec![diagnosis::release(rules)];
     findings.extend(diagnosis::disk(&storage));
     findings.push(diagnosis::clock(set_back.unwrap_or_default()));
     match ask(dir).await {

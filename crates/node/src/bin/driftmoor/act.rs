@@ -7,12 +7,12 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use api::{Outcome, Scene};
-use client::Client;
+use driftmoor::cli::{complain, print};
 use rules::{Action, Breach, BuildingId, Design, Direction, Item, ItemId, Kind, NodeId, OfferId, Spot};
 use tokio::time::{Instant, timeout_at};
 use wire::{CellId, Data, PlayerId};
 
-use super::{complain, print};
+use crate::Client;
 
 pub const EXIT_CODES: &str = "A THING is a kind, like `plank`, or an item's id from `driftmoor look`, like 12.345.\n\n\
     Answers within 15 s, and exits with\n  \

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use api::Scene;
+use driftmoor::cli::text::{Sheet, list};
 use rules::{Item, Kind, Spot};
 use serde_json::{Value, json};
 use wire::{PlayerId, Tick};
-
-use super::text::{Sheet, list};
 
 /// Rows of chat, of people and of offers. `--json` has them all.
 const MAX_ROWS: usize = 12;

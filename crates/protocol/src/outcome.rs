@@ -1,4 +1,4 @@
-use rules::Breach;
+use game::Breach;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{CellId, Version};
@@ -6,11 +6,15 @@ use wire::{CellId, Version};
 /// How an action ended.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
-pub enum Outcome {
+#[ts(concrete(B = ()))]
+pub enum Outcome<B = Breach> {
     /// A majority of the cell's group has it on disk. Its event has this version.
     Saved { cell: CellId, version: Version },
     /// The cell considered it and it changed nothing.
-    AgainstRules { why: Breach },
+    AgainstRules {
+        #[ts(type = "Breach")]
+        why: B,
+    },
     /// It certainly was not saved.
     Refused { why: Refusal },
     /// It may have been saved, and may yet be. Retry with the same id to find out.

@@ -1,0 +1,209 @@
+//! All that the platform knows of a game.
+//!
+//! The platform replicates cells, orders each player's actions, moves avatars between cells exactly once, and tells
+//! every watcher what happened. What an action, an event, an avatar or a view *is*, it never learns: they are bytes,
+//! and it asks the [`Game`].
+//!
+//! ```text
+//!              on each replica                              on each watcher's peer
+//!   action --> Cell::act --> events --> (the platform) -+--> View::apply     what everybody sees
+//!                  |                                    +--> Game::follow    what only this player sees
+//!                  +--> Breach
+//! ```
+//!
+//! Only bytes and plain numbers cross these calls, and none calls back, so a sandboxed module could stand behind them.
+//! `docs/A-NEW-GAME.md` builds a whole game on them.
+//!
+//! # What a game must keep to
+//!
+//! - **It is deterministic.** The same calls in the same order give the same effects and the same saved bytes, on any
+//!   machine, and whether or not the cell was saved and loaded between them.
+//! - **A view follows from events.** [`Cell::view`] equals, byte for byte, an earlier view with the events since applied
+//!   to it. Watchers check a relay by that. [`Cell::private`] and [`Game::follow`] agree in the same way.
+//! - **No bytes make it panic.** They may come from a stranger.
+//! - **It is bounded.** A saved cell travels in one message with the platform's own records, and an avatar in a few
+//!   kilobytes. Anything bigger goes in chunks.
+//!
+//! # Chunks
+//!
+//! A chunk is an immutable run of bytes, named by its hash. Any step may [store](Effects::store) new ones, and a cell
+//! keeps those that it [lists](Saved::chunks). To change part of a large cell, store the new part and stop listing the
+//! old: only that part is written, and copied to a member that lacks it. A view names the chunks that clients may
+//! want, and they read them in any order while they play.
+//!
+//! The rules never read a chunk, so no step waits for a disk or for another peer. What they judge by belongs in the
+//! state. A rule that does need a chunk's contents has the action carry them, and checks them against the name.
+
+mod grid;
+
+pub use grid::{Direction, Grid};
+use serde::{Deserialize, Serialize};
+use wire::{Blob, Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World};
+
+/// A game's rules. They hold no state of their own.
+pub trait Game: Send + Sync {
+    /// Names these rules exactly. Peers whose rules differ do not talk, since one log would give them different worlds.
+    fn id(&self) -> RulesId;
+
+    /// A cell that nobody has entered.
+    fn create(&self, world: &World, cell: CellId) -> Box<dyn Cell>;
+
+    /// Undoes [`Cell::save`].
+    fn load(&self, saved: &Saved) -> Result<Box<dyn Cell>, Malformed>;
+
+    /// Undoes [`Cell::view`] and [`View::save`].
+    fn load_view(&self, view: &[u8]) -> Result<Box<dyn View>, Malformed>;
+
+    /// A new player's avatar, for [`Cell::arrive`]. `name` is whatever the player typed.
+    fn avatar(&self, player: PlayerId, name: &str) -> Bytes;
+
+    /// What can be told of an action without its cell. The platform drops one that is malformed.
+    fn inspect(&self, action: &[u8]) -> Result<Intent, Malformed>;
+
+    /// Brings what `player` alone sees up to date with one event, and says what that event means for the player.
+    /// Whether it is a departure must not depend on `private`.
+    fn follow(&self, player: PlayerId, private: &mut Bytes, tick: Tick, event: &[u8]) -> Concern;
+
+    /// Whether `event` could be the result of `action`. A player's own event is its acknowledgment, and this keeps one
+    /// from acknowledging another action that was given the same id.
+    fn answers(&self, event: &[u8], action: &[u8]) -> bool;
+}
+
+/// One cell's state, on a replica. A call that names a player is made only while the cell holds that player's avatar.
+pub trait Cell: Send + Sync {
+    /// Lets time pass, up to `to`. One long step must equal many short ones, for a cell sleeps while nobody is there.
+    fn advance(&mut self, to: Tick, out: &mut Effects);
+
+    /// The next tick at which [`advance`](Self::advance) has an event to give, which watchers then get on time.
+    fn next_due(&self) -> Option<Tick> {
+        None
+    }
+
+    /// Does an action that is no crossing, or else changes nothing. Its last event is the one that answers it.
+    fn act(&mut self, player: PlayerId, action: &[u8], out: &mut Effects) -> Result<(), Breach>;
+
+    /// The other cell to which a crossing leads, if the player may make it now.
+    fn destination(&self, player: PlayerId, action: &[u8]) -> Result<CellId, Breach>;
+
+    /// Takes an avatar out, with all that it carries, and gives the event that [`Game::follow`] calls its departure.
+    /// It cannot be refused: a full cell also sends offline players home.
+    fn depart(&mut self, player: PlayerId, to: CellId, out: &mut Effects) -> Bytes;
+
+    /// Takes an avatar in, with its player online. It cannot be refused: the avatar is in no other cell.
+    fn arrive(&mut self, arrival: Arrival, out: &mut Effects);
+
+    /// The player has come online, or gone offline. The avatar stays in the cell either way.
+    fn set_present(&mut self, player: PlayerId, present: bool, out: &mut Effects);
+
+    /// What every watcher sees.
+    fn view(&self) -> Bytes;
+
+    /// What only this player sees.
+    fn private(&self, player: PlayerId) -> Bytes;
+
+    /// All that the cell holds, private or not, for whoever audits it.
+    fn audit(&self) -> Bytes;
+
+    /// The whole state. It may be rearranged meanwhile, but not changed: each replica saves at times of its own.
+    fn save(&mut self) -> Saved;
+
+    /// How much [`Intent::bulk`] the cell takes before it stores its next chunk. Until then the followers of a quiet
+    /// cell need not apply its log.
+    fn room(&self) -> usize {
+        0
+    }
+}
+
+/// A watcher's copy of what everybody sees of a cell.
+pub trait View: Send + Sync {
+    fn apply(&mut self, tick: Tick, event: &[u8]);
+
+    fn save(&self) -> Bytes;
+
+    /// How many players are present.
+    fn population(&self) -> usize;
+
+    /// The one chunk that is sent to watchers unasked, because they need it at first sight.
+    fn attachment(&self) -> Option<ChunkRef> {
+        None
+    }
+}
+
+/// What a step of a cell leaves for the platform to do.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Effects {
+    /// For the watchers, in order.
+    pub events: Vec<(Tick, Bytes)>,
+    pub chunks: Vec<(ChunkRef, Bytes)>,
+}
+
+impl Effects {
+    /// Stores a chunk of at most [`ChunkRef::MAX_LEN`] bytes, and names it.
+    pub fn store(&mut self, contents: Bytes) -> ChunkRef {
+        let name = Blob::Bytes(contents.clone()).name();
+        self.chunks.push((name, contents));
+        name
+    }
+}
+
+/// A cell at rest.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Saved {
+    pub state: Bytes,
+    /// All that must be kept with it. They come back in this order, so `state` need not repeat their names.
+    pub chunks: Vec<ChunkRef>,
+}
+
+/// An avatar that enters a cell.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival<'a> {
+    pub player: PlayerId,
+    /// From [`Cell::depart`] or [`Game::avatar`].
+    pub avatar: &'a [u8],
+    pub from: CellId,
+    /// Whose invite a new player came by.
+    pub beside: Option<PlayerId>,
+}
+
+/// What the platform must know of an action in order to carry it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Intent {
+    /// The player signs it, and each replica checks that, so that no coordinator can forge it. Not for crossings.
+    pub signed: bool,
+    /// It is a crossing. The way only lets the player's peer prepare: [`Cell::destination`] decides.
+    pub way: Option<Way>,
+    /// At most how many bytes it adds towards a chunk. See [`Cell::room`].
+    pub bulk: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// To a neighbour. Routes to these are kept warm.
+    Across(Direction),
+    To(CellId),
+}
+
+impl Way {
+    /// Where it leads, unless that is beyond the world's edge.
+    pub fn end(self, grid: Grid, from: CellId) -> Option<CellId> {
+        match self {
+            Self::Across(direction) => grid.neighbour(from, direction),
+            Self::To(cell) => grid.contains(cell).then_some(cell),
+        }
+    }
+}
+
+/// The rule that an action broke, by its number. In an enum without fields, that is `variant as u32`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Breach(pub u32);
+
+/// What an event means for one player.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Concern {
+    None,
+    /// It is the result of the player's own action.
+    Acted,
+    /// The cell now counts the player as online, or as offline.
+    Present(bool),
+    Departed(CellId),
+}

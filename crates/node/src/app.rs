@@ -1,0 +1,39 @@
+//! What makes the shell one game's program.
+
+use std::borrow::Cow;
+
+use game::Game;
+use protocol::{Dialect, Reply, Request, RequestIn};
+
+#[derive(Clone, Copy)]
+pub struct App {
+    /// Of the command, and of its default data folder.
+    pub name: &'static str,
+    /// The first line of `--help`.
+    pub about: &'static str,
+    pub game: &'static dyn Game,
+    /// The web page's file at a path, such as `/`.
+    pub page: fn(&str) -> Option<File>,
+    pub json: Json,
+}
+
+pub struct File {
+    pub mime_type: String,
+    pub contents: Cow<'static, [u8]>,
+}
+
+/// Translates between the JSON that a game's clients speak and the bytes that the peer carries.
+#[derive(Clone, Copy)]
+pub struct Json {
+    pub(crate) read: fn(&str) -> serde_json::Result<Request>,
+    pub(crate) write: fn(Reply) -> String,
+}
+
+impl Json {
+    pub const fn of<D: Dialect>() -> Self {
+        Self {
+            read: |json| serde_json::from_str(json).map(RequestIn::<D>::encode),
+            write: |reply| serde_json::to_string(&reply.decode::<D>()).expect("replies all serialise"),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The `driftmoor` command: the shell, with this game's rules, page and words.
+
+mod act;
+mod look;
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use driftmoor::cli::{Play, print};
+use driftmoor::{App, File, Json};
+
+type Client = client::Client<api::Driftmoor>;
+
+const UNBUILT: &str = "This Driftmoor peer was built without the game's page. Build it again with `cargo xtask build`, \
+                       or play with `driftmoor look` and `driftmoor act`.\n";
+
+fn main() -> ExitCode {
+    driftmoor::cli::main::<Command>(App {
+        name: "driftmoor",
+        about: "Driftmoor: a world of drifting islands, hosted by nobody but its players",
+        game: &rules::Driftmoor,
+        json: Json::of::<api::Driftmoor>(),
+        page,
+    })
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the island that you are on, and what you carry
+    Look {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Do something
+    #[command(after_help = act::EXIT_CODES, subcommand_value_name = "ACTION", subcommand_help_heading = "Actions")]
+    Act {
+        /// Print the outcome as JSON
+        #[arg(long, global = true)]
+        json: bool,
+        #[command(subcommand)]
+        verb: act::Verb,
+    },
+}
+
+impl Play for Command {
+    async fn run(self, dir: &Path) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Look { json } => {
+                let client = Client::in_folder(dir).await?;
+                let (scene, player) = (client.look().await?, client.player());
+                print(&if json { look::json(&scene, player).to_string() } else { look::describe(&scene, player) });
+                Ok(ExitCode::SUCCESS)
+            }
+            Self::Act { json, verb } => Ok(act::act(dir, verb, json).await),
+        }
+    }
+}
+
+/// The game and the atlas, out of the binary itself.
+#[derive(rust_embed::Embed)]
+#[folder = "../../web/dist/page"]
+#[allow_missing = true]
+struct Built;
+
+fn page(path: &str) -> Option<File> {
+    let name = match path {
+        "/" => "index.html",
+        "/atlas" => "atlas.html",
+        path => path.trim_start_matches('/'),
+    };
+    let built = Built::get(name).map(|file| File { mime_type: file.metadata.mimetype().into(), contents: file.data });
+    let unbuilt = || File { mime_type: "text/plain; charset=utf-8".into(), contents: UNBUILT.as_bytes().into() };
+    built.or_else(|| (path == "/").then(unbuilt))
+}

@@ -1,0 +1,104 @@
+//! The game's part of a cell, and the little that the platform tracks beside it.
+
+use std::collections::BTreeSet;
+
+use game::{Arrival, Breach, Cell, Effects, Game, Saved};
+use serde::{Serialize, Serializer};
+use wire::{Bytes, CellId, PlayerId, Tick, World};
+
+pub(crate) struct Instance {
+    rules: &'static dyn Game,
+    id: CellId,
+    cell: Box<dyn Cell>,
+    tick: Tick,
+    /// The players who are online.
+    present: BTreeSet<PlayerId>,
+}
+
+/// As nothing: a checkpoint has [`Instance::save`] in its place.
+impl Serialize for Instance {
+    fn serialize<S: Serializer>(&self, s: S) -> Result<S::Ok, S::Error> {
+        s.serialize_unit()
+    }
+}
+
+impl Instance {
+    pub fn create(rules: &'static dyn Game, world: &World, id: CellId) -> Self {
+        Self::resume(rules, id, rules.create(world, id), Tick(0), [])
+    }
+
+    pub fn resume(
+        rules: &'static dyn Game,
+        id: CellId,
+        cell: Box<dyn Cell>,
+        tick: Tick,
+        present: impl IntoIterator<Item = PlayerId>,
+    ) -> Self {
+        Self { rules, id, cell, tick, present: present.into_iter().collect() }
+    }
+
+    pub fn rules(&self) -> &'static dyn Game {
+        self.rules
+    }
+
+    pub fn id(&self) -> CellId {
+        self.id
+    }
+
+    pub fn cell(&self) -> &dyn Cell {
+        &*self.cell
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    pub fn present(&self) -> impl Iterator<Item = PlayerId> {
+        self.present.iter().copied()
+    }
+
+    pub fn present_count(&self) -> usize {
+        self.present.len()
+    }
+
+    pub fn is_present(&self, player: PlayerId) -> bool {
+        self.present.contains(&player)
+    }
+
+    /// Where an action leads, or `None` if it is no crossing.
+    pub fn destination(&self, player: PlayerId, action: &[u8]) -> Option<Result<CellId, Breach>> {
+        self.rules.inspect(action).ok()?.way.map(|_| self.cell.destination(player, action))
+    }
+
+    pub(super) fn save(&mut self) -> Saved {
+        self.cell.save()
+    }
+
+    pub(super) fn advance(&mut self, to: Tick, out: &mut Effects) {
+        if to > self.tick {
+            self.tick = to;
+            self.cell.advance(to, out);
+        }
+    }
+
+    pub(super) fn act(&mut self, player: PlayerId, action: &[u8], out: &mut Effects) -> Result<(), Breach> {
+        self.cell.act(player, action, out)
+    }
+
+    pub(super) fn depart(&mut self, player: PlayerId, to: CellId, out: &mut Effects) -> Bytes {
+        self.present.remove(&player);
+        self.cell.depart(player, to, out)
+    }
+
+    pub(super) fn arrive(&mut self, arrival: Arrival, out: &mut Effects) {
+        self.present.insert(arrival.player);
+        self.cell.arrive(arrival, out);
+    }
+
+    pub(super) fn set_present(&mut self, player: PlayerId, present: bool, out: &mut Effects) {
+        let changed = if present { self.present.insert(player) } else { self.present.remove(&player) };
+        if changed {
+            self.cell.set_present(player, present, out);
+        }
+    }
+}

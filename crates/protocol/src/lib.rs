@@ -1,0 +1,240 @@
+//! What a client and its own peer say to each other. `docs/PROTOCOL.md` tells the same story in prose.
+//!
+//! A real client exchanges these as JSON over a WebSocket; the simulator's bots exchange the values themselves.
+//!
+//! Each type parameter stands for something of the game's. To the peer those are bytes, which is the default. To a
+//! client they are the types of the game's [`Dialect`], and the peer's shell translates. In TypeScript they are names
+//! that the game declares.
+
+mod dialect;
+mod outcome;
+mod status;
+
+use std::sync::Arc;
+
+pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
+use game::Breach;
+pub use outcome::{Outcome, Refusal};
+use serde::{Deserialize, Serialize};
+pub use status::{Hosted, Limit, Role, Status, Uplink};
+use ts_rs::TS;
+use wire::{ActionId, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
+
+/// Raised whenever a request or reply changes its form or meaning.
+pub const API_VERSION: u16 = 1;
+
+/// Chosen by the client, and repeated in the one reply that answers the request.
+pub type Tag = u32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[ts(concrete(A = ()))]
+pub enum Request<A = Bytes> {
+    /// Follow the player from cell to cell: a [`Reply::View`], then [`Reply::Events`], and a new view at each border.
+    Subscribe {
+        /// Where this client had got to. If the peer still has what came next, it sends that instead of a view.
+        #[serde(default)]
+        resume: Option<Position>,
+        /// How far this client has seen other cells. It is never shown anything older than these, or than `resume`.
+        #[serde(default)]
+        seen: Vec<Position>,
+    },
+    /// Answered by one [`Reply::Outcome`] within about ten seconds.
+    Act {
+        /// Greater than any that this player has used, unless this is a retry. See [`Scene::last_action`].
+        id: ActionId,
+        #[ts(type = "Action")]
+        action: A,
+        /// Whether this id was sent before, perhaps to an earlier run of the peer.
+        #[serde(default)]
+        retry: bool,
+    },
+    /// The player's cell as it is now, once.
+    Look {
+        tag: Tag,
+    },
+    /// Everything that any cell holds, as it is now.
+    Audit {
+        tag: Tag,
+        cell: CellId,
+    },
+    /// A chunk of any cell.
+    Read {
+        tag: Tag,
+        cell: CellId,
+        hash: Hash,
+    },
+    Status {
+        tag: Tag,
+    },
+    Invite {
+        tag: Tag,
+    },
+    /// The owner's word that the data folder is no old copy, and that no copy of it has run elsewhere. A false word can
+    /// lose saved actions, so a client sends this only when a person has said so.
+    Vouch {
+        tag: Tag,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[ts(concrete(S = (), E = (), B = (), L = ()))]
+pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
+    /// The first thing that a client hears.
+    Hello {
+        api: u16,
+        player: PlayerId,
+        world: WorldInfo,
+    },
+    /// Replaces whatever the subscriber knew. Events follow from the next version.
+    View {
+        #[ts(type = "Scene")]
+        scene: Box<S>,
+    },
+    /// The subscriber's own view is still good. Events follow from the next version.
+    Resumed {
+        cell: CellId,
+        version: Version,
+    },
+    /// The next committed events, without a gap; none if only time has passed.
+    Events {
+        cell: CellId,
+        epoch: Epoch,
+        tick: Tick,
+        events: Arc<[Committed<E>]>,
+    },
+    /// The subscriber's view has become stale, or, with `why` null, is current again.
+    Stale {
+        cell: CellId,
+        why: Option<Staleness>,
+    },
+    /// The subscriber has no cell to be shown just now.
+    Waiting {
+        why: Wait,
+    },
+    Outcome {
+        id: ActionId,
+        outcome: Outcome<B>,
+    },
+    Look {
+        tag: Tag,
+        #[ts(type = "Scene")]
+        scene: Box<S>,
+    },
+    Audit {
+        tag: Tag,
+        #[ts(type = "Audit")]
+        audit: Box<L>,
+    },
+    Read {
+        tag: Tag,
+        data: Data,
+    },
+    Status {
+        tag: Tag,
+        status: Box<Status>,
+    },
+    Invite {
+        tag: Tag,
+        invite: String,
+    },
+    /// The unconfirmed replicas that took the owner's word. A bare majority will do for them now.
+    Vouched {
+        tag: Tag,
+        cells: Vec<CellId>,
+    },
+    /// A request could not be understood (no tag), or could not be answered.
+    Error {
+        tag: Option<Tag>,
+        message: String,
+    },
+}
+
+/// A place in one cell's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Position {
+    pub cell: CellId,
+    pub version: Version,
+}
+
+/// The public part of a [`wire::World`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct WorldInfo {
+    pub id: Hash,
+    #[ts(type = "number")]
+    pub seed: u64,
+    pub width: u32,
+    pub cells: u32,
+}
+
+/// One event, at its place in a cell's history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
+#[ts(concrete(E = ()))]
+pub struct Committed<E = Bytes> {
+    pub version: Version,
+    pub tick: Tick,
+    /// The action that this is the event of. Its player is the event's actor.
+    pub action: Option<ActionId>,
+    #[ts(type = "Event")]
+    pub event: E,
+}
+
+/// All that a player needs in order to act in a cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scene<V = Bytes, P = Bytes> {
+    pub cell: CellId,
+    pub epoch: Epoch,
+    pub version: Version,
+    pub tick: Tick,
+    /// Null means that this includes every action saved before it was asked for.
+    pub stale: Option<Staleness>,
+    pub coordinator: Option<PeerId>,
+    pub voters: Vec<PeerId>,
+    pub view: V,
+    /// What only this player sees.
+    pub private: P,
+    /// The contents of the view's attachment. Empty if there is none, or if it could not be had.
+    pub attachment: Data,
+    /// The highest id that this player is known to have used.
+    pub last_action: ActionId,
+}
+
+/// Why a view may lack saved actions. What it does show was committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Staleness {
+    #[error("most of the peers that host this cell are away; it resumes by itself when they return")]
+    NoMajority,
+    #[error("this peer has not heard from the cell's hosts lately; it keeps trying")]
+    OutOfTouch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Wait {
+    #[error("looking for your avatar")]
+    Joining,
+    #[error("your avatar is on its way to cell {to}, and lands as soon as that cell answers")]
+    InTransit { to: CellId },
+    #[error("this key has logged in somewhere else; restart this peer to play here again")]
+    PlayingElsewhere,
+}
+
+/// A cell's whole committed contents.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Audit<V = Bytes, L = Bytes, A = Bytes> {
+    pub cell: CellId,
+    pub version: Version,
+    pub view: V,
+    pub ledger: L,
+    /// Avatars that have departed, until their destination is known to have them.
+    pub outbound: Vec<Outbound<A>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outbound<A = Bytes> {
+    pub player: PlayerId,
+    pub to: CellId,
+    pub avatar: A,
+}

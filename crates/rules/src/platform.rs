@@ -1,0 +1,178 @@
+//! Driftmoor as the platform sees it: the same rules, over bytes.
+
+use game::{Arrival, Concern, Game, Intent, Saved};
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World, decode, encode};
+
+use crate::limits::MAX_NAME;
+use crate::{Action, Avatar, Breach, Cell, Effects, Event, Satchel, Slot, View};
+
+/// The most that an inscription takes in a page beside its data: a name, and four numbers.
+const INSCRIPTION_OVERHEAD: usize = MAX_NAME + 32;
+
+/// The game, for [`game`] to run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Driftmoor;
+
+/// What only one player sees of a cell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Private {
+    /// First, so that an event about somebody else is passed over without decoding the satchel.
+    pub slot: Option<Slot>,
+    pub satchel: Satchel,
+}
+
+impl Game for Driftmoor {
+    fn id(&self) -> RulesId {
+        crate::id()
+    }
+
+    fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
+        Box::new(Cell::new(world, cell))
+    }
+
+    fn load(&self, saved: &Saved) -> Result<Box<dyn game::Cell>, Malformed> {
+        let mut cell: Cell = decode(&saved.state)?;
+        let mural = cell.as_view().mural;
+        let pages = saved.chunks.strip_suffix(mural.as_slice()).ok_or(Malformed)?;
+        cell.furnish(pages.to_vec(), mural);
+        Ok(Box::new(cell))
+    }
+
+    fn load_view(&self, view: &[u8]) -> Result<Box<dyn game::View>, Malformed> {
+        Ok(Box::new(decode::<View>(view)?))
+    }
+
+    fn avatar(&self, player: PlayerId, name: &str) -> Bytes {
+        Avatar::new(player, name).pack()
+    }
+
+    fn inspect(&self, action: &[u8]) -> Result<Intent, Malformed> {
+        let action: Action = decode(action)?;
+        let bulk = match &action {
+            Action::Write { data } | Action::Build { inscription: data, .. } => data.0.len() + INSCRIPTION_OVERHEAD,
+            Action::Paint { .. } => usize::MAX,
+            _ => 0,
+        };
+        Ok(Intent { signed: action.parts_with_items(), way: action.way(), bulk })
+    }
+
+    fn follow(&self, me: PlayerId, private: &mut Bytes, tick: Tick, event: &[u8]) -> Concern {
+        let (Ok(event), Ok(slot)) = (decode::<Event>(event), postcard::from_bytes::<Option<Slot>>(private)) else {
+            return Concern::None;
+        };
+        let (concern, next_slot) = match event {
+            Event::Left { player, .. } if player == me => (Concern::Present(false), None),
+            Event::Returned { player, slot, .. } if player == me => (Concern::Present(true), Some(slot)),
+            Event::Departed { player, to, .. } if player == me => (Concern::Departed(to), None),
+            _ if slot.is_none() => return Concern::None,
+            _ if event.actor() == slot => (Concern::Acted, slot),
+            Event::Traded { with, .. } if Some(with) == slot => (Concern::None, slot),
+            _ if event.subject() == slot => (Concern::None, slot),
+            _ => return Concern::None,
+        };
+        if let Ok(Private { mut satchel, .. }) = decode(private) {
+            slot.inspect(|&slot| satchel.apply(slot, tick, &event));
+            *private = encode(&Private { slot: next_slot, satchel });
+        }
+        concern
+    }
+
+    fn answers(&self, event: &[u8], action: &[u8]) -> bool {
+        decode::<Event>(event).is_ok_and(|event| decode(action).is_ok_and(|action| event.answers(&action)))
+    }
+}
+
+impl game::Cell for Cell {
+    fn advance(&mut self, to: Tick, out: &mut game::Effects) {
+        step(out, |out| self.advance(to, out));
+    }
+
+    fn next_due(&self) -> Option<Tick> {
+        self.next_due()
+    }
+
+    fn act(&mut self, player: PlayerId, action: &[u8], out: &mut game::Effects) -> Result<(), game::Breach> {
+        let action = decode(action).map_err(|_| Breach::Malformed)?;
+        Ok(step(out, |out| self.act(player, &action, out))?)
+    }
+
+    fn destination(&self, player: PlayerId, action: &[u8]) -> Result<CellId, game::Breach> {
+        let destination = decode(action).ok().and_then(|action| self.destination(player, &action));
+        Ok(destination.ok_or(Breach::Malformed)??)
+    }
+
+    fn depart(&mut self, player: PlayerId, to: CellId, out: &mut game::Effects) -> Bytes {
+        step(out, |out| self.depart(player, to, out)).map(|avatar| avatar.pack()).unwrap_or_default()
+    }
+
+    fn arrive(&mut self, Arrival { player, avatar, from, beside }: Arrival, out: &mut game::Effects) {
+        let avatar = Avatar::unpack(player, avatar).unwrap_or_else(|_| Avatar::new(player, ""));
+        step(out, |out| self.arrive(avatar, from, beside, true, out));
+    }
+
+    fn set_present(&mut self, player: PlayerId, present: bool, out: &mut game::Effects) {
+        step(out, |out| self.set_present(player, present, out));
+    }
+
+    fn view(&self) -> Bytes {
+        encode(self.as_view())
+    }
+
+    fn private(&self, player: PlayerId) -> Bytes {
+        encode(&Private { slot: self.slot_of(player), satchel: self.satchel(player).unwrap_or_default() })
+    }
+
+    fn audit(&self) -> Bytes {
+        encode(&self.ledger())
+    }
+
+    /// The names of the pages are most of a quiet cell, so only the list has them.
+    fn save(&mut self) -> Saved {
+        let (chunks, view) = (self.chunks().collect(), self.as_view());
+        let (pages, mural) = (view.pages.clone(), view.mural);
+        self.furnish(Vec::new(), mural);
+        let state = encode(self);
+        self.furnish(pages, mural);
+        Saved { state, chunks }
+    }
+
+    fn room(&self) -> usize {
+        self.page_room()
+    }
+}
+
+impl game::View for View {
+    fn apply(&mut self, tick: Tick, event: &[u8]) {
+        if let Ok(event) = decode(event) {
+            self.apply(tick, &event);
+        }
+    }
+
+    fn save(&self) -> Bytes {
+        encode(self)
+    }
+
+    fn population(&self) -> usize {
+        self.present as usize
+    }
+
+    fn attachment(&self) -> Option<ChunkRef> {
+        self.mural
+    }
+}
+
+impl From<Breach> for game::Breach {
+    fn from(breach: Breach) -> Self {
+        Self(breach as u32)
+    }
+}
+
+/// Runs one step of a cell, and encodes its effects.
+fn step<T>(out: &mut game::Effects, step: impl FnOnce(&mut Effects) -> T) -> T {
+    let mut effects = Effects::default();
+    let result = step(&mut effects);
+    out.events.extend(effects.events.iter().map(|(tick, event)| (*tick, encode(event))));
+    out.chunks.append(&mut effects.sealed);
+    result
+}
