@@ -69,6 +69,12 @@ pub trait Game: Send + Sync {
     fn answers(&self, event: &[u8], action: &[u8]) -> bool;
 }
 
+impl std::fmt::Debug for dyn Game {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Game({})", self.id())
+    }
+}
+
 /// One cell's state, on a replica. A call that names a player is made only while the cell holds that player's avatar.
 pub trait Cell: Send + Sync {
     /// Lets time pass, up to `to`. One long step must equal many short ones, for a cell sleeps while nobody is there.

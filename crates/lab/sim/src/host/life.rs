@@ -22,7 +22,7 @@ impl Host {
             self.invite = Some(invite.clone());
         }
         let boot = Boot {
-            game: &rules::Driftmoor,
+            game: self.guest.as_ref().map_or(&rules::Driftmoor, |guest| guest.game),
             identity: population.identity(no),
             world: *population.world(),
             addr: address::main(no),
@@ -39,7 +39,9 @@ impl Host {
         self.process = Some(Box::new(Process { peer, transport: Transport::new(self.boots), clock, wake: now }));
         self.boots += 1;
         self.recorder.life(now, Life::Started);
-        self.player.start(now);
+        if self.guest.is_none() {
+            self.player.start(now);
+        }
         self.inputs.push(Input::ClientCame(CLIENT));
         self.react(context);
     }

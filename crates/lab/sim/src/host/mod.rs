@@ -34,6 +34,12 @@ pub struct Transcript {
     pub notes: Vec<(Time, Note)>,
 }
 
+/// Another game than Driftmoor. The lab's player and judge cannot read it, so a script is the client.
+pub struct Guest {
+    pub game: &'static dyn game::Game,
+    pub replies: Vec<protocol::Reply>,
+}
+
 /// What a host is lent while it runs.
 pub struct Context<'a> {
     pub now: Time,
@@ -72,6 +78,7 @@ pub struct Host {
     pub player: Player,
     pub recorder: Recorder,
     pub transcript: Option<Box<Transcript>>,
+    pub guest: Option<Box<Guest>>,
     /// The one that it joined with, which is kept beside its key.
     pub invite: Option<Invite>,
     /// The latest that it made.
@@ -94,6 +101,7 @@ impl Host {
             player: Player::new(population, no, id),
             recorder: Recorder::new(id),
             transcript: None,
+            guest: None,
             invite: None,
             made_invite: None,
             boots: 0,
@@ -145,6 +153,12 @@ impl Host {
         let result = play(&mut self.player, &mut self.moves);
         self.react(context);
         result
+    }
+
+    /// Sends a request on the client's connection, if there is one, unknown to the player and the judge.
+    pub fn tell(&mut self, context: &mut Context, request: protocol::Request) {
+        self.inputs.extend(self.process.is_some().then_some(Input::Request(CLIENT, request)));
+        self.react(context);
     }
 
     /// Gives the peer a packet that no transport carried.
@@ -261,7 +275,7 @@ impl Host {
             Effect::StoreChunk(chunk, blob) => self.disk.submit(now, ChunkJob::Store(chunk, blob)),
             Effect::ReadChunk(hash) => self.disk.submit(now, ChunkJob::Read(hash)),
             Effect::EraseChunk(hash) => self.disk.submit(now, ChunkJob::Erase(hash)),
-            Effect::Reply(_, reply) => self.reply(now, reply.decode::<api::Driftmoor>()),
+            Effect::Reply(_, reply) => self.reply(now, reply),
             Effect::Note(note) => {
                 trace::note(&note);
                 self.recorder.note(now, note);
@@ -274,13 +288,17 @@ impl Host {
         }
     }
 
-    fn reply(&mut self, now: Time, reply: Reply) {
+    fn reply(&mut self, now: Time, reply: protocol::Reply) {
+        if let protocol::Reply::Invite { invite, .. } = &reply {
+            self.made_invite = Some(invite.clone());
+        }
+        if let Some(guest) = &mut self.guest {
+            return guest.replies.push(reply);
+        }
+        let reply = reply.decode::<api::Driftmoor>();
         self.recorder.got(now, &reply);
         self.player.hear(now, &reply, &mut self.moves);
         trace::reply(&reply, self.player.sight().map(|sight| sight.position.cell));
-        if let Reply::Invite { invite, .. } = &reply {
-            self.made_invite = Some(invite.clone());
-        }
         if let Some(transcript) = &mut self.transcript {
             transcript.replies.push((now, reply));
         }

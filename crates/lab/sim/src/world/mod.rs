@@ -1,6 +1,7 @@
 //! A whole simulated run: the director's orders go to the hosts, and what they record goes to the judge.
 
 mod audit;
+mod guest;
 mod orders;
 mod script;
 mod seek;
@@ -16,6 +17,7 @@ use wire::{CellId, Invite, Planted, Time};
 
 use crate::disk::{Contents, Disk};
 use crate::engine::Engine;
+use crate::host::Guest;
 use crate::{address, trace};
 
 /// How often the judge is given what the hosts have recorded.
@@ -35,6 +37,8 @@ pub struct Options {
     pub scripted: bool,
     /// After the audit, look for every cell through the overlay.
     pub seek: bool,
+    /// Another game than Driftmoor: see [`Sim::of_game`].
+    pub game: Option<&'static dyn game::Game>,
 }
 
 pub struct Sim {
@@ -167,7 +171,8 @@ impl Sim {
         for peer in (first..=last.0).map(PeerNo) {
             trace::introduce(self.now(), peer, self.id(peer));
             let transcript = self.options.scripted.then(Box::default);
-            self.engine.with(peer, |host, _| host.transcript = transcript);
+            let guest = self.options.game.map(|game| Box::new(Guest { game, replies: Vec::new() }));
+            self.engine.with(peer, |host, _| (host.transcript, host.guest) = (transcript, guest));
         }
     }
 

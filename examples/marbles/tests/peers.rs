@@ -1,0 +1,84 @@
+//! Marbles on real peers: processes, sockets and disks.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use game::Direction;
+use marbles::{Action, Breach, Marbles, Pocket};
+use protocol::Outcome;
+use tokio::process::{Child, Command};
+
+type Client = client::Client<Marbles>;
+
+/// For what must happen in the end, even on a loaded machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PEERS: usize = 5;
+
+fn marbles(folder: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_marbles"));
+    command.arg("--dir").arg(folder).args(arguments).stderr(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+async fn start(folder: &Path, arguments: &[&str]) -> (Child, Client) {
+    let mut command = marbles(folder, arguments);
+    command.args(["--listen", "127.0.0.1:0", "--map-port", "never", "--marks"]).arg(folder.with_extension("marks"));
+    let process = command.stdout(Stdio::null()).spawn().unwrap();
+    loop {
+        match Client::in_folder(folder).await {
+            Ok(client) => return (process, client),
+            Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+        }
+    }
+}
+
+/// A refused action was certainly not saved, so it can be made again.
+async fn insist(client: &Client, action: Action) -> Outcome<Breach> {
+    loop {
+        match client.act_within(PATIENCE, action.clone()).await {
+            Outcome::Refused { .. } => tokio::time::sleep(Duration::from_millis(200)).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn story() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = |peer: usize| root.path().join(format!("peer-{peer}"));
+    let mut peers = vec![start(&folder(0), &["new", "--local", "--cells", "9"]).await];
+    let home = peers[0].1.scene().await.cell;
+    let invite = peers[0].1.invite().await.unwrap();
+    for peer in 1..PEERS {
+        peers.push(start(&folder(peer), &["join", &invite]).await);
+    }
+    let (ada, bob) = (peers[1].1.clone(), peers[2].1.clone());
+    bob.until(|scene| scene.view.players.len() == PEERS).await;
+
+    let marble = (home, 0);
+    assert!(matches!(insist(&ada, Action::Take(marble)).await, Outcome::Saved { .. }));
+    assert_eq!(insist(&bob, Action::Take(marble)).await, Outcome::AgainstRules { why: Breach::NoSuchMarble });
+    assert!(matches!(insist(&bob, Action::Write("Bring it back!".into())).await, Outcome::Saved { .. }));
+
+    // The founder's peer dies, once no cell depends on it alone.
+    while !peers[0].1.status().await.unwrap().hosted.iter().all(|cell| cell.voters.len() == PEERS) {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    peers[0].0.kill().await.unwrap();
+
+    assert!(matches!(insist(&ada, Action::Go(Direction::West)).await, Outcome::Saved { .. }));
+    let abroad = ada.until(|scene| scene.cell != home).await;
+    assert_eq!(abroad.private, Pocket::from([marble]));
+    let dropped = marbles(&folder(1), &["act", &format!(r#"{{"drop": [{home}, 0]}}"#)]).output().await.unwrap();
+    assert!(dropped.status.success(), "{dropped:?}");
+    ada.until(|scene| scene.private.is_empty() && scene.view.ground.contains(&marble)).await;
+
+    let left_behind = bob.audit(home).await.unwrap();
+    assert_eq!(left_behind.view.ground, [(home, 1), (home, 2)].into());
+    assert_eq!(bob.read(home, left_behind.view.sign.unwrap().hash).await.unwrap(), "Bring it back!");
+}
+
+#[tokio::test]
+async fn a_marble_is_carried_to_the_next_yard_after_the_founder_has_died() {
+    tokio::time::timeout(PATIENCE, story()).await.expect("the story never ended");
+}
