@@ -42,6 +42,11 @@ test("an action is pending until its outcome, even if its event has come, and th
   await outcome("saved").waitFor();
 });
 
+test("two histories of a cell are told of, with what to do", async () => {
+  peer.alarms.push({ cell: 6, trouble: "forked", with: "ab".repeat(32) });
+  await page.locator(".banner .alarm", { hasText: /Two histories.*Cell 6 and peer abababab.*Agree which/ }).waitFor();
+});
+
 test("a refused action is undone, with the reason", async () => {
   peer.say({ type: "outcome", id: (await gather()).id, outcome: { refused: { why: "no_majority" } } });
   await outcome("undone", "cannot reach a majority").waitFor();

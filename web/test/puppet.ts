@@ -5,12 +5,14 @@ import { once } from "node:events";
 import type { Server } from "node:http";
 import type { AddressInfo } from "node:net";
 import {
+  type Alarm,
   API_VERSION,
   type Event,
   type Reply,
   type Request,
   type Scene,
   Sight,
+  type Status,
   type WorldInfo,
 } from "@driftmoor/client";
 import { preview } from "vite";
@@ -22,6 +24,7 @@ const WORLD: WorldInfo = { id: "0".repeat(64), seed: 7, width: 5, cells: 23 };
 
 export class Puppet {
   readonly requests: Request[] = [];
+  readonly alarms: Alarm[] = [];
   private readonly sight = new Sight();
   private readonly sockets: WebSocketServer;
 
@@ -50,8 +53,11 @@ export class Puppet {
     this.sockets = new WebSocketServer({ server }).on("connection", (socket) => {
       socket.send(JSON.stringify({ type: "hello", api: API_VERSION, player: ME, world: WORLD } satisfies Reply));
       socket.on("message", (json) => {
-        this.requests.push(JSON.parse(String(json)));
-        if (this.requests.at(-1)!.type === "subscribe") this.say({ type: "view", scene: this.scene });
+        const request: Request = JSON.parse(String(json));
+        // The page asks this by itself, at any moment, and reads nothing else of the answer.
+        if (request.type === "status") return this.say({ ...request, status: { alarms: this.alarms } as Status });
+        this.requests.push(request);
+        if (request.type === "subscribe") this.say({ type: "view", scene: this.scene });
       });
     });
     this.arrive(ME, "Ada");

@@ -59,13 +59,14 @@ fn constants() -> String {
         OFFER_TICKS, MAX_SAY, MAX_CHAT, MAX_INSCRIPTION
     };
     [
-        "import type { Breach, Catalog, Refusal, Staleness } from \"./types\";\n".to_owned(),
+        "import type { Breach, Catalog, Refusal, Staleness, Trouble } from \"./types\";\n".to_owned(),
         constant("API_VERSION", &api::API_VERSION),
         constant("TICKS_PER_SECOND", &wire::Tick::PER_SECOND),
         constant("limits", &limits),
         constant("breaches: Record<Breach, string>", &wording::<rules::Breach>()),
         constant("refusals: Record<Refusal, string>", &wording::<api::Refusal>()),
         constant("stalenesses: Record<Staleness, string>", &wording::<api::Staleness>()),
+        constant("troubles: Record<Trouble, string>", &wording::<api::Trouble>()),
         constant("catalog: Catalog", rules::catalog()),
     ]
     .join("\n")

@@ -13,6 +13,7 @@ use raft::eraftpb::{ConfChange, ConfChangeType};
 use wire::{Index, MemberId, Time, encode};
 
 use crate::group::Phase;
+use crate::message::Body;
 use crate::records::{ROSTER, roster_record};
 use crate::{Change, Entry, Group, Output, Payload, Roster};
 
@@ -120,6 +121,8 @@ impl Group {
         let before = std::mem::replace(&mut self.node.mut_store().roster, roster.clone());
         self.outputs.push(Output::Put(ROSTER, roster_record(self.me, &roster)));
         self.outputs.push(Output::RosterChanged);
+        // One that has acknowledged nothing may hold another history, which it must not give up on our word alone.
+        let has_our_log = matches!(change, Change::Remove(member) if self.node.raft.prs().get(member.0).is_some_and(|it| it.matched > 0));
         self.count_by(&roster);
         self.vacated = 0;
 
@@ -137,7 +140,8 @@ impl Group {
                 self.on_disclaimer(member, self.epoch());
                 if let Some(removed) = before.get(member).filter(|_| coordinating) {
                     // Like all in the outbox this waits for our write, so we never need its vote again.
-                    self.outbox.push((removed.contact, self.envelope(member, self.epoch(), self.dismissal())));
+                    let dismissal = if has_our_log { self.dismissal() } else { Body::Removed { seconded: false } };
+                    self.outbox.push((removed.contact, self.envelope(member, self.epoch(), dismissal)));
                 }
             }
             _ => {}

@@ -5,11 +5,16 @@
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode};
 
+use crate::Chain;
+
 /// The owner's state after the entry at `index`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub index: Index,
     pub epoch: Epoch,
+    pub chain: Chain,
+    /// The entries that opened the last few epochs, oldest first.
+    pub openings: Vec<(Index, Chain)>,
     pub state: Bytes,
     /// The bulk contents that the state refers to.
     pub chunks: ChunkList,
@@ -88,7 +93,9 @@ mod tests {
     #[test]
     fn a_checkpoint_that_is_written_or_read_holds_nothing_but_its_record() {
         let chunks = (1..4).map(|len| ChunkRef { hash: Hash::of(&[len]), len: len.into() }).collect();
-        let first = Checkpoint { index: Index(300), epoch: Epoch(2), state: "an island".into(), chunks };
+        let (chain, openings) = (Chain::default(), vec![(Index(7), Chain::default())]);
+        let first =
+            Checkpoint { index: Index(300), epoch: Epoch(2), chain, openings, state: "an island".into(), chunks };
         let mut written = first.clone();
         let record = written.record();
         for checkpoint in [written, Checkpoint::read(&record).unwrap()] {

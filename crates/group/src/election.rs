@@ -118,6 +118,7 @@ impl Group {
         match &self.phase {
             Phase::Member(candidacy) if leading => {
                 let handover = candidacy.invited.is_some_and(|invited| invited.next() == epoch);
+                self.draw_opening();
                 self.outputs.push(Output::Elected { epoch, handover });
                 self.phase = Phase::Coordinating(Box::new(Reign::new(now)));
             }
@@ -257,7 +258,8 @@ impl Group {
     }
 
     pub(crate) fn on_hail(&mut self, from: MemberId) {
-        if self.node.raft.state == StateRole::Leader {
+        // A member of a later roster gets an answer too, for it may be of another history.
+        if self.node.raft.state == StateRole::Leader && self.roster().get(from).is_some() {
             self.heartbeat(from);
         } else {
             self.tell(from, Body::NotCoordinating);

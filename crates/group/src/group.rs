@@ -6,6 +6,7 @@ use raft::StateRole;
 use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time};
 
 use crate::election::Candidacy;
+use crate::history::{Anchor, Relation};
 use crate::log::Tip;
 use crate::message::Body;
 use crate::node::Node;
@@ -44,6 +45,8 @@ pub struct Group {
     dismissed_by: Option<MemberId>,
     /// A bit for each place in the roster whose peer has said that it has no such seat.
     pub(crate) vacated: u32,
+    /// If this member has halted, when it next asks whether it has been removed.
+    pub(crate) halted: Option<Time>,
     pub(crate) rng: Rng,
     pub(crate) planted: Planted,
 }
@@ -72,6 +75,7 @@ impl Group {
             strangers: Vec::new(),
             dismissed_by: None,
             vacated: 0,
+            halted: None,
             rng,
             planted,
         };
@@ -102,8 +106,23 @@ impl Group {
 
     /// Takes a message that the transport has shown to come from `sender`.
     pub fn step(&mut self, now: Time, sender: Contact, message: Message, peers: &impl Liveness) {
-        if message.to != self.me || message.from == self.me || !message.is_sound() || !self.admits(sender, &message) {
+        if message.to != self.me || message.from == self.me || !message.is_sound() {
             return;
+        }
+        if self.roster().get(message.from).is_some_and(|member| member.contact.id != sender.id) {
+            return;
+        }
+        // Before all else, since even who is a member differs between two histories.
+        match self.relation_to(&message) {
+            Relation::Compatible => {}
+            Relation::Irrelevant => return,
+            Relation::Forked => return self.outputs.push(Output::Forked(sender)),
+        }
+        if !self.admits(sender, &message) {
+            return;
+        }
+        if self.is_halted() && !matches!(message.body, Body::Removed { .. }) {
+            return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
         }
         if !self.reconcile_lives(now, &message) {
             return;
@@ -140,6 +159,7 @@ impl Group {
     pub fn review(&mut self, now: Time, peers: &impl Liveness) {
         self.track_role(now);
         match self.phase {
+            _ if self.is_halted() => self.await_removal(now),
             Phase::Unconfirmed(_) => self.seek_confirmation(now, peers),
             Phase::Member(_) => self.mind_coordinator(now, peers),
             Phase::Coordinating(_) => self.mind_members(now, peers),
@@ -149,6 +169,7 @@ impl Group {
 
     pub fn next_wake(&self) -> Time {
         match &self.phase {
+            _ if let Some(due) = self.halted => due,
             Phase::Unconfirmed(confirmation) => confirmation.wake,
             Phase::Member(candidacy) => candidacy.wake(),
             Phase::Coordinating(reign) => reign.wake,
@@ -180,11 +201,10 @@ impl Group {
     /// chunks must be on disk.
     pub fn save_checkpoint(&mut self, state: Bytes, chunks: ChunkList, keep: u64) {
         let index = self.applied();
-        let epoch = Epoch(self.node.raft.raft_log.term(index.0).expect("the applied entry is in the log"));
         let behind = self.needed_after().map_or(0, |needed| index.0.saturating_sub(needed.0));
         let keep = if behind <= MAX_KEPT { keep.max(behind) } else { keep };
         let log = self.node.mut_store();
-        log.checkpoint = Checkpoint { index, epoch, state, chunks };
+        log.set_checkpoint(state, chunks);
         log.forget_through(Index(index.0.saturating_sub(keep)));
         self.outputs.push(Output::Put(records::CHECKPOINT, log.checkpoint.record()));
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..records::entry_slot(index.next())));
@@ -325,7 +345,8 @@ impl Group {
     }
 
     pub(crate) fn envelope(&self, to: MemberId, epoch: Epoch, body: Body) -> Message {
-        Message { from: self.me, to, epoch, roster: self.roster().index, lives: self.lives.clone(), body }
+        let (lives, anchor) = (self.lives.clone(), self.anchor_for(&body));
+        Message { from: self.me, to, epoch, roster: self.roster().index, lives, anchor, body }
     }
 
     pub(crate) fn tell(&mut self, to: MemberId, body: Body) {
@@ -371,17 +392,16 @@ impl Group {
         message.to == self.me && message.roster > self.roster().index && self.roster().on_peer(sender).is_none()
     }
 
-    /// Turns away impostors and removed members. A member that we have not heard of yet is let in: it knows our
+    /// Turns away removed members. A member that we have not heard of yet is let in: it knows our
     /// member id, which only the group does.
     fn admits(&mut self, sender: Contact, message: &Message) -> bool {
-        if let Some(member) = self.roster().get(message.from) {
-            return member.contact.id == sender.id;
+        if self.roster().get(message.from).is_some() {
+            return true;
         }
         if message.roster <= self.roster().index {
-            if matches!(
-                message.body,
-                Body::Canvass { .. } | Body::Hail { .. } | Body::Confirm | Body::Heartbeat { .. } | Body::Append { .. }
-            ) {
+            // Not an append, which may be of another history for all that its anchor shows. A heartbeat will follow.
+            if matches!(message.body, Body::Canvass { .. } | Body::Hail { .. } | Body::Confirm | Body::Heartbeat { .. })
+            {
                 self.outbox.push((sender, self.envelope(message.from, self.epoch(), self.dismissal())));
                 self.note(Notable::RemovedMemberReturned);
             }
@@ -403,7 +423,8 @@ impl Group {
                 if message.epoch < self.epoch() && self.planted.has(Bug::AcceptDeposedCoordinator) =>
             {
                 let body = Body::Appended { index: Index(after.index.0 + entries.len() as u64), committed: Index(0) };
-                self.outbox.extend(self.contact(from).map(|to| (to, self.envelope(from, message.epoch, body))));
+                let answer = Message { anchor: Anchor::None, ..self.envelope(from, message.epoch, body) };
+                self.outbox.extend(self.contact(from).map(|to| (to, answer)));
                 return;
             }
             Body::Heartbeat { .. } if message.epoch >= self.epoch() => {

@@ -9,6 +9,7 @@
 //!   peer that lost its disk is simply no member. Membership changes one seat at a time ([`change`]).
 //! * **A restart proves nothing.** Unless the owner can show that the disk is current, a replica is *unconfirmed*
 //!   until the others have vouched for it ([`restart`]).
+//! * **Two histories are never merged.** The log is chained by hash, and every message is checked against it ([`history`]).
 //! * **A snapshot is an [`Image`]:** the last checkpoint and the entries since. The checkpoint only names its bulk
 //!   chunks. The owner must have them on disk before it passes an image to [`Group::step`].
 //!
@@ -24,7 +25,9 @@ mod change;
 mod checkpoint;
 mod election;
 mod group;
+mod halt;
 mod handover;
+mod history;
 mod log;
 mod message;
 mod node;
@@ -36,6 +39,7 @@ mod roster;
 
 pub use checkpoint::{Checkpoint, ChunkList};
 pub use group::{Group, Role};
+pub use history::{Chain, Position};
 pub use log::{Entry, Image, Payload};
 pub use message::Message;
 pub use roster::{Change, Member, Roster};
@@ -86,6 +90,8 @@ pub enum Output {
     Doubt(Contact),
     /// The group has committed this member's removal. Erase the replica.
     Removed,
+    /// This peer holds another history of the cell. Its message was ignored.
+    Forked(Contact),
     Noted(Notable),
 }
 

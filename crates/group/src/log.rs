@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
 
 use crate::checkpoint::borrow_tail;
-use crate::{Change, Checkpoint, ChunkList, Roster};
+use crate::history::OPENINGS_KEPT;
+use crate::{Chain, Change, Checkpoint, ChunkList, Roster};
 
 /// No message may name an index or an epoch this high, so counting on from one cannot overflow.
 pub(crate) const NUMBER_LIMIT: u64 = u64::MAX / 4;
@@ -21,10 +22,12 @@ pub struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Payload {
-    /// The owner's. Empty in the entry that opens an epoch, and in one that keeps two changes apart.
+    /// The owner's. Empty in an entry that keeps two changes apart.
     Data(Bytes),
     /// Boxed, since it is rare and would double the size of every entry.
     Change(Box<Change>),
+    /// The first entry of an epoch, drawn at random.
+    Opening([u8; 8]),
 }
 
 /// A whole replica but for its chunks.
@@ -48,7 +51,11 @@ pub(crate) struct Tip {
 impl Image {
     /// The first state of a new group. Every founding voter must start from the same one.
     pub fn first(roster: Roster, state: Bytes, chunks: ChunkList) -> Self {
-        let checkpoint = Checkpoint { index: Index(1), epoch: Epoch(1), state, chunks };
+        // A cell that is born twice has other founders the second time.
+        let founders: Vec<_> = roster.members.iter().map(|member| member.id).collect();
+        let chain = Chain::default().then(&Entry { epoch: Epoch(1), payload: Payload::Data(encode(&founders)) });
+        let (index, openings) = (Index(1), vec![(Index(1), chain)]);
+        let checkpoint = Checkpoint { index, epoch: Epoch(1), chain, openings, state, chunks };
         Self { checkpoint, entries: Vec::new(), committed: Index(1), roster }
     }
 
@@ -69,6 +76,7 @@ impl Image {
             && (self.checkpoint.index..=self.tip().index).contains(&self.committed)
             && self.roster.index <= self.committed
             && self.roster.is_sound()
+            && self.checkpoint.openings.len() <= OPENINGS_KEPT
     }
 
     /// The committed entries that follow the checkpoint.
@@ -90,12 +98,14 @@ impl Entry {
             Payload::Data(data) => entry.data = data.clone(),
             // The change rides in the context, so that no bytes from the network reach a protobuf parser.
             Payload::Change(change) => (entry.entry_type, entry.context) = (EntryType::EntryConfChange, encode(change)),
+            Payload::Opening(drawn) => entry.context = encode(drawn),
         }
         entry
     }
 
     pub(crate) fn from_raft(entry: &eraftpb::Entry) -> Self {
         let payload = match entry.entry_type {
+            EntryType::EntryNormal if let Some(&drawn) = entry.context.first_chunk() => Payload::Opening(drawn),
             EntryType::EntryNormal => Payload::Data(entry.data.clone()),
             _ => Payload::Change(decode(&entry.context).expect("we encoded the change ourselves")),
         };
@@ -115,6 +125,7 @@ impl Entry {
         match &self.payload {
             Payload::Data(data) => data.len(),
             Payload::Change(_) => size_of::<Change>(),
+            Payload::Opening(drawn) => drawn.len(),
         }
     }
 }
@@ -124,7 +135,8 @@ pub(crate) struct Log {
     pub checkpoint: Checkpoint,
     /// The entry just before `entries`. It may lie before the checkpoint: see [`Log::forget_through`].
     base: Tip,
-    entries: VecDeque<Entry>,
+    base_chain: Chain,
+    entries: VecDeque<(Entry, Chain)>,
     /// As of `applied`.
     pub roster: Roster,
     /// The last entry handed to the owner.
@@ -139,7 +151,13 @@ impl Log {
         let vote = vote.map_or(raft::INVALID_ID, |vote| vote.0);
         let Image { checkpoint, entries, committed, roster } = image;
         let base = Tip { epoch: checkpoint.epoch, index: checkpoint.index };
-        Self { checkpoint, base, entries: entries.into(), roster, applied: committed, epoch: epoch.0, vote }
+        let (base_chain, mut chain) = (checkpoint.chain, checkpoint.chain);
+        let chained = |entry| {
+            chain = chain.then(&entry);
+            (entry, chain)
+        };
+        let entries = entries.into_iter().map(chained).collect();
+        Self { checkpoint, base, base_chain, entries, roster, applied: committed, epoch: epoch.0, vote }
     }
 
     pub fn last(&self) -> Index {
@@ -148,7 +166,43 @@ impl Log {
 
     /// The entries after `index`, which must not have been forgotten.
     pub fn after(&self, index: Index) -> impl Iterator<Item = (Index, &Entry)> {
-        (index.0 + 1..).map(Index).zip(self.entries.range((index.0 - self.base.index.0) as usize..))
+        (index.0 + 1..)
+            .map(Index)
+            .zip(self.entries.range((index.0 - self.base.index.0) as usize..).map(|(entry, _)| entry))
+    }
+
+    pub fn entry(&self, index: Index) -> Option<&Entry> {
+        self.entries.get(index.0.checked_sub(self.base.index.0 + 1)? as usize).map(|(entry, _)| entry)
+    }
+
+    /// The epoch and the chain at `index`, unless that has been forgotten or lies beyond the end.
+    pub fn link(&self, index: Index) -> Option<(Epoch, Chain)> {
+        match index.0.checked_sub(self.base.index.0)? {
+            0 => Some((self.base.epoch, self.base_chain)),
+            offset => self.entries.get(offset as usize - 1).map(|(entry, chain)| (entry.epoch, *chain)),
+        }
+    }
+
+    /// The chain of the entry that opened the epoch of the one at `index`, unless that was too long ago.
+    pub fn opening_of(&self, index: Index) -> Option<Chain> {
+        match self.link(index).filter(|&(epoch, _)| epoch > self.checkpoint.epoch) {
+            Some((epoch, _)) => Some(self.entries[self.entries.partition_point(|(entry, _)| entry.epoch < epoch)].1),
+            None => self.checkpoint.openings.iter().rfind(|(first, _)| *first <= index).map(|&(_, chain)| chain),
+        }
+    }
+
+    /// Puts a checkpoint at the applied entry.
+    pub fn set_checkpoint(&mut self, state: Bytes, chunks: ChunkList) {
+        let (mut epoch, mut chain) = (self.checkpoint.epoch, self.checkpoint.chain);
+        let mut openings = std::mem::take(&mut self.checkpoint.openings);
+        for index in (self.checkpoint.index.0 + 1..=self.applied.0).map(Index) {
+            let before = epoch;
+            (epoch, chain) = self.link(index).expect("the applied entries are in the log");
+            openings.extend((epoch > before).then_some((index, chain)));
+        }
+        openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT));
+        openings.shrink_to_fit();
+        self.checkpoint = Checkpoint { index: self.applied, epoch, chain, openings, state, chunks };
     }
 
     /// Puts `entry` at `index`, in place of everything from there on.
@@ -159,13 +213,15 @@ impl Log {
             // Doubling would waste a third of the logs' memory.
             self.entries.reserve_exact(self.entries.len() / 4 + 4);
         }
-        self.entries.push_back(entry);
+        let chain = self.entries.back().map_or(self.base_chain, |&(_, chain)| chain).then(&entry);
+        self.entries.push_back((entry, chain));
     }
 
     /// Frees entries that the checkpoint covers. A busy group keeps a few, to spare a slow member an image.
     pub fn forget_through(&mut self, index: Index) {
         while self.base.index < index.min(self.checkpoint.index) {
-            let entry = self.entries.pop_front().expect("the checkpoint lies within the log");
+            let (entry, chain) = self.entries.pop_front().expect("the checkpoint lies within the log");
+            self.base_chain = chain;
             self.base = Tip { epoch: entry.epoch, index: self.base.index.next() };
         }
         self.entries.shrink_to_fit();
@@ -220,9 +276,11 @@ impl Storage for Log {
         match index.checked_sub(self.base.index.0) {
             None => Err(StorageError::Compacted.into()),
             Some(0) => Ok(self.base.epoch.0),
-            Some(offset) => {
-                self.entries.get(offset as usize - 1).map(|entry| entry.epoch.0).ok_or(StorageError::Unavailable.into())
-            }
+            Some(offset) => self
+                .entries
+                .get(offset as usize - 1)
+                .map(|(entry, _)| entry.epoch.0)
+                .ok_or(StorageError::Unavailable.into()),
         }
     }
 

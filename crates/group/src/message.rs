@@ -4,6 +4,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Index, MemberId};
 
+use crate::history::Anchor;
 use crate::log::{NUMBER_LIMIT, Tip, epochs_rise};
 use crate::restart::Lives;
 use crate::{Entry, Image};
@@ -16,6 +17,7 @@ pub struct Message {
     /// The index of the sender's roster, by which a removed member is told from a new one.
     pub(crate) roster: Index,
     pub(crate) lives: Lives,
+    pub(crate) anchor: Anchor,
     pub(crate) body: Body,
 }
 
@@ -64,7 +66,7 @@ pub(crate) enum Body {
     Removed {
         seconded: bool,
     },
-    /// This peer has no such seat, and never will again.
+    /// This peer has no such seat, and never will again, or its replica has halted.
     Vacant,
     /// This peer keeps the seat, and waits for an image.
     Unfilled,
@@ -123,7 +125,15 @@ impl Message {
     /// liar now coordinates. Only for the lab's attacks.
     pub fn forged(to: MemberId, dismissing: bool) -> Self {
         let body = if dismissing { Body::Removed { seconded: true } } else { Body::Heartbeat { committed: Index(0) } };
-        Self { from: MemberId(1), to, epoch: Epoch(1 << 40), roster: Index(1 << 40), lives: Lives::default(), body }
+        Self {
+            from: MemberId(1),
+            to,
+            epoch: Epoch(1 << 40),
+            roster: Index(1 << 40),
+            lives: Lives::default(),
+            anchor: Anchor::None,
+            body,
+        }
     }
 
     /// What a peer would answer if it took an empty disk for a member's. Only for the planted bug.
@@ -138,7 +148,15 @@ impl Message {
     }
 
     fn answer(&self, body: Body) -> Self {
-        Self { from: self.to, to: self.from, epoch: self.epoch, roster: self.roster, lives: self.lives.clone(), body }
+        Self {
+            from: self.to,
+            to: self.from,
+            epoch: self.epoch,
+            roster: self.roster,
+            lives: self.lives.clone(),
+            anchor: Anchor::None,
+            body,
+        }
     }
 
     /// Whether its numbers are such as a member could send. Raft trusts them, and panics on some that are not.

@@ -15,7 +15,7 @@ pub(crate) struct Held {
     pub ready: Option<u64>,
     /// It changed the epoch, the vote or the lives, so not even a coordinator may speak before it is durable.
     solemn: bool,
-    messages: Vec<(Contact, Message)>,
+    pub messages: Vec<(Contact, Message)>,
 }
 
 impl Group {

@@ -89,6 +89,7 @@ impl Peer {
             hosted,
             copying,
             feeding: self.env.feeds.children() as u32,
+            alarms: self.env.alarms.clone(),
         }
     }
 }

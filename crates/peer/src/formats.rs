@@ -46,7 +46,7 @@ fn random_log() -> Hash {
         let data = encode(&Proposal { tick: Tick(step), commands: vec![command] });
         let (entry, mut applied) =
             (group::Entry { epoch: Epoch(1), payload: group::Payload::Data(data) }, Applied::default());
-        cells[at].apply(&world, Planted::default(), &entry, &mut applied);
+        cells[at].apply(&world, Planted::default(), &entry, &mut applied).unwrap();
         events += applied.events.len();
         hash = Hash::of(&encode(&(hash, cells[at].checkpoint().0, applied.events)));
     }

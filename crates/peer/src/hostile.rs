@@ -59,6 +59,11 @@ pub enum Demand {
 }
 
 impl Peer {
+    /// Gives this peer a bug that the others lack.
+    pub fn plant(&mut self, planted: wire::Planted) {
+        self.env.planted = planted;
+    }
+
     pub fn lie(&mut self, victim: Contact, cell: CellId, lie: Lie) {
         let (me, world, epoch) = (self.env.net.me, self.env.net.world, Epoch(1 << 40));
         let hint = |voters| Hint { epoch, coordinator: Some(me), roster: Index(1 << 40), voters, ..Hint::default() };
@@ -113,6 +118,7 @@ impl Peer {
                         perch: None,
                         roster: Index(0),
                         start: None,
+                        seen: None,
                     })),
                 )
             }

@@ -151,6 +151,11 @@ pub enum Note {
         cell: CellId,
         bytes: u64,
     },
+    /// Something that no sound world has. It is in the peer's status from now on.
+    Alarm {
+        cell: CellId,
+        trouble: protocol::Trouble,
+    },
     Rare {
         cell: CellId,
         path: Rare,

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use group::Position;
 use link::Vitals;
 use protocol::{Outcome, Tag};
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use wire::{
     Version,
 };
 
-use crate::cell::{Delivery, Login, Start, TransferNumber, Whereabouts};
+use crate::cell::{Delivery, Digest, Login, Start, TransferNumber, Whereabouts};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
 pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
@@ -27,6 +28,7 @@ pub(crate) enum Message {
     Seat(CellId, SeatTalk),
     Offer(CellId, OfferTalk),
     Chunk(Hash, ChunkTalk),
+    Compare(CellId, Comparison),
 }
 
 /// Reads a message and writes it again, for tests of the format from outside.
@@ -44,7 +46,7 @@ impl Message {
             | Self::Petition(_, Petition::Word { from: cell, .. })
             | Self::Seat(cell, SeatTalk::Invite { .. })
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
-            Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) => None,
+            Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }
@@ -157,6 +159,8 @@ pub(crate) struct Entrance {
     /// The voters of this roster need not be repeated.
     pub roster: Index,
     pub start: Option<Box<(Start, Hint)>>,
+    /// The latest that this cell has welcomed the player at.
+    pub seen: Option<Position>,
 }
 
 /// Between cells. Each but `Offer` and `Later` reports something committed, and each may be repeated at any time.
@@ -209,6 +213,8 @@ pub(crate) enum Answer {
     Audit(Tag, Box<protocol::Audit>),
     /// To a newcomer, from its inviter: I am in this cell.
     Beside(Hint),
+    /// What you have seen of this cell is not in my history of it.
+    Forked,
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.
@@ -218,6 +224,7 @@ pub(crate) struct Welcome {
     /// Zero if it was not asked for, but sent on arrival.
     pub asked: u32,
     pub crossings: u64,
+    pub position: Position,
     pub version: Version,
     pub tick: Tick,
     pub present: bool,
@@ -324,4 +331,15 @@ pub(crate) enum ChunkTalk {
     Have,
     Lack,
     Busy,
+}
+
+/// Between two peers that hold replicas of one cell.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Comparison {
+    /// Between members: this was my state.
+    State(Digest),
+    /// From outside the receiver's group: is this on the way to where you are? One who is behind asks back.
+    History(Position),
+    Compatible,
+    Forked,
 }

@@ -105,6 +105,7 @@ impl Peer {
             routes: Routes::default(),
             chunks: Chunks::new(&chunks),
             feeds: Feeds::new(game),
+            alarms: Vec::new(),
             planted,
         };
         let mut host = Host::load(&mut env, cells, proven.is_some())?;
@@ -456,6 +457,7 @@ impl Peer {
                 env.net.overlay.receive(env.net.now, from, message, |_| hint);
             }
             Message::Group(cell, message) => host.on_group(env, from, cell, message),
+            Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),
             Message::Petition(cell, petition) => host.on_petition(env, from, cell, petition),
             Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),
             Message::Offer(cell, offer) => host.on_offer(env, from, cell, offer),

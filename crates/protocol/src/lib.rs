@@ -16,7 +16,7 @@ pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
-pub use status::{Hosted, Limit, Role, Status, Uplink};
+pub use status::{Alarm, Hosted, Limit, Role, Status, Trouble, Uplink};
 use ts_rs::TS;
 use wire::{ActionId, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
 
@@ -219,6 +219,8 @@ pub enum Wait {
     InTransit { to: CellId },
     #[error("this key has logged in somewhere else; restart this peer to play here again")]
     PlayingElsewhere,
+    #[error("your cell has two histories, and one does not follow from the other; restart this peer to play on")]
+    TwoHistories,
 }
 
 /// A cell's whole committed contents.

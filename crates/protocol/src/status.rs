@@ -40,6 +40,49 @@ pub struct Status {
     pub copying: Vec<CellId>,
     /// Watchers that this peer passes events on to.
     pub feeding: u32,
+    /// All since this peer started, oldest first. In a sound world there are none.
+    pub alarms: Vec<Alarm>,
+}
+
+/// A sign that a cell's replicas are not all the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Alarm {
+    pub cell: CellId,
+    pub trouble: Trouble,
+    /// A peer that this one differs from.
+    pub with: Option<PeerId>,
+}
+
+impl std::fmt::Display for Alarm {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let with = self.with.map(|peer| format!(" and peer {peer:.8}")).unwrap_or_default();
+        write!(f, "Cell {}{with}: {}", self.cell, self.trouble)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, TS, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    #[error(
+        "this peer could not read its copy, and stopped using it. The other hosts, if they can read theirs, replace it. \
+         Check that all run the same release"
+    )]
+    Unreadable,
+    #[error(
+        "this peer's copy differed from that of most hosts, so it stopped using it, and they replace it. Test this \
+         machine's memory, and report a bug if that is sound"
+    )]
+    Diverged,
+    #[error(
+        "the hosts' copies differ, and no majority shows which is right. Test both machines' memory, and report a \
+         bug if that is sound"
+    )]
+    Disputed,
+    #[error(
+        "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which \
+         to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`"
+    )]
+    Forked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]

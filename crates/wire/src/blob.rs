@@ -19,6 +19,13 @@ impl Hash {
         Self(*blake3::hash(bytes).as_bytes())
     }
 
+    /// Of a short value's encoding and some bytes after it, without copying those.
+    pub fn of_both(head: &impl Serialize, bytes: &[u8]) -> Self {
+        let mut room = [0; 64];
+        let head = postcard::to_slice(head, &mut room).expect("the head is short");
+        Self(*blake3::Hasher::new().update(head).update(bytes).finalize().as_bytes())
+    }
+
     /// The first eight bytes, where a well-spread number is enough.
     pub fn short(&self) -> u64 {
         u64::from_be_bytes(*self.0.first_chunk().expect("32 bytes hold 8"))

@@ -12,6 +12,9 @@ pub enum Bug {
     TrustOldDisk,
     ServeLaggingView,
     ForgetActionsAtBorder,
+    /// For one peer alone, by `Peer::plant`: a line of chat comes out otherwise.
+    MisapplyEntries,
+    MergeHistories,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -3,6 +3,7 @@
 import { render } from "preact";
 import { connect, launcher, token } from "../connect";
 import "../style/atlas.css";
+import { alarmTitle, alarmWords, gravest } from "../ui/alarms";
 import { Splash } from "../ui/notices";
 import { Orders, WholeWorld } from "./local";
 import { Group, Hosting, Latency, Repairs, Uplink } from "./peer";
@@ -13,6 +14,7 @@ const RENDER_EVERY_MS = 250;
 function Atlas({ watch }: { watch: Watch }) {
   const { status, survey, client } = watch;
   if (!status) return <Splash client={client} />;
+  const alarm = gravest(status.alarms);
   return (
     <main class="atlas">
       <header>
@@ -22,6 +24,11 @@ function Atlas({ watch }: { watch: Watch }) {
         </p>
         {!client.connected && <b class="pill bad">Your peer is not answering. These are its last figures</b>}
         {status.disk_stalled && <b class="pill bad">The disk is full or stalled</b>}
+        {alarm && (
+          <b class="pill bad" title={alarmWords(alarm)}>
+            {alarmTitle(alarm)} in cell {alarm.cell}
+          </b>
+        )}
         <a href="/">Play</a>
       </header>
       {survey && <Orders watch={watch} survey={survey} />}

@@ -3,6 +3,7 @@
 import { type Client, refusals, stalenesses, type Wait } from "@driftmoor/client";
 import type { Game } from "../game/game";
 import { designInfo, islandName, sentence } from "../game/names";
+import { AlarmNotice } from "./alarms";
 import type { Props } from "./parts";
 
 const NO_PEER = "Your own peer is not answering. This page carries on by itself once the peer is running again.";
@@ -10,6 +11,8 @@ const NO_PEER = "Your own peer is not answering. This page carries on by itself 
 function waitingFor(why: Wait): string {
   if (why === "joining") return "Looking for your avatar among the islands…";
   if (why === "playing_elsewhere") return sentence(refusals.playing_elsewhere);
+  if (why === "two_histories")
+    return "Your island has two histories, and one does not follow from the other. Restart your peer to play on.";
   return "Your avatar is on its way, and lands as soon as that island answers.";
 }
 
@@ -63,6 +66,7 @@ export function Banner({ game }: Props) {
           <strong>{shown.title}</strong> {shown.words}
         </p>
       )}
+      <AlarmNotice client={game.client} />
     </div>
   );
 }

@@ -2,6 +2,8 @@
 
 mod crew;
 mod elections;
+mod forks;
+mod halts;
 mod random;
 mod reconfiguration;
 mod restarts;

@@ -188,6 +188,7 @@ pub(crate) enum HostFact {
     Elected { cell: CellId, epoch: Epoch, handover: bool },
     SteppedDown { cell: CellId, epoch: Epoch },
     Copied(u64),
+    Alarm(CellId, api::Trouble),
     Rare(Rare),
     Used(Box<Usage>),
 }

@@ -65,6 +65,7 @@ impl Recorder {
             Note::Elected { cell, epoch, handover } => HostFact::Elected { cell, epoch, handover },
             Note::SteppedDown { cell, epoch } => HostFact::SteppedDown { cell, epoch },
             Note::Copied { bytes, .. } => HostFact::Copied(bytes),
+            Note::Alarm { cell, trouble } => HostFact::Alarm(cell, trouble),
             Note::Rare { path, .. } => HostFact::Rare(path),
         };
         self.host(now, fact);

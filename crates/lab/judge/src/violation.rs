@@ -29,10 +29,12 @@ pub enum Kind {
     UnmarkedStale,
     /// An answer was untrue, or an event was not one that the rules would give.
     WrongOutcome,
+    /// A peer said that a cell's replicas differ, which clients may never have been shown.
+    Diverged,
 }
 
 impl Kind {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::LostAck,
         Self::ForkedHistory,
         Self::WentBackward,
@@ -42,6 +44,7 @@ impl Kind {
         Self::MinorityWrite,
         Self::UnmarkedStale,
         Self::WrongOutcome,
+        Self::Diverged,
     ];
 }
 

@@ -130,6 +130,7 @@ pub(crate) fn note(note: &Note) {
     let (Note::Elected { cell, .. }
     | Note::SteppedDown { cell, .. }
     | Note::Copied { cell, .. }
+    | Note::Alarm { cell, .. }
     | Note::Rare { cell, .. }) = note;
     line(Some(*cell), format_args!("{note:?}"));
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use api::{Outcome, Request};
+use api::{Outcome, Reply, Request, Trouble, Wait};
 use driftmoor_sim::{Sim, Verdict};
 use judge::Kind;
 use rules::Action;
@@ -169,4 +169,157 @@ fn forgetting_recent_actions_at_a_border_is_caught() {
         cross(sim, peer);
         sim.request(peer, Request::Act { id, action, retry: true });
     });
+}
+
+// The peers themselves notice the rest.
+
+fn alarms(sim: &mut Sim, peer: PeerNo) -> Vec<Trouble> {
+    let Reply::Status { status, .. } = sim.ask(peer, |tag| Request::Status { tag }) else { panic!("it is no status") };
+    status.alarms.iter().filter(|alarm| alarm.cell == CELL).map(|alarm| alarm.trouble).collect()
+}
+
+/// As this peer's own disk has it.
+fn chat(sim: &Sim, peer: PeerNo) -> Vec<String> {
+    let audit = peer::stored::audit(&rules::Driftmoor, sim.population().world(), &sim.shelf(peer, CELL));
+    audit
+        .into_iter()
+        .flat_map(|(_, audit)| wire::decode::<rules::View>(&audit.view).unwrap().chat)
+        .map(|line| line.text)
+        .collect()
+}
+
+fn kinds(sim: Sim) -> Vec<Kind> {
+    sim.conclude().violations().iter().map(|violation| violation.kind).collect()
+}
+
+/// One peer misapplies an entry. Nobody else may stop, and it must come back as a new member with the right state.
+fn diverge(sim: &mut Sim, faulty: PeerNo, speaker: PeerNo) {
+    let seat = sim.seat(CELL, faulty);
+    sim.tamper(faulty, |peer| peer.plant(Planted::with(Bug::MisapplyEntries)));
+    sim.send(speaker, say("quietly"));
+    let is_alarm = |(.., note): &(_, _, peer::Note)| matches!(note, peer::Note::Alarm { .. });
+    // Digests are 128 entries apart, and a cell with players has one a second.
+    assert!((0..150).any(|_| {
+        sim.run_for(seconds(1));
+        sim.notes().iter().any(is_alarm)
+    }));
+    sim.tamper(faulty, |peer| peer.plant(Planted::default()));
+
+    let is_replaced = |sim: &mut Sim| {
+        sim.judge();
+        sim.seat(CELL, faulty).is_some_and(|new| Some(new) != seat) && sim.voters(CELL).len() == 5
+    };
+    assert!(sim.run_until(seconds(20), is_replaced));
+    for peer in sim.peers() {
+        assert_eq!(alarms(sim, peer), Vec::from_iter((peer == faulty).then_some(Trouble::Diverged)));
+        assert_eq!(chat(sim, peer), ["quietly"]);
+    }
+    say_until_saved(sim, speaker, "and on");
+}
+
+#[test]
+fn a_follower_that_diverges_stops_says_so_and_is_replaced() {
+    let mut sim = Sim::story(ONE_CELL);
+    let [_, follower, speaker, ..] = cast(&mut sim);
+    diverge(&mut sim, follower, speaker);
+    assert_eq!(kinds(sim), [Kind::Diverged], "no client was shown anything wrong");
+}
+
+#[test]
+fn a_coordinator_that_diverges_is_outvoted_too() {
+    let mut sim = Sim::story(ONE_CELL);
+    let [coordinator, speaker, ..] = cast(&mut sim);
+    diverge(&mut sim, coordinator, speaker);
+    assert!(kinds(sim).contains(&Kind::Diverged));
+}
+
+#[test]
+fn a_divergence_is_found_when_the_cell_falls_asleep() {
+    let mut sim = Sim::story(TWO_CELLS);
+    sim.run_for(seconds(10));
+    let coordinator = sim.coordinator(CELL).unwrap();
+    let [faulty, speaker, ..] = sim.peers().filter(|peer| *peer != coordinator).collect::<Vec<_>>()[..] else {
+        panic!()
+    };
+    sim.tamper(faulty, |peer| peer.plant(Planted::with(Bug::MisapplyEntries)));
+    if sim.cell_of(speaker) != Some(CELL) {
+        cross(&mut sim, speaker);
+    }
+    say_until_saved(&mut sim, speaker, "last one out");
+    for peer in sim.peers() {
+        if sim.cell_of(peer) == Some(CELL) {
+            cross(&mut sim, peer);
+        }
+    }
+    sim.run_for(seconds(20));
+    assert_eq!(alarms(&mut sim, faulty), [Trouble::Diverged]);
+}
+
+/// The founder's whole disk goes back to when it was alone, and it plays on while its friends are away.
+fn roll_back_a_disk(planted: Planted, lines: usize, elections: usize) -> (Sim, [PeerNo; 3]) {
+    let mut sim = Sim::story_with("world.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = 1", planted);
+    let founder = PeerNo(0);
+    say_until_saved(&mut sim, founder, "in common");
+    sim.back_up(founder);
+    let friends = [sim.join(founder), sim.join(founder)];
+    sim.run_for(seconds(20));
+    say_until_saved(&mut sim, friends[0], "first");
+    let cut = sim.partition(&[founder], Direction::Both);
+    for _ in 1..elections {
+        friends.iter().for_each(|friend| sim.crash(*friend, DiskFate::Kept));
+        friends.iter().for_each(|friend| sim.restart(*friend));
+        sim.run_for(seconds(10));
+    }
+    sim.crash(founder, DiskFate::Old);
+    sim.restart(founder);
+    sim.run_for(seconds(5));
+    sim.ask(founder, |tag| Request::Vouch { tag });
+    (0..lines).for_each(|_| say_until_saved(&mut sim, founder, "second"));
+    sim.mend(cut);
+    sim.run_for(seconds(60));
+    (sim, [founder, friends[0], friends[1]])
+}
+
+#[test]
+fn two_histories_that_meet_are_never_merged_and_all_say_so() {
+    let are_apart = |sim: &Sim, peers: [PeerNo; 3]| {
+        let has = |peer, text: &str| chat(sim, peer).contains(&text.into());
+        peers.map(|peer| (has(peer, "first"), has(peer, "second"))) == [(false, true), (true, false), (true, false)]
+    };
+    let mut merged = false;
+    for (lines, elections) in [(1, 1), (1, 4), (60, 1), (60, 4)] {
+        let (mut sim, peers) = roll_back_a_disk(Planted::default(), lines, elections);
+        assert!(are_apart(&sim, peers));
+        peers.into_iter().for_each(|peer| assert_eq!(alarms(&mut sim, peer), [Trouble::Forked], "at {peer}"));
+        assert!(kinds(sim).contains(&Kind::Diverged));
+
+        let (sim, peers) = roll_back_a_disk(Planted::with(Bug::MergeHistories), lines, elections);
+        merged |= !are_apart(&sim, peers);
+    }
+    assert!(merged, "without the check, one history swallows the other");
+}
+
+/// The bystander has watched the first history, and has no seat. Then all the hosts go back to before it.
+#[test]
+fn a_player_is_not_led_from_one_history_into_the_other() {
+    let stories = [(Planted::default(), true), (Planted::with(Bug::MergeHistories), false)];
+    for ((planted, is_stopped), has_looked) in stories.into_iter().flat_map(|story| [(story, true), (story, false)]) {
+        let mut sim = Sim::story_with("peers.online = 10\nworld.cells_per_peer = 0.1", planted);
+        sim.run_for(seconds(10));
+        sim.judge();
+        let hosts = sim.voters(CELL);
+        let bystander = sim.peers().find(|peer| !hosts.contains(peer)).unwrap();
+        hosts.iter().for_each(|host| sim.back_up(*host));
+        (0..5).for_each(|_| say_until_saved(&mut sim, bystander, "first"));
+        if has_looked {
+            sim.ask(bystander, |tag| Request::Look { tag });
+        }
+        hosts.iter().for_each(|host| sim.crash(*host, DiskFate::Old));
+        hosts.iter().for_each(|host| sim.restart(*host));
+        sim.run_for(seconds(30));
+
+        let stopped = Reply::Waiting { why: Wait::TwoHistories };
+        assert_eq!(sim.transcript(bystander).replies.iter().any(|(_, reply)| *reply == stopped), is_stopped);
+        assert_eq!(alarms(&mut sim, bystander).contains(&Trouble::Forked), is_stopped);
+    }
 }

@@ -12,6 +12,7 @@ pub fn describe(status: &Status) -> String {
     let mut sheet = Sheet::default();
     sheet.section("Peer", [status.peer.to_string()]);
     sheet.section("World", [format!("{:.8}, reached at {}", status.world, status.addr)]);
+    sheet.section("ALARM", alarms(status).flat_map(|alarm| wrap(&alarm)));
     sheet.section("Reach", reach(status));
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
 
@@ -49,6 +50,20 @@ pub fn describe(status: &Status) -> String {
         sheet.line("If none will come, see `driftmoor vouch`.");
     }
     sheet.0
+}
+
+/// The first of each kind, since one cause is seldom confined to one cell.
+pub fn alarms(status: &Status) -> impl Iterator<Item = String> {
+    status.alarms.iter().filter_map(|alarm| {
+        let mut alike = status.alarms.iter().filter(|other| other.trouble == alarm.trouble);
+        alike.next().filter(|first| *first == alarm)?;
+        let others: Vec<_> = alike.take(MAX_LISTED).map(|other| other.cell).collect();
+        Some(if others.is_empty() {
+            format!("{alarm}.")
+        } else {
+            format!("{alarm}. The same in cells {}.", list(others))
+        })
+    })
 }
 
 pub fn at_limit(limit: Limit) -> String {

@@ -59,6 +59,7 @@ fn registry(status: &Status, counters: Counters) -> Registry {
         ("cells_coordinated", "Cells that this peer coordinates", in_role(Role::Coordinator)),
         ("cells_unconfirmed", "Replicas that wait to be confirmed after a restart", in_role(Role::Unconfirmed)),
         ("cells_without_majority", "Hosted cells most of whose voters are out of reach", frozen.count() as f64),
+        ("alarms", "Cells whose replicas have been found to differ", status.alarms.len() as f64),
         ("cells_copying", "Cells being copied in order to host them", status.copying.len() as f64),
         ("watchers_fed", "Watchers that this peer passes events on to", status.feeding.into()),
         ("chunk_bytes", "Bytes of chunks on disk", status.chunk_bytes as f64),

@@ -4,6 +4,7 @@ mod belongings;
 mod client_api;
 mod command_line;
 mod disks;
+mod divergence;
 mod forwarding;
 mod limits;
 mod players;

@@ -6,6 +6,7 @@
 
 mod border;
 mod clock;
+mod digest;
 mod instance;
 mod lodging;
 mod passport;
@@ -17,6 +18,8 @@ use std::net::SocketAddr;
 
 pub(crate) use border::{Border, Delivery, TransferNumber, Traveller, Whereabouts};
 pub(crate) use clock::Clock;
+use digest::DIGEST_EVERY;
+pub(crate) use digest::Digest;
 use game::{Arrival, Effects, Game, Saved};
 pub(crate) use instance::Instance;
 use link::Vitals;
@@ -25,8 +28,8 @@ use protocol::{Committed, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 pub(crate) use skim::Skim;
 use wire::{
-    ActionId, Bug, Bytes, CellId, ChunkRef, Contact, MemberId, Planted, PlayerId, Signature, Tick, Version, World,
-    decode,
+    ActionId, Bug, Bytes, CellId, ChunkRef, Contact, Malformed, MemberId, Planted, PlayerId, Signature, Tick, Version,
+    World, decode,
 };
 
 /// One entry of a cell's log.
@@ -34,6 +37,22 @@ use wire::{
 pub(crate) struct Proposal {
     pub tick: Tick,
     pub commands: Vec<Command>,
+}
+
+impl Proposal {
+    /// `None` for the group's own entries. A coordinator proposes no action that its game cannot read.
+    fn of(rules: &dyn Game, entry: &group::Entry) -> Result<Option<Self>, Malformed> {
+        let proposal: Self = match &entry.payload {
+            group::Payload::Data(data) if !data.is_empty() => decode(data)?,
+            _ => return Ok(None),
+        };
+        for command in &proposal.commands {
+            if let Command::Act { action, .. } | Command::Depart { action, .. } = command {
+                rules.inspect(action)?;
+            }
+        }
+        Ok(Some(proposal))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,6 +178,7 @@ pub(crate) struct Applied {
     pub events: Vec<Committed>,
     pub sealed: Vec<(ChunkRef, Bytes)>,
     pub facts: Vec<Fact>,
+    pub digests: Vec<Digest>,
 }
 
 /// In a checkpoint the game is bytes, beside a `State<()>`.
@@ -166,6 +186,8 @@ pub(crate) struct Applied {
 pub(crate) struct State<G = Instance> {
     pub game: G,
     pub version: Version,
+    /// How many proposals have been applied.
+    pub proposals: u64,
     /// One for each avatar in the cell.
     passports: BTreeMap<PlayerId, (Badge, Passport)>,
     badges: BTreeMap<Badge, PlayerId>,
@@ -191,6 +213,7 @@ impl State {
         Self {
             game,
             version: Version(0),
+            proposals: 0,
             passports: BTreeMap::new(),
             badges: BTreeMap::new(),
             next_badge: Badge::default(),
@@ -210,23 +233,24 @@ impl State {
 
     fn load(rules: &'static dyn Game, checkpoint: &group::Checkpoint) -> Option<Self> {
         let (records, id, tick, present, state): (State<()>, _, _, Vec<Badge>, _) = decode(&checkpoint.state).ok()?;
-        let State { game: (), version, passports, badges, next_badge, border, homed, children, crew } = records;
+        let State { game: (), version, proposals, passports, badges, next_badge, border, homed, children, crew } =
+            records;
         let cell = rules.load(&Saved { state, chunks: checkpoint.chunks.to_vec() }).ok()?;
         let game = Instance::resume(rules, id, cell, tick, present.iter().filter_map(|it| badges.get(it).copied()));
-        Some(Self { game, version, passports, badges, next_badge, border, homed, children, crew })
+        Some(Self { game, version, proposals, passports, badges, next_badge, border, homed, children, crew })
     }
 
-    /// The state after a checkpoint and some entries. `None` if the checkpoint cannot be read.
+    /// The state after a checkpoint and some entries. `None` if any of them cannot be read.
     pub fn replay<'a>(
         rules: &'static dyn Game,
         world: &World,
         planted: Planted,
         checkpoint: &group::Checkpoint,
-        entries: impl Iterator<Item = &'a group::Entry>,
+        mut entries: impl Iterator<Item = &'a group::Entry>,
         out: &mut Applied,
     ) -> Option<Self> {
         let mut state = Self::load(rules, checkpoint)?;
-        entries.for_each(|entry| state.apply(world, planted, entry, out));
+        entries.try_for_each(|entry| state.apply(world, planted, entry, out)).ok()?;
         Some(state)
     }
 
@@ -263,21 +287,35 @@ impl State {
         protocol::Audit { cell: self.id(), version: self.version, view, ledger, outbound: outbound.collect() }
     }
 
-    pub fn apply(&mut self, world: &World, planted: Planted, entry: &group::Entry, out: &mut Applied) {
-        // The group's own entries are empty, and do not decode.
-        let group::Payload::Data(data) = &entry.payload else { return };
-        let Ok(Proposal { tick, commands }) = decode(data) else { return };
+    /// An entry that cannot be read must not be passed over: no later one may be applied.
+    pub fn apply(
+        &mut self,
+        world: &World,
+        planted: Planted,
+        entry: &group::Entry,
+        out: &mut Applied,
+    ) -> Result<(), Malformed> {
+        let Some(Proposal { tick, commands }) = Proposal::of(self.game.rules(), entry)? else { return Ok(()) };
         let setting = &mut Setting { world, planted, out };
         self.play(setting, None, |game, effects| game.advance(tick, effects));
         self.border.expire_reservations(self.game.tick());
         for command in commands {
             self.obey(setting, command);
         }
+        self.proposals = self.proposals.wrapping_add(1);
+        if self.proposals.is_multiple_of(DIGEST_EVERY) {
+            let (state, chunks) = self.checkpoint();
+            out.digests.push(Digest::of(self.proposals, &state, &chunks));
+        }
+        Ok(())
     }
 
     fn obey(&mut self, setting: &mut Setting, command: Command) {
         match command {
-            Command::Act { badge, id, action, signature } => {
+            Command::Act { badge, id, mut action, signature } => {
+                if setting.planted.has(Bug::MisapplyEntries) {
+                    action = action.to_ascii_uppercase().into();
+                }
                 self.decide(setting, badge, id, &action, |cell, setting, player| {
                     cell.act(setting, player, id, &action, signature)
                 })

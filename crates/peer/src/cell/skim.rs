@@ -6,7 +6,7 @@
 //! through each entry for what might lead to either.
 
 use game::Game;
-use wire::{Tick, decode};
+use wire::{Malformed, Tick};
 
 use super::{Command, Proposal, State};
 
@@ -23,9 +23,8 @@ impl Skim {
         Self { tick: game.tick(), crowd: game.present_count(), room: Some(game.cell().room()) }
     }
 
-    pub fn take(&mut self, rules: &dyn Game, entry: &group::Entry) {
-        let group::Payload::Data(data) = &entry.payload else { return };
-        let Ok(Proposal { tick, commands }) = decode(data) else { return };
+    pub fn take(&mut self, rules: &dyn Game, entry: &group::Entry) -> Result<(), Malformed> {
+        let Some(Proposal { tick, commands }) = Proposal::of(rules, entry)? else { return Ok(()) };
         self.tick = self.tick.max(tick);
         for command in commands {
             match command {
@@ -37,6 +36,7 @@ impl Skim {
                 _ => {}
             }
         }
+        Ok(())
     }
 
     pub fn may_have_sealed(&self) -> bool {

@@ -199,7 +199,11 @@ impl Coordinator {
     }
 
     fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
-        let (now, Entrance { login, asked, vitals, perch, roster, start }) = (desk.env.net.now, entrance);
+        let (now, Entrance { login, asked, vitals, perch, roster, start, seen }) = (desk.env.net.now, entrance);
+        if seen.is_some_and(|seen| desk.group.lacks(&seen)) {
+            desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
+            return desk.env.net.answer(&player, self.cell, Answer::Forked);
+        }
         if let Some((_, passport)) = desk.state.passport(player.id) {
             if passport.login.fences(login) {
                 return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
@@ -325,6 +329,7 @@ impl Coordinator {
             login,
             asked,
             crossings: passport.crossings,
+            position: desk.group.position(),
             version: state.version,
             tick: state.game.tick(),
             present: state.game.is_present(player.id),

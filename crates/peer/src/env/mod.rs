@@ -1,5 +1,6 @@
 //! What all parts of a peer share: the network, the disk, and what is known of other cells.
 
+mod alarms;
 mod chunks;
 mod claims;
 mod crowd;
@@ -34,6 +35,7 @@ pub(crate) struct Env {
     pub routes: Routes,
     pub chunks: Chunks,
     pub feeds: Feeds,
+    pub alarms: Vec<protocol::Alarm>,
     pub planted: Planted,
 }
 

@@ -223,7 +223,7 @@ fn class_of(message: &Message) -> Class {
         Message::Group(_, message) if message.is_urgent() => Class::Vote,
         Message::Group(..) | Message::Petition(_, Petition::Act { .. } | Petition::Word { .. }) => Class::Commit,
         Message::Petition(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
-        Message::Feed(..) => Class::Event,
+        Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) => Class::Repair,
         Message::Overlay(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.

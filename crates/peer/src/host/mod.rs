@@ -1,5 +1,6 @@
 //! The cells that this peer hosts: making, waking, driving and erasing their replicas.
 
+mod consistency;
 mod heir;
 mod images;
 mod keeper;
@@ -16,17 +17,18 @@ use group::records::Stored;
 use group::{Group, Image, Roster, Standing};
 use link::Condition;
 use overlay::LookupId;
+use protocol::Trouble;
 use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode};
 
 use self::images::Images;
 use self::limits::Allowance;
-use self::replica::{Fate, Replica};
+use self::replica::{Fate, Replica, diverged_key};
 #[cfg(test)]
 pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, Instance, State, tree};
 use crate::env::{Env, Net, Quest, Reader, Waiter};
-use crate::message::{Answer, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
+use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
 use crate::sizes::GROUP_SIZE;
 use crate::{Key, Unreadable};
 
@@ -77,6 +79,9 @@ impl Host {
                     Stored::read(shelf.iter().map(|(key, value)| (key.slot, value))).ok_or(Unreadable(first))?;
                 let group = Group::resume(env.net.now, stored, proven, env.net.rng.fork(), env.planted);
                 host.insert(env, cell, group, Clock::new(env.net.now));
+                if shelf.iter().any(|(key, _)| *key == diverged_key(cell)) {
+                    host.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));
+                }
             }
         }
         env.chunks.spare_the_rest(env.net.now);
@@ -263,8 +268,11 @@ impl Host {
                 self.seats.on_invite(env, cell, from, chunks, voters, tick);
             }
             SeatTalk::Canvass { .. } | SeatTalk::Invite { .. } => {
-                // If we have a replica, the group seems not to count it.
-                self.touch(cell).into_iter().for_each(|replica| replica.group.hail());
+                // If we have a replica, the group seems not to count it. Or it is another group.
+                if let Some(replica) = self.touch(cell) {
+                    replica.group.hail();
+                    env.net.send(&from, Message::Compare(cell, Comparison::History(replica.group.position())));
+                }
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
             }
             SeatTalk::Prepare { parent } if willing && tree::parent(cell) == Some(parent) => {
@@ -316,20 +324,48 @@ impl Host {
         }
     }
 
+    pub fn on_comparison(&mut self, env: &mut Env, from: Contact, cell: CellId, comparison: Comparison) {
+        let is_successor = self.successor(env, cell).is_some_and(|hint| hint.names(from.id));
+        let Some(replica) = self.touch(cell) else { return };
+        let ours = replica.group.position();
+        match comparison {
+            Comparison::State(digest) => replica.on_digest(env, from.id, digest),
+            Comparison::History(theirs) if replica.group.contradicts(&theirs) => env.report_fork(cell, from),
+            Comparison::History(theirs) => {
+                let answer =
+                    if theirs.index <= ours.index { Comparison::Compatible } else { Comparison::History(ours) };
+                env.net.send(&from, Message::Compare(cell, answer));
+            }
+            Comparison::Compatible if is_successor => {
+                self.replicas.remove(&cell).into_iter().for_each(|replica| replica.erase(env));
+            }
+            Comparison::Compatible => {}
+            Comparison::Forked => {
+                replica.group.shun(from.id);
+                env.raise(cell, Trouble::Forked, Some(from.id));
+            }
+        }
+    }
+
     /// An orphan's own lookup has met a host of its cell, whose roster may show that the group has gone on without it.
+    /// The replica is given up once one of them has found our history in theirs.
     pub fn on_kin_found(&mut self, env: &mut Env, cell: CellId) {
-        let Some(hint) = env.routes.vouched(env.net.now, cell) else { return };
+        let Some(voters) = self.successor(env, cell).map(|hint| hint.voters.clone()) else { return };
+        let question = Comparison::History(self.replicas[&cell].group.position());
+        voters.iter().for_each(|voter| env.net.send(voter, Message::Compare(cell, question)));
+    }
+
+    /// The group that is said to have gone on without our replica.
+    fn successor<'a>(&self, env: &'a Env, cell: CellId) -> Option<&'a Hint> {
+        let hint = env.routes.vouched(env.net.now, cell)?;
         let left_behind = |replica: &Replica| {
             let voter = replica.group.roster().get(replica.group.me()).is_some_and(|me| me.voter);
             let orphaned = replica.group.adrift_since().is_some_and(|since| env.net.now - since >= ORPHANED);
             // A learner is in no hint. It gives up its seat only to a group that works without it.
             orphaned && hint.roster > replica.group.roster().index && (voter || hint.coordinator.is_some())
         };
-        if hint.voters.iter().all(|voter| voter.id != env.net.me.id)
-            && self.replicas.get(&cell).is_some_and(|it| left_behind(it))
-        {
-            self.replicas.remove(&cell).into_iter().for_each(|replica| replica.erase(env));
-        }
+        (hint.voters.iter().all(|voter| voter.id != env.net.me.id) && left_behind(self.replicas.get(&cell)?))
+            .then_some(hint)
     }
 
     /// Something has changed about a peer. If it is `back`, it may have missed or lost something.

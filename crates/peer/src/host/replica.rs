@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use group::{ChunkList, Group, Notable, Output, Payload, Role};
 use link::Condition;
-use protocol::{Hosted, Scene, Staleness};
+use protocol::{Hosted, Scene, Staleness, Trouble};
 use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, prefetch};
 
+use super::consistency::{Consistency, Finding};
 use super::heir::Heir;
 use super::keeper::Keeper;
-use crate::cell::{Applied, Clock, Skim, State};
+use crate::cell::{Applied, Clock, Digest, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
 use crate::env::{Env, Peers, Waiter};
-use crate::message::{Answer, Message};
+use crate::message::{Answer, Comparison, Message};
 use crate::{Edit, Key, Note, Rare};
 
 /// A cell in which nothing has happened for this long is put to sleep. A player who strays is often back sooner.
@@ -37,6 +38,11 @@ const HAIL_EVERY: Duration = Duration::from_secs(180);
 /// repeat any. The member that missed it is mended by the next entry, or by being chased.
 const VOTERS_TO_SPARE: usize = 7;
 
+/// The record, empty, by which a replica that has diverged stays halted after a restart.
+pub(super) fn diverged_key(cell: CellId) -> Key {
+    Key { shelf: cell.0, slot: group::records::SPARE.start + 1 }
+}
+
 pub(super) struct Replica {
     pub cell: CellId,
     pub group: Group,
@@ -47,6 +53,7 @@ pub(super) struct Replica {
     awake: Option<Box<Awake>>,
     skimming: Option<Box<Skimming>>,
     pub keeper: Option<Box<Keeper>>,
+    consistency: Consistency,
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
     pinned: ChunkList,
@@ -94,6 +101,7 @@ impl Replica {
             awake: None,
             skimming: None,
             keeper: None,
+            consistency: Consistency::default(),
             partners: Vec::new(),
             pinned: ChunkList::default(),
             hail_at: now + HAIL_EVERY + HAIL_EVERY * env.net.rng.u32(..100) / 100,
@@ -264,10 +272,14 @@ impl Replica {
 
     /// Loads the state as of `index`, unless it is loaded.
     fn rouse(&mut self, env: &mut Env, index: Index) -> Option<&mut Awake> {
-        if self.awake.is_none() {
+        if self.awake.is_none() && !self.group.is_halted() {
             let (checkpoint, mut applied) = (self.group.checkpoint(), Applied::default());
             let entries = self.group.history().take((index.0 - checkpoint.index.0) as usize);
-            let state = State::replay(env.game, &env.net.world, env.planted, checkpoint, entries, &mut applied)?;
+            let Some(state) = State::replay(env.game, &env.net.world, env.planted, checkpoint, entries, &mut applied)
+            else {
+                self.halt(env, Trouble::Unreadable);
+                return None;
+            };
             self.loaded.take().inspect(|&loaded| self.clock.observe(state.game.tick(), loaded));
             let (active, gauge_at) =
                 self.skimming.take().map_or((env.net.now, FIRST_GAUGE), |it| (it.active, it.gauge_at));
@@ -284,8 +296,52 @@ impl Replica {
             };
             awake.store_sealed(env, &mut applied);
             self.awake = Some(Box::new(awake));
+            self.compare(env, applied.digests);
         }
         self.awake.as_deref_mut()
+    }
+
+    /// Takes no further part in the cell. What is on disk stays until the group has removed this member.
+    pub fn halt(&mut self, env: &mut Env, trouble: Trouble) {
+        self.group.halt(env.net.now);
+        self.unload(env);
+        self.drop_keeper(env);
+        env.raise(self.cell, trouble, None);
+    }
+
+    pub fn on_digest(&mut self, env: &mut Env, member: PeerId, digest: Digest) {
+        if self.group.roster().on_peer(member).is_some() {
+            self.consistency.hear(member, digest);
+            self.heed(env, Vec::new());
+        }
+    }
+
+    /// Takes digests of our own state, which may halt this replica.
+    fn compare(&mut self, env: &mut Env, digests: impl IntoIterator<Item = Digest>) {
+        for digest in digests {
+            let announcement = self.consistency.take(digest, self.group.role() == Role::Coordinator);
+            self.heed(env, Vec::from_iter(announcement));
+        }
+    }
+
+    fn heed(&mut self, env: &mut Env, mut findings: Vec<Finding>) {
+        findings.extend(self.consistency.review(self.group.roster()));
+        for finding in findings {
+            match finding {
+                _ if self.group.is_halted() => {}
+                Finding::Announce(digest) => {
+                    let me = env.net.me.id;
+                    for member in self.members().filter(|member| member.id != me) {
+                        env.net.send(&member, Message::Compare(self.cell, Comparison::State(digest)));
+                    }
+                }
+                Finding::Outvoted => {
+                    env.disk.edit(Edit::Put(diverged_key(self.cell), wire::Bytes::new()));
+                    self.halt(env, Trouble::Diverged);
+                }
+                Finding::Disputed(with) => env.raise(self.cell, Trouble::Disputed, Some(with)),
+            }
+        }
     }
 
     fn unload(&mut self, env: &mut Env) {
@@ -357,11 +413,14 @@ impl Replica {
         if (idle || long) && env.chunks.has_all(&awake.sealed) && env.net.condition() != Condition::Sick {
             if awake.log_bytes > 0 {
                 let (state, chunks) = awake.state.checkpoint();
+                // Checkpoints are taken at different places, but for the one at which the cell falls asleep.
+                let digest = idle.then(|| Digest::of(awake.state.proposals, &state, &chunks));
                 self.group.save_checkpoint(state, chunks, if idle { 0 } else { ENTRIES_KEPT });
                 awake.log_bytes = 0;
                 let sealed = std::mem::take(&mut awake.sealed);
                 self.pin_checkpoint(env);
                 env.chunks.unpin(now, &sealed);
+                self.compare(env, digest);
             }
             if idle {
                 self.unload(env);
@@ -417,6 +476,10 @@ impl Replica {
                     self.awake.iter_mut().for_each(|awake| awake.coordinator = None);
                 }
                 Output::Doubt(contact) => env.net.check(contact),
+                Output::Forked(other) => {
+                    self.group.shun(other.id);
+                    env.report_fork(cell, other);
+                }
                 Output::Removed => removed = true,
                 Output::Noted(notable) => env.net.rare(cell, rare(notable)),
             }
@@ -435,7 +498,9 @@ impl Replica {
             entries.iter().any(|(_, entry)| matches!(&entry.payload, Payload::Data(data) if !data.is_empty()));
         if let Some(skimming) = self.skimming.as_mut().filter(|_| self.group.role() != Role::Coordinator) {
             for (_, entry) in entries {
-                skimming.skim.take(env.game, entry);
+                if skimming.skim.take(env.game, entry).is_err() {
+                    return self.halt(env, Trouble::Unreadable);
+                }
                 skimming.log_bytes += log_bytes(entry);
             }
             if skimming.skim.crowd < FIRST_GAUGE && !skimming.skim.may_have_sealed() {
@@ -455,10 +520,13 @@ impl Replica {
         let Some(awake) = &mut self.awake else { return };
         let (version, mut applied) = (awake.state.version, Applied::default());
         for (index, entry) in entries {
-            awake.state.apply(&env.net.world, env.planted, entry, &mut applied);
+            if awake.state.apply(&env.net.world, env.planted, entry, &mut applied).is_err() {
+                return self.halt(env, Trouble::Unreadable);
+            }
             (awake.index, awake.log_bytes) = (*index, awake.log_bytes + log_bytes(entry));
         }
         awake.store_sealed(env, &mut applied);
+        let digests = std::mem::take(&mut applied.digests);
         if awake.state.game.present_count() >= awake.gauge_at {
             awake.gauge_at = 4 * awake.state.game.present_count();
             env.net.links.gauge_soon();
@@ -472,6 +540,7 @@ impl Replica {
                 awake.heir.follow(&mut env.net, &self.group, &awake.state, version, applied.events);
             }
         }
+        self.compare(env, digests);
     }
 
     fn hold_partners(&mut self, env: &mut Env) {

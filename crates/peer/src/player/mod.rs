@@ -5,16 +5,18 @@
 
 mod actions;
 mod proof;
+mod seen;
 mod viewers;
 mod visit;
 
 use std::time::Duration;
 
-use protocol::{Position, Refusal, Scene, Staleness, Tag, Wait};
-use wire::{ActionId, Bytes, CellId, Contact, Index, Invite, Time, encode};
+use protocol::{Position, Refusal, Scene, Staleness, Tag, Trouble, Wait};
+use wire::{ActionId, Bug, Bytes, CellId, Contact, Index, Invite, Time, encode};
 
 use self::actions::Actions;
 use self::proof::Proof;
+use self::seen::Seen;
 use self::viewers::{History, Showing, Viewers};
 use self::visit::{Progress, Visit, has_attachment};
 use crate::ClientId;
@@ -52,6 +54,7 @@ pub(crate) struct Player {
     place: Place,
     /// Welcomed, and waiting for the mirror to get that far.
     welcome: Option<(CellId, Box<Welcome>, Time)>,
+    seen: Seen,
     /// Numbers the knocks. The next may be the same, unless somebody has since asked for a view.
     asked: u32,
     asked_at: Time,
@@ -70,8 +73,8 @@ enum Place {
         glimpse: Option<Box<Scene>>,
     },
     In(Visit),
-    /// For good: another login has taken over, or the peer is leaving.
-    Out(Refusal),
+    /// For good: another login has taken over, the cell has two histories, or the peer is leaving.
+    Out(Refusal, Wait),
 }
 
 struct Knock {
@@ -96,6 +99,7 @@ impl Player {
             lead: None,
             place: Place::Seeking { landed: false, glimpse: None },
             welcome: None,
+            seen: Seen::default(),
             asked: 1,
             asked_at: now,
             proof: Proof::new(now),
@@ -146,7 +150,7 @@ impl Player {
 
     /// This peer has another contact, which the avatar's passport must show.
     pub fn on_moved(&mut self, now: Time) {
-        if self.logged_in && !matches!(self.place, Place::Out(_)) {
+        if self.logged_in && !matches!(self.place, Place::Out(..)) {
             self.ask(now);
         }
     }
@@ -213,10 +217,20 @@ impl Player {
                     self.knock_at(now);
                 }
             }
+            Answer::Forked if self.seen.position(cell).is_some() => self.stop_at_fork(env, cell, from),
+            Answer::Welcome(welcome)
+                if welcome.login == self.login
+                    && self.seen.rules_out(cell, &welcome)
+                    && !env.planted.has(Bug::MergeHistories) =>
+            {
+                env.report_fork(cell, from);
+                self.stop_at_fork(env, cell, from);
+            }
             Answer::Welcome(welcome)
                 if welcome.login == self.login && self.lead.is_none_or(|lead| welcome.crossings >= lead.crossings) =>
             {
                 self.logged_in = true;
+                self.seen.on_welcome(cell, &welcome);
                 if welcome.asked == self.asked {
                     let seen = match &self.place {
                         Place::In(visit) if visit.cell == cell => visit.counted(),
@@ -244,7 +258,7 @@ impl Player {
                 }
             }
             Answer::Fenced(login) if concerned && login.fences(self.login) && self.logged_in => {
-                (self.place, self.knock) = (Place::Out(Refusal::PlayingElsewhere), None);
+                (self.place, self.knock) = (Place::Out(Refusal::PlayingElsewhere, Wait::PlayingElsewhere), None);
                 self.interrupt(now, true);
             }
             Answer::Fenced(login) if concerned && login.fences(self.login) => {
@@ -266,8 +280,15 @@ impl Player {
         }
     }
 
+    /// Playing on would show the clients one history as if it followed from the other.
+    fn stop_at_fork(&mut self, env: &mut Env, cell: CellId, other: Contact) {
+        env.raise(cell, Trouble::Forked, Some(other.id));
+        (self.place, self.knock, self.welcome) = (Place::Out(Refusal::NotInPlay, Wait::TwoHistories), None, None);
+        self.interrupt(env.net.now, true);
+    }
+
     fn follow_lead(&mut self, env: &mut Env, lead: Whereabouts, knock_at: Time) {
-        if matches!(self.place, Place::Out(_)) {
+        if matches!(self.place, Place::Out(..)) {
             return;
         }
         self.interrupt(env.net.now, self.lead.is_some_and(|known| known.cell != lead.cell));
@@ -285,7 +306,7 @@ impl Player {
         for cell in env.feeds.cells() {
             env.petition(cell, Petition::Goodbye);
         }
-        (self.place, self.knock) = (Place::Out(Refusal::NotInPlay), None);
+        (self.place, self.knock) = (Place::Out(Refusal::NotInPlay, Wait::Joining), None);
     }
 
     pub fn tend(&mut self, env: &mut Env) {
@@ -329,7 +350,7 @@ impl Player {
         wake = wake.min(self.tend_knock(env));
 
         let way = match (&self.place, self.cell()) {
-            (Place::Out(why), _) => Err(*why),
+            (Place::Out(why, _), _) => Err(*why),
             (Place::In(Visit { stale: Some(_), .. }), _) | (Place::Seeking { glimpse: Some(_), .. }, _) => {
                 Err(Refusal::NoMajority)
             }
@@ -413,7 +434,7 @@ impl Player {
                     self.follow_events(env);
                 }
             }
-            Place::Out(_) => {}
+            Place::Out(..) => {}
         }
         self.welcome = None;
         Time::NEVER
@@ -463,7 +484,10 @@ impl Player {
         let vitals = env.net.links.own_vitals();
         let (perch, roster) =
             (env.feeds.perch(cell), env.routes.vouched(env.net.now, cell).map_or(Index(0), |hint| hint.roster));
-        let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, roster, start };
+        let shown = if let Place::In(visit) = &self.place { Some(visit).filter(|it| it.cell == cell) } else { None };
+        self.seen.on_knock(cell, self.asked, shown.map(|visit| visit.version));
+        let seen = self.seen.position(cell);
+        let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, roster, start, seen };
         env.petition(cell, Petition::Enter(Box::new(entrance)));
         self.spoke = env.net.now;
     }
@@ -471,7 +495,7 @@ impl Player {
     fn show(&mut self, env: &mut Env, lapse: Staleness) -> Time {
         let Env { game, net, feeds, routes, .. } = env;
         let wait = match (&self.place, self.lead) {
-            (Place::Out(Refusal::PlayingElsewhere), _) => Wait::PlayingElsewhere,
+            (Place::Out(_, wait), _) => *wait,
             (Place::Seeking { landed: false, .. }, Some(lead)) if self.logged_in => Wait::InTransit { to: lead.cell },
             _ => Wait::Joining,
         };

@@ -1,6 +1,6 @@
 // Generated from the Rust sources by `cargo xtask types`. Do not edit.
 
-import type { Breach, Catalog, Refusal, Staleness } from "./types";
+import type { Breach, Catalog, Refusal, Staleness, Trouble } from "./types";
 
 export const API_VERSION = 1;
 
@@ -62,6 +62,13 @@ export const refusals: Record<Refusal, string> = {
 export const stalenesses: Record<Staleness, string> = {
   "no_majority": "most of the peers that host this cell are away; it resumes by itself when they return",
   "out_of_touch": "this peer has not heard from the cell's hosts lately; it keeps trying"
+};
+
+export const troubles: Record<Trouble, string> = {
+  "disputed": "the hosts' copies differ, and no majority shows which is right. Test both machines' memory, and report a bug if that is sound",
+  "diverged": "this peer's copy differed from that of most hosts, so it stopped using it, and they replace it. Test this machine's memory, and report a bug if that is sound",
+  "forked": "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`",
+  "unreadable": "this peer could not read its copy, and stopped using it. The other hosts, if they can read theirs, replace it. Check that all run the same release"
 };
 
 export const catalog: Catalog = {

@@ -11,6 +11,15 @@ export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | nu
 export type ActionId = number;
 
 /**
+ * A sign that a cell's replicas are not all the same.
+ */
+export type Alarm = { cell: CellId, trouble: Trouble,
+/**
+ * A peer that this one differs from.
+ */
+with: PeerId | null, };
+
+/**
  * A cell's whole committed contents.
  */
 export type Audit = { cell: CellId, version: Version, view: View, ledger: Ledger,
@@ -361,12 +370,18 @@ copying: Array<CellId>,
 /**
  * Watchers that this peer passes events on to.
  */
-feeding: number, };
+feeding: number,
+/**
+ * All since this peer started, oldest first. In a sound world there are none.
+ */
+alarms: Array<Alarm>, };
 
 /**
  * A cell's own time, in tenths of a second.
  */
 export type Tick = number;
+
+export type Trouble = "unreadable" | "diverged" | "disputed" | "forked";
 
 export type Uplink = {
 /**
@@ -405,7 +420,7 @@ pages: Array<ChunkRef>, mural: ChunkRef | null,
  */
 serial: number, };
 
-export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere";
+export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories";
 
 /**
  * A straight walk at a steady pace. An avatar that stands still has finished one.

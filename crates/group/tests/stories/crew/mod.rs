@@ -40,6 +40,8 @@ pub struct Crew {
     pub history: BTreeMap<Index, Entry>,
     pub elected: BTreeMap<Epoch, char>,
     pub noted: Vec<(char, Notable)>,
+    /// Who has seen another history at whom.
+    pub forks: Vec<(char, char)>,
     /// Every message that was sent.
     pub sent: Vec<Letter>,
     /// Those that [`hold`](Self::hold) has kept back.
@@ -74,6 +76,7 @@ impl Crew {
             history: BTreeMap::new(),
             elected: BTreeMap::new(),
             noted: Vec::new(),
+            forks: Vec::new(),
             sent: Vec::new(),
             held: Vec::new(),
             loss: 0.0,
@@ -212,6 +215,10 @@ impl Crew {
                     assert!(self.deceived || first.is_none(), "{name} is epoch {epoch}'s second coordinator");
                 }
                 Output::Removed => removed = true,
+                Output::Forked(other) => {
+                    assert!(self.deceived, "{name} takes {} for a second history", home::name(other.id));
+                    self.forks.push((name, home::name(other.id)));
+                }
                 Output::Noted(notable) => self.noted.push((name, notable)),
                 Output::RosterChanged | Output::SteppedDown | Output::Doubt(_) => {}
             }

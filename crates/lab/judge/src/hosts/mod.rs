@@ -25,6 +25,7 @@ use crate::at::{At, Who};
 use crate::fact::{Happening, HostFact, Life, Voters};
 use crate::setup::Mode;
 use crate::tally::{Count, Gauge, Laggard, Measure, Slow, Tally};
+use crate::violation::{Kind, Violation};
 
 /// For this long after a pause, a cut or an outage, a coordinator may still be deposed because of it.
 const AFTERMATH: Duration = Duration::from_secs(10);
@@ -124,6 +125,10 @@ impl Hosts {
             }
             HostFact::ClockRate(rate) => self.host(peer).pace.set(at, rate),
             HostFact::Copied(bytes) => tally.count(at, Count::CopiedBytes, bytes),
+            HostFact::Alarm(cell, trouble) => {
+                let violation = Violation::new(Kind::Diverged, cell, "a peer found that the replicas differ");
+                tally.violated(violation.given(at, format!("{} raised the alarm {trouble:?}", Who::from(peer))));
+            }
             HostFact::Rare(path) => tally.reason("rare_paths", &path, 1),
             HostFact::Used(ref usage) => {
                 let replicas = self.host(peer).cells.len();

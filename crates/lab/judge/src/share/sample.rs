@@ -98,7 +98,7 @@ impl Sample {
             HostFact::Dropped(cell) | HostFact::Elected { cell, .. } | HostFact::SteppedDown { cell, .. } => {
                 self.sieve.keeps(cell)
             }
-            HostFact::Copied(_) | HostFact::Rare(_) | HostFact::Used(_) => false,
+            HostFact::Alarm(..) | HostFact::Copied(_) | HostFact::Rare(_) | HostFact::Used(_) => false,
         };
         if wanted {
             self.hosts.push((at, peer, fact.clone()));

@@ -201,6 +201,7 @@ mod tests {
             hosted: Vec::new(),
             copying: Vec::new(),
             feeding: 0,
+            alarms: Vec::new(),
         }
     }
 

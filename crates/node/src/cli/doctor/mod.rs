@@ -17,6 +17,7 @@ use wire::Invite;
 use wire::RulesId;
 
 use super::print;
+use super::status::alarms;
 use super::text::{Sheet, wrap};
 use crate::options::Options;
 
@@ -64,6 +65,7 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
             findings.push(diagnosis::reach(&status, &others, profile.listen.port(), profile.invite.is_some()));
             findings.push(diagnosis::uplink(&status));
             findings.push(diagnosis::hosting(&status));
+            findings.extend(alarms(&status).map(|alarm| Finding::problem("History", alarm)));
         }
         Err(error) => findings.push(Finding::problem("Peer", format!("{error}."))),
     }

@@ -1,0 +1,43 @@
+//! A member whose owner cannot vouch for its state any more.
+//!
+//! It votes, acknowledges and shows nothing, and tells the others that its seat is vacant, so that they replace it at
+//! once. But it keeps its log until they have removed it: if all have halted for one reason, that log is all there is.
+
+use std::time::Duration;
+
+use wire::Time;
+
+use crate::Group;
+use crate::message::Body;
+
+/// How often a halted member asks whether it has been removed.
+const ASK_AGAIN: Duration = Duration::from_secs(2);
+
+impl Group {
+    /// For as long as this replica stays in memory.
+    pub fn halt(&mut self, now: Time) {
+        if self.halted.is_some() {
+            return;
+        }
+        self.step_down();
+        self.disown_coordinator();
+        self.track_role(now);
+        self.node.raft.msgs.clear();
+        self.outbox.clear();
+        self.held.iter_mut().for_each(|held| held.messages.clear());
+        self.halted = Some(now + ASK_AGAIN);
+        self.others().into_iter().for_each(|member| self.tell(member, Body::Vacant));
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.halted.is_some()
+    }
+
+    pub(crate) fn await_removal(&mut self, now: Time) {
+        if self.halted.is_some_and(|due| now >= due) {
+            self.halted = Some(now + ASK_AGAIN);
+            let committed = self.committed();
+            self.others().into_iter().for_each(|member| self.tell(member, Body::Hail { committed }));
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Telling one history from another.
+//!
+//! Raft takes two logs that have the same epoch at the same index to be the same up to there. After the rollback of a
+//! whole disk that is false, and it would splice one history onto the other, or overwrite the shorter. So each entry has
+//! a [`Chain`], a hash of all entries up to it, and every message has an [`Anchor`] in its sender's log. A message whose
+//! anchor contradicts the receiver's log is not looked at any further.
+//!
+//! Entries are soon forgotten, so a checkpoint also keeps the chain of the entry that opened each recent epoch. A second
+//! history begins with an election, and an opening is drawn at random, so this shows whether a position from long ago
+//! lies on the way here. Of two members, only the one that is further on can tell. But it hears from the other before
+//! it sends it an image or a dismissal, and an image is checked by its receiver too.
+
+use serde::{Deserialize, Serialize};
+use wire::{Bug, Epoch, Hash, Index, PeerId, encode};
+
+use crate::log::Log;
+use crate::message::Body;
+use crate::{Entry, Group, Image, Message, Payload};
+
+/// Epochs whose openings a checkpoint keeps. A member that is further behind is taken for a laggard, unchecked.
+pub(crate) const OPENINGS_KEPT: usize = 32;
+
+/// A hash of a log up to some entry. It guards against accidents, not against liars, so it is short.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chain([u8; 8]);
+
+impl Chain {
+    pub(crate) fn then(self, entry: &Entry) -> Self {
+        let head = |kind: u8| (self, entry.epoch, kind);
+        let hash = match &entry.payload {
+            Payload::Data(data) => Hash::of_both(&head(0), data),
+            other => Hash::of_both(&head(1), &encode(other)),
+        };
+        Self(hash.short().to_be_bytes())
+    }
+
+    /// What goes with every entry and its answer.
+    fn brief(self) -> [u8; 4] {
+        self.0.as_chunks().0[0]
+    }
+}
+
+/// A committed place in a cell's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub index: Index,
+    pub epoch: Epoch,
+    chain: Chain,
+    /// The chain of the entry that opened `epoch`.
+    opening: Chain,
+}
+
+impl Position {
+    /// Whether no one history has both, as far as that can be told without a log.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        match self.epoch.cmp(&other.epoch) {
+            order if order.is_ne() => order != self.index.cmp(&other.index),
+            _ => self.opening != other.opening || self.index == other.index && self.chain != other.chain,
+        }
+    }
+}
+
+/// Ties a message to its sender's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Anchor {
+    /// The sender has no log.
+    None,
+    /// Its entry at the index that an append follows, or that an answer acknowledges.
+    Entry(Epoch, [u8; 4]),
+    Committed(Position),
+}
+
+/// What a message's anchor shows.
+#[derive(PartialEq)]
+pub(crate) enum Relation {
+    Compatible,
+    /// It acknowledges an entry that is not ours. A coordinator that has been deposed may hear that.
+    Irrelevant,
+    Forked,
+}
+
+impl Log {
+    pub(crate) fn position(&self) -> Position {
+        let index = self.applied;
+        let (epoch, chain) = self.link(index).expect("the applied entry is in the log");
+        Position { index, epoch, chain, opening: self.opening_of(index).unwrap_or_default() }
+    }
+
+    fn contradicts(&self, position: &Position) -> bool {
+        let differs = |ours: Option<Chain>, theirs| ours.is_some_and(|ours| ours != theirs);
+        let link = self.link(position.index);
+        if position.index <= self.applied {
+            differs(link.map(|(_, chain)| chain), position.chain)
+                || differs(self.opening_of(position.index), position.opening)
+        } else {
+            link.is_some_and(|(epoch, chain)| epoch == position.epoch && chain != position.chain)
+                || self.position().contradicts(position)
+        }
+    }
+}
+
+impl Group {
+    /// The last entry that was handed to the owner as committed.
+    pub fn position(&self) -> Position {
+        self.node.store().position()
+    }
+
+    /// Whether `position` is provably of another history. One that lies beyond ours seldom is.
+    pub fn contradicts(&self, position: &Position) -> bool {
+        self.node.store().contradicts(position) && !self.planted.has(Bug::MergeHistories)
+    }
+
+    /// The same for a coordinator, and an entry that was committed in its own epoch. Every later coordinator has that in its
+    /// log from the start, before it has committed anything.
+    pub fn lacks(&self, position: &Position) -> bool {
+        let is_due = position.epoch < self.epoch() && position.index > self.applied();
+        let lacks = is_due && self.link(position.index) != Some((position.epoch, position.chain));
+        lacks && !self.planted.has(Bug::MergeHistories) || self.contradicts(position)
+    }
+
+    /// Stops following `peer`, which holds another history.
+    pub fn shun(&mut self, peer: PeerId) {
+        if self.coordinator().is_some_and(|coordinator| coordinator.id == peer) {
+            self.disown_coordinator();
+        }
+    }
+
+    /// Gives the entry that Raft has just appended for a new coordinator a value that no other election will have.
+    pub(crate) fn draw_opening(&mut self) {
+        let (opening, raft) = (encode(&self.rng.u64(..).to_le_bytes()), &mut self.node.raft);
+        let epoch = raft.term;
+        let Some(index) = raft.raft_log.unstable.entries.iter().find(|it| it.term == epoch).map(|it| it.index) else {
+            return;
+        };
+        let is_opening = |entry: &&mut raft::eraftpb::Entry| (entry.index, entry.term) == (index, epoch);
+        let draw = |entry: &mut raft::eraftpb::Entry| entry.context = opening.clone();
+        raft.raft_log.unstable.entries.iter_mut().filter(is_opening).for_each(draw);
+        raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut()).filter(is_opening).for_each(draw);
+    }
+
+    pub(crate) fn anchor_for(&self, body: &Body) -> Anchor {
+        match body.anchored_at().and_then(|index| self.link(index)) {
+            Some((epoch, chain)) => Anchor::Entry(epoch, chain.brief()),
+            None => Anchor::Committed(self.position()),
+        }
+    }
+
+    pub(crate) fn relation_to(&self, message: &Message) -> Relation {
+        if self.planted.has(Bug::MergeHistories) {
+            return Relation::Compatible;
+        }
+        let anchor_differs = match message.anchor {
+            Anchor::None => false,
+            Anchor::Committed(position) => self.contradicts(&position),
+            Anchor::Entry(epoch, brief) => match message.body.anchored_at().and_then(|index| self.link(index)) {
+                Some((ours, chain)) if ours == epoch => chain.brief() != brief,
+                Some(_) if matches!(message.body, Body::Appended { .. }) => return Relation::Irrelevant,
+                _ => false,
+            },
+        };
+        let body_differs = match &message.body {
+            // Raft would pass over those that it takes itself to have.
+            Body::Append { after, entries, .. } => {
+                (after.index.0 + 1..).map(Index).zip(entries).any(|(index, entry)| {
+                    self.entry(index).is_some_and(|ours| ours.epoch == entry.epoch && ours != *entry)
+                })
+            }
+            Body::Install(image) | Body::Fetched(image) => self.is_not_in(image),
+            _ => false,
+        };
+        if anchor_differs || body_differs { Relation::Forked } else { Relation::Compatible }
+    }
+
+    fn is_not_in(&self, image: &Image) -> bool {
+        Log::new(image.clone(), Epoch(0), None).contradicts(&self.position())
+    }
+
+    /// The epoch and the chain of an entry, which may be waiting for the next flush.
+    fn link(&self, index: Index) -> Option<(Epoch, Chain)> {
+        let (log, unwritten) = (self.node.store(), &self.node.raft.raft_log.unstable);
+        let Some(last) = index.0.checked_sub(unwritten.offset) else { return log.link(index) };
+        let entries = unwritten.entries.get(..=last as usize)?;
+        let epoch = Epoch(entries.last()?.term);
+        // While they are being flushed they are in both places.
+        log.link(index).filter(|&(stored, _)| stored == epoch).or_else(|| {
+            let (_, before) = log.link(Index(unwritten.offset - 1))?;
+            Some((epoch, entries.iter().fold(before, |chain, entry| chain.then(&Entry::from_raft(entry)))))
+        })
+    }
+
+    fn entry(&self, index: Index) -> Option<Entry> {
+        let unwritten = &self.node.raft.raft_log.unstable;
+        match index.0.checked_sub(unwritten.offset) {
+            Some(at) => unwritten.entries.get(at as usize).map(Entry::from_raft),
+            None => self.node.store().entry(index).cloned(),
+        }
+    }
+}
+
+impl Body {
+    fn anchored_at(&self) -> Option<Index> {
+        match self {
+            Self::Append { after, .. } => Some(after.index),
+            Self::Appended { index, .. } => Some(*index),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Rolled-back disks make two histories here. When those meet, neither is spliced onto the other or given up for it.
+
+use std::time::Duration;
+
+use driftmoor_group::{Change, Payload};
+
+use crate::crew::{Crew, seat};
+
+const A_WHILE: Duration = Duration::from_secs(60);
+
+fn texts(crew: &Crew, name: char) -> Vec<String> {
+    let text = |payload: &Payload| match payload {
+        Payload::Data(data) if !data.is_empty() => Some(String::from_utf8_lossy(data).into_owned()),
+        _ => None,
+    };
+    crew.group(name).history().filter_map(|entry| text(&entry.payload)).collect()
+}
+
+/// Saves some entries in each of some epochs, and perhaps forgets them in a checkpoint.
+fn live(crew: &mut Crew, names: &str, (epochs, entries, checkpoint): (u32, u32, bool)) {
+    for epoch in 0..epochs {
+        crew.crash(names);
+        crew.restart(names);
+        (0..entries).for_each(|entry| crew.save(names, &format!("{names} {epoch} {entry} {:?}", crew.now)));
+    }
+    crew.run_for(Duration::from_secs(3));
+    names.chars().filter(|_| checkpoint).for_each(|name| crew.checkpoint(name, 0));
+}
+
+#[test]
+fn a_lone_voter_that_was_rolled_back_and_its_former_group_stay_apart_whichever_is_further_on() {
+    let lives = [1, 4]
+        .into_iter()
+        .flat_map(|epochs| [(epochs, 1, false), (epochs, 1, true), (epochs, 20, false), (epochs, 20, true)]);
+    for (of_group, of_loner) in lives.clone().flat_map(|one| lives.clone().map(move |other| (one, other))) {
+        let mut crew = Crew::of("A");
+        crew.deceived = true;
+        let yesterday = crew.backup('A');
+        for name in ['B', 'C'] {
+            let admission = crew.invite(name, seat(name));
+            crew.change('A', admission);
+            crew.change('A', Change::Promote(seat(name)));
+        }
+        crew.assert_agreed("ABC");
+        crew.split("A");
+        live(&mut crew, "BC", of_group);
+        crew.history.clear();
+        crew.restore('A', yesterday);
+        crew.save("A", "the second history");
+        live(&mut crew, "A", of_loner);
+
+        crew.heal();
+        crew.run_for(A_WHILE);
+        let story = format!("{of_group:?} against {of_loner:?}");
+        assert_eq!(['A', 'B', 'C'].map(|name| crew.voters(name)), ["A", "ABC", "ABC"], "{story}");
+        assert!(!crew.forks.is_empty(), "{story}");
+    }
+}
+
+#[test]
+fn entries_of_one_index_and_epoch_are_not_taken_for_the_same() {
+    let mut crew = Crew::of("ABC");
+    crew.deceived = true;
+    let yesterday = ['A', 'B'].map(|name| crew.backup(name));
+    let session = |crew: &mut Crew, text| {
+        ['A', 'B'].into_iter().zip(yesterday.clone()).for_each(|(name, disk)| {
+            crew.crash(&name.to_string());
+            (crew.home(name).disk, crew.home(name).marked) = (disk, true);
+        });
+        crew.history.clear();
+        crew.restart("AB");
+        crew.save("AB", text);
+        crew.run_for(Duration::from_secs(3));
+    };
+    crew.crash("C");
+    crew.restart("C");
+    session(&mut crew, "one history");
+    crew.split("C");
+    session(&mut crew, "another");
+    assert_eq!(crew.group('A').applied(), crew.group('C').applied());
+    assert_eq!(crew.group('A').epoch(), crew.group('C').epoch());
+
+    crew.heal();
+    crew.save("AB", "and what follows from that");
+    crew.run_for(A_WHILE);
+    assert_eq!(texts(&crew, 'C'), ["one history"]);
+    assert!(!crew.forks.is_empty());
+}
+
+#[test]
+fn a_member_that_is_many_epochs_and_checkpoints_behind_is_no_fork() {
+    for epochs in [3, 40] {
+        let mut crew = Crew::of("ABC");
+        crew.assert_agreed("ABC");
+        crew.split("C");
+        live(&mut crew, "AB", (epochs, 2, true));
+        crew.heal();
+        crew.assert_agreed("ABC");
+    }
+}

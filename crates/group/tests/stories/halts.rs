@@ -1,0 +1,33 @@
+//! A member that has halted counts for nothing, and keeps its log until it has been removed.
+
+use std::time::Duration;
+
+use driftmoor_group::Change;
+
+use crate::crew::{Crew, seat};
+
+fn halt(crew: &mut Crew, name: char) {
+    let now = crew.now;
+    crew.with_group(name, |group| group.halt(now));
+}
+
+#[test]
+fn a_halted_member_makes_no_majority_and_is_not_erased_for_that() {
+    let mut crew = Crew::of("ABC");
+    crew.crash("C");
+    halt(&mut crew, 'B');
+    crew.propose('A', "on the word of a halted member");
+    crew.run_for(Duration::from_secs(60));
+    assert!(!crew.is_saved("on the word of a halted member") && crew.group_of('B').is_some());
+}
+
+#[test]
+fn a_halted_coordinator_is_succeeded_and_goes_once_it_has_been_removed() {
+    let mut crew = Crew::of("ABC");
+    halt(&mut crew, 'A');
+    let successor = crew.coordinator_among("BC");
+    crew.until("its seat counts as vacant", |crew| crew.group(successor).is_vacant(seat('A')));
+    crew.change(successor, Change::Remove(seat('A')));
+    crew.until("it is gone", |crew| crew.group_of('A').is_none());
+    crew.assert_agreed("BC");
+}

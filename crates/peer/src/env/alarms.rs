@@ -1,0 +1,32 @@
+//! What this peer has seen of replicas that are not all the same. It is kept for the owner until the peer stops.
+
+use protocol::{Alarm, Trouble};
+use wire::{CellId, Contact, PeerId};
+
+use super::Env;
+use crate::Note;
+use crate::message::{Comparison, Message};
+
+/// More would tell the owner nothing new.
+const MAX_ALARMS: usize = 64;
+
+impl Env {
+    pub fn raise(&mut self, cell: CellId, trouble: Trouble, with: Option<PeerId>) {
+        let is_known = self.alarms.iter().any(|alarm| (alarm.cell, alarm.trouble) == (cell, trouble));
+        if is_known || self.alarms.len() >= MAX_ALARMS {
+            return;
+        }
+        // The votes that were still to come have settled it.
+        self.alarms.retain(|it| (it.cell, it.trouble, trouble) != (cell, Trouble::Disputed, Trouble::Diverged));
+        let alarm = Alarm { cell, trouble, with };
+        tracing::error!("{alarm}");
+        self.alarms.push(alarm);
+        self.net.note(Note::Alarm { cell, trouble });
+    }
+
+    /// `other` holds another history of `cell`, and may be too far behind to see that for itself.
+    pub fn report_fork(&mut self, cell: CellId, other: Contact) {
+        self.raise(cell, Trouble::Forked, Some(other.id));
+        self.net.send(&other, Message::Compare(cell, Comparison::Forked));
+    }
+}
