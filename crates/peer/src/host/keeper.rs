@@ -350,11 +350,11 @@ impl Keeper {
         let roster = group.roster();
         let voters = roster.voters().count();
         let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
-        let shed = roster.members.iter().find(|member| match loss(net, group, member) {
-            None => false,
-            Some(_) if !member.voter => true,
-            Some(Loss::Suspected) => voters > SHED_FLOOR,
-            Some(Loss::Certain) => serving > (voters - 1) / 2 || voters > SHED_FLOOR,
+        let shed = roster.members.iter().find_map(|member| match loss(net, group, member)? {
+            _ if !member.voter => Some(member),
+            Loss::Certain => (serving > (voters - 1) / 2 || voters > SHED_FLOOR).then_some(member),
+            // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
+            Loss::Suspected => (voters > SHED_FLOOR || voters == 4).then(|| never_heard(net, group).unwrap_or(member)),
         });
         if let Some(member) = shed {
             return Some(Change::Remove(member.id));
@@ -505,6 +505,13 @@ fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     }
     let down = net.standing(peer) == Standing::Down && (net.now - net.booted >= STARTING_UP || net.links.heard(peer));
     (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
+}
+
+/// A voter that has been down ever since we started. It is waited for only until another is suspected: that one has been
+/// heard since, and is the likelier to come back.
+fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
+    let is_unheard = |peer| peer != net.me.id && net.standing(peer) == Standing::Down && !net.links.heard(peer);
+    group.roster().voters().find(|voter| is_unheard(voter.contact.id))
 }
 
 /// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its heirs'.

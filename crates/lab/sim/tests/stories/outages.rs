@@ -1,6 +1,7 @@
-//! Many cells that lose their majority at once.
+//! Power cuts: many cells that lose their majority at once, and groups that they leave with no voter to spare.
 
 use driftmoor_sim::Sim;
+use stage::PeerNo;
 use stage::scenario::DiskFate;
 use wire::CellId;
 
@@ -39,5 +40,49 @@ fn black_out(mut sim: Sim, mended_within_s: u64) {
     for player in sim.all_but(&lit[..3]) {
         sim.gets_through(5, player);
     }
+    sim.assert_promises_kept();
+}
+
+/// One cell, on nine peers, so that nobody can be recruited. Its coordinator is the last of them.
+fn group_of_nine() -> (Sim, Vec<PeerNo>) {
+    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 0.1\nplayers.actions_per_s = 1");
+    sim.run_for(secs(25));
+    let coordinator = sim.coordinator(CellId(0));
+    let mut peers: Vec<_> = sim.peers().collect();
+    peers.sort_by_key(|peer| Some(*peer) == coordinator);
+    (sim, peers)
+}
+
+/// Swarm seed 200430.
+#[test]
+fn voters_that_never_came_back_from_a_power_cut_are_shed_before_one_that_did() {
+    let (mut sim, peers) = group_of_nine();
+    peers.iter().for_each(|peer| sim.crash(*peer, DiskFate::UnsyncedLost));
+    peers[2..].iter().for_each(|peer| sim.restart(*peer));
+    sim.gets_through(5, peers[8]);
+    peers[2..4].iter().for_each(|peer| sim.leave(*peer));
+    sim.crash(peers[4], DiskFate::Kept);
+    sim.run_for(secs(4));
+
+    sim.crash(peers[5], DiskFate::UnsyncedLost);
+    peers[4..6].iter().for_each(|peer| sim.restart(*peer));
+    peers[4..].iter().for_each(|player| sim.gets_through(20, *player));
+    sim.assert_promises_kept();
+}
+
+/// Swarm seed 200006.
+#[test]
+fn a_group_of_four_sheds_a_dead_voter_and_so_outlasts_a_reboot() {
+    let (mut sim, peers) = group_of_nine();
+    peers[..4].iter().for_each(|peer| sim.crash(*peer, DiskFate::UnsyncedLost));
+    sim.within(5, "four are shed", |sim| sim.voters(CellId(0)).len() == 5);
+    sim.crash(peers[4], DiskFate::Kept);
+    sim.leave(peers[5]);
+    sim.run_for(secs(2));
+
+    sim.crash(peers[6], DiskFate::UnsyncedLost);
+    let back = sim.all_but(&peers[4..6]);
+    back.iter().filter(|peer| !peers[7..].contains(peer)).for_each(|peer| sim.restart(*peer));
+    back.iter().for_each(|player| sim.gets_through(20, *player));
     sim.assert_promises_kept();
 }
