@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use group::Standing;
 use link::{Class, Condition};
-use overlay::Key;
 use protocol::{API_VERSION, Reply, Request, Status, Uplink, WorldInfo};
 use wire::{Invite, Reach};
 
@@ -46,12 +45,14 @@ impl Peer {
 
     pub fn invite(&self) -> Invite {
         let net = &self.env.net;
-        let mut near = net.overlay.closest(Key::of_peer(net.me.id), usize::MAX);
-        // A hidden peer's contact is good only while its go-between stays too.
-        near.sort_by_key(|contact| contact.via.is_some());
-        // A peer that is cut off believes nobody alive, but those it remembers may well be.
-        let remembered = net.overlay.contacts().into_iter().filter(|contact| !near.contains(contact));
-        let others = near.iter().copied().chain(remembered).take(INVITE_CONTACTS);
+        // A peer behind a NAT can be called only through an open one. So an open peer that is away just now is worth more,
+        // and a peer that is cut off still has somebody to name.
+        let mut known: Vec<_> = net.overlay.contacts().into_iter().enumerate().collect();
+        known.sort_by_key(|(place, contact)| {
+            let (reach, is_absent) = (net.vitals(contact.id).reach, *place >= net.overlay.len());
+            (contact.via.is_some() || reach.is_hidden(), is_absent, reach != Reach::Open)
+        });
+        let others = known.into_iter().map(|(_, contact)| contact).take(INVITE_CONTACTS);
         let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
         let contacts = [net.me].into_iter().chain(others).collect();
         Invite { world: net.world, rules: self.env.game.id(), inviter: net.me.id, cell, contacts }

@@ -116,3 +116,23 @@ fn a_crowd_is_coordinated_and_relayed_by_peers_that_anybody_can_call() {
     assert_eq!(feeders.iter().find(|&&peer| nat(&sim, peer) != Nat::Open), None, "of {feeders:?}");
     sim.assert_promises_kept();
 }
+
+/// Swarm seed 1287.
+#[test]
+fn an_invite_that_was_made_while_the_open_peers_were_down_works_once_some_are_back() {
+    let mut sim = Sim::story(&format!("{HOMES}\npeers.online = 24\nworld.cell_kb = 10"));
+    sim.run_for(secs(20));
+    let open: Vec<_> = sim.peers().filter(|peer| nat(&sim, *peer) == Nat::Open).collect();
+    // The hidden peers turn to the last of them for a go-between, and it never comes back.
+    let (last, others) = open.split_last().unwrap();
+    others.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+    sim.run_for(secs(60));
+    sim.crash(*last, DiskFate::Kept);
+    sim.run_for(secs(5));
+    let invite = sim.invite(behind(&sim, Nat::Cone));
+    assert!(others.iter().any(|peer| invite.contacts.iter().any(|named| named.id == sim.id(*peer))), "{invite:?}");
+    others.iter().for_each(|peer| sim.restart(*peer));
+    let newcomer = sim.join_with(invite);
+    sim.gets_through(30, newcomer);
+    sim.assert_promises_kept();
+}
