@@ -19,6 +19,8 @@ pub enum Message<V> {
     Query { nonce: Nonce, key: Key, cell: Option<CellId> },
     /// The closest first.
     Answer { nonce: Nonce, contacts: Vec<Contact>, value: Option<V> },
+    /// Who else has been here? The answer is a sample of the address book, in no order.
+    Addresses { nonce: Nonce },
 }
 
 impl<V> Message<V> {

@@ -81,15 +81,20 @@ impl<V: Serialize> Overlay<V> {
                 self.outputs.push_back(Output::Send { to: from, message });
                 self.heard(now, from);
             }
+            Message::Addresses { nonce } if self.outputs.len() < MAX_OUTPUTS => {
+                let message = self.some_addresses(nonce);
+                self.outputs.push_back(Output::Send { to: from, message });
+            }
             Message::Answer { nonce, contacts, value } if contacts.len() <= MAX_CONTACTS => {
                 let Some(query) = self.queries.answered(now, from.id, nonce) else { return };
                 self.heard(now, from);
                 match query.purpose {
                     Purpose::Lookup(lookup) => self.take_answer(now, lookup, query.to, &contacts, value),
                     Purpose::Check | Purpose::Meet | Purpose::Retry => self.meet(now, &contacts),
+                    Purpose::Addresses => self.take_addresses(now, &contacts),
                 }
             }
-            Message::Query { .. } | Message::Answer { .. } => {}
+            Message::Query { .. } | Message::Answer { .. } | Message::Addresses { .. } => {}
         }
     }
 
@@ -231,8 +236,10 @@ impl<V: Serialize> Overlay<V> {
             lookup.consider(self.table.closest(key, usize::MAX));
         }
         if lookup.is_starved() && lookup.answers() == 0 {
-            // With nobody else to turn to, the absent are worth a try.
-            lookup.consider(self.table.absent().iter().map(|&it| (Key::of_peer(it.id).distance(key), it)));
+            // With few to turn to, the absent are worth a try. With nobody, so is anybody who has ever been here.
+            let strangers = if self.table.entries().is_empty() { self.table.address_book.contacts() } else { &[] };
+            let hopes = self.table.absent().iter().chain(strangers);
+            lookup.consider(hopes.map(|&it| (Key::of_peer(it.id).distance(key), it)));
         }
         let cell = if let Goal::Cell(cell) = goal { Some(cell) } else { None };
         for to in lookup.pick(self.table.radius()) {

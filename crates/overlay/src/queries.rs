@@ -24,6 +24,8 @@ pub(crate) enum Purpose {
     Meet,
     /// Is this absent contact back?
     Retry,
+    /// What does this neighbour have for the address book?
+    Addresses,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,7 +50,10 @@ pub(crate) struct Query {
 
 impl Query {
     pub fn message<V>(&self) -> Message<V> {
-        Message::Query { nonce: self.nonce, key: self.key, cell: self.cell }
+        match self.purpose {
+            Purpose::Addresses => Message::Addresses { nonce: self.nonce },
+            _ => Message::Query { nonce: self.nonce, key: self.key, cell: self.cell },
+        }
     }
 }
 

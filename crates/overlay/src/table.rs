@@ -2,6 +2,7 @@
 
 use wire::{Admission, Contact, PeerId, Rng, Time};
 
+use crate::address_book::AddressBook;
 use crate::key::{Distance, Key, Slot};
 
 /// So many nearest peers are kept whatever their slots: enough to know all the closest to any key nearby.
@@ -24,6 +25,7 @@ pub(crate) struct Table {
     pub me: PeerId,
     pub key: Key,
     pub admission: Admission,
+    pub address_book: AddressBook,
     /// Nearest first.
     entries: Vec<Entry>,
     /// The next to retry is last.
@@ -32,7 +34,14 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(me: PeerId) -> Self {
-        Self { me, key: Key::of_peer(me), admission: Admission::Relaxed, entries: Vec::new(), absent: Vec::new() }
+        Self {
+            me,
+            key: Key::of_peer(me),
+            admission: Admission::Relaxed,
+            address_book: AddressBook::default(),
+            entries: Vec::new(),
+            absent: Vec::new(),
+        }
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -112,11 +121,12 @@ impl Table {
         }
     }
 
-    /// Moves a contact from the table to the absent.
+    /// Moves a contact from the table to the absent, and notes it in the address book.
     pub fn evict(&mut self, peer: PeerId, rng: &mut Rng) {
         if let Some(rank) = self.entries.iter().position(|entry| entry.contact.id == peer) {
             let entry = self.entries.remove(rank);
             self.add_absent(entry.contact, rng);
+            self.address_book.note(entry.contact, rng);
         }
     }
 

@@ -78,6 +78,7 @@ impl<V: Serialize> Overlay<V> {
     pub(crate) fn settle_in(&mut self, now: Time, answers: usize) {
         self.upkeep.standing = if answers == 0 { Standing::Alone } else { Standing::Joined };
         self.check(now, self.table.gaps().count().div_ceil(8));
+        self.ask_for_addresses(now);
     }
 
     /// A peer has spoken.

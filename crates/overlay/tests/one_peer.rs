@@ -37,7 +37,7 @@ fn knowing(others: impl IntoIterator<Item = Contact>) -> Peer {
 }
 
 fn answer(query: &Said, contacts: Vec<Contact>, value: Option<&str>) -> Said {
-    let Message::Query { nonce, .. } = query else { panic!("{query:?} is no query") };
+    let (Message::Query { nonce, .. } | Message::Addresses { nonce }) = query else { panic!("{query:?} is no query") };
     Message::Answer { nonce: *nonce, contacts, value: value.map(String::from) }
 }
 
@@ -229,4 +229,18 @@ fn one_address_fills_neither_a_guarded_table_nor_a_lookup_and_cheap_keys_enter_n
         }
     };
     assert_eq!(census(&closest), [10, 2, 0]);
+}
+
+#[test]
+fn a_liar_fills_only_the_spare_room_of_the_address_book_and_is_then_asked_no_more() {
+    let mut peer = knowing([contact(1), contact(2)]);
+    peer.lost(contact(2).id);
+    peer.join(Time(0));
+    let mut made_up = (1000..).map(contact);
+    while let Some(Output::Send { to, message }) = peer.poll() {
+        let count = if matches!(message, Message::Addresses { .. }) { 20 } else { 0 };
+        peer.receive(Time(0), to, answer(&message, made_up.by_ref().take(count).collect(), None), |_| None);
+    }
+    assert_eq!((peer.address_book().len(), peer.address_book()[0], peer.contacts().len()), (256, contact(2), 2));
+    assert_eq!(made_up.next(), Some(contact(1260)));
 }

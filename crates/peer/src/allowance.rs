@@ -57,7 +57,7 @@ impl Allowances {
 fn cost_of(message: &Message) -> Option<Duration> {
     let millis = match message {
         // A datagram, or a small command in the log.
-        Message::Overlay(overlay::Message::Query { .. })
+        Message::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
         | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou)
         | Message::Seat(_, SeatTalk::Canvass { .. })
         | Message::Petition(_, Petition::Beget(_) | Petition::Starved(_) | Petition::Goodbye | Petition::Gauged(_)) => {

@@ -23,7 +23,8 @@ const CHORES: Duration = Duration::from_secs(1);
 const QUEUE_ROOM: usize = 16;
 /// Woken this much too late, the peer knows that it was paused.
 const PAUSED: Duration = Duration::from_secs(1);
-/// Rounds of chores between savings of the routing table, once it has more than a few contacts.
+/// Rounds of chores between savings of the routing table, once it has more than a few contacts. The address book is saved
+/// with it, and whenever it has doubled.
 const ROUNDS_A_SAVE: u32 = 120;
 const FEW_CONTACTS: usize = 40;
 /// A goodbye must be over in two seconds, and the shell needs a little of that.
@@ -51,6 +52,7 @@ pub struct Peer {
     chores_at: Time,
     rounds: u32,
     saved_contacts: usize,
+    saved_addresses: usize,
     course: Course,
     unsynced: Vec<(Time, Batch)>,
 }
@@ -72,8 +74,8 @@ impl Peer {
         let stamp = record(Record::Stamp).and_then(|stamp| decode::<Stamp>(stamp).ok());
         let proven = stamp.filter(|stamp| mark.is_some_and(|mark| stamp.reaches(mark)));
         let invite = if let Origin::Invited(invite) = &origin { Some(invite) } else { None };
-        let mut known: Vec<Contact> =
-            record(Record::Contacts).and_then(|contacts| decode(contacts).ok()).unwrap_or_default();
+        let contacts = |list| record(list).and_then(|list| decode::<Vec<Contact>>(list).ok()).unwrap_or_default();
+        let mut known = contacts(Record::Contacts);
         known.extend(invite.iter().flat_map(|invite| &invite.contacts));
         let rosters = cells.iter().filter_map(|(key, value)| crate::stored::roster(*key, value));
         known.extend(
@@ -88,7 +90,9 @@ impl Peer {
             booted: now,
             me,
             links: Links::new(identity.clone(), rng.fork(), now),
-            overlay: Overlay::new(me.id, known, rng.fork(), now).under(world.admission),
+            overlay: Overlay::new(me.id, known, rng.fork(), now)
+                .under(world.admission)
+                .with_address_book(contacts(Record::AddressBook)),
             identity,
             world,
             rng: rng.fork(),
@@ -134,6 +138,7 @@ impl Peer {
             chores_at,
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
+            saved_addresses: 0,
             course: Course::Running,
             unsynced: Vec::new(),
         })
@@ -284,6 +289,7 @@ impl Peer {
         let contacts = net.overlay.len();
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE)
             || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
+            || net.overlay.address_book().len() > 2 * self.saved_addresses
         {
             self.save_contacts();
         } else if self.rounds.is_multiple_of(5) {
@@ -293,9 +299,11 @@ impl Peer {
     }
 
     fn save_contacts(&mut self) {
-        self.saved_contacts = self.env.net.overlay.len();
-        self.env.disk.put_casually(Record::Contacts, encode(&self.env.net.overlay.contacts()));
-        self.env.disk.hurry();
+        let Env { net: Net { overlay, .. }, disk, .. } = &mut self.env;
+        (self.saved_contacts, self.saved_addresses) = (overlay.len(), overlay.address_book().len());
+        disk.put_casually(Record::Contacts, encode(&overlay.contacts()));
+        disk.put_casually(Record::AddressBook, encode(overlay.address_book()));
+        disk.hurry();
     }
 
     /// Lets the parts react to each other until all are quiet.

@@ -24,6 +24,7 @@ pub(crate) enum Record {
     Stamp,
     Contacts,
     Whereabouts,
+    AddressBook,
 }
 
 impl Record {

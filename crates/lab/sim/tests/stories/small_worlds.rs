@@ -178,3 +178,31 @@ fn groups_are_soon_whole_after_everybody_has_said_a_hasty_goodbye_and_come_back(
         sim.assert_promises_kept();
     }
 }
+
+#[test]
+fn a_player_who_came_once_gets_back_in_when_everybody_whom_it_met_is_away() {
+    let mut sim = Sim::story("world.cells_per_peer = 0.25\nworld.cell_kb = 10");
+    let morning: Vec<_> = sim.peers().collect();
+    let mut evening = Vec::new();
+    for leaver in &morning {
+        evening.push(sim.join(*leaver));
+        sim.run_for(secs(5));
+        sim.leave(*leaver);
+    }
+    sim.run_for(secs(10));
+    let visitor = sim.join(evening[0]);
+    sim.gets_through(10, visitor);
+    sim.run_for(secs(10));
+    sim.crash(visitor, DiskFate::Kept);
+    sim.run_for(secs(60));
+
+    morning.iter().for_each(|peer| sim.restart(*peer));
+    morning.iter().for_each(|peer| sim.gets_through(30, *peer));
+    for leaver in evening {
+        sim.leave(leaver);
+        sim.run_for(secs(5));
+    }
+    sim.restart(visitor);
+    sim.gets_through(20, visitor);
+    sim.assert_promises_kept();
+}
