@@ -5,10 +5,10 @@ use group::records::Stored;
 use group::{Image, Roster};
 use wire::{Bytes, CellId, Contact, Hash, MemberId, PlayerId, Rng, Tick, World, encode};
 
-pub use crate::cell::tree::home_of;
+pub use crate::cell::tree::{home_of, parent};
 use crate::cell::{Instance, Login, NOWHERE, Passport, State, Whereabouts, tree};
 use crate::env::{Record, Stamp};
-pub use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR};
+pub use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR, THRONG};
 use crate::{Key, Mark};
 
 /// One cell of a world in which all cells have been born.

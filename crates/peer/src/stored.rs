@@ -3,9 +3,9 @@
 use game::Game;
 use group::records::{ROSTER, Stored, read_roster};
 use group::{Change, Payload, Roster};
-use wire::{Bytes, CellId, ChunkRef, Index, MemberId, PeerId, Planted, World};
+use wire::{Bytes, CellId, ChunkRef, Index, MemberId, PeerId, Planted, PlayerId, World};
 
-use crate::cell::{Applied, State};
+use crate::cell::{Applied, State, Whereabouts};
 use crate::env::{PEER_SHELF, Record, Stamp};
 use crate::{Key, Mark};
 
@@ -26,6 +26,11 @@ pub fn group_key(cell: CellId) -> Key {
 /// The record that is put once the peer's player has been welcomed.
 pub fn whereabouts_key() -> Key {
     Record::Whereabouts.key()
+}
+
+/// Reads the record under [`whereabouts_key`]: the cell in which the peer will first look for its avatar.
+pub fn whereabouts(value: &[u8]) -> Option<CellId> {
+    wire::decode::<(Whereabouts, u32)>(value).ok().map(|(whereabouts, _login)| whereabouts.cell)
 }
 
 /// The mark that goes with these records, if `kept` proves them. A crash may have come between a write and its mark.
@@ -61,10 +66,29 @@ pub fn chunks(shelf: &[(Key, Bytes)]) -> Option<Vec<ChunkRef>> {
 
 /// A replica's contents, as far as it knows its log to be committed, and how far that is.
 pub fn audit(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, protocol::Audit)> {
+    replay(rules, world, shelf).map(|(committed, state)| (committed, state.audit()))
+}
+
+/// Where a replica would send a player who looks for their avatar, and how far it knows its log to be committed. That
+/// is its own cell if the avatar is there.
+pub fn leads(
+    rules: &'static dyn Game,
+    world: &World,
+    shelf: &[(Key, Bytes)],
+) -> Option<(Index, impl Fn(PlayerId) -> Option<CellId> + use<>)> {
+    let (committed, state) = replay(rules, world, shelf)?;
+    let lead = move |player| match state.passport(player) {
+        Some(_) => Some(state.id()),
+        None => state.lead_to(player).map(|lead| lead.cell),
+    };
+    Some((committed, lead))
+}
+
+fn replay(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, State)> {
     let image = read(shelf)?.image;
     let state =
         State::replay(rules, world, Planted::default(), &image.checkpoint, image.history(), &mut Applied::default())?;
-    Some((image.committed, state.audit()))
+    Some((image.committed, state))
 }
 
 fn read(shelf: &[(Key, Bytes)]) -> Option<Stored> {

@@ -9,7 +9,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use peer::Rare;
 use stage::{Overrides, Scenario};
-use swarm::Findings;
+use swarm::{Failure, Findings, Waiver};
 use wire::Planted;
 
 /// A swarm of this many runs must reach every rare path.
@@ -23,7 +23,7 @@ pub struct Swarm {
     /// The first run's seed. The others follow it
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
-    /// Do not stop at the first failure: list them all, and shrink none
+    /// Do not stop at the first failure: list broken promises, panics, failed recoveries and waivers, and shrink none
     #[arg(long)]
     keep_going: bool,
     /// Instead, put this one scenario to the swarm's test
@@ -69,16 +69,32 @@ impl Swarm {
     }
 
     fn tell(&self, findings: &Findings, wall_s: f64) -> bool {
-        let Findings { runs, beyond_help, rare, failures } = findings;
+        let Findings { runs, waivers, rare, failures } = findings;
         println!("{:28} runs that reached it", "rare path");
         for path in Rare::ALL {
             println!("{:28} {}", format!("{path:?}"), rare.get(&path).unwrap_or(&0));
         }
-        println!("\n{runs} runs in {wall_s:.0} s, {} failed.", failures.len());
-        println!("In {beyond_help}, a cell lost so many voters for good that only the promises were demanded.");
-        for (seed, failure) in failures {
-            println!("\nseed {seed}: {failure}");
+        if self.keep_going && !waivers.is_empty() {
+            println!("\nWaived, since a cell lost too many voters for good:");
+            for (seed, Waiver { cells, players }) in waivers {
+                println!("seed {seed}: {} cells, and {} players who depend on them", cells.len(), players.len());
+            }
         }
+        let list = |heading: &str, is_of_kind: fn(&Failure) -> bool| {
+            let of_kind: Vec<_> = failures.iter().filter(|(_, failure)| is_of_kind(failure)).collect();
+            if !of_kind.is_empty() {
+                println!("\n{heading}:");
+            }
+            of_kind.iter().for_each(|(seed, failure)| println!("seed {seed}: {failure}"));
+            of_kind.len()
+        };
+        let unrecovered = list("Failed to recover", |failure| matches!(failure, Failure::NoRecovery(_)));
+        let panicked = list("Panicked", |failure| matches!(failure, Failure::Panic(_)));
+        let broken = list("Broke a promise", |failure| matches!(failure, Failure::Violation(_)));
+        println!(
+            "\n{runs} runs in {wall_s:.0} s: {broken} broke a promise, {panicked} panicked, {unrecovered} failed to recover."
+        );
+        println!("In {}, a cell lost so many voters for good that its recovery was not demanded.", waivers.len());
         if let Some((seed, failure)) = failures.first_key_value().filter(|_| !self.keep_going) {
             println!("\nTo run the first again: driftmoor-lab swarm --runs 1 --seed {seed}\nShrinking it...");
             let (scenario, failure) = swarm::shrink(&swarm::draw(*seed), failure, Planted::default());

@@ -1,24 +1,33 @@
 //! A scenario for each seed.
 //!
 //! The faults stay within what is promised. At most one disk in a run goes back in time, be it from an old backup or by
-//! a torn log. In most runs events take no more than a minority of a whole group away for good, so that recovery can be
-//! demanded. The rest may freeze a cell for ever, as may churn, and that must break no promise either.
+//! a torn log. In most runs events take no more than a minority of a whole group away for good, so that recovery can
+//! nearly always be demanded: not if the five who are left reboot, or if the group had shrunk. The other runs may freeze
+//! a cell for ever, as may churn, and that must break no promise either.
+//!
+//! Home routers and large crowds are laid over a finished draw, with dice of their own, so a seed has the same faults
+//! with them as without.
 //!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use peer::genesis::GROUP_SIZE;
+use peer::genesis::{GROUP_SIZE, THRONG};
 use stage::scenario::{
-    Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Mix, Offset, Pool, Session, Span, Start, Who,
+    Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Mix, Nat, Offset, Pool, Session, Span, Start,
+    Who,
 };
-use stage::{Scenario, dice};
+use stage::{PeerNo, Population, Scenario, dice};
 use wire::Rng;
 
 const MAX_LOST: u32 = GROUP_SIZE as u32 / 2;
 /// One seed in so many may lose any number of peers for good.
 const UNSPARING_ONE_IN: u64 = 4;
+/// One seed in so many gathers a crowd past every size at which a cell behaves differently.
+const LARGE_CROWD_ONE_IN: u64 = 50;
+/// The faults wait this long for such a crowd.
+const GATHERING: Duration = Duration::from_secs(20);
 const FAULTS: RangeInclusive<usize> = 3..=7;
 
 #[derive(Clone, Copy)]
@@ -68,6 +77,10 @@ pub fn draw(seed: u64) -> Scenario {
         let too_many = sparing && scenario.events.iter().chain([&event]).map(lost_for_good).sum::<u32>() > MAX_LOST;
         scenario.events.push(if too_many { dice.event(Sort::Reboot, at_ms, scenario.cells()) } else { event });
     }
+    if seed.is_multiple_of(LARGE_CROWD_ONE_IN) {
+        Dice(dice::rng(seed, "swarm crowd", &[])).gather_large_crowd(&mut scenario);
+    }
+    Dice(dice::rng(seed, "swarm routers", &[])).install_routers(&mut scenario);
     scenario.events.sort_by_key(|event| event.at);
     scenario
 }
@@ -124,6 +137,44 @@ impl Dice {
             _ => {}
         }
         scenario
+    }
+
+    /// Grows the world, and calls most of it into one cell before the faults begin. Those that were aimed at the most
+    /// popular cell now hit the crowd's.
+    fn gather_large_crowd(&mut self, scenario: &mut Scenario) {
+        let (cells, players) = (scenario.cells(), THRONG as u32 + self.0.u32(20..=40));
+        scenario.peers.online = players + self.0.u32(..=20);
+        scenario.world.cells_per_peer = f64::from(cells) / f64::from(scenario.peers.online);
+        scenario.players.actions_per_s = scenario.players.actions_per_s.min(1.0);
+        scenario.duration.0 += GATHERING;
+        for event in &mut scenario.events {
+            event.at.0 += GATHERING;
+            let aim = event.kind.who_mut().and_then(|who| who.cell.as_mut());
+            aim.filter(|aim| **aim == CellChoice::Popular(1)).into_iter().for_each(|aim| *aim = CellChoice::Crowd);
+        }
+        let (over, lasts) = (self.span(2_000..=15_000), self.span(45_000..=90_000));
+        let kind = Kind::Crowd { players, over, actions_per_s: None, host_uplink_mbit: None };
+        scenario.events.push(Event { at: Span::secs(0), lasts: Some(lasts), every: None, until: None, kind });
+    }
+
+    /// Puts most peers behind a NAT, in every other world. A world needs an open peer to call the others through, so
+    /// more are left open than a sparing run may take away, and so is a founder.
+    fn install_routers(&mut self, scenario: &mut Scenario) {
+        if self.0.bool() {
+            return;
+        }
+        let symmetric = self.one_of(&[0.0, 0.2, 0.5]);
+        for open in (self.one_of(&[5, 10])..=20).map(|twentieths| f64::from(twentieths) / 20.0) {
+            let share = |of_hidden: f64| ((1.0 - open) * of_hidden * 1e3).round() / 1e3;
+            scenario.peers.nat =
+                vec![(open, Nat::Open), (share(1.0 - symmetric), Nat::Cone), (share(symmetric), Nat::Symmetric)];
+            let population = Population::new(scenario);
+            let is_open = |peer: &PeerNo| population.traits(*peer).nat == Nat::Open;
+            let has_host = scenario.world.start == Start::Seeded || is_open(&PeerNo(0));
+            if has_host && population.first().filter(is_open).count() > MAX_LOST as usize {
+                return;
+            }
+        }
     }
 
     /// Any number of peers, up to all of them.
@@ -205,6 +256,28 @@ mod tests {
         let lost = |seed: &u64| draw(*seed).events.iter().map(lost_for_good).sum::<u32>();
         let ruinous: Vec<_> = (0..300).filter(|seed| lost(seed) > 4).collect();
         assert!(!ruinous.is_empty() && ruinous.iter().all(|seed| seed % 4 == 0), "{ruinous:?}");
+    }
+
+    #[test]
+    fn about_half_of_the_worlds_have_routers_of_each_kind_and_every_fiftieth_a_large_crowd() {
+        let has = |nat| {
+            let populations = (0..300).map(|seed| Population::new(&draw(seed)));
+            populations.filter(|all| all.first().any(|peer| all.traits(peer).nat == nat)).count()
+        };
+        assert!(has(Nat::Cone) > 120 && has(Nat::Symmetric) > 70 && has(Nat::Open) == 300);
+        let is_large = |event: &Event| matches!(event.kind, Kind::Crowd { players, .. } if players as usize > THRONG);
+        let crowded: Vec<_> = (1..=150).filter(|seed| draw(*seed).events.iter().any(is_large)).collect();
+        assert_eq!(crowded, [50, 100, 150]);
+    }
+
+    #[test]
+    fn a_large_crowd_has_gathered_by_the_time_that_the_faults_begin() {
+        let scenario = draw(LARGE_CROWD_ONE_IN);
+        let setup = stage::judging::setup(&scenario, "swarm", judge::Mode::Sim, String::new());
+        let mut sim = sim::Sim::new(&scenario, setup, sim::Options::default()).unwrap();
+        sim.run_to(scenario.timed_from() + GATHERING);
+        let cell = sim.population().popularity().ranked().last().copied();
+        assert!(sim.peers().filter(|peer| sim.cell_of(*peer) == cell).count() > THRONG);
     }
 
     #[test]

@@ -10,6 +10,7 @@
 mod draw;
 mod shrink;
 mod trial;
+mod waiver;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -19,14 +20,15 @@ pub use draw::draw;
 use peer::Rare;
 pub use shrink::shrink;
 pub use trial::{Failure, Trial, trial};
+pub use waiver::Waiver;
 use wire::Planted;
 
 /// What a swarm found.
 #[derive(Debug, Default)]
 pub struct Findings {
     pub runs: u64,
-    /// Runs in which so many voters left for good that recovery is not promised.
-    pub beyond_help: u64,
+    /// By seed, the runs in which a cell lost so many voters for good that its recovery is not promised.
+    pub waivers: BTreeMap<u64, Waiver>,
     /// How many runs reached each path.
     pub rare: BTreeMap<Rare, u64>,
     /// By seed.
@@ -40,7 +42,7 @@ impl Findings {
 
     fn add(&mut self, seed: u64, trial: Trial) {
         self.runs += 1;
-        self.beyond_help += u64::from(trial.beyond_help);
+        self.waivers.extend((!trial.waiver.cells.is_empty()).then_some((seed, trial.waiver)));
         trial.rare.into_iter().for_each(|path| *self.rare.entry(path).or_default() += 1);
         self.failures.extend(trial.failure.map(|failure| (seed, failure)));
     }

@@ -6,14 +6,16 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
-use api::{Outcome, Reply, Request, Role};
+use api::Outcome;
 use judge::{Mode, Report, Violation};
+use peer::Rare;
 use peer::genesis::GROUP_SIZE;
-use peer::{Rare, stored};
 use rules::Action;
 use sim::{Options, Sim};
 use stage::{PeerNo, Scenario, judging};
-use wire::{CellId, MemberId, Planted};
+use wire::{CellId, Planted};
+
+use crate::waiver::{Waiver, cells, serving};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// After the scenario's own settling, every group must be whole and every player in play within this many seconds.
@@ -54,8 +56,7 @@ impl fmt::Display for Failure {
 #[derive(Clone, Debug, Default)]
 pub struct Trial {
     pub failure: Option<Failure>,
-    /// A cell lost so many voters for good that recovery was not demanded.
-    pub beyond_help: bool,
+    pub waiver: Waiver,
     pub rare: Vec<Rare>,
 }
 
@@ -90,18 +91,12 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     let setup = judging::setup(scenario, "swarm", Mode::Sim, String::new());
     let mut sim = Sim::new(scenario, setup, Options { planted, ..Options::default() }).expect("nothing is recorded");
     sim.play(|_| {});
-    let recovered = recover(&mut sim);
-    let mut lost: Vec<_> = cells(&sim).filter(|_| recovered.is_err()).collect();
-    lost.retain(|cell| is_beyond_help(&mut sim, *cell));
-    let beyond_help = !lost.is_empty();
-    // Anybody may be waiting for a cell that is lost, but the other groups have no excuse.
-    let others = || cells(&sim).filter(|cell| !lost.contains(cell)).try_for_each(|cell| is_whole(&sim, cell));
-    let recovered = if beyond_help { others() } else { recovered };
+    let (waiver, recovered) = recover(&mut sim);
     sim.run_for(REST);
     let report = sim.finish().expect("nothing is recorded");
     let violation = report.violations().first().cloned().map(Failure::Violation);
     let failure = violation.or(recovered.err().map(Failure::NoRecovery));
-    Trial { failure, beyond_help, rare: Rare::ALL.into_iter().filter(|path| was_reached(&report, *path)).collect() }
+    Trial { failure, waiver, rare: Rare::ALL.into_iter().filter(|path| was_reached(&report, *path)).collect() }
 }
 
 fn was_reached(report: &Report, path: Rare) -> bool {
@@ -109,18 +104,25 @@ fn was_reached(report: &Report, path: Rare) -> bool {
     report.figure(&format!("rare_paths.{}", name.as_str().unwrap_or_default())).is_some_and(|count| count > 0.0)
 }
 
-fn recover(sim: &mut Sim) -> Result<(), String> {
-    let running: Vec<_> = sim.peers().filter(|peer| sim.is_running(*peer)).collect();
+/// Demands that every group becomes whole and every player can act, but for those that the waiver names.
+fn recover(sim: &mut Sim) -> (Waiver, Result<(), String>) {
+    let mut running: Vec<_> = sim.peers().filter(|peer| sim.is_running(*peer)).collect();
     if let Some(&inviter) = running.iter().find(|peer| is_inside(sim, **peer)) {
         marooned(sim, &running).into_iter().for_each(|peer| sim.rejoin(peer, inviter));
     }
     for _ in 0..RECOVERY_S {
-        if is_mended(sim, &running).is_ok() {
+        if is_mended(sim, &[], &running).is_ok() {
             break;
         }
         sim.run_for(SECOND);
     }
-    is_mended(sim, &running)?;
+    let waiver = Waiver::of(sim, &running);
+    running.retain(|peer| !waiver.players.contains(peer));
+    let recovered = is_mended(sim, &waiver.cells, &running).and_then(|()| can_act(sim, &running));
+    (waiver, recovered)
+}
+
+fn can_act(sim: &mut Sim, running: &[PeerNo]) -> Result<(), String> {
     running.iter().for_each(|peer| sim.listen_to(*peer));
     let say = |peer: &PeerNo| (*peer, sim.send(*peer, Action::Say { text: "all is well".into() }));
     let said: Vec<_> = running.iter().map(say).collect();
@@ -145,11 +147,13 @@ fn marooned(sim: &mut Sim, running: &[PeerNo]) -> Vec<PeerNo> {
 }
 
 fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
-    sim.is_in_play(peer) || sim.has_played(peer) || cells(sim).any(|cell| !sim.shelf(peer, cell).is_empty())
+    sim.is_in_play(peer)
+        || sim.last_played_in(peer).is_some()
+        || cells(sim).any(|cell| !sim.shelf(peer, cell).is_empty())
 }
 
-fn is_mended(sim: &Sim, running: &[PeerNo]) -> Result<(), String> {
-    cells(sim).try_for_each(|cell| is_whole(sim, cell))?;
+fn is_mended(sim: &Sim, lost: &[CellId], running: &[PeerNo]) -> Result<(), String> {
+    cells(sim).filter(|cell| !lost.contains(cell)).try_for_each(|cell| is_whole(sim, cell))?;
     running.iter().find(|peer| !sim.is_in_play(**peer)).map_or(Ok(()), |peer| Err(format!("{peer} is not in play")))
 }
 
@@ -162,44 +166,9 @@ fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
     Ok(())
 }
 
-/// Those that have been born.
-fn cells(sim: &Sim) -> impl Iterator<Item = CellId> {
-    (0..sim.population().world().cells).map(CellId).filter(|cell| !sim.voters(*cell).is_empty())
-}
-
-/// Those of a cell's voters that are running with the replica that they were elected with.
-fn serving(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
-    let votes = |(member, group): (MemberId, stored::Group)| group.voters.iter().any(|(voter, _)| *voter == member);
-    let holds = |voter: &PeerNo| {
-        let replica = sim.shelf(*voter, cell).iter().find_map(|(key, value)| stored::group(*key, value));
-        // A backup may be of an earlier seat.
-        replica.filter(|(member, _)| sim.seat(cell, *voter) == Some(*member)).is_some_and(votes)
-    };
-    sim.voters(cell).into_iter().filter(|voter| sim.is_running(*voter)).filter(holds).collect()
-}
-
-/// Whether so many of its voters are gone for good that the rest are no majority, or a bare one that a reboot has left
-/// unconfirmed.
-fn is_beyond_help(sim: &mut Sim, cell: CellId) -> bool {
-    let (majority, serving) = (sim.voters(cell).len() / 2 + 1, serving(sim, cell));
-    // Two of two need nobody else, unless they had agreed on a third who has gone: then they may be two of three.
-    let lacks_third = |voter: &PeerNo| {
-        let third = stored::promotion(&sim.shelf(*voter, cell)).map(|third| sim.number(third));
-        third.is_some_and(|third| !sim.is_running(third) || sim.shelf(third, cell).is_empty())
-    };
-    let bare = serving.len() == majority && (majority < sim.voters(cell).len() || serving.iter().all(lacks_third));
-    serving.len() < majority || bare && serving.iter().any(|voter| is_unconfirmed(sim, *voter, cell))
-}
-
-fn is_unconfirmed(sim: &mut Sim, peer: PeerNo, cell: CellId) -> bool {
-    sim.listen_to(peer);
-    let Reply::Status { status, .. } = sim.ask(peer, |tag| Request::Status { tag }) else { return false };
-    status.hosted.iter().any(|hosted| hosted.cell == cell && hosted.role == Role::Unconfirmed)
-}
-
 #[cfg(test)]
 mod tests {
-    use stage::scenario::DiskFate;
+    use stage::scenario::{Direction, DiskFate};
 
     use super::*;
 
@@ -221,6 +190,53 @@ mod tests {
         assert_eq!(marooned(&mut sim, &running), [unlucky]);
         sim.run_for(30 * SECOND);
         assert!(!sim.is_in_play(unlucky));
-        assert_eq!(recover(&mut sim), Ok(()));
+        assert_eq!(recover(&mut sim), (Waiver::default(), Ok(())));
+    }
+
+    fn world_with_a_lost_cell() -> (Sim, CellId) {
+        let mut sim = Sim::story("peers.online = 60\nworld.cells_per_peer = 0.1\nworld.cell_kb = 10\nplayers.zipf = 0");
+        sim.run_for(10 * SECOND);
+        let lost = CellId(3);
+        let mut voters = sim.voters(lost);
+        voters.sort_by_key(|voter| cells(&sim).filter(|cell| sim.voters(*cell).contains(voter)).count());
+        voters[..5].iter().for_each(|voter| sim.crash(*voter, DiskFate::Empty));
+        (sim, lost)
+    }
+
+    fn players(sim: &Sim) -> impl Iterator<Item = PeerNo> {
+        sim.peers().filter(|peer| sim.is_running(*peer))
+    }
+
+    fn home(sim: &Sim, peer: PeerNo) -> CellId {
+        peer::genesis::home_of(sim.population().world(), sim.id(peer))
+    }
+
+    #[test]
+    fn a_lost_cell_excuses_the_players_in_it_and_those_who_need_it_to_find_their_avatars() {
+        let (mut sim, lost) = world_with_a_lost_cell();
+        let mut excused: Vec<_> = players(&sim).filter(|peer| sim.cell_of(*peer) == Some(lost)).collect();
+        let is_idle = |peer: &PeerNo| cells(&sim).all(|cell| !sim.voters(cell).contains(peer));
+        let elsewhere: Vec<_> = players(&sim).filter(|peer| !excused.contains(peer)).filter(is_idle).collect();
+        // Both forget where they were, but only one has lost the home that would say.
+        let [homeless, housed] = [true, false].map(|homeless| {
+            *elsewhere.iter().find(|peer| (home(&sim, **peer) == lost) == homeless).expect("such a player")
+        });
+        for peer in [homeless, housed] {
+            sim.crash(peer, DiskFate::Empty);
+            sim.restart(peer);
+        }
+        excused.push(homeless);
+        excused.sort();
+        assert_eq!(recover(&mut sim), (Waiver { cells: vec![lost], players: excused }, Ok(())));
+    }
+
+    #[test]
+    fn a_lost_cell_is_no_excuse_for_a_player_elsewhere_who_cannot_act() {
+        let (mut sim, lost) = world_with_a_lost_cell();
+        let elsewhere = players(&sim).find(|peer| sim.cell_of(*peer) != Some(lost)).unwrap();
+        sim.partition(&[elsewhere], Direction::Both);
+        let (waiver, recovered) = recover(&mut sim);
+        assert_eq!(waiver.cells, [lost]);
+        assert!(recovered.unwrap_err().starts_with(&format!("{elsewhere}'s last action")));
     }
 }

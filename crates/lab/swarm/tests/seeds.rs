@@ -12,7 +12,7 @@ fn three_hundred_worlds_keep_their_promises_recover_and_between_them_reach_every
     let failures: Vec<_> = findings.failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert_eq!(findings.never_reached(), []);
-    assert!(findings.beyond_help <= 15, "recovery was waived in {} runs", findings.beyond_help);
+    assert!(findings.waivers.len() <= 15, "recovery was waived in {:?}", findings.waivers);
 }
 
 #[test]

@@ -10,7 +10,8 @@ pub(crate) const ROOT: CellId = CellId(0);
 /// Wide, so that no cell of 200,000 is more than two births from the root. A child costs its parent three bytes.
 const CHILDREN: u32 = 512;
 
-pub(crate) fn parent(cell: CellId) -> Option<CellId> {
+/// The cell that gives birth to this one. The root has none.
+pub fn parent(cell: CellId) -> Option<CellId> {
     cell.0.checked_sub(1).map(|n| CellId(n / CHILDREN))
 }
 

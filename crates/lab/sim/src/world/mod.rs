@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use judge::{Judge, Machine, Report, Setup};
 use peer::Origin;
-use stage::scenario::Start;
+use stage::scenario::{Nat, Start};
 use stage::{Director, PeerNo, Population, Scenario, StartingWorld, judging};
 use wire::{CellId, Invite, Planted, Time};
 
@@ -193,7 +193,11 @@ impl Sim {
     /// The inviter's own invite, or if it cannot give one just now, what it would have given earlier.
     fn invite_from(&mut self, inviter: PeerNo) -> Invite {
         let made = self.engine.with(inviter, |host, context| host.make_invite(context));
-        let others = self.peers().filter(|peer| *peer != inviter && self.engine.host(*peer).has_process());
+        let is_open = |peer: &PeerNo| self.population.traits(*peer).nat == Nat::Open;
+        let open = self.peers().filter(|peer| *peer != inviter).filter(is_open);
+        let (up, down): (Vec<_>, Vec<_>) = open.partition(|peer| self.engine.host(*peer).has_process());
+        // Nobody can call a maker behind a NAT, so it has always named somebody else.
+        let others = up.into_iter().chain(down.into_iter().filter(|_| !is_open(&inviter)));
         made.unwrap_or_else(|| Invite {
             world: *self.population.world(),
             rules: rules::id(),

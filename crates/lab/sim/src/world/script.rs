@@ -323,10 +323,11 @@ impl Sim {
         self.judge.seat(cell, self.id(voter))
     }
 
-    /// Whether this peer's disk remembers that its player has been in a cell.
-    pub fn has_played(&self, peer: PeerNo) -> bool {
+    /// The cell in which this peer's disk last saw its player, if it remembers any.
+    pub fn last_played_in(&self, peer: PeerNo) -> Option<CellId> {
         let wanted = stored::whereabouts_key();
-        self.engine.host(peer).disk.contents.shelf(wanted.shelf).iter().any(|(key, _)| *key == wanted)
+        let shelf = self.engine.host(peer).disk.contents.shelf(wanted.shelf);
+        shelf.iter().find(|(key, _)| *key == wanted).and_then(|(_, value)| stored::whereabouts(value))
     }
 
     /// What is durable of this cell on this peer's disk, for [`peer::stored`] to read.
