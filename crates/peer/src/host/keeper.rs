@@ -353,9 +353,8 @@ impl Keeper {
         let shed = roster.members.iter().find_map(|member| match loss(net, group, member)? {
             _ if !member.voter => Some(member),
             Loss::Certain => (serving > (voters - 1) / 2 || voters > SHED_FLOOR).then_some(member),
-            // A bare majority can spare nobody, so the floor gives way.
-            Loss::Suspected => (voters > SHED_FLOOR || voters > 3 && serving == voters / 2 + 1)
-                .then(|| never_heard(net, group).unwrap_or(member)),
+            // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
+            Loss::Suspected => (voters > SHED_FLOOR || voters == 4).then(|| never_heard(net, group).unwrap_or(member)),
         });
         if let Some(member) = shed {
             return Some(Change::Remove(member.id));
