@@ -5,8 +5,8 @@
 //! nearly always be demanded: not if the five who are left reboot, or if the group had shrunk. The other runs may freeze
 //! a cell for ever, as may churn, and that must break no promise either.
 //!
-//! Home routers and large crowds are laid over a finished draw, with dice of their own, so a seed has the same faults
-//! with them as without.
+//! Home routers, shared lines and large crowds are laid over a finished draw, with dice of their own, so a seed has the
+//! same faults with them as without.
 //!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
@@ -77,6 +77,7 @@ pub fn draw(seed: u64) -> Scenario {
         let too_many = sparing && scenario.events.iter().chain([&event]).map(lost_for_good).sum::<u32>() > MAX_LOST;
         scenario.events.push(if too_many { dice.event(Sort::Reboot, at_ms, scenario.cells()) } else { event });
     }
+    Dice(dice::rng(seed, "swarm lines", &[])).share_lines(&mut scenario);
     if seed.is_multiple_of(LARGE_CROWD_ONE_IN) {
         Dice(dice::rng(seed, "swarm crowd", &[])).gather_large_crowd(&mut scenario);
     }
@@ -137,6 +138,23 @@ impl Dice {
             _ => {}
         }
         scenario
+    }
+
+    /// Adds an upload to one world in four, and stalls to one in four. Each begins just before one of the faults.
+    fn share_lines(&mut self, scenario: &mut Scenario) {
+        let (cells, faults) = (scenario.cells(), Vec::from_iter(scenario.events.iter().map(|event| event.at.0)));
+        for stalls in [false, true] {
+            if self.0.u8(..4) > 0 {
+                continue;
+            }
+            let (who, at) = (self.many(cells), Span(self.one_of(&faults).saturating_sub(self.span(10..=5_000).0)));
+            let (kind, lasts) = match stalls {
+                false => (Kind::Upload { who }, self.span(2_000..=60_000)),
+                true => (Kind::Stall { who }, self.span(50..=5_000)),
+            };
+            let every = stalls.then(|| Span(lasts.0 + self.span(500..=15_000).0));
+            scenario.events.push(Event { at, lasts: Some(lasts), every, until: None, kind });
+        }
     }
 
     /// Grows the world, and calls most of it into one cell before the faults begin. Those that were aimed at the most
@@ -268,6 +286,14 @@ mod tests {
         let is_large = |event: &Event| matches!(event.kind, Kind::Crowd { players, .. } if players as usize > THRONG);
         let crowded: Vec<_> = (1..=150).filter(|seed| draw(*seed).events.iter().any(is_large)).collect();
         assert_eq!(crowded, [50, 100, 150]);
+    }
+
+    #[test]
+    fn about_a_quarter_of_the_worlds_have_an_upload_and_a_quarter_stalls() {
+        for name in ["upload", "stall"] {
+            let worlds = (0..300).filter(|seed| draw(*seed).events.iter().any(|event| event.kind.name() == name));
+            assert!((55..95).contains(&worlds.count()), "{name}");
+        }
     }
 
     #[test]
