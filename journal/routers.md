@@ -58,7 +58,8 @@ come in through old holes and look like strangers. So a helper has a stranger ca
 thing that an open world pays for: three messages and a handshake when a peer starts, and every ten minutes.
 
 Being hidden adds 30 ms to the remoteness that a peer reports, or 60 behind a symmetric router. Coordinators and relays are
-already chosen by that figure, so neither choice had to change. The two numbers are first guesses, and were not tuned.
+already chosen by that figure, so neither choice had to change. The two numbers are first guesses, and were not tuned. A peer that
+has yet to find out reports no handicap, though, and one such was made a relay for good. So relays are now open peers while any is fit.
 
 ## Asking the router
 

@@ -298,7 +298,9 @@ impl Tree {
         let fit = |&(&peer, node): &(&PeerId, &Node)| {
             Some(peer) != except && node.duty == Duty::Leaf && now >= node.settled && self.relay_slots(node) >= 3
         };
-        self.nodes.iter().filter(fit).min_by_key(|&(peer, node)| (merit(node), *peer)).map(|(&peer, _)| peer)
+        // A hidden relay costs each child a punched hole or a forwarder, and one that does not know yet may be hidden.
+        let rank = |&(peer, node): &(&PeerId, &Node)| (node.vitals.reach != wire::Reach::Open, merit(node), *peer);
+        self.nodes.iter().filter(fit).min_by_key(rank).map(|(&peer, _)| peer)
     }
 
     /// Makes a relay of the best leaf but `except`.
