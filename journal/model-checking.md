@@ -23,8 +23,9 @@ out as a model, and then confirmed by the checker. Each is now a guard, with a t
 4. **An avatar forgets old outcomes**, after which a late message applies an action again. It now carries a horizon:
    nothing at or below the newest forgotten action takes effect.
 
-**Still not survived:** an old disk just as three voters become two. The voter that left can be elected with X's old
-vote, and X has only one other to ask. A test keeps that counterexample. Nor, plainly, is a disk from a group of one.
+**Too few to ask:** an old disk just as three voters become two. The voter that left can be elected with X's old
+vote, and X has only one other to ask. A disk from a group of one has none. Both are left to the rollback guard
+([restored-folders.md](restored-folders.md)). The model takes it to have noticed the copy, and keeps the counterexamples for when it has not.
 
 ## Restarts
 
@@ -34,6 +35,7 @@ second process started from it while the first runs on.
 | scene | epochs | states |
 | --- | --- | --- |
 | three voters | 3 | 0.23 M |
+| three become two, and settle; one becomes two; two become one, and another comes | 2; 3; 2 | 0.33 M; 2,949; 4,592 |
 | five voters | 2 | 2.2 M |
 | four shed one (whole appends) | 2 | 2.4 M |
 | five shed one; five shed X (from the commit of the change on, whole appends) | 2 | 0.54 M; 0.42 M |

@@ -5,6 +5,7 @@ use driftmoor_models::restart::{
 };
 use driftmoor_models::{refute, verify};
 
+const ONE: Members = Members::of(&[0]);
 const TWO: Members = Members::of(&[0, 1]);
 const THREE: Members = Members::of(&[0, 1, 2]);
 const FOUR: Members = Members::of(&[0, 1, 2, 3]);
@@ -37,6 +38,10 @@ const THREE_VOTERS: Restarts = Restarts { last_epoch: 3, ..scene(&[THREE], &[]) 
 /// The least group in which a member can be confirmed behind its coordinator's back.
 const FIVE_VOTERS: Restarts = scene(&[FIVE], &[]);
 const TWO_BECOME_THREE: Restarts = Restarts { last_epoch: 3, ..scene(&[TWO, THREE], &[]) };
+/// The last configuration is the one that settles the pair.
+const THREE_BECOME_TWO: Restarts = scene(&[THREE, TWO, TWO], &[]);
+const A_FRIEND_COMES: Restarts = Restarts { last_epoch: 3, ..scene(&[ONE, TWO], &[]) };
+const ONE_GOES_AND_ANOTHER_COMES: Restarts = scene(&[TWO, ONE, Members::of(&[0, 2])], &[]);
 const THREE_BECOME_FOUR: Restarts = scene(&[THREE, FOUR], &[vote(1, 2, 1)]);
 const FOUR_SHED_ONE: Restarts = Restarts { appends: Appends::Whole, ..scene(&[FOUR, THREE], &[]) };
 
@@ -178,8 +183,17 @@ fn half_of_a_logged_roster_cannot_confirm_a_member() {
     needs(Guard::FullMajorityAhead, FIVE_SHED_ONE, ONE_COORDINATOR);
 }
 
+#[test]
+fn the_smallest_groups_keep_one_history() {
+    verify(THREE_BECOME_TWO);
+    verify(A_FRIEND_COMES);
+    verify(ONE_GOES_AND_ANOTHER_COMES);
+}
+
 /// The limit of the rule: there are too few others to ask.
 #[test]
-fn an_old_disk_is_not_survived_as_three_become_two() {
-    refute("three become two", scene(&[THREE, TWO], &[]), ONE_COORDINATOR);
+fn a_copy_that_the_rollback_guard_misses_forks_the_smallest_groups() {
+    needs(Guard::NoCopyAlone, A_FRIEND_COMES, ONE_COORDINATOR);
+    needs(Guard::NoCopyAlone, ONE_GOES_AND_ANOTHER_COMES, NOTHING_LOST);
+    needs(Guard::NoCopyInNewPair, THREE_BECOME_TWO, ONE_COORDINATOR);
 }

@@ -9,6 +9,8 @@
 //! The new process is *unconfirmed*. It asks the others to accept its new life, adopts the best log among them, and
 //! only then takes part. Every message tells of the new life if its sender knows of it: that is the crash vector.
 //!
+//! The rollback guard is taken to have noticed the copy. That matters only where the other voters are too few to ask.
+//!
 //! A request and its answer are one step. An answer that is slow on the way is as good as one that waits at its
 //! receiver, since news of the new life voids both, so votes and acknowledgments may wait there for any time.
 
@@ -62,12 +64,17 @@ pub enum Guard {
     EntryBetweenChanges,
     /// Neither of two voters goes ahead.
     PairsStayBehind,
+    /// A known copy is not confirmed while it may be the only voter. Without this, the rollback guard has been deceived.
+    NoCopyAlone,
+    /// Nor by the other of two voters who were three, until they have committed another change.
+    NoCopyInNewPair,
 }
 
 /// One bounded scene: a scripted opening, and then everything that can happen.
 #[derive(Clone, Copy)]
 pub struct Restarts {
-    /// The voters at first, and others. A coordinator may propose any later one that differs from its own by one voter.
+    /// The voters at first, and others. A coordinator may propose any later one that differs from its own by one voter,
+    /// or by none, which settles a new pair.
     pub configurations: &'static [Members],
     /// The disk may be copied before, within or after it.
     pub opening: &'static [Step],
@@ -206,7 +213,8 @@ impl Model for Restarts {
         for (id, process) in state.processes.iter().enumerate().filter(|(_, process)| process.takes_part()) {
             let others = (0..=NEW).filter(|&other| other != id && state.processes[other].takes_part());
             for (epoch, ahead) in (process.epoch..=self.last_epoch).flat_map(|epoch| [(epoch, false), (epoch, true)]) {
-                steps.extend(others.clone().map(|voter| Step::Vote { candidate: id, voter, epoch, ahead }));
+                let voters = others.clone().chain((self.voters(process).len() == 1).then_some(id));
+                steps.extend(voters.map(|voter| Step::Vote { candidate: id, voter, epoch, ahead }));
             }
             if process.is_coordinator() {
                 steps.extend(

@@ -40,17 +40,17 @@ impl Restarts {
     }
 
     /// Those whose votes and acknowledgments it counts.
-    fn voters(&self, process: &Process) -> Members {
+    pub(super) fn voters(&self, process: &Process) -> Members {
         let index = if process.role.is_ahead() { process.log.len() } else { process.commit };
         self.configurations[usize::from(process.log.at(index).configuration)]
     }
 
     /// The applied configuration, and those after it in the log up to `index`.
     fn configurations_to(&self, process: &Process, index: u8) -> Vec<Members> {
-        let at = |index| self.configurations[usize::from(process.log.at(index).configuration)];
-        let mut configurations: Vec<_> = (process.commit..=index.max(process.commit)).map(at).collect();
-        configurations.dedup();
-        configurations
+        let at = |index| usize::from(process.log.at(index).configuration);
+        let mut places: Vec<_> = (process.commit..=index.max(process.commit)).map(at).collect();
+        places.dedup();
+        places.into_iter().map(|place| self.configurations[place]).collect()
     }
 
     fn configurations_of(&self, process: &Process) -> Vec<Members> {
@@ -67,7 +67,9 @@ impl Restarts {
     pub(super) fn successors(&self, process: &Process) -> impl Iterator<Item = u8> {
         let last = process.log.last().configuration;
         let is_next = move |&place: &u8| {
-            self.configurations[usize::from(place)].is_next_to(self.configurations[usize::from(last)])
+            let voters = |place| self.configurations[usize::from(place)];
+            let settles = voters(place) == voters(place - 1);
+            if settles { place == last + 1 } else { voters(place).is_next_to(voters(last)) }
         };
         (last + 1..self.configurations.len() as u8).filter(is_next)
     }
@@ -105,7 +107,9 @@ impl Restarts {
         }
         let voters = self.voters(&state.processes[candidate]);
         require(voters.contains(member(candidate)) && voters.contains(member(voter)))?;
-        state.processes[voter] = Process { role: Role::Follower, epoch, has_voted: true, ..asked };
+        if voter != candidate {
+            state.processes[voter] = Process { role: Role::Follower, epoch, has_voted: true, ..asked };
+        }
         self.carry(state, candidate, voter)?;
         self.carry(state, voter, candidate)?;
 
@@ -220,6 +224,10 @@ impl Restarts {
         };
         let by_logged = self.ahead(new).is_some_and(|logged| answers(logged) >= needed_ahead(logged));
         require(by_all || by_logged)?;
+        require(!in_force.contains(&Members::of(&[X])) || !self.has(Guard::NoCopyAlone))?;
+        let before = usize::from(new.committed().last().configuration).checked_sub(1);
+        let is_unsettled = applied.len() == 2 && before.is_some_and(|before| self.configurations[before].len() == 3);
+        require(!(is_unsettled && applied.contains(X) && self.has(Guard::NoCopyInNewPair)))?;
         require(new.log.position() >= best || !self.has(Guard::AdoptLog))?;
         let epoch = if self.has(Guard::AdoptEpoch) { epoch } else { new.log.last().epoch };
         new.follow(epoch.max(new.epoch));
