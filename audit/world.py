@@ -96,7 +96,8 @@ class Peer:
         self.note("start", command=command[0])
         with open(self.log, "a") as log:
             print(f"--- started at {self.world.recorder.now()} s", file=log, flush=True)
-            options = [*options, f"--dir={self.folder}", f"--marks={self.marks}", "--log-format=json", "--map-port=never"]
+            options = [*options, f"--dir={self.folder}", f"--marks={self.marks}", f"--state={self.marks}",
+                       "--log-format=json", "--map-port=never"]
             self.process = spawn([self.world.binary, *command, *options], stdout=subprocess.DEVNULL, stderr=log)
 
     def send_signal(self, number):

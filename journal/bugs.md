@@ -216,6 +216,23 @@ the first three need a message or a kill at one exact moment, and the next two a
 | Two senders could hold all the memory for unfinished messages. | No view or repair would reach their victim. | The same. | Whoever holds most gives way. |
 | `new` gave the folder its world before it tried the folder for marks. | A world without a first cell, which could be neither run nor founded again. | `a_taken_port_is_explained_…` | It tries that first. A kill in the first milliseconds of `new` can still do it, and costs an empty world. |
 
+## Found by doing what an owner does
+
+| what was wrong | what it could have caused | the test | the fix |
+| --- | --- | --- | --- |
+| A lone voter confirmed itself after any restart. | **Two histories** from a restored backup, even with friends online. | `processes/restores.rs`: ten of its eleven tests failed. | See [restored-folders.md](restored-folders.md). |
+| SIGHUP killed the peer. | Closing a terminal froze a world of two. | `closing_the_terminal_says_goodbye_…` | It says goodbye, unless it was started under `nohup`. |
+| The scrub read only the chunks that a checkpoint names. | Damage to a cell's newest page went unseen until the next checkpoint, ten minutes away in a quiet cell. | `flipped_bits_…`, now and then; `a_damaged_page_that_no_checkpoint_names_yet_…`, always. | It reads those sealed since, too. See below. |
+| Member ids came from `fastrand`, in one stream with a nonce that is sent out. | A stranger could work them out, and speak to a group as a new member. | `whoever_has_worked_out_the_generator_…` | They come from keyed BLAKE3 (`wire/src/secrets.rs`). Tickets and nonces need only be new, and stay as they were. |
+| A feed took any child that asked. | 128 keys could take every place at a crowd's root. | `nobody_is_fed_by_a_coordinator_or_a_relay_…`: 18 children became 26. | The root asks its tree. A relay asks for the coordinator's signature, so a cell without relays pays nothing. |
+| A peer that did not know yet whether it was hidden could be made a relay. | A hole to punch for each of its children, for as long as the crowd lasted. | `a_crowd_is_coordinated_and_relayed_…`, once the random stream had changed. | Open peers come first. |
+
+**The flaky test of flipped bits.** It was reported to fail three or four times in ten, and failed once in 96 runs on a busy machine.
+Our first guess was that two holders, taken in turn, were each always asked for the chunk that they lacked. A unit test showed that the turns cannot
+fall into step. The second came from the 17 s that even a good run took. We printed each replica's checkpoint at the moment of the damage, with 16 to 32
+writings. The last page was mostly in none. Where the log was 1 KB short of the next checkpoint, the cell's ticks made that up in 13 s and the test passed.
+Where it was 34 KB short on the peer that nobody reads from, all five runs hung. Where a follower's checkpoints fall differs from run to run.
+
 ## Open
 
 - **Two of 1,402 joins in a simulated day never got into play,** in 950 s and 116 s. Both came late in the day, which suggests peers that returned with very old disks, but we have not traced them.

@@ -40,6 +40,9 @@ who did not make the change checks it against the promises. These are those chec
 | The simulated disk goes on after an erase (8f4c2da). | It idled, and the real one does not. | Yes. | **Sound.** A waiting write now also begins before the peer has heard of the last, as in the store. That shifts latencies, so the simulated figures were measured again. |
 | `festival-failover` and `succession` are judged by `crowd_back_ms` and `recovered_seen_ms`, not by `final_seen_ms` (50cb0a6). | In both, churn killed one more coordinator within the last minute. | Yes. It gave no five seconds to that death. Seed, workload and timing are unchanged. | **Sound.** Without such a death `recovered_seen_ms` is the old figure, and `crowd_back_ms` is stricter: five seconds are no longer diluted in sixty. Only silent deaths earn grace, and not elections or goodbyes. Deaths are pooled, so with two, 2% of one's window may be late. On many machines it would have missed refusals, so **there it is now empty, and fails.** |
 | `a_handover_that_arrives_late_costs_no_entry` lets heartbeats through to the successor. | No order is given any more until one has been answered. | No, but it could no longer reach its case. | **Weaker, and tightened as the checker prescribed:** the order was now ignored, so nobody stood with a short log. It is now made to look new, and the successor's epoch must rise. |
+| `the_two_histories_of_a_rolled_back_disk_…` also loses the rollback counter, and waits until a peer's disk shows any chat before it compares that. | The counter now stops the fork that the test needs. Then it read an empty chat: friends now meet before the next entry has recorded the commit. | Yes. A whole disk takes its counter with it, and the test already waited so for the friends' disks. | Not checked yet. |
+| `processes/restores.rs` waits for its client to reconnect before it demands a refusal. | Two tests got `unknown` under load, as they were being written. | Yes. An action sent on the dead connection is a retry, which can never be refused. | Not checked yet. |
+| In `nobody_is_fed_by_a_coordinator_or_a_relay_…`, only peers outside the crowd tap the relay. | It failed as it was being written. | Yes. The relay's own children asked for views, starved each other, and were rightly moved to the root. | Not checked yet. |
 
 What the second check asked for was done in `1fa1bc3`: the waiver for a pair wants the promotion in both logs, a new invite goes
 only to a peer that has never been in play, the checker believes one late removal and no more, and `day` has its first limit back.

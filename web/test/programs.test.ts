@@ -28,7 +28,7 @@ test("a peer that is started by hand joins a local world with an invite", async 
   const world = await World.start(2);
   onTestFinished(() => world.stop());
   const [visitor, guest, dir] = [inFolder(world.folder(0)), inFolder(world.folder(99)), world.folder(99)];
-  const options = ["--dir", dir, "--listen", "127.0.0.1:0", "--marks", world.marks];
+  const options = ["--dir", dir, "--listen", "127.0.0.1:0", "--marks", world.marks, "--state", world.marks];
   const peer = spawn(built("driftmoor"), ["join", await visitor.invite(), ...options], { stdio: "ignore" });
   onTestFinished(async () => {
     [visitor, guest].forEach((client) => client.close());

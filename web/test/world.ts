@@ -27,7 +27,7 @@ export class World {
 
   static async start(peers: number): Promise<World> {
     const dir = mkdtempSync(join(tmpdir(), "driftmoor-"));
-    const env = { ...process.env, DRIFTMOOR_MARKS: join(dir, "marks") };
+    const env = { ...process.env, DRIFTMOOR_MARKS: join(dir, "marks"), DRIFTMOOR_STATE: join(dir, "marks") };
     mkdirSync(env.DRIFTMOOR_MARKS);
     const options = ["--peers", `${peers}`, "--company", "nobody", "--dir", dir, "--program", built("driftmoor")];
     const launcher = spawn(built("xtask"), ["play", ...options], { env, stdio: ["ignore", "pipe", "inherit"] });

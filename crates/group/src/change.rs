@@ -46,8 +46,11 @@ impl Group {
         tip > reign.spacing.fence || self.node.propose(Vec::new(), Vec::new()).is_ok()
     }
 
-    /// Proposes the change that waited for a commit, if that has come.
+    /// Proposes a change that is due: the one that settles a new pair, or one that waited for a commit.
     pub(crate) fn resume_change(&mut self) {
+        if self.roster().unsettled {
+            self.change(Change::Settle);
+        }
         let applied = self.applied();
         let Phase::Coordinating(reign) = &mut self.phase else { return };
         if let Some(change) = reign.spacing.waiting.take_if(|_| applied > reign.spacing.fence) {

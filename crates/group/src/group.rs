@@ -86,8 +86,8 @@ impl Group {
         if !(group.pledged.repute == Repute::Confirmed && proven || planted.has(Bug::TrustOldDisk)) {
             group.unconfirm(now);
         }
-        if group.pledged.repute == Repute::Refuted {
-            group.refute_disk();
+        if let Repute::Unconfirmed(doubt) = group.pledged.repute {
+            group.doubt_disk(doubt);
         }
         group
     }
@@ -273,6 +273,16 @@ impl Group {
     pub fn history(&self) -> impl Iterator<Item = &Entry> {
         let log = self.node.store();
         log.after(log.checkpoint.index).take_while(|&(index, _)| index <= log.applied).map(|(_, entry)| entry)
+    }
+
+    /// The entries from the checkpoint to the end of the log, committed or not.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        let log = self.node.store();
+        log.after(log.checkpoint.index).map(|(_, entry)| entry)
+    }
+
+    pub fn last_index(&self) -> Index {
+        self.tip().index
     }
 
     pub(crate) fn tip(&self) -> Tip {

@@ -42,6 +42,7 @@ pub use group::{Group, Role};
 pub use history::{Chain, Position};
 pub use log::{Entry, Image, Payload};
 pub use message::Message;
+pub use restart::{Doubt, OwnersWord};
 pub use roster::{Change, Member, Roster};
 #[cfg(doc)]
 use wire::MemberId;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
 
 use crate::log::NUMBER_LIMIT;
-use crate::restart::Lives;
+use crate::restart::{Doubt, Lives};
 use crate::{Checkpoint, Entry, Image, Payload, Roster};
 
 pub(crate) const PLEDGES: u64 = 0;
@@ -31,13 +31,11 @@ pub(crate) struct Pledges {
     pub repute: Repute,
 }
 
-/// What is known of whether a member's disk is current.
+/// What is known of whether a member's disk is current. No restart may make it forget a doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Repute {
-    Unconfirmed,
     Confirmed,
-    /// Unconfirmed, and shown to be old or to have a twin. No restart may make it forget that.
-    Refuted,
+    Unconfirmed(Doubt),
 }
 
 /// A replica as read from its slots.

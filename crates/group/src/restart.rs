@@ -12,13 +12,17 @@
 //! A bare majority has too few others for that. There the disk's owner may give their word that it is no old copy, and the
 //! member then counts itself among those who have answered. A true word is as good as a mark, and nothing can check it.
 //!
+//! A lone voter has no others at all, and the one other of an [unsettled](Roster::unsettled) pair may not know enough. Such a
+//! member waits until its peer has *polled* everybody whom it remembers. It then goes on only if nothing casts
+//! [`Doubt`] on its disk, or if its owner overrules that.
+//!
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
 use std::time::Duration;
 
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, MemberId, Rng, Time};
+use wire::{Epoch, MemberId, PeerId, Rng, Time};
 
 use crate::election::Candidacy;
 use crate::group::Phase;
@@ -72,16 +76,30 @@ pub(crate) struct Confirmation {
     /// Whose log we have asked for, and until when.
     fetching: Option<(MemberId, Time)>,
     doubt: Doubt,
+    /// It is not written down, and lasts only until the next start.
+    word: Option<OwnersWord>,
+    /// The other voters have answered, and are too few.
+    needs_poll: bool,
 }
 
-/// What is known of an unconfirmed member's disk. A word is not written down, and lasts only until the next start.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Doubt {
-    Open,
-    /// Its owner says that it is current.
-    Waived,
-    /// The others know a later life of this member, so the disk is old or has a twin, whatever its owner says.
-    Founded,
+/// What is known against an unconfirmed member's disk. It only grows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Doubt {
+    /// Nothing, as after a reboot.
+    Unproven,
+    /// Its files are not the ones that were last written, though they may hold the same.
+    Copied,
+    /// A later copy of it has run.
+    Outdated,
+}
+
+/// What a disk's owner can say of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnersWord {
+    /// It holds all that was last written. This counts for nothing against [`Doubt::Outdated`].
+    Current,
+    /// It may be old, and whatever came later is given up. This counts only where no other voters can know better.
+    AcceptLoss,
 }
 
 #[derive(Clone, Copy)]
@@ -108,35 +126,64 @@ impl Group {
         self.track_role(now);
         self.lives.set(self.me, self.lives.of(self.me).next(&mut self.rng));
         let since = self.adrift_since().unwrap_or(now);
-        let confirmation = Confirmation { since, wake: now, answers: Vec::new(), fetching: None, doubt: Doubt::Open };
+        let confirmation = Confirmation {
+            since,
+            wake: now,
+            answers: Vec::new(),
+            fetching: None,
+            doubt: Doubt::Unproven,
+            word: None,
+            needs_poll: false,
+        };
         self.phase = Phase::Unconfirmed(Box::new(confirmation));
     }
 
-    /// Takes the owner's word that this disk is the one that was last written. Returns whether this member has use for it.
-    pub fn take_owners_word(&mut self) -> bool {
-        match &mut self.phase {
-            Phase::Unconfirmed(confirmation) if confirmation.doubt != Doubt::Founded => {
-                confirmation.doubt = Doubt::Waived;
-                confirmation.hurry();
-                true
-            }
-            _ => false,
+    /// Returns whether this member has use for it.
+    pub fn take_owners_word(&mut self, word: OwnersWord) -> bool {
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
+        let is_useful = match word {
+            OwnersWord::Current => confirmation.doubt < Doubt::Outdated,
+            OwnersWord::AcceptLoss => confirmation.needs_poll,
+        };
+        if is_useful {
+            confirmation.word = Some(word);
+            confirmation.hurry();
+        }
+        is_useful
+    }
+
+    /// Takes evidence against the disk. It stands until the member is confirmed.
+    pub fn doubt_disk(&mut self, doubt: Doubt) {
+        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+            confirmation.doubt = confirmation.doubt.max(doubt);
         }
     }
 
-    /// Takes proof that a later copy of this disk has run, after which no word is taken until others have confirmed it.
-    pub fn refute_disk(&mut self) {
-        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-            confirmation.doubt = Doubt::Founded;
+    /// `None` once the member is confirmed.
+    pub fn doubt(&self) -> Option<Doubt> {
+        if let Phase::Unconfirmed(confirmation) = &self.phase { Some(confirmation.doubt) } else { None }
+    }
+
+    /// Whether it waits for [`on_polled`](Self::on_polled). If so, and if its disk is current, nobody knows of a
+    /// committed entry beyond its log.
+    pub fn needs_poll(&self) -> bool {
+        matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.needs_poll)
+    }
+
+    /// Everybody in reach has been asked, and whatever they knew has been passed to [`doubt_disk`](Self::doubt_disk).
+    pub fn on_polled(&mut self, now: Time) {
+        self.weigh_answers(now, true);
+    }
+
+    /// `peer` is polling, with a log that is behind ours. If it is a member, this shows it whom to catch up from.
+    pub fn call_back(&mut self, peer: PeerId) {
+        if let Some(member) = self.roster().on_peer(peer) {
+            self.tell(member.id, Body::Hail { committed: self.committed() });
         }
     }
 
     pub(crate) fn repute(&self) -> Repute {
-        match &self.phase {
-            Phase::Unconfirmed(confirmation) if confirmation.doubt == Doubt::Founded => Repute::Refuted,
-            Phase::Unconfirmed(_) => Repute::Unconfirmed,
-            _ => Repute::Confirmed,
-        }
+        self.doubt().map_or(Repute::Confirmed, Repute::Unconfirmed)
     }
 
     /// Learns the lives that a message carries, and says whether it passed between the current lives of both ends.
@@ -166,7 +213,7 @@ impl Group {
             let superseded = !matches!(self.phase, Phase::Unconfirmed(_));
             self.unconfirm(now);
             if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-                confirmation.doubt = Doubt::Founded;
+                confirmation.doubt = Doubt::Outdated;
                 confirmation.wake = if superseded { now + TWIN_TRUCE } else { now };
             }
         } else if self.node.raft.state == StateRole::Leader {
@@ -205,7 +252,7 @@ impl Group {
         for voter in unanswered {
             self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), Body::Confirm)));
         }
-        self.weigh_answers(now);
+        self.weigh_answers(now, false);
     }
 
     /// Every voter that we know of may have left since, so whoever calls with a later roster is asked too.
@@ -220,7 +267,7 @@ impl Group {
         confirmation.answers.retain(|answer| answer.member != message.from);
         confirmation.answers.truncate(2 * Roster::MAX);
         confirmation.answers.push(Answer { member: message.from, epoch: message.epoch, tip, at: now });
-        self.weigh_answers(now);
+        self.weigh_answers(now, false);
     }
 
     pub(crate) fn on_fetched(&mut self, now: Time, holder: MemberId, epoch: Epoch, image: Image) {
@@ -240,7 +287,7 @@ impl Group {
             self.note(Notable::OldDiskRefuted);
             let image = self.keeping_what_is_committed(image);
             self.adopt(image, epoch.max(self.epoch()), Some(self.me));
-            self.weigh_answers(now);
+            self.weigh_answers(now, false);
         }
     }
 
@@ -252,9 +299,10 @@ impl Group {
         image
     }
 
-    fn weigh_answers(&mut self, now: Time) {
+    fn weigh_answers(&mut self, now: Time, polled: bool) {
         let (rosters, ahead, tip, me) = (self.rosters(), self.roster_ahead(), self.tip(), self.me);
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        confirmation.needs_poll = false;
         if let Some(best) = confirmation.answers.iter().copied().filter(|a| a.tip > tip).max_by_key(|a| a.tip) {
             if confirmation.fetching.is_none() {
                 confirmation.fetching = Some((best.member, now + FETCH_PATIENCE));
@@ -262,7 +310,8 @@ impl Group {
             }
             return;
         }
-        let is_witness = |id| id != me || confirmation.doubt == Doubt::Waived;
+        let said_current = confirmation.word == Some(OwnersWord::Current) && confirmation.doubt < Doubt::Outdated;
+        let is_witness = |id| id != me || said_current;
         let has_answered = |id| id == me || confirmation.answers.iter().any(|answer| answer.member == id);
         let answered = |roster: &Roster| roster.voters().filter(|it| is_witness(it.id) && has_answered(it.id)).count();
         let vouched = |(place, roster): (usize, &Roster)| {
@@ -279,7 +328,17 @@ impl Group {
         let may_be_in_force = |&(place, roster): &(usize, &Roster)| {
             place == 0 || !pair || other.is_none_or(|other| other.tip.index >= roster.index)
         };
-        if vouched_ahead || rosters.iter().enumerate().filter(may_be_in_force).all(vouched) {
+        let mut in_force = rosters.iter().enumerate().filter(may_be_in_force);
+        if !vouched_ahead && !in_force.clone().all(vouched) {
+            return;
+        }
+        // A pair that is only logged follows three voters, whose other two have both answered.
+        confirmation.needs_poll = in_force.any(|(place, roster)| {
+            roster.get(me).is_some_and(|me| me.voter)
+                && (roster.voters().count() == 1 || place == 0 && roster.unsettled)
+        });
+        let overruled = said_current || confirmation.word == Some(OwnersWord::AcceptLoss);
+        if !confirmation.needs_poll || polled && (confirmation.doubt == Doubt::Unproven || overruled) {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch.0).fold(self.node.raft.term, u64::max);
             self.node.raft.become_follower(epoch, raft::INVALID_ID);
             // We may have voted in this epoch, and cannot know for whom.

@@ -18,6 +18,9 @@ pub struct Roster {
     /// The entry that made it so.
     pub index: Index,
     pub members: Vec<Member>,
+    /// Two voters are left of three, and have yet to commit a change by themselves. Until they do, one of them may lack
+    /// entries that the other committed with the third.
+    pub unsettled: bool,
 }
 
 /// One step from a roster to the next. Any two neighbouring rosters' majorities overlap.
@@ -28,6 +31,8 @@ pub enum Change {
     Promote(MemberId),
     Remove(MemberId),
     Readdress(MemberId, SocketAddr),
+    /// Changes no member: see [`Roster::unsettled`].
+    Settle,
 }
 
 impl Roster {
@@ -37,7 +42,7 @@ impl Roster {
     /// A new group's first roster.
     pub fn of_voters(voters: &[(MemberId, Contact)]) -> Self {
         let members = voters.iter().map(|&(id, contact)| Member { id, contact, voter: true }).collect();
-        Self { index: Index(1), members }
+        Self { index: Index(1), members, unsettled: false }
     }
 
     pub fn get(&self, id: MemberId) -> Option<&Member> {
@@ -80,8 +85,10 @@ impl Roster {
             Change::Promote(id) => members[place(id)?].voter = true,
             Change::Remove(id) => _ = members.remove(place(id)?),
             Change::Readdress(id, addr) => members[place(id)?].contact.addr = addr,
+            Change::Settle => {}
         }
         members.shrink_to_fit();
-        Some(Self { index, members }).filter(Self::is_sound)
+        let unsettled = self.voters().count() == 3 && members.iter().filter(|member| member.voter).count() == 2;
+        Some(Self { index, members, unsettled }).filter(Self::is_sound)
     }
 }

@@ -140,7 +140,7 @@ fn look_up(line: &mut Line, victim: Victim, at_once: usize) {
         entropy: 1,
         records: Vec::new(),
         chunks: Vec::new(),
-        mark: None,
+        guard: Default::default(),
         planted: Planted::default(),
     };
     let (mut peer, mut effects) = (Peer::boot(Time::default(), boot).unwrap(), Vec::new());

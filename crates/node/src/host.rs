@@ -4,16 +4,16 @@
 
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use client::{Address, URL_FILE};
 use peer::{Boot, Origin, Peer};
-use store::{Disk, Folder, MarkFile, Profile};
+use store::{CounterFile, Disk, Folder, MarkFile, Outside, Profile};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
-use wire::{Admission, Hash, Identity, Invite, Map, Planted, RulesId, World};
+use wire::{Admission, Hash, Identity, Invite, Map, PeerId, Planted, RulesId, World};
 
 use crate::clock::Clock;
 use crate::event_loop::{self, EventLoop};
@@ -78,16 +78,14 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let (mail, mailbox) = mail::mailbox();
     let marks = options.marks.or_else(MarkFile::default_dir);
     once_there_is_room(|| folder.save_identity(&identity))?;
-    if let Some(marks) = &marks {
-        let unusable = || format!("cannot keep a mark in {}. Name another folder with --marks", marks.display());
-        MarkFile::open(marks, identity.id(), folder.path()).with_context(unusable)?;
-    }
+    let state = options.state.or_else(CounterFile::default_dir);
+    let outside = open_outside(&folder, identity.id(), &profile.world, marks, state)?;
     let (disk, contents) = once_there_is_room(|| {
         folder.save_profile(&profile)?;
         folder.save(URL_FILE, format!("{address}\n").as_bytes())?;
         let mail = mail.clone();
         let done = move |input| mail.blocking_send(Mail::Input(input)).unwrap_or(());
-        Disk::open(&folder, identity.id(), marks.as_deref(), options.max_disk.map(|size| size.0), done)
+        Disk::open(&folder, outside.clone(), options.max_disk.map(|size| size.0), done)
     })?;
 
     let transport = Transport::new(&identity, &profile.world, rules)?;
@@ -100,10 +98,10 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         addr,
         name: profile.name,
         origin,
-        entropy: u64::from_le_bytes(random()),
+        entropy: u128::from_le_bytes(random()),
         records: contents.records,
         chunks: contents.chunks,
-        mark: contents.mark,
+        guard: contents.guard,
         planted: Planted::default(),
     };
     let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
@@ -123,6 +121,26 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     // The disk's threads may still be writing, so the folder stays locked until the process is gone.
     std::mem::forget(folder);
     ended
+}
+
+fn open_outside(
+    folder: &Folder,
+    peer: PeerId,
+    world: &World,
+    marks: Option<PathBuf>,
+    state: Option<PathBuf>,
+) -> Result<Outside> {
+    let mark = marks.map(|marks| {
+        let unusable = || format!("cannot keep a mark in {}. Name another folder with --marks", marks.display());
+        MarkFile::open(&marks, peer, folder.path()).with_context(unusable)
+    });
+    // A service may have no home to write in, and the other witnesses still stand.
+    let counter = state.and_then(|state| {
+        let advice = "so a restored backup is less sure to be noticed. Name another folder with --state";
+        let warn = |error: &_| tracing::warn!(%error, "cannot keep a counter in {}, {advice}", state.display());
+        CounterFile::open(&state, peer, world.id()).inspect_err(warn).ok()
+    });
+    Ok(Outside { mark: mark.transpose()?, counter })
 }
 
 fn choose_world(rules: RulesId, dir: &Path, start: Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {

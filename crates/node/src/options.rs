@@ -48,6 +48,9 @@ pub struct Options {
     /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: /dev/shm]
     #[arg(long, value_name = "DIR", env = "DRIFTMOOR_MARKS")]
     pub marks: Option<PathBuf>,
+    /// A directory that outlives a reboot and is left out of backups, for a counter that shows an old backup up [default: ~/.local/state/driftmoor]
+    #[arg(long, value_name = "DIR", env = "DRIFTMOOR_STATE")]
+    pub state: Option<PathBuf>,
     /// The form of the log on standard error [default: text]
     #[arg(long, value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -82,6 +85,7 @@ impl Options {
             max_upload: self.max_upload.or(others.max_upload),
             max_disk: self.max_disk.or(others.max_disk),
             marks: self.marks.or(others.marks),
+            state: self.state.or(others.state),
             log_format: self.log_format.or(others.log_format),
         }
     }

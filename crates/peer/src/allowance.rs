@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use wire::{Map, PeerId, Time};
 
-use crate::message::{FeedTalk, Message, Petition, RouteTalk, SeatTalk};
+use crate::message::{FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk};
 
 /// Enough for a peer that begins every lookup that it may at once.
 const CREDIT: Duration = Duration::from_secs(3);
@@ -66,6 +66,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Petition(_, Petition::Enter(_) | Petition::Audit(_)) => 50,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Tap { .. }) => 250,
+        // A look at every cell that it names.
+        Message::Poll(_, PollTalk::Ask(_)) => 250,
         _ => return None,
     };
     Some(Duration::from_millis(millis))

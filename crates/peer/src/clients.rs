@@ -2,9 +2,9 @@
 
 use std::net::SocketAddr;
 
-use group::Standing;
+use group::{Doubt, OwnersWord, Standing};
 use link::{Class, Condition};
-use protocol::{API_VERSION, Reply, Request, Status, Uplink, WorldInfo};
+use protocol::{API_VERSION, Reply, Request, Restored, Status, Uplink, WorldInfo};
 use wire::{Invite, Reach};
 
 use crate::cell::tree;
@@ -36,8 +36,9 @@ impl Peer {
                 let invite = self.invite().to_string();
                 self.env.net.reply(client, Reply::Invite { tag, invite });
             }
-            Request::Vouch { tag } => {
-                let cells = self.host.take_owners_word();
+            Request::Vouch { tag, accept_loss } => {
+                let word = if accept_loss { OwnersWord::AcceptLoss } else { OwnersWord::Current };
+                let cells = self.host.take_owners_word(word);
                 self.env.net.reply(client, Reply::Vouched { tag, cells });
             }
         }
@@ -84,6 +85,11 @@ impl Peer {
             detours: partners.iter().filter(|partner| !net.links.is_direct(partner.id)).count() as u32,
             round_trip_ms: net.links.own_round_trip_ms().map(u32::from),
             disk_stalled: net.condition() == Condition::Sick,
+            restored: match self.host.doubt() {
+                None | Some(Doubt::Unproven) => None,
+                Some(Doubt::Copied) => Some(Restored::Copied),
+                Some(Doubt::Outdated) => Some(Restored::Outdated),
+            },
             at_limit: self.host.at_limit(&self.env.chunks),
             chunk_bytes: self.env.chunks.stored_bytes(),
             uplink: Uplink { kbit: Some(usage.uplink_kbit).filter(|&kbit| kbit > 0), sent },

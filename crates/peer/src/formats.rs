@@ -10,7 +10,7 @@ use crate::cell::{
     signed_form,
 };
 use crate::env::{Batch, Stamp};
-use crate::host::Prepared;
+use crate::host::{FormerCells, Prepared};
 use crate::message::Message;
 
 #[test]
@@ -24,6 +24,7 @@ fn messages_change_only_with_their_version() {
 fn records_change_only_with_their_version() {
     let schema =
         Schema::default().with::<Stamp>().with::<Vec<Contact>>().with::<(Whereabouts, u32)>().with::<Prepared>();
+    let schema = schema.with::<FormerCells>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 

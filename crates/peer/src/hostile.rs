@@ -85,7 +85,7 @@ impl Peer {
             Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
             Lie::Elsewhere(to) => Message::Answer(cell, Answer::Elsewhere(Some((far(to), hint(vec![me]))))),
             Lie::Feed(after) => {
-                let assign = FeedTalk::Assign { epoch, parent: me, relay: false };
+                let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
                 self.env.net.shout(&victim, &Message::Feed(cell, assign));
                 let batch = wire::encode(&Batch::new(epoch, after, Tick(1 << 40), Vec::new()));
                 Message::Feed(cell, FeedTalk::Batch(Sealed { batch, signature: None }))
@@ -127,7 +127,7 @@ impl Peer {
             Demand::Peek => Message::Route(cell, RouteTalk::Peek),
             Demand::Audit => Message::Petition(cell, Petition::Audit(0)),
             Demand::Events => {
-                Message::Feed(cell, FeedTalk::Tap { have: Some(Version(1)), attachment: None, relay: true })
+                Message::Feed(cell, FeedTalk::Tap { have: Some(Version(1)), attachment: None, relay: true, pass: None })
             }
             Demand::Chunk(hash) => Message::Chunk(hash, ChunkTalk::Want { urgent: true }),
         };

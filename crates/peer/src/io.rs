@@ -20,15 +20,32 @@ pub struct Boot {
     /// The player's name, should their avatar not exist yet.
     pub name: String,
     pub origin: Origin,
-    /// Must differ from every other start of every peer.
-    pub entropy: u64,
+    /// Must differ from every other start of every peer, and be known to nobody else.
+    pub entropy: u128,
     /// All records on disk, in the order of their keys. If the log is damaged, none: never a part with a hole in it.
     pub records: Vec<(Key, Bytes)>,
     /// All chunks on disk. Their contents need not have been checked.
     pub chunks: Vec<ChunkRef>,
-    /// The last mark that the shell kept for this folder, unless the machine has been rebooted since.
-    pub mark: Option<Mark>,
+    pub guard: Guard,
     pub planted: Planted,
+}
+
+/// The rollback guard: what the shell can tell of whether the records are the last that this peer wrote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Guard {
+    /// The last that was kept for this folder, unless the machine has been rebooted since.
+    pub mark: Option<Mark>,
+    /// The last that was kept for this key in this world, unless it has been lost.
+    pub counter: Option<Counter>,
+    /// The folder or its files have been copied, moved or written over since the peer last ran.
+    pub copied: bool,
+}
+
+impl Guard {
+    /// Takes in that `batch` is durable.
+    pub fn keep(&mut self, batch: &Batch) {
+        *self = Self { mark: Some(batch.mark), counter: batch.counter.or(self.counter), copied: false };
+    }
 }
 
 pub enum Origin {
@@ -124,12 +141,23 @@ pub struct Batch {
     pub seq: u64,
     pub edits: Vec<Edit>,
     pub mark: Mark,
+    /// `None` until some replica is confirmed, so that trying an old copy casts no doubt on the newest.
+    pub counter: Option<Counter>,
 }
 
 /// How far a disk had got. Kept in memory-backed storage outside the data folder, after the fsync and before
 /// [`Input::Written`], it outlives a crash of the process and proves that the folder is no old backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark(pub [u8; 16]);
+
+/// How far a peer had got, in whichever copy of its folder. Kept on disk outside the folder, after the fsync, it outlives
+/// a reboot. It may lag, so it can prove only that a folder is old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Counter {
+    /// Counts the starts at which the peer took part in a group.
+    pub run: u64,
+    pub batch: u64,
+}
 
 /// Something worth logging or counting. Nothing in the world depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

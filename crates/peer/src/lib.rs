@@ -37,6 +37,6 @@ mod player;
 mod sizes;
 pub mod stored;
 
-pub use io::{Batch, Boot, ClientId, Edit, Effect, Input, Key, Limits, Mark, Note, Origin, Rare};
+pub use io::{Batch, Boot, ClientId, Counter, Edit, Effect, Guard, Input, Key, Limits, Mark, Note, Origin, Rare};
 pub use message::respell;
 pub use peer::{Peer, Unreadable};

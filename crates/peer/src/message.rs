@@ -29,6 +29,8 @@ pub(crate) enum Message {
     Offer(CellId, OfferTalk),
     Chunk(Hash, ChunkTalk),
     Compare(CellId, Comparison),
+    /// With the poll's nonce.
+    Poll(u64, PollTalk),
 }
 
 /// Reads a message and writes it again, for tests of the format from outside.
@@ -47,6 +49,7 @@ impl Message {
             | Self::Seat(cell, SeatTalk::Invite { .. })
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
             Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
+            Self::Poll(..) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }
@@ -256,12 +259,15 @@ pub(crate) enum FeedTalk {
         epoch: Epoch,
         parent: Contact,
         relay: bool,
+        /// The coordinator's signature on this place, for a parent that is a relay. The coordinator knows its own children.
+        pass: Option<Box<Signature>>,
     },
     /// Send me what follows this version, or a snapshot, and the attachment unless it is this one.
     Tap {
         have: Option<Version>,
         attachment: Option<Hash>,
         relay: bool,
+        pass: Option<Box<Signature>>,
     },
     Renew,
     Untap,
@@ -342,4 +348,23 @@ pub(crate) enum Comparison {
     History(Position),
     Compatible,
     Forked,
+}
+
+/// Between a lone voter that cannot prove its disk current, and whoever it remembers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PollTalk {
+    /// My logs of these cells end here. Do you know of more?
+    Ask(Vec<(CellId, Index)>),
+    Answer(Vec<(CellId, Known)>),
+}
+
+/// How far somebody knows a cell to have got.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Known {
+    /// Its replica has applied this entry.
+    Hosted(Index),
+    /// So had the one that it has since given up.
+    Formerly(Index),
+    /// Its player has been shown this version.
+    Seen(Version),
 }

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use group::Doubt;
 use link::{Condition, Health, Links};
 use overlay::Overlay;
-use wire::{Blob, Bug, CellId, Contact, Rng, Time, decode, encode};
+use wire::{Blob, Bug, CellId, Contact, Secrets, Time, decode, encode};
 
 use crate::allowance::Allowances;
 use crate::env::{
@@ -13,7 +14,7 @@ use crate::env::{
 };
 use crate::host::Host;
 use crate::inquiries::Inquiries;
-use crate::message::{Answer, ChunkTalk, FeedTalk, Message, RouteTalk};
+use crate::message::{Answer, ChunkTalk, FeedTalk, Message, PollTalk, RouteTalk};
 use crate::player::Player;
 use crate::{Batch, Boot, Effect, Input, Key, Origin};
 
@@ -66,13 +67,14 @@ enum Course {
 
 impl Peer {
     pub fn boot(now: Time, boot: Boot) -> Result<Self, Unreadable> {
-        let Boot { game, identity, world, addr, name, origin, entropy, records, chunks, mark, planted } = boot;
-        let (mut rng, me) = (Rng::with_seed(entropy), Contact::new(identity.id(), addr));
+        let Boot { game, identity, world, addr, name, origin, entropy, records, chunks, guard, planted } = boot;
+        let mut secrets = Secrets::from_seed(&entropy.to_le_bytes());
+        let (mut rng, me) = (secrets.public_rng(), Contact::new(identity.id(), addr));
         let (cells, own) = records.split_at(records.partition_point(|(key, _)| key.shelf < PEER_SHELF));
         let record = |record: Record| own.iter().find(|(key, _)| *key == record.key()).map(|(_, value)| value);
 
         let stamp = record(Record::Stamp).and_then(|stamp| decode::<Stamp>(stamp).ok());
-        let proven = stamp.filter(|stamp| mark.is_some_and(|mark| stamp.reaches(mark)));
+        let doubt = stamp.map_or(Some(Doubt::Copied), |stamp| stamp.doubt(guard));
         let invite = if let Origin::Invited(invite) = &origin { Some(invite) } else { None };
         let contacts = |list| record(list).and_then(|list| decode::<Vec<Contact>>(list).ok()).unwrap_or_default();
         let mut known = contacts(Record::Contacts);
@@ -101,7 +103,12 @@ impl Peer {
             effects: Vec::new(),
         };
         net.links.listen_at(now, addr);
-        let disk = Disk::new(proven.unwrap_or_else(|| Stamp::first(&mut rng)));
+        let stamp = match stamp {
+            Some(proven) if doubt.is_none() => proven,
+            Some(unproven) => unproven.branch(&mut rng),
+            None => Stamp::first(&mut rng),
+        };
+        let disk = Disk::new(stamp, guard.counter);
         let mut env = Env {
             game,
             net,
@@ -110,12 +117,11 @@ impl Peer {
             chunks: Chunks::new(&chunks),
             feeds: Feeds::new(game),
             alarms: Vec::new(),
+            secrets,
             planted,
         };
-        let mut host = Host::load(&mut env, cells, proven.is_some())?;
-        if mark.is_some() && proven.is_none() {
-            host.refute_disk();
-        }
+        let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
+        let mut host = Host::load(&mut env, cells, former, doubt)?;
         if matches!(origin, Origin::Found) && records.is_empty() {
             host.found(&mut env);
         }
@@ -487,9 +493,20 @@ impl Peer {
                 let cell = self.player.cell().unwrap_or(invited_to);
                 env.net.answer(&from, cell, Answer::Beside(env.routes.hint(cell).cloned().unwrap_or_default()));
             }
+            Message::Feed(cell, FeedTalk::Tap { pass, .. })
+                if !host
+                    .feeds_directly(cell, from.id)
+                    .unwrap_or_else(|| env.feeds.admits(&env.net, cell, from.id, pass.as_deref())) => {}
+            Message::Feed(cell, FeedTalk::Renew) if host.feeds_directly(cell, from.id) == Some(false) => {}
             Message::Feed(cell, talk) => {
                 env.feeds.on_talk(&mut env.net, from, cell, talk, body, self.player.is_on_the_move())
             }
+            Message::Poll(nonce, PollTalk::Ask(cells)) => {
+                let seen = |cell| self.player.seen(cell).max(env.feeds.mirror(cell).map(|mirror| mirror.version));
+                let answer = host.answer_poll(from.id, &cells, seen);
+                env.net.send(&from, Message::Poll(nonce, PollTalk::Answer(answer)));
+            }
+            Message::Poll(nonce, PollTalk::Answer(known)) => host.on_poll_answer(env, from.id, nonce, &known),
             Message::Chunk(hash, talk) => {
                 if matches!(talk, ChunkTalk::Have) {
                     self.inquiries.on_chunk(&mut env.net, hash, &body);
@@ -497,5 +514,40 @@ impl Peer {
                 env.chunks.on_talk(&mut env.net, from, hash, talk, &body);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Identity, Planted, Rng, World};
+
+    use super::*;
+
+    #[test]
+    fn whoever_has_worked_out_the_generator_of_nonces_cannot_tell_a_member_id() {
+        let drawn = |entropy| {
+            let boot = Boot {
+                game: &rules::Driftmoor,
+                identity: Identity::from_secret([1; 32]),
+                world: World::new([0; 32], 1, 1),
+                addr: ([127, 0, 0, 1], 1).into(),
+                name: String::new(),
+                origin: Origin::Return,
+                entropy,
+                records: Vec::new(),
+                chunks: Vec::new(),
+                guard: Default::default(),
+                planted: Planted::default(),
+            };
+            let Peer { mut env, mut host, .. } = Peer::boot(Time(0), boot).unwrap();
+            env.net.rng = Rng::with_seed(7);
+            host.found(&mut env);
+            host.drive(&mut env);
+            let put = |edit| if let crate::Edit::Put(key, value) = edit { Some((key, value)) } else { None };
+            let mut records = env.disk.take_batch(Time(0)).unwrap().edits.into_iter().filter_map(put);
+            records.find_map(|(key, value)| crate::stored::group(key, &value)).unwrap().0
+        };
+        assert_eq!(drawn(1), drawn(1));
+        assert_ne!(drawn(1), drawn(2));
     }
 }

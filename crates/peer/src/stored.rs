@@ -33,6 +33,11 @@ pub fn whereabouts(value: &[u8]) -> Option<CellId> {
     wire::decode::<(Whereabouts, u32)>(value).ok().map(|(whereabouts, _login)| whereabouts.cell)
 }
 
+/// A record that the peer leaves to its shell, to tie the log to the files around it.
+pub fn anchor_key() -> Key {
+    Record::Anchor.key()
+}
+
 /// The mark that goes with these records, if `kept` proves them. A crash may have come between a write and its mark.
 pub fn mark(records: &[(Key, Bytes)], kept: Mark) -> Option<Mark> {
     let (_, stamp) = records.iter().rfind(|(key, _)| *key == Record::Stamp.key())?;

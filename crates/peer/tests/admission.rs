@@ -40,7 +40,7 @@ impl Net {
 
     fn start(&mut self, identity: Identity, addr: SocketAddr) {
         let origin = self.peers.first().map_or(Origin::Found, |(_, founder)| Origin::Invited(founder.invite()));
-        let (contact, entropy) = (Contact::new(identity.id(), addr), self.peers.len() as u64);
+        let (contact, entropy) = (Contact::new(identity.id(), addr), self.peers.len() as u128);
         let (name, records, chunks, planted) = (String::new(), Vec::new(), Vec::new(), Planted::default());
         let boot = Boot {
             game: &rules::Driftmoor,
@@ -52,7 +52,7 @@ impl Net {
             entropy,
             records,
             chunks,
-            mark: None,
+            guard: Default::default(),
             planted,
         };
         self.peers.push((contact, Peer::boot(self.now, boot).unwrap()));

@@ -98,7 +98,7 @@ impl<A: Serialize> Request<A> {
             Self::Read { tag, cell, hash } => Request::Read { tag, cell, hash },
             Self::Status { tag } => Request::Status { tag },
             Self::Invite { tag } => Request::Invite { tag },
-            Self::Vouch { tag } => Request::Vouch { tag },
+            Self::Vouch { tag, accept_loss } => Request::Vouch { tag, accept_loss },
         }
     }
 }

@@ -16,7 +16,7 @@ pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
-pub use status::{Alarm, Hosted, Limit, Role, Status, Trouble, Uplink};
+pub use status::{Alarm, Hosted, Limit, Restored, Role, Status, Trouble, Uplink};
 use ts_rs::TS;
 use wire::{ActionId, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
 
@@ -74,6 +74,9 @@ pub enum Request<A = Bytes> {
     /// lose saved actions, so a client sends this only when a person has said so.
     Vouch {
         tag: Tag,
+        /// Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
+        #[serde(default)]
+        accept_loss: bool,
     },
 }
 

@@ -30,6 +30,8 @@ pub struct Status {
     pub round_trip_ms: Option<u32>,
     /// Writes have stopped completing, so this peer counts as down.
     pub disk_stalled: bool,
+    /// Why the data folder is not trusted, for as long as some replica is unconfirmed on that account.
+    pub restored: Option<Restored>,
     /// The owner's limit that keeps this peer from hosting more.
     pub at_limit: Option<Limit>,
     #[ts(type = "number")]
@@ -92,6 +94,15 @@ pub enum Limit {
     Upload,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Restored {
+    /// It has been copied, moved or restored, and may or may not be the newest copy.
+    Copied,
+    /// A later copy of it has run.
+    Outdated,
+}
+
 /// One cell of which this peer holds a replica.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]
 pub struct Hosted {
@@ -119,7 +130,7 @@ pub enum Role {
     Coordinator,
     Follower,
     Learner,
-    /// Restarted with a disk that it cannot prove current, and waiting for a majority of the other voters.
+    /// Restarted with a disk that it cannot prove current, and waiting for the other voters or for its owner.
     Unconfirmed,
 }
 

@@ -5,17 +5,17 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use peer::{Batch, Input, Key, Limits, Mark};
-use wire::{Blob, Bytes, ChunkRef, Hash, PeerId, Set};
+use peer::{Batch, Guard, Input, Key, Limits};
+use wire::{Blob, Bytes, ChunkRef, Hash, Set};
 
 use crate::error::{At, Error};
+use crate::guard::{self, Witnesses};
 use crate::quota::{Quota, taken_by};
-use crate::{CHUNKS_DIR, Chunks, Folder, LOG_FILE, Log, MarkFile, log};
+use crate::{CHUNKS_DIR, Chunks, Folder, LOG_FILE, Log, Outside, log};
 
 /// Soon enough that a disk with room again is back before its seats are missed for long.
 const RETRY: Duration = Duration::from_millis(200);
@@ -25,7 +25,7 @@ const RETRY: Duration = Duration::from_millis(200);
 pub struct Contents {
     pub records: Vec<(Key, Bytes)>,
     pub chunks: Vec<ChunkRef>,
-    pub mark: Option<Mark>,
+    pub guard: Guard,
     /// What the limit leaves for cells, if there is one.
     pub room: Option<u64>,
 }
@@ -43,31 +43,21 @@ enum Job {
 }
 
 impl Disk {
-    /// `marks` is memory-backed storage, if there is any, and `limit` is in bytes, for all files in the folder. `done` is
-    /// called, from other threads, with each completion.
+    /// `limit` is in bytes, for all files in the folder. `done` is called, from other threads, with each completion.
     pub fn open(
         folder: &Folder,
-        peer: PeerId,
-        marks: Option<&Path>,
+        outside: Outside,
         limit: Option<u64>,
         done: impl Fn(Input) + Clone + Send + 'static,
     ) -> Result<(Self, Contents), Error> {
         let folder = folder.path();
-        let mark_file = marks.map(|marks| MarkFile::open(marks, peer, folder).at(marks)).transpose()?;
+        guard::notice_a_move(folder).at(folder)?;
         let (mut log, records) = Log::open(folder)?;
+        let mut records = records.0.into_iter().collect();
+        let (witnesses, guard) = Witnesses::open(folder, outside, &mut records).at(folder)?;
         let chunks = Chunks::of(folder);
-        let mut contents = Contents {
-            records: records.0.into_iter().collect(),
-            chunks: chunks.recover().and_then(|()| chunks.list()).at(folder)?,
-            mark: mark_file.as_ref().and_then(MarkFile::read),
-            room: None,
-        };
-        // The peer is about to vouch for all that it finds, so a backup with less must not pass from now on.
-        if let Some((file, mark)) = mark_file.as_ref().zip(contents.mark)
-            && let Some(mark) = peer::stored::mark(&contents.records, mark)
-        {
-            file.keep(mark).at(folder)?;
-        }
+        let stored = chunks.recover().and_then(|()| chunks.list()).at(folder)?;
+        let mut contents = Contents { records, chunks: stored, guard, room: None };
         let mut quota = Quota::default();
         if let Some(limit) = limit {
             let [of_chunks, of_log] = [CHUNKS_DIR, LOG_FILE].map(|name| taken_by(&folder.join(name)));
@@ -78,7 +68,7 @@ impl Disk {
         let ((batches, waiting), (chunk_jobs, jobs)) = (channel(), channel());
         let written = done.clone();
         let named = |name: &str| thread::Builder::new().name(name.into());
-        named("log").spawn(move || keep_log(log, mark_file, &waiting, written)).at(folder)?;
+        named("log").spawn(move || keep_log(log, witnesses, &waiting, written)).at(folder)?;
         named("chunks").spawn(move || keep_chunks(&chunks, &quota, &jobs, done)).at(folder)?;
         Ok((Self { batches, chunk_jobs }, contents))
     }
@@ -101,14 +91,13 @@ impl Disk {
     }
 }
 
-fn keep_log(mut log: Log, mark_file: Option<MarkFile>, waiting: &Receiver<Vec<Batch>>, done: impl Fn(Input)) {
+fn keep_log(mut log: Log, mut witnesses: Witnesses, waiting: &Receiver<Vec<Batch>>, done: impl Fn(Input)) {
     while let Ok(mut batches) = waiting.recv() {
         batches.extend(waiting.try_iter().flatten());
-        let Some(&Batch { seq, mark, .. }) = batches.last() else { continue };
-        let edits: Vec<_> = batches.into_iter().flat_map(|batch| batch.edits).collect();
+        let Some(&Batch { seq, mark, counter, .. }) = batches.last() else { continue };
+        let edits: Vec<_> = batches.into_iter().flat_map(|batch| batch.edits).chain(witnesses.edit()).collect();
         insist("the log", || log.commit(&edits));
-        // A mark left behind would vouch for an old backup, so this may not be skipped either.
-        insist("the mark", || mark_file.as_ref().map_or(Ok(()), |file| file.keep(mark)));
+        insist("the mark", || witnesses.keep(mark, counter));
         done(Input::Written { seq });
     }
 }

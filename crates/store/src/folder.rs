@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Identity, Invite, RulesId, World};
 
 use crate::error::{At, Error};
-use crate::{KEY_FILE, PROFILE_FILE, files};
+use crate::{KEY_FILE, PROFILE_FILE, files, guard};
 
 /// What a peer needs in order to come back. It is kept apart from the log, so that it outlives the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,7 @@ impl Folder {
         if fs::read(&path).is_ok_and(|old| old == bytes) {
             return Ok(());
         }
+        guard::notice_a_move(&self.path).at(&self.path)?;
         files::replace(&path, bytes).and_then(|()| files::sync_dir(&self.path)).at(&path)
     }
 }

@@ -6,9 +6,10 @@
 //! | `profile` | the world, the invite, the name and the addresses | the same |
 //! | `log` | every record ([`Log`]) | set aside as `log.damaged`; the peer starts with no records |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | removed when it is read, and fetched again |
+//! | `anchor-NUMBER` | nothing; it shows that the folder is no copy | the folder counts as a copy |
 //! | `lock` | nothing; a running peer holds a lock on it | |
 //!
-//! The [`Mark`](peer::Mark) lives outside the folder, in memory-backed storage ([`MarkFile`]).
+//! The rest of the rollback guard lives [`Outside`] the folder.
 //!
 //! A peer uses the folder through [`Disk`], which does all writing on two threads of its own. Tools use it from
 //! outside: [`Seed`] writes a stopped peer's folder, and [`Tail`] reads a running one's.
@@ -18,8 +19,8 @@ mod disk;
 mod error;
 mod files;
 mod folder;
+mod guard;
 mod log;
-mod mark;
 mod quota;
 mod records;
 mod seed;
@@ -28,8 +29,8 @@ pub use chunks::Chunks;
 pub use disk::{Contents, Disk};
 pub use error::Error;
 pub use folder::{Folder, Profile, read_identity, read_profile};
+pub use guard::{CounterFile, MarkFile, Outside};
 pub use log::{Log, News, Tail};
-pub use mark::MarkFile;
 pub use records::Records;
 pub use seed::Seed;
 

@@ -4,21 +4,25 @@ use peer::{Key, Mark};
 use wire::{Bytes, Identity};
 
 use crate::error::{At, Error};
-use crate::{Chunks, KEY_FILE, LOG_FILE, MarkFile, PROFILE_FILE, Profile, files, log};
+use crate::{Chunks, KEY_FILE, LOG_FILE, MarkFile, PROFILE_FILE, Profile, files, guard, log};
 
 /// A folder to be written from outside, ready for `driftmoor run`. Add its chunks with [`Chunks::seed`].
 pub struct Seed<'a> {
     pub identity: &'a Identity,
     pub profile: &'a Profile,
     pub records: Vec<(Key, Bytes)>,
-    /// The directory that the peer will be given as `--marks`, and the mark to leave there.
+    /// The directory that the peer will be given as `--marks`, and the mark to leave there. Without
+    /// one the folder gets no anchor either, and counts as a copy.
     pub mark: Option<(&'a Path, Mark)>,
 }
 
 impl Seed<'_> {
     /// Does not wait for the disk.
-    pub fn write(self, folder: &Path) -> Result<(), Error> {
+    pub fn write(mut self, folder: &Path) -> Result<(), Error> {
         Chunks::of(folder).create_dir().at(folder)?;
+        if self.mark.is_some() {
+            self.records.push(guard::seed(folder).at(folder)?);
+        }
         let contents = [
             (KEY_FILE, files::triplicate(&self.identity.secret())),
             (PROFILE_FILE, files::triplicate(self.profile)),

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 
-use driftmoor_store::{Chunks, Contents, Disk, Folder, MarkFile, Profile, Seed};
+use driftmoor_store::{Chunks, Contents, Disk, Folder, MarkFile, Outside, Profile, Seed};
 use peer::{Batch, Boot, Edit, Effect, Input, Key, Mark, Origin, Peer};
 use tempfile::tempdir;
 use wire::{Blob, Bytes, ChunkRef, Hash, Identity, Planted, Time, World};
@@ -33,7 +33,8 @@ fn open(dir: &Path, marks: &Path) -> (Disk, Contents, Receiver<Input>) {
     let folder = Folder::lock(dir).unwrap();
     let (sender, done) = channel();
     let peer = driftmoor_store::read_identity(dir).unwrap().unwrap().id();
-    let (disk, contents) = Disk::open(&folder, peer, Some(marks), None, move |input| drop(sender.send(input))).unwrap();
+    let outside = Outside { mark: Some(MarkFile::open(marks, peer, dir).unwrap()), counter: None };
+    let (disk, contents) = Disk::open(&folder, outside, None, move |input| drop(sender.send(input))).unwrap();
     (disk, contents, done)
 }
 
@@ -43,20 +44,21 @@ fn the_mark_follows_the_log_and_does_not_move_with_the_folder() {
     let [dir, moved, marks] = ["dir", "moved", "marks"].map(|name| root.path().join(name));
     seed(&dir, &marks);
     let (disk, contents, done) = open(&dir, &marks);
-    assert_eq!((contents.records, contents.mark), (vec![(KEY, "seeded".into())], Some(Mark([1; 16]))));
+    assert_eq!((contents.records, contents.guard.mark), (vec![(KEY, "seeded".into())], Some(Mark([1; 16]))));
 
     let batch = |seq, value: &'static str| Batch {
         seq,
         edits: vec![Edit::Put(KEY, value.into())],
         mark: Mark([seq as u8; 16]),
+        counter: None,
     };
     disk.write(vec![batch(1, "first"), batch(2, "second")]);
     assert!(matches!(done.recv(), Ok(Input::Written { seq: 2 })));
     let (_, contents, _) = open(&dir, &marks);
-    assert_eq!((contents.records, contents.mark), (vec![(KEY, "second".into())], Some(Mark([2; 16]))));
+    assert_eq!((contents.records, contents.guard.mark), (vec![(KEY, "second".into())], Some(Mark([2; 16]))));
 
     fs::rename(&dir, &moved).unwrap();
-    assert_eq!(open(&moved, &marks).1.mark, None);
+    assert_eq!(open(&moved, &marks).1.guard.mark, None);
 }
 
 #[test]
@@ -104,7 +106,12 @@ fn a_chunk_write_that_stalls_and_then_fails_its_fsync_holds_up_no_batch_and_is_m
 
     disk.store_chunk(hash, bytes.clone());
     let mut pipe = File::open(draft).unwrap();
-    disk.write(vec![Batch { seq: 1, edits: vec![Edit::Put(KEY, "meanwhile".into())], mark: Mark([2; 16]) }]);
+    disk.write(vec![Batch {
+        seq: 1,
+        edits: vec![Edit::Put(KEY, "meanwhile".into())],
+        mark: Mark([2; 16]),
+        counter: None,
+    }]);
     assert!(matches!(done.recv(), Ok(Input::Written { seq: 1 })));
 
     assert_eq!(io::copy(&mut pipe, &mut io::sink()).unwrap(), bytes.len() as u64);
@@ -118,8 +125,9 @@ fn writes_wait_at_the_limit_until_erasing_or_compacting_has_made_room() {
     const LIMIT: u64 = 3_000_000;
     let dir = tempdir().unwrap();
     let (sender, done) = channel();
-    let (folder, peer) = (Folder::lock(dir.path()).unwrap(), Identity::from_secret([5; 32]).id());
-    let (disk, _) = Disk::open(&folder, peer, None, Some(LIMIT), move |input| drop(sender.send(input))).unwrap();
+    let folder = Folder::lock(dir.path()).unwrap();
+    let (disk, _) =
+        Disk::open(&folder, Outside::default(), Some(LIMIT), move |input| drop(sender.send(input))).unwrap();
     let lengths =
         |dir: &Path| fs::read_dir(dir).unwrap().flatten().flat_map(|it| it.metadata()).map(|it| it.len()).sum();
     let taken = || -> u64 { [lengths(dir.path()), lengths(&dir.path().join("chunks"))].iter().sum::<u64>() };
@@ -135,7 +143,12 @@ fn writes_wait_at_the_limit_until_erasing_or_compacting_has_made_room() {
     assert_eq!(stored(1), [name(&chunks[2])]);
 
     for seq in 1..30 {
-        disk.write(vec![Batch { seq, edits: vec![Edit::Put(KEY, vec![0; 50_000].into())], mark: Mark([0; 16]) }]);
+        disk.write(vec![Batch {
+            seq,
+            edits: vec![Edit::Put(KEY, vec![0; 50_000].into())],
+            mark: Mark([0; 16]),
+            counter: None,
+        }]);
         assert!(matches!(done.recv(), Ok(Input::Written { .. })) && taken() <= LIMIT);
     }
 }
@@ -155,7 +168,7 @@ fn a_mark_that_a_crash_left_behind_the_log_catches_up_at_the_next_start() {
         entropy: 1,
         records: Vec::new(),
         chunks: Vec::new(),
-        mark: None,
+        guard: Default::default(),
         planted: Planted::default(),
     };
     let (mut peer, (disk, _, done)) = (Peer::boot(Time(0), boot).unwrap(), open(dir.path(), marks.path()));

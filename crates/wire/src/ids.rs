@@ -59,9 +59,10 @@ impl Tick {
 pub struct MemberId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl MemberId {
-    pub fn draw(rng: &mut crate::Rng) -> Self {
+    /// Only the group may know it, since whoever does can speak to its holder as a new member.
+    pub fn draw(secrets: &mut crate::Secrets) -> Self {
         // Raft reserves zero for "nobody".
-        Self(rng.u64(1..))
+        Self(secrets.u64().max(1))
     }
 }
 

@@ -13,6 +13,7 @@ mod packed;
 mod packet;
 mod planted;
 mod prefetch;
+mod secrets;
 mod text;
 mod time;
 mod versions;
@@ -23,7 +24,7 @@ pub use blob::{Blob, ChunkRef, Data, Hash};
 pub use bytes::Bytes;
 pub use codec::{Malformed, decode, encode, encoded_len};
 pub use contact::{Contact, GoBetween, Reach, is_local};
-/// A seeded generator. The core draws all its randomness from one that its shell hands it.
+/// A seeded generator, for all that need not be kept from others. For the rest there is [`Secrets`].
 pub use fastrand::Rng;
 pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};
 pub use keys::{Identity, PeerId, PlayerId, Signature};
@@ -33,6 +34,7 @@ pub use planted::{Bug, Planted};
 pub use prefetch::{prefetch, prefetch_spare};
 /// Hash tables without a random seed, so that iterating one repeats from run to run.
 pub use rustc_hash::{FxHashMap as Map, FxHashSet as Set};
+pub use secrets::Secrets;
 pub use text::printable;
 pub use time::Time;
 pub use versions::{DISK_VERSION, OtherRules, RulesId, WIRE_VERSION};

@@ -24,6 +24,7 @@ fn marbles(folder: &Path, arguments: &[&str]) -> Command {
 async fn start(folder: &Path, arguments: &[&str]) -> (Child, Client) {
     let mut command = marbles(folder, arguments);
     command.args(["--listen", "127.0.0.1:0", "--map-port", "never", "--marks"]).arg(folder.with_extension("marks"));
+    command.arg("--state").arg(folder.with_extension("state"));
     let process = command.stdout(Stdio::null()).spawn().unwrap();
     loop {
         match Client::in_folder(folder).await {

@@ -45,6 +45,8 @@ impl Processes {
         let (public, private) = (self.switchboard.connect(peer).await?, self.switchboard.private(peer));
         let mut process = Command::new(&self.program);
         process.args(command).arg("--dir").arg(self.folder(peer));
+        // The counters go when this world is deleted, and do not pile up in the home directory.
+        process.arg("--state").arg(self.dir.join("state"));
         process.args(["--listen", &private.to_string(), "--advertise", &public.to_string()]);
         let log = File::options().create(true).append(true).open(self.log(peer))?;
         let child = process.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).kill_on_drop(true).spawn()?;

@@ -23,7 +23,7 @@ fn reconfigure(crew: &mut Crew, keeper: char, peer: char) {
         Some(member) if !member.voter && group.keeps_up(crew.now, member.id) => Change::Promote(member.id),
         Some(member) if spare || !member.voter => Change::Remove(member.id),
         None if crew.homes[&peer].running && crew.group_of(peer).is_none() => {
-            let seat = MemberId::draw(&mut crew.rng);
+            let seat = MemberId(crew.rng.u64(1..));
             crew.invite(peer, seat)
         }
         _ => return,

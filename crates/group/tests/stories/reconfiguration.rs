@@ -20,7 +20,7 @@ fn replace(crew: &mut Crew, leaver: char) -> bool {
         Some(recruit) if recruit.voter => return false,
         Some(recruit) if group.keeps_up(crew.now, recruit.id) => Change::Promote(recruit.id),
         None if crew.homes.get(&'F').is_none_or(|home| home.running && home.group.is_none()) => {
-            let seat = MemberId::draw(&mut crew.rng);
+            let seat = MemberId(crew.rng.u64(1..));
             crew.invite('F', seat)
         }
         _ => return true,

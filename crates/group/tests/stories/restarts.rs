@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Change, Group, Notable, Role};
+use driftmoor_group::{Change, Doubt, Notable, OwnersWord, Role};
 
 use crate::crew::{Crew, Disk, seat};
 
@@ -192,15 +192,15 @@ fn a_bare_majority_resumes_once_each_rebooted_member_has_its_owners_word() {
     crew.crash("ABCDE");
     crew.restart("A");
     crew.reboot("B");
-    assert!(!crew.with_group('A', Group::take_owners_word), "it has no need of it");
-    assert!(crew.with_group('B', Group::take_owners_word));
+    assert!(!crew.with_group('A', |it| it.take_owners_word(OwnersWord::Current)), "it has no need of it");
+    assert!(crew.with_group('B', |it| it.take_owners_word(OwnersWord::Current)));
     crew.run_for(A_WHILE);
     assert_eq!(crew.role('B'), Role::Unconfirmed, "a word does not stand in for the rest of a majority");
 
     crew.reboot("C");
     crew.run_for(A_WHILE);
     assert_eq!((crew.role('B'), crew.role('C')), (Role::Follower, Role::Unconfirmed));
-    assert!(crew.with_group('C', Group::take_owners_word));
+    assert!(crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
     crew.assert_agreed("ABC");
 }
 
@@ -221,9 +221,9 @@ fn an_owners_word_is_not_taken_for_a_disk_that_the_others_know_to_be_old() {
     crew.crash("CAB");
     crew.restore('C', yesterday);
     // The word comes before the others have told it of the lives that it has forgotten, and again after.
-    assert!(crew.with_group('C', Group::take_owners_word));
+    assert!(crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
     crew.run_for(A_WHILE);
-    assert!(!crew.with_group('C', Group::take_owners_word));
+    assert!(!crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
     assert_eq!(crew.role('C'), Role::Unconfirmed);
 }
 
@@ -316,12 +316,12 @@ fn a_word_that_was_refused_is_still_refused_after_a_restart() {
     crew.heal();
     crew.restore('C', yesterday);
     crew.run_for(A_WHILE);
-    assert!(!crew.with_group('C', Group::take_owners_word));
+    assert!(!crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
 
     crew.crash("C");
     crew.restart("C");
     crew.run_for(A_WHILE);
-    assert!(!crew.with_group('C', Group::take_owners_word));
+    assert!(!crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
 }
 
 #[test]
@@ -340,4 +340,59 @@ fn two_voters_resume_though_one_has_rebooted_with_a_promotion_that_reached_nobod
     crew.reboot(&lead.to_string());
     crew.run_for(A_WHILE);
     crew.save("AB", "second");
+}
+
+fn restore_a_known_copy(crew: &mut Crew, name: char, disk: Disk) {
+    crew.restore(name, disk);
+    crew.with_group(name, |group| group.doubt_disk(Doubt::Copied));
+    crew.run_for(A_WHILE);
+}
+
+#[test]
+fn a_copy_is_not_confirmed_by_a_friend_who_has_left_without_hearing_so() {
+    let mut crew = Crew::of("AB");
+    let yesterday = crew.backup('A');
+    crew.hold(|letter| letter.is("Removed"));
+    crew.change('A', Change::Remove(seat('B')));
+    crew.crash("B");
+    crew.save("A", "alone");
+    crew.crash("A");
+    crew.release();
+    crew.restart("B");
+    restore_a_known_copy(&mut crew, 'A', yesterday);
+    assert_eq!(crew.role('A'), Role::Unconfirmed);
+}
+
+#[test]
+fn a_copy_is_not_confirmed_by_one_other_voter_just_as_three_become_two() {
+    let mut crew = Crew::of("ABC");
+    let yesterday = crew.backup('A');
+    crew.hold(|letter| letter.from == 'C' || letter.from == 'B');
+    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('C')))));
+    crew.run_for(Duration::from_millis(30));
+    let held = crew.release();
+    crew.hold(|letter| letter.from == 'C' || letter.to == 'B' && letter.is("Append"));
+    crew.propose('A', "on A and C");
+    crew.run_for(Duration::from_millis(30));
+    let later: Vec<_> = crew.held.drain(..).filter(|letter| letter.from == 'C').collect();
+    held.into_iter().chain(later).for_each(|letter| crew.deliver_quietly(letter));
+    crew.drive('A');
+    crew.until("B knows of the change", |crew| crew.voters('B') == "AB");
+    assert!(crew.is_saved("on A and C"));
+
+    crew.crash("AC");
+    crew.release();
+    restore_a_known_copy(&mut crew, 'A', yesterday);
+    assert_eq!(crew.role('A'), Role::Unconfirmed);
+}
+
+#[test]
+fn a_copy_is_confirmed_by_the_other_of_two_once_they_have_settled() {
+    let mut crew = Crew::of("ABC");
+    let yesterday = crew.backup('A');
+    crew.change('A', Change::Remove(seat('C')));
+    crew.rest();
+    crew.crash("AC");
+    restore_a_known_copy(&mut crew, 'A', yesterday);
+    crew.assert_agreed("AB");
 }

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use api::Request;
-use peer::{Boot, ClientId, Effect, Input, Key, Mark, Origin, Peer, stored};
+use peer::{Boot, ClientId, Effect, Guard, Input, Key, Origin, Peer, stored};
 use rules::{Action, Direction};
 use store::Records;
 use wire::{ActionId, Blob, Bytes, CellId, Contact, Data, Hash, Invite, Map, Packet, Planted, Time, World};
@@ -32,7 +32,7 @@ pub fn invite() -> Invite {
 struct Disk {
     records: Records,
     chunks: Map<Hash, Blob>,
-    mark: Option<Mark>,
+    guard: Guard,
 }
 
 /// The least shell round a peer.
@@ -55,10 +55,10 @@ impl Home {
             addr: contact(me).addr,
             name: "Ada".into(),
             origin: if me == 0 { Origin::Found } else { Origin::Invited(invite()) },
-            entropy: entropy as u64,
+            entropy: entropy as u128,
             records: Vec::from_iter(disk.records.0.clone()),
             chunks: disk.chunks.values().map(Blob::name).collect(),
-            mark: disk.mark,
+            guard: disk.guard,
             planted: Planted::default(),
         };
         let (now, completions, sent) = Default::default();
@@ -76,13 +76,13 @@ impl Home {
     fn flush(&mut self) {
         let mut effects = Vec::new();
         self.peer.flush(self.now, &mut effects);
-        let Disk { records, chunks, mark } = &mut self.disk;
+        let Disk { records, chunks, guard } = &mut self.disk;
         for effect in effects {
             match effect {
                 Effect::Send { to, packet } => self.sent.push((to, packet)),
                 Effect::Write(batch) => {
+                    guard.keep(&batch);
                     records.extend(batch.edits);
-                    *mark = Some(batch.mark);
                     self.completions.push(Input::Written { seq: batch.seq });
                 }
                 Effect::StoreChunk(chunk, contents) => {
@@ -193,7 +193,7 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
     // A fourth joins, and copies the cells.
     story.scene(&[0, 1, 2, 3], |company| company.run_for(6000));
     // One comes back with an old disk.
-    story.disks[2] = Disk { mark: None, ..story.starts[CAST + 2].clone() };
+    story.disks[2] = Disk { guard: Guard::default(), ..story.starts[CAST + 2].clone() };
     story.scene(&[0, 1, 2, 3], |company| company.run_for(4000));
     // One says goodbye.
     story.scene(&[0, 1, 2, 3], |company| {

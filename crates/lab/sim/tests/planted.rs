@@ -273,7 +273,7 @@ fn roll_back_a_disk(planted: Planted, lines: usize, elections: usize) -> (Sim, [
     sim.crash(founder, DiskFate::Old);
     sim.restart(founder);
     sim.run_for(seconds(5));
-    sim.ask(founder, |tag| Request::Vouch { tag });
+    sim.ask(founder, |tag| Request::Vouch { tag, accept_loss: false });
     (0..lines).for_each(|_| say_until_saved(&mut sim, founder, "second"));
     sim.mend(cut);
     sim.run_for(seconds(60));

@@ -194,7 +194,7 @@ fn place(population: &Population, contacts: &[Contact], directory: &Directory) -
     let mut rng = dice::rng(population.scenario().seed, "members", &[]);
     let groups = (0..).map(CellId).zip(neighbourhoods).map(|(cell, mut near)| {
         near.sort_by_key(|peer| seats[peer.index()].len());
-        let voters: Voters = near.iter().take(GROUP_SIZE).map(|peer| (MemberId::draw(&mut rng), *peer)).collect();
+        let voters: Voters = near.iter().take(GROUP_SIZE).map(|peer| (MemberId(rng.u64(1..)), *peer)).collect();
         voters.iter().for_each(|(member, peer)| seats[peer.index()].push((cell, *member)));
         voters
     });

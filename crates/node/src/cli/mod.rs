@@ -76,6 +76,9 @@ enum Command<P: Play> {
         /// Give the word. Without this, it only says what you would be promising
         #[arg(long)]
         not_a_copy: bool,
+        /// It is an old copy, and no later one is left: go on from it, and lose all that was saved since
+        #[arg(long, conflicts_with = "not_a_copy")]
+        accept_loss: bool,
     },
     /// Take your key, and with it your avatar, to another machine
     #[command(subcommand)]
@@ -119,7 +122,7 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         }
         Command::Play(command) => return command.run(&dir).await,
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game.id()).await),
-        Command::Vouch { not_a_copy } => print(&vouch::vouch(&dir, not_a_copy).await?),
+        Command::Vouch { not_a_copy, accept_loss } => print(&vouch::vouch(&dir, not_a_copy, accept_loss).await?),
         Command::Key(command) => print(&command.run(&dir)?),
         Command::Completions { shell } => {
             let mut script = Vec::new();

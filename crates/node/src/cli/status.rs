@@ -1,6 +1,6 @@
 //! `driftmoor status`.
 
-use protocol::{Hosted, Limit, Role, Status};
+use protocol::{Hosted, Limit, Restored, Role, Status};
 use wire::Reach;
 
 use super::text::{Sheet, bytes, list, wrap};
@@ -28,6 +28,7 @@ pub fn describe(status: &Status) -> String {
     let stalled = "STALLED: this peer saves nothing. Make room on the disk, or replace it";
     let disk = [format!("{} of chunks", bytes(status.chunk_bytes))];
     sheet.section("Disk", disk.into_iter().chain(status.disk_stalled.then(|| stalled.into())));
+    sheet.section("Folder", status.restored.into_iter().flat_map(|why| wrap(restored(why))));
     sheet.section("Limit", status.at_limit.into_iter().flat_map(|limit| wrap(&at_limit(limit))));
     sheet.section("Copying", (!status.copying.is_empty()).then(|| format!("cells {}", list(&status.copying))));
     sheet.section("Relaying", (status.feeding > 0).then(|| format!("events to {} watchers", status.feeding)));
@@ -39,7 +40,7 @@ pub fn describe(status: &Status) -> String {
     let more = (hosted.len() > MAX_LISTED).then(|| format!("and {} more", hosted.len() - MAX_LISTED));
     sheet.section("Hosting", [total].into_iter().chain(hosted.iter().take(MAX_LISTED).map(|h| row(h))).chain(more));
 
-    if hosted.iter().any(|hosted| hosted.role == Role::Unconfirmed) {
+    if status.restored.is_none() && hosted.iter().any(|hosted| hosted.role == Role::Unconfirmed) {
         sheet.line("");
         sheet.line(
             "An unconfirmed replica has restarted and cannot prove that its disk is no old backup. It votes again",
@@ -64,6 +65,20 @@ pub fn alarms(status: &Status) -> impl Iterator<Item = String> {
             format!("{alarm}. The same in cells {}.", list(others))
         })
     })
+}
+
+pub fn restored(why: Restored) -> &'static str {
+    match why {
+        Restored::Copied => {
+            "This folder has been copied, moved or restored since it last ran, so it saves nothing until other voters \
+             confirm it. If it was the last to leave there are none: if you are sure that it is the newest copy, see \
+             `driftmoor vouch`."
+        }
+        Restored::Outdated => {
+            "This folder is an old copy: a later one has run. It saves nothing until it has caught up. Ask your \
+             friends to come online, or put the newest copy back. If that is gone for good, see `driftmoor vouch`."
+        }
+    }
 }
 
 pub fn at_limit(limit: Limit) -> String {

@@ -12,19 +12,20 @@ const MAX_LISTED: usize = 12;
 const WARNING: &str = "nothing was done. You would be giving your word that this folder is just as this peer last left it: not \
     restored from a backup or a snapshot, and with no copy of it that has run elsewhere. If that is false, other players \
     may lose saved actions, and items may be duplicated, for good. Waiting for one more voter is always safe. If you are \
-    sure, add --not-a-copy";
+    sure, add --not-a-copy. If it is an old copy, and every later one is gone for good, --accept-loss gives up all that \
+    was saved since";
 
-pub async fn vouch(dir: &Path, sure: bool) -> Result<String> {
-    ensure!(sure, WARNING);
-    let cells = Client::in_folder(dir).await?.vouch().await?;
-    Ok(if cells.is_empty() {
-        "No cell took your word. Either none is waiting, or their other voters know that a later copy has run.".into()
-    } else {
-        format!(
-            "{} cells took your word, among them {}. Each resumes once a majority of its voters is up, and the owners of \
-             any others that have rebooted have vouched too.",
-            cells.len(),
-            list(cells.iter().take(MAX_LISTED))
-        )
+pub async fn vouch(dir: &Path, not_a_copy: bool, accept_loss: bool) -> Result<String> {
+    ensure!(not_a_copy || accept_loss, WARNING);
+    let cells = Client::in_folder(dir).await?.vouch(accept_loss).await?;
+    let took = format!("{} cells took your word, among them {}.", cells.len(), list(cells.iter().take(MAX_LISTED)));
+    Ok(match (cells.is_empty(), accept_loss) {
+        (true, false) => "No cell took your word. Either none is waiting, or a later copy is known to have run.".into(),
+        (true, true) => "No cell took your word. Either none is waiting, or they have other voters to wait for.".into(),
+        (false, false) => format!(
+            "{took} Each resumes once a majority of its voters is up, and the owners of any others that have rebooted \
+             have vouched too."
+        ),
+        (false, true) => format!("{took} They go on from this copy in a few seconds. Never run a later one again."),
     })
 }

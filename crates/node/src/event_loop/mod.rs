@@ -134,14 +134,24 @@ impl EventLoop {
     }
 }
 
-/// On SIGTERM or Ctrl-C, asks the peer to leave. Ends when its time to do so is up, or at a second Ctrl-C.
+/// On SIGTERM, Ctrl-C or a closed terminal, asks the peer to leave. Ends when its time to do so is up, or at a second
+/// Ctrl-C.
 pub fn leave_on_signal(mail: mpsc::Sender<Mail>) -> Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut hangup = (!ignores_hangups()).then(|| signal(SignalKind::hangup())).transpose()?;
     Ok(async move {
-        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        let hung_up = async { hangup.as_mut()?.recv().await };
+        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {}, Some(()) = hung_up => {} }
         let deadline = Instant::now() + LEAVE_WITHIN;
         tracing::info!("handing over to other peers, and leaving");
         let _ = mail.send(Mail::Input(Input::Leave)).await;
         tokio::select! { () = sleep_until(deadline.into()) => {}, _ = interrupt.recv() => {} }
     })
+}
+
+/// Whether the process was started under `nohup`, to outlive its terminal.
+fn ignores_hangups() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    ignored.is_some_and(|signals| signals >> (SignalKind::hangup().as_raw_value() - 1) & 1 == 1)
 }

@@ -37,7 +37,7 @@ impl Machine {
             [Mail::ClientCame(CLIENT, outbox), Mail::Input(subscribe)].into_iter().all(|it| mail.try_send(it).is_ok())
         );
         let done = move |input| mail.blocking_send(Mail::Input(input)).unwrap_or(());
-        let (disk, _) = Disk::open(&folder, identity.id(), None, None, done).unwrap();
+        let (disk, _) = Disk::open(&folder, Default::default(), None, done).unwrap();
 
         let (now, transport) = (clock.now(), Transport::new(&identity, &world, rules::id()).unwrap());
         let (name, records, chunks) = (format!("P{number}"), Vec::new(), Vec::new());
@@ -52,7 +52,7 @@ impl Machine {
             entropy,
             records,
             chunks,
-            mark: None,
+            guard: Default::default(),
             planted,
         };
         let (peer, throttle) = (Peer::boot(clock.at(now), boot).unwrap(), Throttle::new(now, None));

@@ -41,10 +41,10 @@ impl LonePeer {
             addr: ([127, 0, 0, 1], 7470).into(),
             name: "Ada".into(),
             origin,
-            entropy: records.0.len() as u64,
+            entropy: records.0.len() as u128,
             records: Vec::from_iter(records.0.clone()),
             chunks: Vec::new(),
-            mark: None,
+            guard: Default::default(),
             planted: Planted::default(),
         };
         let (now, chunks, replies) = Default::default();

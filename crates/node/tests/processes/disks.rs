@@ -1,6 +1,7 @@
 //! Disks that are full, damaged, old or copied.
 
 use std::fs;
+use std::path::Path;
 
 use api::{Outcome, Refusal, Role};
 use futures_util::future::join_all;
@@ -49,6 +50,15 @@ pub async fn until_it_holds(world: &World, peer: usize, pages: &[ChunkRef]) {
     let chunks = Chunks::of(&world.folder(peer));
     let whole = |page: &ChunkRef| chunks.read(page.hash).unwrap().is_some();
     eventually("every page to be whole on a disk", async || pages.iter().all(whole).then_some(())).await;
+}
+
+/// The next commit begins over the seal, whose checksum is the last thing before the log's room of zeros.
+pub fn tear_the_log(folder: &Path) {
+    let path = folder.join(store::LOG_FILE);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).unwrap() - 4);
+    bytes.extend([0x5a; 700]);
+    fs::write(path, bytes).unwrap();
 }
 
 #[tokio::test]
@@ -100,12 +110,7 @@ async fn a_power_cut_that_tears_the_tail_of_every_log_loses_nothing_saved() {
     world.kill(&[0, 1, 2]).await;
     world.forget_marks();
     for peer in 0..3 {
-        // The next commit begins over the seal, whose checksum is the last thing before the log's room of zeros.
-        let path = world.folder(peer).join(store::LOG_FILE);
-        let mut bytes = fs::read(&path).unwrap();
-        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).unwrap() - 4);
-        bytes.extend([0x5a; 700]);
-        fs::write(path, bytes).unwrap();
+        tear_the_log(&world.folder(peer));
         world.start(peer, &["run"]);
     }
     scribe.progress().await;

@@ -143,9 +143,10 @@ async fn the_two_histories_of_a_rolled_back_disk_stay_apart_and_everybody_is_tol
 
     copy_folder(&backup, &world.folder(0));
     world.forget_marks();
+    world.forget_counters();
     world.start(0, &["run"]);
     let founder = eventually("the founder", async || client::Client::in_folder(world.folder(0)).await.ok()).await;
-    founder.vouch().await.unwrap();
+    founder.vouch(false).await.unwrap();
     save(&founder, say("second")).await;
     for friend in [1, 2] {
         world.start(friend, &["run"]);
@@ -153,6 +154,8 @@ async fn the_two_histories_of_a_rolled_back_disk_stay_apart_and_everybody_is_tol
 
     for (peer, history) in [(0, "second"), (1, "first"), (2, "first")] {
         assert_says(&world, peer, Trouble::Forked).await;
-        assert_eq!(chat_on_disk(&world, peer, cell).unwrap(), [history]);
+        // That an entry is committed reaches the disk only with the next.
+        let chat = eventually("a history", async || chat_on_disk(&world, peer, cell).filter(|it| !it.is_empty()));
+        assert_eq!(chat.await, [history]);
     }
 }

@@ -9,6 +9,7 @@ mod forwarding;
 mod limits;
 mod players;
 mod releases;
+mod restores;
 mod scribe;
 mod survival;
 mod world;

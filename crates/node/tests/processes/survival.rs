@@ -186,3 +186,15 @@ async fn a_coordinator_that_is_asked_to_stop_hands_over() {
     }
     belongings.check(world.client(world.running()[0])).await;
 }
+
+#[tokio::test]
+async fn closing_the_terminal_says_goodbye_so_that_a_world_of_two_goes_on() {
+    // A peer leaves the signal alone if it was started with it ignored, as it would be if these tests were.
+    let _heeded = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup()).unwrap();
+    let mut world = World::of(2).await;
+    world.kill(&[0]).await;
+    world.start_unheard(0);
+    world.settled(1).await;
+    assert!(world.stop(0, Signal::HUP).await.success());
+    save(world.client(1), Action::Say { text: "alone".into() }).await;
+}

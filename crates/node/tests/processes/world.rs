@@ -101,6 +101,7 @@ impl World {
     fn command(&self, peer: usize, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_driftmoor"));
         command.arg(arguments[0]).arg("--dir").arg(self.folder(peer)).args(&arguments[1..]);
+        command.env("DRIFTMOOR_STATE", self.root.path().join("state"));
         command.env("DRIFTMOOR_MARKS", self.root.path().join("marks")).stdin(Stdio::null()).kill_on_drop(true);
         command
     }
@@ -152,9 +153,21 @@ impl World {
         self.peers[peer].process = Some(self.spawn(peer, command));
     }
 
-    /// What a reboot of every machine does to all that is not in a data folder.
+    /// Starts the peer with an output that nobody reads any more, as when its terminal has been closed.
+    pub fn start_unheard(&mut self, peer: usize) {
+        let mut process = self.command(peer, &["run"]).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        (process.stdout, process.stderr) = (None, None);
+        self.peers[peer].process = Some(process);
+    }
+
+    /// What a reboot of every machine does.
     pub fn forget_marks(&self) {
         fs::remove_dir_all(self.root.path().join("marks")).unwrap();
+    }
+
+    /// With the marks, that is all that peers keep outside their folders.
+    pub fn forget_counters(&self) {
+        let _ = fs::remove_dir_all(self.root.path().join("state"));
     }
 
     /// The scene of `player`, once its cell has a whole group and no running peer has a group that is changing.
@@ -198,10 +211,15 @@ impl Drop for World {
 /// Makes `to` a copy of `from`, whatever it held.
 pub fn copy_folder(from: &Path, to: &Path) {
     let _ = fs::remove_dir_all(to);
-    fs::create_dir(to).unwrap();
+    copy_over(from, to);
+}
+
+/// Writes into the files that `to` has already, as `cp -r` does, and removes none.
+pub fn copy_over(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let (from, to) = (entry.path(), to.join(entry.file_name()));
-        if from.is_dir() { copy_folder(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
+        if from.is_dir() { copy_over(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
     }
 }
 

@@ -161,6 +161,7 @@ impl Internet {
     fn driftmoor(&self, house: usize, arguments: &[&str]) -> Command {
         let mut command = self.houses[house].machine.command(env!("CARGO_BIN_EXE_driftmoor"));
         command.args(arguments).env("DRIFTMOOR_DIR", self.folder(house)).stdin(Stdio::null());
+        command.env("DRIFTMOOR_STATE", self.root.path().join("state"));
         command.env("DRIFTMOOR_MARKS", self.root.path().join("marks"));
         command
     }

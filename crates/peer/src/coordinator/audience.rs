@@ -12,7 +12,7 @@ use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 use super::budget::{Budget, PACKET_OVERHEAD};
 use super::tree::{Parent, Tree};
 use crate::cell::{Post, State};
-use crate::env::Net;
+use crate::env::{Net, sign_pass};
 use crate::message::{Answer, FeedTalk, Message, WATCH_LEASE};
 use crate::sizes::NEEDS_RELAYS_SOON;
 
@@ -135,6 +135,11 @@ impl Audience {
 
     pub fn is_enrolled(&self, peer: PeerId) -> bool {
         self.watchers.get(&peer).is_some_and(|watcher| watcher.vitals.is_some())
+    }
+
+    /// Whether its place is under the root. That is not known of those whom the roll has yet to call.
+    pub fn is_direct(&self, peer: PeerId) -> Option<bool> {
+        self.tree.place_of(peer).map(|(parent, _)| parent.is_none()).or(self.roll.is_empty().then_some(false))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -278,7 +283,8 @@ impl Audience {
             let contact = self.watchers.get(&peer).map(|watcher| &watcher.contact).or(self.relays.get(&peer));
             let Some((contact, (parent, relay))) = contact.zip(self.tree.place_of(peer)) else { continue };
             let parent = parent.and_then(|parent| self.relays.get(&parent).copied()).unwrap_or(net.me);
-            net.send(contact, Message::Feed(self.cell, FeedTalk::Assign { epoch: self.epoch, parent, relay }));
+            let pass = (parent.id != net.me.id).then(|| Box::new(sign_pass(net, self.cell, parent.id, peer)));
+            net.send(contact, Message::Feed(self.cell, FeedTalk::Assign { epoch: self.epoch, parent, relay, pass }));
         }
     }
 }

@@ -135,6 +135,10 @@ impl Coordinator {
         self.audience.len()
     }
 
+    pub fn feeds_directly(&self, peer: PeerId) -> Option<bool> {
+        self.audience.is_direct(peer)
+    }
+
     pub fn forecast(&self) -> usize {
         self.audience.forecast()
     }

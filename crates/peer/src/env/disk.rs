@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use group::Doubt;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Contact, Rng, Time, encode};
 
 use crate::message::Message;
-use crate::{Batch, Edit, Key, Mark};
+use crate::{Batch, Counter, Edit, Guard, Key, Mark};
 
 /// No cell has this number.
 pub(crate) const PEER_SHELF: u32 = u32::MAX;
@@ -25,6 +26,9 @@ pub(crate) enum Record {
     Contacts,
     Whereabouts,
     AddressBook,
+    FormerCells,
+    /// The shell's own.
+    Anchor,
 }
 
 impl Record {
@@ -33,27 +37,44 @@ impl Record {
     }
 }
 
-/// How far this data folder has got. Every batch raises it, on the disk and in the [`Mark`].
+/// How far this data folder has got. Every batch raises it, on the disk and in the [`Guard`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     /// Drawn afresh whenever the folder cannot be shown to continue its past.
     lineage: [u8; 8],
-    count: u64,
+    counter: Counter,
 }
 
 impl Stamp {
     pub fn first(rng: &mut Rng) -> Self {
-        Self { lineage: rng.u64(..).to_le_bytes(), count: 0 }
+        Self { lineage: rng.u64(..).to_le_bytes(), counter: Counter::default() }
     }
 
     pub fn mark(self) -> Mark {
-        Mark((u128::from(u64::from_le_bytes(self.lineage)) << 64 | u128::from(self.count)).to_le_bytes())
+        Mark((u128::from(u64::from_le_bytes(self.lineage)) << 64 | u128::from(self.counter.batch)).to_le_bytes())
     }
 
     /// Whether a folder with this stamp holds all that had been acknowledged when `mark` was kept.
     pub fn reaches(self, mark: Mark) -> bool {
         let (ours, kept) = (u128::from_le_bytes(self.mark().0), u128::from_le_bytes(mark.0));
         ours >> 64 == kept >> 64 && ours >= kept
+    }
+
+    /// What speaks against a folder with this stamp. `None` if it is proven current.
+    pub fn doubt(self, guard: Guard) -> Option<Doubt> {
+        match guard.mark {
+            _ if guard.counter > Some(self.counter) => Some(Doubt::Outdated),
+            Some(mark) if self.reaches(mark) => None,
+            Some(mark) if mark.0[8..] == self.lineage => Some(Doubt::Outdated),
+            // Another copy has been started here, which may have been the older one.
+            Some(_) => Some(Doubt::Copied),
+            None => Some(if guard.copied { Doubt::Copied } else { Doubt::Unproven }),
+        }
+    }
+
+    /// The stamp with which an unproven folder goes on.
+    pub fn branch(self, rng: &mut Rng) -> Self {
+        Self { counter: self.counter, ..Self::first(rng) }
     }
 }
 
@@ -65,6 +86,8 @@ pub(crate) enum Waiter {
 
 pub(crate) struct Disk {
     stamp: Stamp,
+    /// The number that this run will have, until it [takes part](Self::take_part).
+    next_run: Option<u64>,
     /// The number of the batch being gathered.
     next: u64,
     edits: Vec<Edit>,
@@ -77,10 +100,11 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub fn new(stamp: Stamp) -> Self {
+    pub fn new(stamp: Stamp, kept: Option<Counter>) -> Self {
         let (edits, casual) = (Vec::new(), Vec::new());
         Self {
             stamp,
+            next_run: Some(stamp.counter.max(kept.unwrap_or_default()).run.saturating_add(1)),
             next: 1,
             edits,
             casual,
@@ -88,6 +112,11 @@ impl Disk {
             waiters: VecDeque::new(),
             took: Default::default(),
         }
+    }
+
+    /// A replica acts as a member, so from now on every other copy of this folder is an old one.
+    pub fn take_part(&mut self) {
+        self.stamp.counter.run = self.next_run.take().unwrap_or(self.stamp.counter.run);
     }
 
     /// The batch that edits made now will be part of.
@@ -119,11 +148,12 @@ impl Disk {
             return None;
         }
         self.hurry();
-        self.stamp.count += 1;
+        self.stamp.counter.batch = self.stamp.counter.batch.saturating_add(1);
         self.edits.push(Edit::Put(Record::Stamp.key(), encode(&self.stamp)));
         self.unfinished.push_back((self.next, now));
         self.next += 1;
-        Some(Batch { seq: self.next - 1, edits: std::mem::take(&mut self.edits), mark: self.stamp.mark() })
+        let (mark, counter) = (self.stamp.mark(), self.next_run.is_none().then_some(self.stamp.counter));
+        Some(Batch { seq: self.next - 1, edits: std::mem::take(&mut self.edits), mark, counter })
     }
 
     pub fn written(&mut self, now: Time, seq: u64) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use game::Game;
 use link::Class;
-use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Tick, Time, Version, decode, encode};
+use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Signature, Tick, Time, Version, decode, encode};
 
 use super::mirror::Reach;
 use super::{Batch, Mirror, Net};
@@ -13,6 +13,7 @@ use crate::message::{FeedTalk, Message, Sealed};
 use crate::sizes::NEEDS_RELAYS_SOON;
 
 const SIGNED_BATCH: &str = "driftmoor events";
+const SIGNED_PASS: &str = "driftmoor place in a feed";
 /// How long a child is fed, and a feed is kept, without a word. Both are renewed three times as often.
 pub(super) const LEASE: Duration = Duration::from_secs(12);
 /// Between taps that ask for the same thing.
@@ -46,6 +47,8 @@ pub(super) struct Feed {
     /// A former parent, kept until the new one has been heard.
     pub outgoing: Option<Contact>,
     pub relay: bool,
+    /// Shows the parent that the coordinator has put us there.
+    pub pass: Option<Box<Signature>>,
     /// Our uplink, as the coordinator last heard of it.
     pub told_kbit: u32,
     pub until: Time,
@@ -87,6 +90,10 @@ fn signed_form(net: &Net, cell: CellId, batch: &Bytes) -> Bytes {
     encode(&(&net.world, cell, batch))
 }
 
+pub(crate) fn sign_pass(net: &Net, cell: CellId, parent: PeerId, child: PeerId) -> Signature {
+    net.identity.sign(SIGNED_PASS, &encode(&(&net.world, cell, parent, child)))
+}
+
 impl Feed {
     pub fn new(net: &Net, cell: CellId) -> Self {
         let now = net.now;
@@ -96,6 +103,7 @@ impl Feed {
             parent: None,
             outgoing: None,
             relay: false,
+            pass: None,
             told_kbit: net.links.own_vitals().uplink_kbit,
             until: now + LEASE,
             signers: VecDeque::new(),
@@ -147,6 +155,14 @@ impl Feed {
         self.parent.iter().chain(&self.outgoing).any(|parent| parent.id == peer)
     }
 
+    /// Whether `peer` is a child already, or has a coordinator's pass to become one.
+    pub fn admits(&self, net: &Net, peer: PeerId, pass: Option<&Signature>) -> bool {
+        let place = || encode(&(&net.world, self.cell, net.me.id, peer));
+        self.children.iter().any(|child| child.contact.id == peer)
+            || pass
+                .is_some_and(|pass| self.signers.iter().any(|(_, signer)| signer.signed(SIGNED_PASS, &place(), pass)))
+    }
+
     pub fn recognise(&mut self, net: &mut Net, epoch: Epoch, coordinator: PeerId, attachment: Option<Hash>) {
         if self.signers.front().is_none_or(|&(latest, _)| latest < epoch) {
             self.signers.truncate(2);
@@ -164,7 +180,7 @@ impl Feed {
         net: &mut Net,
         from: Contact,
         epoch: Epoch,
-        parent: Contact,
+        (parent, pass): (Contact, Option<Box<Signature>>),
         relay: bool,
         attachment: Option<Hash>,
     ) {
@@ -172,7 +188,7 @@ impl Feed {
         if !self.has_latest_signer(epoch, from.id) {
             return;
         }
-        (self.relay, self.until) = (relay, net.now + LEASE);
+        (self.relay, self.pass, self.until) = (relay, pass, net.now + LEASE);
         let former = std::mem::replace(&mut self.parent, Some(parent).filter(|parent| parent.id != net.me.id));
         if former.map(|former| former.id) != Some(parent.id) {
             if let Some(dropped) =
@@ -191,7 +207,8 @@ impl Feed {
     fn tap(&mut self, net: &mut Net, have: Option<Version>, attachment: Option<Hash>) {
         if let Some(parent) = self.parent {
             self.tapped = net.now;
-            net.send(&parent, Message::Feed(self.cell, FeedTalk::Tap { have, attachment, relay: self.relay }));
+            let tap = FeedTalk::Tap { have, attachment, relay: self.relay, pass: self.pass.clone() };
+            net.send(&parent, Message::Feed(self.cell, tap));
         }
     }
 

@@ -5,7 +5,8 @@
 //! some of them relays, and then signs each batch, so that a relay can delay events but not change them.
 //!
 //! The coordinator only *assigns* parents. A child *taps* its parent, saying how far it has got, and is sent the rest,
-//! or a snapshot. So any gap, from a lost connection to a new coordinator, is mended in the same way.
+//! or a snapshot. So any gap, from a lost connection to a new coordinator, is mended in the same way. A parent
+//! feeds only those whom the coordinator has assigned to it, or strangers could take all of its places and its uplink.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -166,6 +167,11 @@ impl Feeds {
         }
     }
 
+    /// Whether this peer, as a relay, is to feed `peer`.
+    pub fn admits(&self, net: &Net, cell: CellId, peer: PeerId, pass: Option<&wire::Signature>) -> bool {
+        self.feeds.get(&cell).is_some_and(|feed| feed.admits(net, peer, pass))
+    }
+
     /// `expected` says whether the player may be on the way into a cell that has no feed yet.
     pub fn on_talk(&mut self, net: &mut Net, from: Contact, cell: CellId, talk: FeedTalk, body: Blob, expected: bool) {
         let has_room = || self.feeds.values().filter(|feed| feed.parent.is_some()).count() < MAX_FEEDS;
@@ -180,8 +186,10 @@ impl Feeds {
             return;
         };
         match talk {
-            FeedTalk::Assign { epoch, parent, relay } => feed.on_assign(net, from, epoch, parent, relay, kept),
-            FeedTalk::Tap { have, attachment, relay } => feed.on_tap(net, from, have, attachment, relay),
+            FeedTalk::Assign { epoch, parent, relay, pass } => {
+                feed.on_assign(net, from, epoch, (parent, pass), relay, kept)
+            }
+            FeedTalk::Tap { have, attachment, relay, .. } => feed.on_tap(net, from, have, attachment, relay),
             FeedTalk::Renew => feed.on_renew(net.now, from.id),
             FeedTalk::Untap => feed.on_untap(from.id),
             FeedTalk::Batch(sealed) => feed.on_batch(net, from, sealed, kept),

@@ -17,6 +17,7 @@ mod witnesses;
 pub(crate) use chunks::{Chunks, Reader};
 pub(crate) use crowd::Company;
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
+pub(crate) use feed::sign_pass;
 pub(crate) use feeds::Feeds;
 use game::Game;
 pub(crate) use go_betweens::GoBetweens;
@@ -24,7 +25,7 @@ pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{Net, Peers, Quest, Signal};
 pub(crate) use routes::Routes;
 pub(crate) use sounding::Sounding;
-use wire::{CellId, Planted};
+use wire::{CellId, Planted, Secrets};
 
 use crate::message::Petition;
 
@@ -36,6 +37,7 @@ pub(crate) struct Env {
     pub chunks: Chunks,
     pub feeds: Feeds,
     pub alarms: Vec<protocol::Alarm>,
+    pub secrets: Secrets,
     pub planted: Planted,
 }
 
@@ -48,5 +50,17 @@ impl Env {
     /// A petition to `cell` has gone unanswered.
     pub fn doubt(&mut self, cell: CellId) {
         self.routes.doubt(&mut self.net, cell);
+    }
+}
+
+#[cfg(test)]
+impl Net {
+    pub fn of_a_lone_peer() -> Self {
+        let (now, identity, rng) = (wire::Time(0), wire::Identity::from_secret([1; 32]), wire::Rng::with_seed(1));
+        let me = wire::Contact::new(identity.id(), ([127, 0, 0, 1], 1).into());
+        let links = link::Links::new(identity.clone(), rng.clone(), now);
+        let overlay = overlay::Overlay::new(me.id, Vec::new(), rng.clone(), now);
+        let (world, (quests, signals, effects)) = (wire::World::new([0; 32], 1, 1), Default::default());
+        Self { now, booted: now, me, identity, world, rng, links, overlay, quests, signals, effects }
     }
 }

@@ -228,7 +228,7 @@ fn class_of(message: &Message) -> Class {
         Message::Overlay(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,
-        Message::Chunk(..) => Class::Event,
+        Message::Chunk(..) | Message::Poll(..) => Class::Event,
     }
 }
 

@@ -5,6 +5,7 @@ mod heir;
 mod images;
 mod keeper;
 mod limits;
+mod poll;
 mod replica;
 mod seats;
 mod strained;
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use group::records::Stored;
-use group::{Group, Image, Roster, Standing};
+use group::{Doubt, Group, Image, OwnersWord, Roster, Standing};
 use link::Condition;
 use overlay::LookupId;
 use protocol::Trouble;
@@ -22,6 +23,8 @@ use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, dec
 
 use self::images::Images;
 use self::limits::Allowance;
+pub(crate) use self::poll::FormerCells;
+use self::poll::Polling;
 use self::replica::{Fate, Replica, diverged_key};
 #[cfg(test)]
 pub(crate) use self::seats::Prepared;
@@ -50,6 +53,8 @@ pub(crate) struct Host {
     seats: Seats,
     images: Images,
     allowance: Allowance,
+    polling: Polling,
+    former: FormerCells,
     dirty: Vec<CellId>,
     timers: BinaryHeap<Reverse<(Time, CellId)>>,
     outputs: Vec<group::Output>,
@@ -67,9 +72,15 @@ fn newborn(env: &Env, cell: CellId, founders: &[(MemberId, Contact)]) -> Image {
 }
 
 impl Host {
-    /// `proven` says whether the disk is known to be the one that was last written.
-    pub fn load(env: &mut Env, records: &[(Key, Bytes)], proven: bool) -> Result<Self, Unreadable> {
-        let mut host = Self { suspect_disk: !proven, ..Self::default() };
+    /// There is no `doubt` if the disk is known to be the one that was last written.
+    pub fn load(
+        env: &mut Env,
+        records: &[(Key, Bytes)],
+        former: FormerCells,
+        doubt: Option<Doubt>,
+    ) -> Result<Self, Unreadable> {
+        let proven = doubt.is_none();
+        let mut host = Self { suspect_disk: !proven, former, ..Self::default() };
         for shelf in records.chunk_by(|(a, _), (b, _)| a.shelf == b.shelf) {
             let (first, cell) = (shelf[0].0, CellId(shelf[0].0.shelf));
             if first == prepared_key(cell) {
@@ -84,6 +95,7 @@ impl Host {
                 }
             }
         }
+        doubt.into_iter().for_each(|doubt| host.doubt_disk(doubt));
         env.chunks.spare_the_rest(env.net.now);
         host.replicas.values_mut().for_each(|replica| replica.mend(env));
         Ok(host)
@@ -91,7 +103,7 @@ impl Host {
 
     /// Begins a world, as the one voter of its root.
     pub fn found(&mut self, env: &mut Env) {
-        let seat = MemberId::draw(&mut env.net.rng);
+        let seat = MemberId::draw(&mut env.secrets);
         let image = newborn(env, tree::ROOT, &[(seat, env.net.me)]);
         self.fill(env, tree::ROOT, seat, Seat { proven: true, clock: Clock::new(env.net.now) }, image);
     }
@@ -105,6 +117,13 @@ impl Host {
         if let Some(group) = Group::fill(env.net.now, member, image, seat.proven, env.net.rng.fork(), env.planted) {
             self.insert(env, cell, group, seat.clock);
             self.seats.vacate(env, cell);
+        }
+    }
+
+    fn erase(&mut self, env: &mut Env, cell: CellId) {
+        if let Some(replica) = self.replicas.remove(&cell) {
+            self.former.note(env, cell, replica.group.applied());
+            replica.erase(env);
         }
     }
 
@@ -130,6 +149,11 @@ impl Host {
 
     pub fn hint(&self, net: &Net, cell: CellId) -> Option<Hint> {
         self.replicas.get(&cell).map(|replica| net.hint_of(&replica.group))
+    }
+
+    /// Whether `peer` is to get a cell's events straight from its coordinator. `None` unless this peer is that, and knows.
+    pub fn feeds_directly(&self, cell: CellId, peer: PeerId) -> Option<bool> {
+        self.replicas.get(&cell)?.coordinator()?.feeds_directly(peer)
     }
 
     pub fn status(&self, env: &Env) -> (Vec<protocol::Hosted>, Vec<CellId>) {
@@ -336,9 +360,7 @@ impl Host {
                     if theirs.index <= ours.index { Comparison::Compatible } else { Comparison::History(ours) };
                 env.net.send(&from, Message::Compare(cell, answer));
             }
-            Comparison::Compatible if is_successor => {
-                self.replicas.remove(&cell).into_iter().for_each(|replica| replica.erase(env));
-            }
+            Comparison::Compatible if is_successor => self.erase(env, cell),
             Comparison::Compatible => {}
             Comparison::Forked => {
                 replica.group.shun(from.id);
@@ -360,7 +382,8 @@ impl Host {
         let hint = env.routes.vouched(env.net.now, cell)?;
         let left_behind = |replica: &Replica| {
             let voter = replica.group.roster().get(replica.group.me()).is_some_and(|me| me.voter);
-            let orphaned = replica.group.adrift_since().is_some_and(|since| env.net.now - since >= ORPHANED);
+            let orphaned = replica.group.adrift_since().is_some_and(|since| env.net.now - since >= ORPHANED)
+                || replica.group.needs_poll() && replica.group.doubt() == Some(Doubt::Outdated);
             // A learner is in no hint. It gives up its seat only to a group that works without it.
             orphaned && hint.roster > replica.group.roster().index && (voter || hint.coordinator.is_some())
         };
@@ -393,16 +416,21 @@ impl Host {
         );
     }
 
-    /// The owner says that this folder is no old copy. Returns the cells that were in doubt of it.
-    pub fn take_owners_word(&mut self) -> Vec<CellId> {
+    /// Returns the cells that had use for it.
+    pub fn take_owners_word(&mut self, word: OwnersWord) -> Vec<CellId> {
         let mut cells = Vec::new();
-        self.touch_where(|_| true, |replica| cells.extend(replica.group.take_owners_word().then_some(replica.cell)));
+        self.touch_where(|_| true, |it| cells.extend(it.group.take_owners_word(word).then_some(it.cell)));
         cells
     }
 
-    /// The mark is of a later copy of this folder.
-    pub fn refute_disk(&mut self) {
-        self.touch_where(|_| true, |replica| replica.group.refute_disk());
+    /// What is known against one replica's disk is known against all.
+    fn doubt_disk(&mut self, doubt: Doubt) {
+        self.touch_where(|it| it.group.doubt().is_some_and(|held| held < doubt), |it| it.group.doubt_disk(doubt));
+    }
+
+    /// The gravest that any replica is still in.
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.replicas.values().filter_map(|replica| replica.group.doubt()).max()
     }
 
     pub fn on_routed(&mut self, env: &mut Env, cell: CellId) {
@@ -419,7 +447,8 @@ impl Host {
     }
 
     pub fn on_chunk_lost(&mut self, env: &mut Env, hash: Hash) {
-        self.replicas.values_mut().filter(|replica| replica.needs(hash)).for_each(|replica| replica.mend(env));
+        let needing = self.replicas.values_mut().filter(|replica| replica.needed().any(|chunk| chunk.hash == hash));
+        needing.for_each(|replica| replica.mend(env));
     }
 
     pub fn on_written(&mut self, cell: CellId, write: u64) {
@@ -432,6 +461,7 @@ impl Host {
         self.images.expire(env);
         self.outputs = Vec::new();
         self.mind_limits(env);
+        self.continue_poll(env);
         if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
             let short =
                 |replica: &Replica| replica.keeper.is_some() && replica.group.roster().members.len() < GROUP_SIZE;
@@ -458,7 +488,7 @@ impl Host {
 
     fn scrub(&mut self, env: &mut Env) {
         let (cell, at) = self.scrubbed;
-        if let Some(chunk) = self.replicas.get(&cell).and_then(|replica| replica.chunks().get(at).copied()) {
+        if let Some(chunk) = self.replicas.get(&cell).and_then(|replica| replica.needed().nth(at)) {
             env.chunks.read(&mut env.net, chunk.hash, Reader::Nobody);
             self.scrubbed.1 += 1;
         } else {
@@ -474,6 +504,14 @@ impl Host {
 
     /// Drives every replica that something has happened to, or whose time has come.
     pub fn drive(&mut self, env: &mut Env) {
+        self.drive_replicas(env);
+        if matches!(self.polling, Polling::Wanted) {
+            self.begin_poll(env);
+            self.drive_replicas(env);
+        }
+    }
+
+    fn drive_replicas(&mut self, env: &mut Env) {
         while let Some(&Reverse((time, cell))) = self.timers.peek().filter(|Reverse((time, _))| *time <= env.net.now) {
             self.timers.pop();
             if self.replicas.get(&cell).is_some_and(|replica| replica.wake == time) {
@@ -483,14 +521,20 @@ impl Host {
         while let Some(cell) = self.dirty.pop() {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             replica.dirty = false;
-            match replica.drive(env, &mut self.outputs) {
+            let fate = replica.drive(env, &mut self.outputs);
+            match replica.group.doubt() {
+                None => env.disk.take_part(),
+                Some(_) if replica.group.needs_poll() => self.polling.want(),
+                Some(_) => {}
+            }
+            match fate {
                 // A timer that is too early is left to fire: that is cheaper than moving it with every message.
                 Fate::WakeAt(time) if time < replica.wake => {
                     replica.wake = time;
                     self.timers.push(Reverse((time, cell)));
                 }
                 Fate::WakeAt(_) => {}
-                Fate::Removed => self.replicas.remove(&cell).into_iter().for_each(|replica| replica.erase(env)),
+                Fate::Removed => self.erase(env, cell),
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use group::{ChunkList, Group, Notable, Output, Payload, Role};
 use link::Condition;
 use protocol::{Hosted, Scene, Staleness, Trouble};
-use wire::{CellId, ChunkRef, Contact, Hash, Index, PeerId, Time, prefetch};
+use wire::{CellId, ChunkRef, Contact, Index, PeerId, Time, prefetch};
 
 use super::consistency::{Consistency, Finding};
 use super::heir::Heir;
@@ -204,9 +204,9 @@ impl Replica {
         }
     }
 
-    pub fn needs(&self, hash: Hash) -> bool {
-        let sealed = self.awake.iter().flat_map(|awake| &awake.sealed);
-        self.chunks().iter().chain(sealed).any(|chunk| chunk.hash == hash)
+    /// The checkpoint's chunks, and those sealed since. In a quiet cell the next checkpoint may be many minutes away.
+    pub fn needed(&self) -> impl Iterator<Item = ChunkRef> {
+        self.chunks().into_iter().chain(self.awake.iter().flat_map(|awake| awake.sealed.iter().copied()))
     }
 
     /// The slow round that every replica gets, asleep or not.
@@ -266,8 +266,12 @@ impl Replica {
         Some(job(coordinator, desk))
     }
 
+    pub fn coordinator(&self) -> Option<&Coordinator> {
+        self.awake.as_ref()?.coordinator.as_ref()
+    }
+
     pub fn is_coordinating_awake(&self) -> bool {
-        self.awake.as_ref().is_some_and(|awake| awake.coordinator.is_some())
+        self.coordinator().is_some()
     }
 
     /// Loads the state as of `index`, unless it is loaded.

@@ -97,7 +97,7 @@ impl Seats {
         let now = env.net.now;
         env.chunks.pin(&chunks);
         let earlier = self.invited.remove(&cell).inspect(|earlier| env.chunks.unpin(now, &earlier.chunks));
-        let seat = earlier.map_or_else(|| MemberId::draw(&mut env.net.rng), |earlier| earlier.seat);
+        let seat = earlier.map_or_else(|| MemberId::draw(&mut env.secrets), |earlier| earlier.seat);
         let mut clock = Clock::new(now);
         clock.observe(tick, now);
         if !env.chunks.has_all(&chunks) {
@@ -117,7 +117,7 @@ impl Seats {
         if !self.prepared.contains_key(&child) {
             let oldest = self.prepared.iter().min_by_key(|(_, (_, since))| *since).map(|(&cell, _)| cell);
             oldest.filter(|_| self.prepared.len() >= MAX_PREPARED).inspect(|&oldest| self.unprepare(env, oldest));
-            let prepared = Prepared { seat: MemberId::draw(&mut env.net.rng), proven: true };
+            let prepared = Prepared { seat: MemberId::draw(&mut env.secrets), proven: true };
             env.disk.edit(Edit::Put(prepared_key(child), encode(&prepared)));
             self.prepared.insert(child, (prepared, env.net.now));
         }

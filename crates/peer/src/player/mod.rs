@@ -120,6 +120,11 @@ impl Player {
         self.lead.map(|lead| lead.cell)
     }
 
+    /// How far any client has been shown a cell since this peer started.
+    pub fn seen(&self, cell: CellId) -> Option<wire::Version> {
+        self.viewers.seen(cell)
+    }
+
     /// Whether a cell that we do not know of may be about to receive the avatar.
     pub fn is_on_the_move(&self) -> bool {
         !matches!(self.place, Place::In(_)) || self.actions.is_crossing()

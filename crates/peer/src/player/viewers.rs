@@ -99,6 +99,10 @@ impl Viewers {
         }
     }
 
+    pub fn seen(&self, cell: CellId) -> Option<Version> {
+        self.seen.get(&cell).copied()
+    }
+
     pub fn forget(&mut self, client: ClientId) {
         self.subscribers.remove(&client);
         self.looks.retain(|&(asker, ..)| asker != client);
@@ -283,27 +287,14 @@ fn is_behind(showing: &Showing, seen: &[Position]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use link::Links;
-    use overlay::Overlay;
-    use wire::{Contact, Identity, Rng, World};
-
     use super::*;
     use crate::Effect;
 
     const CELL: CellId = CellId(0);
 
-    fn net() -> Net {
-        let (now, identity, rng) = (Time(0), Identity::from_secret([1; 32]), Rng::with_seed(1));
-        let me = Contact::new(identity.id(), ([127, 0, 0, 1], 1).into());
-        let links = Links::new(identity.clone(), rng.clone(), now);
-        let overlay = Overlay::new(me.id, Vec::new(), rng.clone(), now);
-        let (world, (quests, signals, effects)) = (World::new([0; 32], 1, 1), Default::default());
-        Net { now, booted: now, me, identity, world, rng, links, overlay, quests, signals, effects }
-    }
-
     #[test]
     fn what_a_resumed_client_was_sent_binds_every_later_view() {
-        let (mut net, mut viewers) = (net(), Viewers::default());
+        let (mut net, mut viewers) = (Net::of_a_lone_peer(), Viewers::default());
         let at = |version| Position { cell: CELL, version: Version(version) };
         let mirror = Mirror::new(Box::new(rules::Cell::new(&net.world, CELL).view()), Version(41), Tick(0), Epoch(1));
         let serve = |viewers: &mut Viewers, net: &mut Net, position, stale, mirror: Option<&Mirror>| {

@@ -276,7 +276,13 @@ id: ActionId, action: Action,
 /**
  * Whether this id was sent before, perhaps to an earlier run of the peer.
  */
-retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, } | { "type": "vouch", tag: number, };
+retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, } | { "type": "vouch", tag: number,
+/**
+ * Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
+ */
+accept_loss: boolean, };
+
+export type Restored = "copied" | "outdated";
 
 export type Role = "coordinator" | "follower" | "learner" | "unconfirmed";
 
@@ -359,6 +365,10 @@ round_trip_ms: number | null,
  * Writes have stopped completing, so this peer counts as down.
  */
 disk_stalled: boolean,
+/**
+ * Why the data folder is not trusted, for as long as some replica is unconfirmed on that account.
+ */
+restored: Restored | null,
 /**
  * The owner's limit that keeps this peer from hosting more.
  */

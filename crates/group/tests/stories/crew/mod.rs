@@ -190,6 +190,10 @@ impl Crew {
             let Some(Home { group: Some(group), writes, peers, .. }) = self.homes.get_mut(&name) else { return };
             if !group.has_news() {
                 group.review(now, peers);
+                // Nobody outside the group is there to be asked.
+                if group.needs_poll() {
+                    group.on_polled(now);
+                }
                 if !group.has_news() {
                     // Far more eagerly than a real owner, so that every story shows that parking loses nothing.
                     return group.park();

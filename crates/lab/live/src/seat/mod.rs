@@ -244,6 +244,8 @@ pub fn launch(computer: &mut Computer, binary: &Path, invite: Option<&Invite>, g
     };
     let Places { folder, marks, .. } = &computer.places;
     command.args(["--log-format", "json", "--dir"]).arg(folder).arg("--marks").arg(marks);
+    // In a scenario nothing outside the folder outlives a reboot, so the counter goes with the mark.
+    command.arg("--state").arg(marks);
     command.stdin(gate).stdout(Stdio::null()).stderr(input);
     computer.start(command).with_context(|| format!("cannot start {}", binary.display()))?;
     Ok(output)

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 pub use contents::Contents;
 use contents::Undo;
-use peer::{Batch, Edit, Input, Key, Mark};
+use peer::{Batch, Edit, Guard, Input, Key, Mark};
 pub use shelves::Shelves;
 use stage::Conditions;
 use stage::scenario::DiskFate;
@@ -67,7 +67,7 @@ struct Work {
 #[derive(Debug, Default)]
 pub struct Disk {
     pub contents: Contents,
-    pub mark: Option<Mark>,
+    pub guard: Guard,
     /// What an old backup would hold.
     backup: Contents,
     /// Takes back the last fsync.
@@ -78,7 +78,7 @@ pub struct Disk {
 impl Disk {
     pub fn seeded(contents: Contents, mark: Mark, back_up: bool) -> Self {
         let backup = if back_up { contents.clone() } else { Contents::default() };
-        Self { contents, mark: Some(mark), backup, ..Self::default() }
+        Self { contents, guard: Guard { mark: Some(mark), ..Guard::default() }, backup, ..Self::default() }
     }
 
     /// From now on, an old disk is this one.
@@ -141,9 +141,9 @@ impl Disk {
     /// Completes what is due, tells the peer through `inputs`, and goes on with the next.
     pub fn finish(&mut self, now: Time, conditions: &Conditions, tell: Listener, inputs: &mut Vec<Input>) {
         if let Some((_, count)) = self.work.syncing.take_if(|(at, _)| *at <= now) {
-            let Batch { seq, mark, .. } = self.work.batches[count - 1];
+            let seq = self.work.batches[count - 1].seq;
+            self.guard.keep(&self.work.batches[count - 1]);
             self.commit(count, tell);
-            self.mark = Some(mark);
             inputs.push(Input::Written { seq });
         }
         if self.work.chunk_done_at.take_if(|at| *at <= now).is_some() {
@@ -164,13 +164,15 @@ impl Disk {
     }
 
     /// The process is gone. With [`DiskFate::Kept`] the machine lives on, and finishes the write that it was given,
-    /// though nobody is left to keep its mark.
+    /// though nobody is left to keep its mark. After any other, nothing outside the folder is left.
     pub fn crash(&mut self, fate: DiskFate, rng: &mut Rng, tell: Listener) {
         if let (DiskFate::Kept, Some((_, count))) = (fate, self.work.syncing) {
             self.commit(count, tell);
         }
         self.work = Work::default();
-        self.mark.take_if(|_| fate != DiskFate::Kept);
+        if fate != DiskFate::Kept {
+            self.guard = Guard { mark: None, counter: None, copied: self.guard.copied || fate == DiskFate::Old };
+        }
         match fate {
             DiskFate::Kept | DiskFate::UnsyncedLost => return,
             DiskFate::Empty => self.contents = Contents::default(),

@@ -22,7 +22,7 @@ impl Bench {
 
     fn write(&mut self, ms: u64, seq: u64) {
         let edits = vec![Edit::Put(Key { shelf: 7, slot: 1000 + seq }, Bytes::new())];
-        self.disk.write(Batch { seq, edits, mark: Mark([seq as u8; 16]) });
+        self.disk.write(Batch { seq, edits, mark: Mark([seq as u8; 16]), counter: None });
         self.disk.start(Time(ms * 1000), &self.conditions);
     }
 
@@ -76,7 +76,7 @@ fn each_fate_leaves_its_own_records_and_only_a_kept_disk_keeps_its_mark() {
         (3..=4).for_each(|seq| bench.write(40, seq));
         bench.disk.crash(fate, &mut Rng::with_seed(1), &mut |_, _| {});
         assert_eq!(bench.disk.contents.records.iter().count(), records);
-        assert_eq!(bench.disk.mark, (fate == DiskFate::Kept).then_some(Mark([2; 16])));
+        assert_eq!(bench.disk.guard.mark, (fate == DiskFate::Kept).then_some(Mark([2; 16])));
     }
 }
 

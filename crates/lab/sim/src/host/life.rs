@@ -28,10 +28,10 @@ impl Host {
             addr: address::main(no),
             name: population.name(no),
             origin,
-            entropy: self.rng.u64(..),
+            entropy: self.rng.u64(..).into(),
             records: self.disk.contents.records.iter().collect(),
             chunks: self.disk.contents.chunks(),
-            mark: self.disk.mark,
+            guard: self.disk.guard,
             planted,
         };
         let clock = Clock::new(now, self.line.link.conditions().clock_rate);

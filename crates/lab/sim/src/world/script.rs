@@ -15,13 +15,13 @@
 use std::time::Duration;
 
 use api::{Outcome, Reply, Request, Tag};
-use peer::{Key, Note, stored};
+use peer::{Guard, Key, Note, stored};
 use rules::Action;
 use stage::scenario::{Direction, DiskFate, Session, Span};
 use stage::{
     Arrival, Conditions, Cut, CutId, Move, Order, Overrides, PeerNo, Population, Scenario, Shape, Sight, judging,
 };
-use wire::{ActionId, Bytes, CellId, Contact, Invite, MemberId, Packet, PeerId, Planted, Time};
+use wire::{ActionId, Bytes, CellId, Contact, Hash, Invite, MemberId, Packet, PeerId, Planted, Time};
 
 use super::{Options, Sim};
 use crate::{Transcript, Verdict, address};
@@ -110,6 +110,14 @@ impl Sim {
         self.obey(Order::Crash { peer, disk });
     }
 
+    /// The same, and then chooses what the rollback guard finds, given what it held. A scenario's reboot leaves nothing
+    /// outside the folder, but a real one leaves the counter, and the rollback of a whole disk looks like no copy.
+    pub fn crash_leaving(&mut self, peer: PeerNo, disk: DiskFate, guard: impl FnOnce(Guard) -> Guard) {
+        let guard = guard(self.engine.host(peer).disk.guard);
+        self.crash(peer, disk);
+        self.engine.with(peer, |host, _| host.disk.guard = guard);
+    }
+
     pub fn restart(&mut self, peer: PeerNo) {
         let inviter = self.peers().find(|other| self.is_running(*other)).unwrap_or(peer);
         self.obey(Order::Start { peer, arrival: Arrival::Restarted, inviter });
@@ -141,6 +149,11 @@ impl Sim {
     /// From now on, [`DiskFate::Old`] brings back this disk as it is now.
     pub fn back_up(&mut self, peer: PeerNo) {
         self.engine.with(peer, |host, _| host.disk.back_up());
+    }
+
+    /// Flips a bit in one chunk, under a peer that may be running.
+    pub fn damage(&mut self, peer: PeerNo, chunk: Hash) {
+        self.engine.with(peer, |host, _| host.disk.contents.damage(chunk));
     }
 
     /// Gives the peer its sound conditions, with these changes.
@@ -328,6 +341,10 @@ impl Sim {
         let wanted = stored::whereabouts_key();
         let shelf = self.engine.host(peer).disk.contents.shelf(wanted.shelf);
         shelf.iter().find(|(key, _)| *key == wanted).and_then(|(_, value)| stored::whereabouts(value))
+    }
+
+    pub fn is_whole(&self, peer: PeerNo, chunk: Hash) -> bool {
+        self.engine.host(peer).disk.contents.clone().read(chunk).is_some()
     }
 
     /// What is durable of this cell on this peer's disk, for [`peer::stored`] to read.

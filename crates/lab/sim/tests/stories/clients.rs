@@ -215,7 +215,7 @@ fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
         entropy: 2,
         records: Vec::new(),
         chunks: Vec::new(),
-        mark: None,
+        guard: Default::default(),
         planted: Planted::default(),
     };
     let (mut twin, inbox) = (Peer::boot(sim.now(), boot).unwrap(), Arc::new(Mutex::new(Tape::new())));

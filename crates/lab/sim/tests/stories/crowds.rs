@@ -6,6 +6,7 @@ use std::time::Duration;
 use api::Reply;
 use driftmoor_sim::{Sim, Verdict};
 use peer::Note;
+use peer::hostile::Demand;
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
@@ -218,4 +219,27 @@ fn a_throng_on_weak_hosts_keeps_several_strong_voters() {
     sim.run_for(secs(60));
     assert!(strong(&mut sim) >= 4);
     sim.assert_promises_kept();
+}
+
+#[test]
+fn nobody_is_fed_by_a_coordinator_or_a_relay_that_they_were_not_assigned_to() {
+    let mut sim = crowd();
+    let (coordinator, relays) = (sim.coordinator(SQUARE).unwrap(), relays(&mut sim));
+    let (voters, parents) = (sim.voters(SQUARE), [coordinator, relays[0]]);
+    let leaves: Vec<_> = sim.peers().filter(|peer| !relays.contains(peer) && !voters.contains(peer)).collect();
+    let strangers = &leaves[..20];
+    strangers.iter().for_each(|&leaf| sim.travel(leaf, CellId(1)));
+    sim.run_for(secs(15));
+    let before = parents.map(|parent| sim.status(parent).feeding);
+    // Those who are still in the crowd have places, and mostly not under the root.
+    for (parent, intruders) in parents.into_iter().zip([&leaves[..], strangers]) {
+        let victim = sim.contact(parent);
+        intruders.iter().for_each(|&leaf| sim.tamper(leaf, |peer| peer.demand(victim, SQUARE, Demand::Events)));
+    }
+    // These peers would turn down the first batch, so the count is watched all the time.
+    for _ in 0..200 {
+        sim.run_for(Duration::from_millis(5));
+        let feeding = parents.map(|parent| sim.status(parent).feeding);
+        assert!(feeding[0] <= before[0] && feeding[1] <= before[1], "from {before:?} to {feeding:?}");
+    }
 }

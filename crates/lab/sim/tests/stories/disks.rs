@@ -2,10 +2,11 @@
 
 use api::{Reply, Request, Staleness};
 use driftmoor_sim::Sim;
-use peer::Rare;
+use peer::{Rare, stored};
+use rules::Action;
 use stage::Conditions;
 use stage::scenario::DiskFate;
-use wire::CellId;
+use wire::{CellId, Data};
 
 use crate::telling::{Telling, busy_world, is_saved, secs};
 
@@ -134,10 +135,29 @@ fn a_bare_majority_with_a_rebooted_member_resumes_on_its_owners_word() {
     sim.run_for(secs(20));
     assert!(!is_saved(sim.say(player, "five voters, and one of them in doubt")));
 
-    let reply = sim.ask(rebooted, |tag| Request::Vouch { tag });
+    let reply = sim.ask(rebooted, |tag| Request::Vouch { tag, accept_loss: false });
     assert!(matches!(&reply, Reply::Vouched { cells, .. } if cells.contains(&cell)), "{reply:?}");
     sim.gets_through(6, player);
     absent.iter().for_each(|peer| sim.restart(*peer));
     absent.iter().for_each(|peer| sim.gets_through(10, *peer));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_damaged_page_that_no_checkpoint_names_yet_is_found_and_mended() {
+    let mut sim = Sim::story("world.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = 1");
+    let (peer, cell) = (stage::PeerNo(0), CellId(0));
+    let unnamed = (0..40).find_map(|number| {
+        sim.saves(peer, Action::Write { data: Data(vec![number; 16_000].into()) });
+        sim.run_for(secs(1) / 10);
+        let named = stored::chunks(&sim.shelf(peer, cell)).unwrap();
+        sim.audit_of(peer, cell).ledger.pages.into_iter().find(|page| !named.contains(page))
+    });
+    let page = unnamed.expect("some page is sealed between checkpoints");
+    sim.damage(peer, page.hash);
+    sim.run_for(secs(10));
+
+    assert!(!stored::chunks(&sim.shelf(peer, cell)).unwrap().contains(&page));
+    assert!(sim.is_whole(peer, page.hash));
     sim.assert_promises_kept();
 }

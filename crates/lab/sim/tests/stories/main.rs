@@ -12,6 +12,7 @@ mod murals;
 mod outages;
 mod quiet_cells;
 mod repairs;
+mod restores;
 mod routers;
 mod small_worlds;
 mod strangers;

@@ -10,7 +10,7 @@ use crate::telling::{Telling, is_saved, secs};
 
 const FOUNDER: PeerNo = PeerNo(0);
 
-fn founded(seed: u64, cells: u32) -> Sim {
+pub fn founded(seed: u64, cells: u32) -> Sim {
     let keys = format!("seed = {seed}\nworld.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = {cells}");
     let mut sim = Sim::story(&keys);
     assert!(is_saved(sim.say(FOUNDER, "in the beginning")));
@@ -22,13 +22,13 @@ fn born(sim: &Sim) -> Vec<CellId> {
 }
 
 #[track_caller]
-fn until_every_group_has(sim: &mut Sim, voters: usize) {
+pub fn until_every_group_has(sim: &mut Sim, voters: usize) {
     sim.run_for(secs(1));
     let whole = |sim: &mut Sim| born(sim).iter().all(|cell| sim.voters(*cell).len() == voters);
     sim.within(20, &format!("every group has {voters} voters"), whole);
 }
 
-fn world_of(peers: usize) -> Sim {
+pub fn world_of(peers: usize) -> Sim {
     let mut sim = founded(1, 9);
     for _ in 1..peers {
         let newcomer = sim.join(FOUNDER);

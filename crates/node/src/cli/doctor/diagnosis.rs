@@ -8,7 +8,7 @@ use std::time::Duration;
 use protocol::{Role, Status};
 use wire::{DISK_VERSION, Reach, RulesId, WIRE_VERSION, is_local};
 
-use crate::cli::status::at_limit;
+use crate::cli::status::{at_limit, restored};
 use crate::cli::text::{bytes, list};
 
 /// A peer's share of a world at its busiest, when there are most peers to share it, is about 90 MB.
@@ -161,6 +161,8 @@ pub fn hosting(status: &Status) -> Finding {
             "Writes have stopped completing, so this peer saves nothing. Make room on the disk, or raise --max-disk."
                 .into(),
         )
+    } else if let Some(why) = status.restored {
+        (Problem, restored(why).into())
     } else if !frozen.is_empty() {
         let cells = list(frozen.iter().take(8));
         let words = "Keep this peer running: they resume when their other hosts return.";
@@ -169,7 +171,7 @@ pub fn hosting(status: &Status) -> Finding {
         (Notable, format!("{} cells. {}.", status.hosted.len(), at_limit(limit)))
     } else if unconfirmed > 0 {
         let words = "That takes a majority of their other voters. If one is lacking for good, see `driftmoor vouch`.";
-        (Notable, format!("After a reboot or a restored backup, {unconfirmed} cells wait to be confirmed. {words}"))
+        (Notable, format!("After a reboot, {unconfirmed} cells wait to be confirmed. {words}"))
     } else {
         (Fine, format!("{} cells, each with a majority in reach.", status.hosted.len()))
     };
@@ -195,6 +197,7 @@ mod tests {
             partners_down: 1,
             round_trip_ms: Some(40),
             disk_stalled: false,
+            restored: None,
             at_limit: None,
             chunk_bytes: 0,
             uplink: protocol::Uplink { kbit: Some(10_000), sent: Default::default() },

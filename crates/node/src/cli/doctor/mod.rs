@@ -79,6 +79,8 @@ async fn ask(dir: &Path) -> Result<(Status, Invite)> {
 }
 
 fn time_syncs(dir: &Path) -> io::Result<Duration> {
+    // A new file in the folder itself would wipe out the trace of a move, which the rollback guard has yet to see.
+    let dir = Some(dir.join(store::CHUNKS_DIR)).filter(|chunks| chunks.is_dir()).unwrap_or(dir.to_owned());
     let path = dir.join(format!("doctor-{}.trial", std::process::id()));
     let mut file = File::create(&path)?;
     fs::remove_file(&path)?;

@@ -1,0 +1,175 @@
+//! Asking everybody whether a lone voter's disk is an old copy.
+//!
+//! The last friend to leave a small world is the only voter of every cell, so no majority can confirm it after a
+//! reboot. But if a later copy of its folder has run in company, somebody knows of an entry that this one lacks: a
+//! replica, the note that is kept of a former one, or a player who saw it. A current disk can never be contradicted so,
+//! since nothing is committed without it.
+//!
+//! Nobody's silence proves anything, so the poll is only one of the rollback guard's witnesses (see [`crate::Guard`]).
+//! It is repeated for as long as a replica waits, which is how an old copy finds those who have gone on without it.
+
+use std::collections::VecDeque;
+
+use group::Doubt;
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Index, PeerId, Version, encode};
+
+use super::Host;
+use crate::cell::{Applied, State};
+use crate::env::{Env, Quest, Record};
+use crate::message::{Known, Message, PollTalk};
+
+/// Those who have not answered in this many rounds of chores are out of reach. That is time for a handshake through a
+/// home router, with several losses. Rounds are counted, and not seconds, because a peer that is paused hears nothing.
+const ROUNDS: u32 = 5;
+/// One cell is enough to show a disk to be old, so neither the notes of former cells nor an answer need be complete.
+const MAX_CELLS: usize = 256;
+
+/// How far this peer's replicas had got when it gave them up, the latest last.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct FormerCells(VecDeque<(CellId, Index)>);
+
+impl FormerCells {
+    /// It reaches the disk with the replica's erasure.
+    pub(super) fn note(&mut self, env: &mut Env, cell: CellId, applied: Index) {
+        self.0.retain(|&(former, _)| former != cell);
+        self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_CELLS));
+        self.0.push_back((cell, applied));
+        env.disk.put_casually(Record::FormerCells, encode(self));
+    }
+
+    fn applied(&self, cell: CellId) -> Option<Index> {
+        self.0.iter().find(|&&(former, _)| former == cell).map(|&(_, applied)| applied)
+    }
+}
+
+#[derive(Default)]
+pub(super) enum Polling {
+    #[default]
+    Idle,
+    Wanted,
+    Open(Poll),
+    /// Until the next round of chores.
+    Closed,
+}
+
+pub(super) struct Poll {
+    nonce: u64,
+    cells: Vec<(CellId, Index)>,
+    answered: Vec<PeerId>,
+    rounds: u32,
+}
+
+impl Polling {
+    pub fn want(&mut self) {
+        if matches!(self, Self::Idle) {
+            *self = Self::Wanted;
+        }
+    }
+}
+
+impl Host {
+    pub(super) fn begin_poll(&mut self, env: &mut Env) {
+        let waiting = self.replicas.values().filter(|replica| replica.group.needs_poll());
+        let cells: Vec<_> = waiting.map(|replica| (replica.cell, replica.group.last_index())).collect();
+        self.polling = match cells.is_empty() {
+            true => Polling::Idle,
+            false => Polling::Open(Poll { nonce: env.net.rng.u64(..), cells, answered: Vec::new(), rounds: 0 }),
+        };
+        self.ask_the_silent(env);
+    }
+
+    pub(super) fn continue_poll(&mut self, env: &mut Env) {
+        match &mut self.polling {
+            Polling::Closed => self.begin_poll(env),
+            Polling::Open(poll) if poll.rounds == ROUNDS => self.close_poll(env),
+            Polling::Open(poll) => {
+                poll.rounds += 1;
+                self.ask_the_silent(env);
+            }
+            Polling::Idle | Polling::Wanted => {}
+        }
+    }
+
+    /// Whoever has called since the poll began is among the contacts too.
+    fn ask_the_silent(&mut self, env: &mut Env) {
+        let Polling::Open(poll) = &self.polling else { return };
+        let mut silent = env.net.overlay.contacts();
+        silent.retain(|contact| !poll.answered.contains(&contact.id));
+        for contact in &silent {
+            env.net.send(contact, Message::Poll(poll.nonce, PollTalk::Ask(poll.cells.clone())));
+        }
+        if silent.is_empty() {
+            self.close_poll(env);
+        }
+    }
+
+    fn close_poll(&mut self, env: &mut Env) {
+        if let Polling::Open(poll) = std::mem::replace(&mut self.polling, Polling::Closed) {
+            for (cell, _) in poll.cells {
+                self.touch(cell).into_iter().for_each(|replica| replica.group.on_polled(env.net.now));
+            }
+        }
+    }
+
+    pub fn answer_poll(
+        &mut self,
+        asker: PeerId,
+        cells: &[(CellId, Index)],
+        seen: impl Fn(CellId) -> Option<Version>,
+    ) -> Vec<(CellId, Known)> {
+        let known = |&(cell, last): &(CellId, Index)| {
+            let known = match (self.replicas.get(&cell).map(|it| it.group.applied()), self.former.applied(cell)) {
+                (Some(applied), _) if applied > last => {
+                    self.touch(cell)?.group.call_back(asker);
+                    Known::Hosted(applied)
+                }
+                (None, Some(applied)) if applied > last => Known::Formerly(applied),
+                _ => Known::Seen(seen(cell)?),
+            };
+            Some((cell, known))
+        };
+        cells.iter().filter_map(known).take(MAX_CELLS).collect()
+    }
+
+    pub fn on_poll_answer(&mut self, env: &mut Env, from: PeerId, nonce: u64, known: &[(CellId, Known)]) {
+        let Polling::Open(poll) = &mut self.polling else { return };
+        if poll.nonce != nonce || poll.answered.contains(&from) {
+            return;
+        }
+        poll.answered.push(from);
+        let is_complete = env.net.overlay.contacts().iter().all(|contact| poll.answered.contains(&contact.id));
+        for &(cell, known) in known.iter().take(MAX_CELLS) {
+            if !self.is_behind(env, cell, known) {
+                continue;
+            }
+            self.doubt_disk(Doubt::Outdated);
+            // If the group no longer counts this replica, a lookup will show that, and it will be given up.
+            let is_sought = env.net.quests.values().any(|quest| matches!(quest, Quest::Kin(it) if *it == cell));
+            if matches!(known, Known::Hosted(_)) && !is_sought {
+                env.net.look_up(Quest::Kin(cell));
+            }
+        }
+        if is_complete {
+            self.close_poll(env);
+        }
+    }
+
+    fn is_behind(&self, env: &Env, cell: CellId, known: Known) -> bool {
+        let Some(group) = self.replicas.get(&cell).map(|it| &it.group).filter(|it| it.needs_poll()) else {
+            return false;
+        };
+        match known {
+            Known::Hosted(applied) | Known::Formerly(applied) => applied > group.last_index(),
+            Known::Seen(version) => State::replay(
+                env.game,
+                &env.net.world,
+                env.planted,
+                group.checkpoint(),
+                group.entries(),
+                &mut Applied::default(),
+            )
+            .is_some_and(|state| version > state.version),
+        }
+    }
+}
