@@ -1,6 +1,8 @@
 //! The checker can fail. Each story is told twice: it keeps every promise, and with its bug planted it is caught.
+//! The stories at the end plant what the peers must notice by themselves.
 #![cfg(debug_assertions)]
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use api::{Outcome, Reply, Request, Trouble, Wait};
@@ -253,6 +255,29 @@ fn a_divergence_is_found_when_the_cell_falls_asleep() {
     }
     sim.run_for(seconds(20));
     assert_eq!(alarms(&mut sim, faulty), [Trouble::Diverged]);
+}
+
+#[test]
+fn in_a_busy_world_only_the_faulty_peer_stops_and_every_group_gets_over_it() {
+    let mut sim = Sim::story("peers.online = 16\nworld.cells_per_peer = 0.5\nplayers.actions_per_s = 2");
+    let faulty = PeerNo(3);
+    sim.tamper(faulty, |peer| peer.plant(Planted::with(Bug::MisapplyEntries)));
+    sim.run_for(seconds(120));
+    sim.tamper(faulty, |peer| peer.plant(Planted::default()));
+    sim.run_for(seconds(180));
+
+    let alarmed = sim.notes().into_iter().filter(|(.., note)| matches!(note, peer::Note::Alarm { .. }));
+    assert_eq!(BTreeSet::from_iter(alarmed.map(|(_, peer, _)| peer)), [faulty].into());
+    sim.judge();
+    for cell in (0..sim.population().world().cells).map(CellId) {
+        assert!(sim.voters(cell).len() >= 9, "in cell {cell}");
+        let mut states = BTreeMap::new();
+        for voter in sim.voters(cell) {
+            let (index, audit) =
+                peer::stored::audit(&rules::Driftmoor, sim.population().world(), &sim.shelf(voter, cell)).unwrap();
+            assert!(*states.entry(index).or_insert(audit.clone()) == audit, "{voter} differs in cell {cell}");
+        }
+    }
 }
 
 /// The founder's whole disk goes back to when it was alone, and it plays on while its friends are away.

@@ -7,13 +7,13 @@ use super::Env;
 use crate::Note;
 use crate::message::{Comparison, Message};
 
-/// More would tell the owner nothing new.
-const MAX_ALARMS: usize = 64;
+/// Of each kind. More would tell the owner nothing new, and those that a stranger can raise must not crowd out the rest.
+const MAX_ALARMS: usize = 32;
 
 impl Env {
     pub fn raise(&mut self, cell: CellId, trouble: Trouble, with: Option<PeerId>) {
-        let is_known = self.alarms.iter().any(|alarm| (alarm.cell, alarm.trouble) == (cell, trouble));
-        if is_known || self.alarms.len() >= MAX_ALARMS {
+        let mut alike = self.alarms.iter().filter(|alarm| alarm.trouble == trouble);
+        if alike.clone().count() >= MAX_ALARMS || alike.any(|alarm| alarm.cell == cell) {
             return;
         }
         // The votes that were still to come have settled it.
