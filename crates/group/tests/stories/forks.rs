@@ -57,8 +57,8 @@ fn a_lone_voter_that_was_rolled_back_and_its_former_group_stay_apart_whichever_i
     }
 }
 
-#[test]
-fn entries_of_one_index_and_epoch_are_not_taken_for_the_same() {
+/// C has one history, and A and B another that has the same epoch at every index.
+fn twins() -> Crew {
     let mut crew = Crew::of("ABC");
     crew.deceived = true;
     let yesterday = ['A', 'B'].map(|name| crew.backup(name));
@@ -79,12 +79,27 @@ fn entries_of_one_index_and_epoch_are_not_taken_for_the_same() {
     session(&mut crew, "another");
     assert_eq!(crew.group('A').applied(), crew.group('C').applied());
     assert_eq!(crew.group('A').epoch(), crew.group('C').epoch());
+    crew
+}
 
+fn assert_kept_apart(mut crew: Crew) {
     crew.heal();
     crew.save("AB", "and what follows from that");
     crew.run_for(A_WHILE);
     assert_eq!(texts(&crew, 'C'), ["one history"]);
     assert!(!crew.forks.is_empty());
+}
+
+#[test]
+fn entries_of_one_index_and_epoch_are_not_taken_for_the_same() {
+    assert_kept_apart(twins());
+}
+
+#[test]
+fn nor_once_one_side_has_gone_on_and_forgotten_them() {
+    let mut crew = twins();
+    live(&mut crew, "AB", (2, 3, true));
+    assert_kept_apart(crew);
 }
 
 #[test]
