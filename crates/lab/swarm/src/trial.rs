@@ -12,6 +12,7 @@ use peer::Rare;
 use peer::genesis::GROUP_SIZE;
 use rules::Action;
 use sim::{Options, Sim};
+use stage::scenario::Nat;
 use stage::{PeerNo, Scenario, judging};
 use wire::{CellId, Planted};
 
@@ -119,7 +120,17 @@ fn recover(sim: &mut Sim) -> (Waiver, Result<(), String>) {
     let waiver = Waiver::of(sim, &running);
     running.retain(|peer| !waiver.players.contains(peer));
     let recovered = is_mended(sim, &waiver.cells, &running).and_then(|()| can_act(sim, &running));
-    (waiver, recovered)
+    (waiver, recovered.map_err(|why| why + &routers(sim)))
+}
+
+/// The first thing to know of a world behind routers that has not recovered: it cannot without an open peer.
+fn routers(sim: &Sim) -> String {
+    let running = sim.peers().filter(|peer| sim.is_running(*peer));
+    let (open, hidden): (Vec<_>, Vec<_>) = running.partition(|peer| sim.population().traits(*peer).nat == Nat::Open);
+    match hidden.len() {
+        0 => String::new(),
+        hidden => format!(" ({hidden} running peers are behind a NAT, and these are open: {open:?})"),
+    }
 }
 
 fn can_act(sim: &mut Sim, running: &[PeerNo]) -> Result<(), String> {
