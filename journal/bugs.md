@@ -233,10 +233,18 @@ fall into step. The second came from the 17 s that even a good run took. We prin
 writings. The last page was mostly in none. Where the log was 1 KB short of the next checkpoint, the cell's ticks made that up in 13 s and the test passed.
 Where it was 34 KB short on the peer that nobody reads from, all five runs hung. Where a follower's checkpoints fall differs from run to run.
 
+## Found by tracing slow joins and waived seeds
+
+| what was wrong | what it caused | what found it | the fix |
+| --- | --- | --- | --- |
+| A peer remembered only those whom it had met, and after a short visit to a small world that is some forty. | Two joins of 1,402 that waited 950 s and 116 s, until one of those logged in. | `day` at 60 peers; `a_player_who_came_once_gets_back_in_…`. | An address book: see `returning-peers.md`. |
+| After a power cut, voters that never came back were kept for 20 s while one that had come back was shed. | A cell frozen for good by the next reboot. | Swarm seed 200430; `voters_that_never_came_back_from_a_power_cut_…`. | The unheard are shed first: see `swarm.md`. |
+| A group that a goodbye had brought to four kept a dead voter. | The same. | Swarm seed 200006; `a_group_of_four_sheds_a_dead_voter_…`. | It sheds to three. |
+| An invite named hidden peers that were up ahead of open ones that were down. | A newcomer who could never call anybody. | Swarm seeds 344 and 1287; `an_invite_that_was_made_while_the_open_peers_were_down_…`. | Open peers come first. |
+
 ## Open
 
-- **Two of 1,402 joins in a simulated day never got into play,** in 950 s and 116 s. Both came late in the day, which suggests peers that returned with very old disks, but we have not traced them.
-  No promise was broken. At `9f50a48`, `driftmoor-lab sim scenarios/own/day.toml --peers 60` has the first 69,795 s into the timed part, in cell 20.
+- **A hidden peer passes for open until it has found out,** so an invite may name nobody who can be called: swarm seeds 5404 and 6159, in `swarm.md`.
 - **A lying forwarder still has three ways to do harm,** which a review of the fix above found by reading. Its made-up senders share one allowance for deriving keys with all true ones. They can fill
   the quarter of the table in which a forwarder has no limit. And each counts by itself as a hoarder of memory. All three should be charged to the forwarder.
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.

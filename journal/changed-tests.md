@@ -43,6 +43,8 @@ who did not make the change checks it against the promises. These are those chec
 | `the_two_histories_of_a_rolled_back_disk_…` also loses the rollback counter, and waits until a peer's disk shows any chat before it compares that. | The counter now stops the fork that the test needs. Then it read an empty chat: friends now meet before the next entry has recorded the commit. | Yes. A whole disk takes its counter with it, and the test already waited so for the friends' disks. | Not checked yet. |
 | `processes/restores.rs` waits for its client to reconnect before it demands a refusal. | Two tests got `unknown` under load, as they were being written. | Yes. An action sent on the dead connection is a retry, which can never be refused. | Not checked yet. |
 | In `nobody_is_fed_by_a_coordinator_or_a_relay_…`, only peers outside the crowd tap the relay. | It failed as it was being written. | Yes. The relay's own children asked for views, starved each other, and were rightly moved to the root. | Not checked yet. |
+| The swarm's waiver covers only a lost cell and the players who depend on it. Half of its seeds gain NATs, and every fiftieth a crowd of over 200, for which its faults come 20 s later and its players act at most once a second. | One lost cell excused every player. | Yes, too lenient. | **Not checked yet.** Seeds, limits and faults are otherwise as they were. |
+| The invite that the lab writes for an inviter who is down names only open peers beside it, and for a hidden inviter also those that are down. | Swarm seeds 1, 31, 584, 838 and 1992, once NATs were drawn. | Yes. It could name a single peer behind a NAT, without a go-between, where a real invite names the open peers that its maker remembers. | **Not checked yet.** Worlds without NATs get the same invites as before. Counting such newcomers as marooned would have passed too, but would have hidden seeds 344 and 1287. |
 
 What the second check asked for was done in `1fa1bc3`: the waiver for a pair wants the promotion in both logs, a new invite goes
 only to a peer that has never been in play, the checker believes one late removal and no more, and `day` has its first limit back.

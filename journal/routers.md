@@ -85,7 +85,7 @@ imitations on loopback, and never against a real router.
 The swarm's seeds 100 to 160, with 65% of the peers hidden and without the six founded worlds, all passed. Seeds up to 56, tried
 earlier, had six failures to recover and no broken promise. In four, nobody ever joined the founder, as must happen if it is
 hidden. In two, a newcomer came while every peer was down, and the invite that the lab then writes names no go-between. Both
-must be mended in the lab before the swarm can draw routers.
+have since been mended in the lab, and the swarm draws routers: see `swarm.md`.
 
 ## Not done
 

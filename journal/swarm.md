@@ -1,0 +1,70 @@
+# The swarm: routers, crowds, and what a lost cell excuses
+
+**The problem.** A hundred thousand seeds had passed, but none had a NAT or more than 30 peers, so the code for both had never met a random
+fault. And in one run in ninety a cell was lost for good, after which no player anywhere had to be able to play.
+
+## What is drawn
+
+Routers and crowds are laid over a finished draw with dice of their own, so each seed keeps its faults.
+
+- **Routers,** in every other world: a half or three quarters of the peers are hidden, and up to half of those are behind a symmetric NAT. A
+  world needs open peers, so the share is lowered until five are, one more than a sparing run takes away, and a founder is among them.
+- **A crowd,** in every fiftieth: 220 to 240 players, which is past `THRONG`, the last size at which a cell changes its ways. It has 20 s
+  to gather, and faults that were aimed at the most popular cell hit the crowd's. These seeds are two fifths of the swarm's cost.
+
+A thousand seeds take 16 minutes of one core.
+
+## What is waived
+
+A player is excused only if both ways to its avatar meet a lost cell: the one from the cell that its peer remembers, and the one from its
+home. The swarm follows both on the voters' disks. Asking the peer where it is stuck would have been shorter, but would excuse a peer for
+its own failure to find the way. Seeds 301 to 4,300 lost a cell in 44 runs, and every other player could act in all of them.
+
+## Two seeds that should not have been waived
+
+Both take at most four peers away, and both left a bare majority with a rebooted member, which is promised to wait. But the group had got
+there by its own choices.
+
+- **200430.** After a power cut, a coordinator waits 20 s before it sheds a member that it has not heard, since the whole world may be
+  starting. Two voters were gone for good, and so were kept. A third crashed for a few seconds, and was shed at once. The group was then
+  four of six, where it could have been four of five. Now the wait ends when anybody else is suspected, and the unheard go first.
+- **200006.** Four rebooting voters were shed, which left five. One died, and another said goodbye before that was noticed. Four is below the
+  floor, so the dead one stayed, and the next reboot froze the cell with ten peers running. Four voters can spare one, and so can three, so
+  now a group of four sheds a suspect.
+
+Seeds 200,001 to 202,500, without routers or crowds:
+
+| | runs with a lost cell | of those, sparing |
+| --- | --- | --- |
+| Before | 31 | 12 |
+| **The unheard first, and four shed to three** | 28: those two and 202036 are saved, and none is new | 10 |
+| Also shed down to three whenever the rest are a bare majority (`a9b8425`) | 30: none more is saved, and 200132 and 200134 are lost | 11 |
+
+We had expected the last to win, since it also covers three of five. But those two suspects are often only rebooting, and a group of three is
+lost with two. The counts are small: they show that the floor should stay, and not by how much.
+
+So a sparing seed can still lose a cell, one in 190 of them. Four peers that go at once leave five, and a reboot among those must wait. A
+group that has shed to five is lost with fewer. Only a thaw could mend that.
+
+## What the routers found
+
+No promise was broken. Seven of the first 2,300 seeds did not recover, and all were newcomers whose invites named nobody who could be called.
+
+- In five the inviter was down, so the lab wrote the invite, and named only the inviter, behind its NAT. That was the lab's fault: see
+  `changed-tests.md`.
+- In 344 and 1287 the peer wrote it. It preferred hidden peers that were up to open ones that were down for a moment, and took a peer without a
+  go-between for open even when that peer had said that it was hidden. A hidden peer is only as good as its go-between, so open peers now
+  come first, up or not. A story shows the first fault. That the second was seed 344's is only likely, since any change reshuffles a run.
+
+The crowds found nothing.
+
+## What does not recover yet
+
+Seeds 301 to 4,300 then all passed, and the next 1,800 or so broke no promise. That was before the swarm drew uploads and stalls. Three seeds did
+not recover, and a failure now says which running peers are open.
+
+| seed | what happens | why |
+| --- | --- | --- |
+| 5404 | A newcomer can call nobody in its invite. | Hidden peers that have just arrived do not know it yet, so they are named as open, and chosen as go-betweens. Two open peers take themselves for hidden. |
+| 6159 | The same. | The same, while the one open peer is down. |
+| 5076 | Groups stay short. | Coordinators log off, and those are the open peers, until none is left. A world cannot work so, as the README says. It is not waived. |
