@@ -4,6 +4,7 @@ import { render } from "preact";
 import { connect, token } from "./connect";
 import { Game } from "./game/game";
 import { listenToKeys } from "./game/keys";
+import { sound } from "./game/sound";
 import "./style/game.css";
 import { Hotspots } from "./ui/hotspots";
 import { Hud } from "./ui/hud";
@@ -39,6 +40,7 @@ async function play(): Promise<void> {
   });
   setInterval(() => game.changed(), RENDER_AT_LEAST_EVERY_MS);
   listenToKeys(game);
+  sound.listen(game);
   await raiseStage(game, element("world"), element("overlay"));
 }
 

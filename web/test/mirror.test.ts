@@ -17,7 +17,7 @@ test("views and satchels follow every sort of event exactly as the rules' do", (
   let satchels: mirror.Satchel[] = [];
   const sorts = new Set<string>();
   for (const { start, step } of lines) {
-    if (start) [view, satchels] = [start, Array.from({ length: 5 }, () => ({ items: [], crafts: [] }))];
+    if (start) [view, satchels] = [start, Array.from({ length: 5 }, () => ({ items: [], crafts: [], feats: [] }))];
     if (!step) continue;
     const { tick, event } = step as { tick: number; event: mirror.Event };
     sorts.add(mirror.flat(event).type);
@@ -25,9 +25,10 @@ test("views and satchels follow every sort of event exactly as the rules' do", (
     satchels.forEach((satchel, slot) => mirror.applyToSatchel(satchel, slot, tick, mirror.flat(event)));
     const stocks = view.nodes.map((node) => mirror.stock(node, tick + 3, view.present));
     const picks = mirror.catalog.designs.map(({ cost }) => mirror.pick(satchels[0]!.items, cost));
-    deepStrictEqual({ tick, event, view, satchels, stocks, picks }, step);
+    const sites = mirror.catalog.designs.map(({ id }) => mirror.isClear(view, id, { x: 116, y: 50 }));
+    deepStrictEqual({ tick, event, view, satchels, stocks, picks, sites }, step);
   }
-  expect(sorts.size).toBeGreaterThanOrEqual(19);
+  expect(sorts.size).toBeGreaterThanOrEqual(20);
 });
 
 test("the map has the rules' biomes, borders and shores", () => {

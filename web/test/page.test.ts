@@ -80,6 +80,62 @@ test("an older view is never shown, not even after a reload", async () => {
   expect(await page.locator(".place").count()).toBe(0);
 });
 
+test("a player who has no name is asked for one", async () => {
+  peer.commit([{ renamed: { who: 0, name: "Drifter 1111" } }]);
+  await page.reload();
+  await page.getByRole("textbox", { name: "Your name" }).fill("Wren");
+  await page.keyboard.press("Enter");
+  await expect.poll(() => peer.actions[0]?.action).toEqual({ rename: { name: "Wren" } });
+});
+
+test("what is saved is heard, unless the sound is off", async () => {
+  await page.evaluate(() => {
+    OscillatorNode.prototype.start = () => void (document.body.dataset.notes += "x");
+    OscillatorNode.prototype.stop = () => {};
+  });
+  const notesAfterSaying = async (text: string) => {
+    await page.evaluate(() => (document.body.dataset.notes = ""));
+    peer.commit([{ said: { who: 0, text } }]);
+    await page.locator(".chat").getByText(text).waitFor();
+    return page.locator("body").getAttribute("data-notes");
+  };
+  await button(page, "Sound").click();
+  expect(await notesAfterSaying("unheard")).toBe("");
+  await button(page, "Sound").click();
+  expect(await notesAfterSaying("aloud")).not.toBe("");
+});
+
+test("on a phone nothing covers anything else, and every window fits", async () => {
+  await page.setViewportSize({ width: 390, height: 844 });
+  peer.commit(["one", "two", "three"].map((text) => ({ said: { who: 0, text } })));
+  const parts = page.locator(".place > *, .goals, .top-right, .chat, .satchel, .tools, .berth span, .window");
+  const clashes = () =>
+    parts.evaluateAll((all) => {
+      const inked = (it: Element) => {
+        const range = document.createRange();
+        range.selectNodeContents(it);
+        return (it.matches(".place > *") ? range : it).getBoundingClientRect();
+      };
+      return all.flatMap((it) => {
+        const a = inked(it);
+        const covers = (b: DOMRect) => a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
+        const others = all.filter((other) => other.parentElement !== it.closest(".place") && other !== it);
+        const inside = it.querySelector(".content");
+        const spills = a.left < 0 || a.right > innerWidth || a.bottom > innerHeight;
+        const clash = inside
+          ? inside.scrollWidth > inside.clientWidth
+          : !document.querySelector(".window") && others.map(inked).some(covers);
+        return spills || clash ? [it.className || it.textContent] : [];
+      });
+    });
+  await expect.poll(clashes).toEqual([]);
+  for (const name of ["Craft", "Build", "Trade", "Map", "Logbook", "Paint"]) {
+    await button(page, name).click();
+    await page.locator(`.tools [aria-label=${name}][aria-pressed=true]`).waitFor();
+    await expect.poll(clashes).toEqual([]);
+  }
+});
+
 test("keys walk, and with Shift they cross", async () => {
   await page.keyboard.down("d");
   await expect.poll(() => peer.actions[0]?.action).toEqual({ walk: { to: { x: 156, y: 128 } } });

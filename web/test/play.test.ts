@@ -151,6 +151,18 @@ describe("two players", () => {
     await ada.locator(".tag", { hasText: "Alder" }).waitFor({ state: "attached" });
     await expectSatchels({ floatstone: 3 }, {});
   });
+
+  test("find their goals and a new name in another browser", async () => {
+    for (const step of ["Help & invite", "Change your name"]) await button(bob, step).click();
+    await bob.getByRole("textbox", { name: "Your name" }).fill("Bob");
+    await button(bob, "That is me").click();
+    await ada.locator(".tag", { hasText: "Bob" }).waitFor({ state: "attached" });
+    const elsewhere = await newPage(browser, faults);
+    await elsewhere.goto(world.page(1));
+    await elsewhere.locator(".tag.mine", { hasText: "Bob" }).waitFor({ state: "attached" });
+    expect(await elsewhere.locator(".goals .met").count()).toBe(4);
+    await elsewhere.context().close();
+  });
 });
 
 test("the page draws with WebGL under the peer's content security policy", async () => {

@@ -37,7 +37,7 @@ export class Puppet {
     const { start: view } = JSON.parse(first);
     const [group, satchel] = [
       { epoch: 1, coordinator: ME, voters: [ME] },
-      { items: [], crafts: [] },
+      { items: [], crafts: [], feats: [] },
     ];
     this.sight.scene = {
       ...group,

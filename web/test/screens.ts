@@ -1,5 +1,5 @@
 /**
- * Takes a picture of every screen, in two sizes: `npm run screens -- ADDRESS DIR`, with the address that
+ * Takes a picture of every screen, in three sizes: `npm run screens -- ADDRESS DIR`, with the address that
  * `cargo xtask play` prints. It kills the cell's majority on the way, and heals it.
  */
 
@@ -9,6 +9,7 @@ import { button, launch, newPage, staleMark } from "./browser";
 
 const [address, dir] = process.argv.slice(2) as [string, string];
 const SIZES = [
+  { width: 390, height: 844 },
   { width: 1280, height: 720 },
   { width: 1920, height: 1080 },
 ];
@@ -22,9 +23,14 @@ async function shoot(page: Page, name: string): Promise<void> {
 }
 
 const browser = await launch();
-const game = await newPage(browser, [], SIZES[0]);
+const game = await newPage(browser, [], SIZES[1]);
 await game.goto(address);
 await game.locator(".tag.mine").waitFor({ state: "attached" });
+if (await game.getByRole("dialog").count()) {
+  await game.getByRole("textbox", { name: "Your name" }).fill("Wren");
+  await shoot(game, "name");
+  await button(game, "That is me").click();
+}
 await shoot(game, "arrival");
 for (let times = 0; times < 4; times++) await game.keyboard.press("e", { delay: 500 });
 for (const { key, name } of [...TOOLS, { key: "?", name: "help" }]) {

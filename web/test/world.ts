@@ -29,7 +29,18 @@ export class World {
     const dir = mkdtempSync(join(tmpdir(), "driftmoor-"));
     const env = { ...process.env, DRIFTMOOR_MARKS: join(dir, "marks"), DRIFTMOOR_STATE: join(dir, "marks") };
     mkdirSync(env.DRIFTMOOR_MARKS);
-    const options = ["--peers", `${peers}`, "--company", "nobody", "--dir", dir, "--program", built("driftmoor")];
+    const options = [
+      "--name",
+      "Ada",
+      "--peers",
+      `${peers}`,
+      "--company",
+      "nobody",
+      "--dir",
+      dir,
+      "--program",
+      built("driftmoor"),
+    ];
     const launcher = spawn(built("xtask"), ["play", ...options], { env, stdio: ["ignore", "pipe", "inherit"] });
     process.once("exit", () => launcher.kill());
     const visit = await new Promise<string>((resolve, reject) => {

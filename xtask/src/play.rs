@@ -18,8 +18,8 @@ pub struct Options {
     /// Where the world is kept. Remove it to begin again [default: out/play]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
-    /// Your name, in a new world
-    #[arg(long, default_value = "Wanderer")]
+    /// Your name, in a new world. Without one, the page asks
+    #[arg(long, default_value = "", hide_default_value = true)]
     name: String,
     /// Who plays at the other peers
     #[arg(long, value_name = "WHO", default_value = "bots")]

@@ -56,13 +56,14 @@ fn constants() -> String {
     }
     let limits = limits! {
         MAX_CARRIED, MAX_CRAFTS, WALK_SPEED, ISLAND_RADIUS, REGROW_TICKS, YIELD_PER_AVATAR, MAX_CHESTS, MAX_TRADED,
-        OFFER_TICKS, MAX_SAY, MAX_CHAT, MAX_INSCRIPTION
+        OFFER_TICKS, MAX_SAY, MAX_CHAT, MAX_INSCRIPTION, MAX_NAME, NODE_SIZE, MURAL_SIZE
     };
     [
         "import type { Breach, Catalog, Refusal, Staleness, Trouble } from \"./types\";\n".to_owned(),
         constant("API_VERSION", &api::API_VERSION),
         constant("TICKS_PER_SECOND", &wire::Tick::PER_SECOND),
         constant("limits", &limits),
+        constant("MURAL_SPOT", &rules::Spot::MURAL),
         constant("breaches: Record<Breach, string>", &wording::<rules::Breach>()),
         constant("refusals: Record<Refusal, string>", &wording::<api::Refusal>()),
         constant("stalenesses: Record<Staleness, string>", &wording::<api::Staleness>()),

@@ -120,7 +120,8 @@ fn build(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
     })?;
     let mut inscription = vec![0; if outlook.view.logbook_is_full() { 0 } else { INSCRIPTION_BYTES }];
     rng.fill(&mut inscription);
-    Some(Action::Build { design, at: Some(anywhere(rng)), inscription: Data(inscription.into()) })
+    // In a crowd, a site that looks clear is often taken by the time the action lands.
+    Some(Action::Build { design, at: None, inscription: Data(inscription.into()) })
 }
 
 fn anywhere(rng: &mut Rng) -> Spot {

@@ -22,8 +22,11 @@ fn main() {
             let stocks: Vec<_> = view.nodes.iter().map(|node| node.stock(Tick(tick.0 + 3), view.present)).collect();
             let costs = Design::all().map(|design| &design.info().cost);
             let picks: Vec<_> = costs.map(|cost| satchels[0].pick(&cost.kinds, cost.any)).collect();
+            let sites = Design::all().map(|design| view.is_clear(design, Spot { x: 116, y: 50 }, None));
+            let sites: Vec<_> = sites.collect();
             let step = json!({
-                "tick": tick, "event": event, "view": view, "satchels": satchels, "stocks": stocks, "picks": picks
+                "tick": tick, "event": event, "view": view, "satchels": satchels, "stocks": stocks, "picks": picks,
+                "sites": sites
             });
             println!("{}", json!({ "step": step }));
         }

@@ -24,7 +24,7 @@ pub enum Action {
     Craft {
         kind: Kind,
     },
-    /// With no `at`, where the avatar stands. The inscription goes into the logbook.
+    /// With no `at`, on the clear ground nearest to the avatar. The inscription goes into the logbook.
     Build {
         design: Design,
         at: Option<Spot>,
@@ -77,14 +77,19 @@ pub enum Action {
     Sail {
         cell: CellId,
     },
+    /// Changes the player's own name.
+    Rename {
+        name: String,
+    },
 }
 
 impl Action {
-    /// Whether the player may have lost an item afterwards. Such an action must be signed.
-    pub fn parts_with_items(&self) -> bool {
+    /// Whether it must be signed: the player may have lost an item afterwards, or anything else of their own.
+    pub fn is_signed(&self) -> bool {
         use Action::*;
         match self {
             Craft { .. } | Build { .. } | Drop { .. } | Put { .. } | Offer { .. } | Accept { .. } => true,
+            Rename { .. } => true,
             Walk { .. } | Gather { .. } | PickUp { .. } | Take { .. } | Cancel { .. } => false,
             Say { .. } | Write { .. } | Paint { .. } | Cross { .. } | Sail { .. } => false,
         }
@@ -109,7 +114,7 @@ impl Action {
 pub enum Breach {
     #[error("you are not on this island")]
     NotHere,
-    #[error("there is no such node on this island")]
+    #[error("that does not grow on this island")]
     NoSuchNode,
     #[error("nothing is left to gather there. It grows back within a minute")]
     Depleted,
@@ -145,7 +150,7 @@ pub enum Breach {
     Empty,
     #[error("that is too long. Shorten it")]
     TooLong,
-    #[error("chat is one line of plain text, without control characters")]
+    #[error("that must be one line of plain text, without control characters")]
     Unprintable,
     #[error("this island's logbook is full. Write on another island")]
     LogbookFull,
@@ -157,4 +162,6 @@ pub enum Breach {
     NeedsTransfer,
     #[error("that is no action of this game")]
     Malformed,
+    #[error("something else stands there")]
+    SiteTaken,
 }

@@ -19,7 +19,8 @@ pub struct Slot(pub u16);
 pub struct Avatar {
     pub(crate) player: PlayerId,
     pub(crate) name: String,
-    pub(crate) items: Vec<Item>,
+    /// Its crafts are all finished.
+    pub(crate) satchel: Satchel,
 }
 
 impl Avatar {
@@ -31,16 +32,16 @@ impl Avatar {
             "" => format!("Drifter {player:.4}"),
             name => name.to_owned(),
         };
-        Self { player, name, items: Vec::new() }
+        Self { player, name, satchel: Satchel::default() }
     }
 
     /// As it crosses a border, where the platform knows whose it is.
     pub fn pack(&self) -> Bytes {
-        encode(&(&self.name, &self.items))
+        encode(&(&self.name, &self.satchel))
     }
 
     pub fn unpack(player: PlayerId, packed: &[u8]) -> Result<Self, Malformed> {
-        decode(packed).map(|(name, items)| Self { player, name, items })
+        decode(packed).map(|(name, satchel)| Self { player, name, satchel })
     }
 
     pub fn player(&self) -> PlayerId {
@@ -52,7 +53,7 @@ impl Avatar {
     }
 
     pub fn items(&self) -> &[Item] {
-        &self.items
+        &self.satchel.items
     }
 }
 
@@ -62,6 +63,35 @@ pub struct Satchel {
     /// In the order in which they came.
     pub items: Vec<Item>,
     pub crafts: Vec<Craft>,
+    /// In the order in which they were first done.
+    pub feats: Vec<Feat>,
+}
+
+/// Something that a player has done at least once. Nothing depends on it but the goals that they are shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Feat {
+    Gathered,
+    Crafted,
+    Traded,
+    Built,
+    Departed,
+}
+
+impl Feat {
+    /// What an event shows the avatar in slot `me` to have done.
+    fn of(me: Slot, event: &Event) -> Option<Self> {
+        match event {
+            Event::Traded { with, .. } if *with == me => Some(Self::Traded),
+            _ if event.subject() != Some(me) => None,
+            Event::Gathered { .. } => Some(Self::Gathered),
+            Event::Crafted { .. } => Some(Self::Crafted),
+            Event::Traded { .. } => Some(Self::Traded),
+            Event::Built { .. } => Some(Self::Built),
+            Event::Departed { .. } => Some(Self::Departed),
+            _ => None,
+        }
+    }
 }
 
 /// An item that is made and owned, but cannot be used before `ready`.
@@ -74,6 +104,7 @@ pub struct Craft {
 impl Satchel {
     /// Keeps the satchel of the avatar in slot `me` current, until that avatar has left or departed.
     pub fn apply(&mut self, me: Slot, tick: Tick, event: &Event) {
+        self.feats.extend(Feat::of(me, event).filter(|feat| !self.feats.contains(feat)));
         match event {
             Event::Traded { with, got, gave, .. } if *with == me => {
                 self.remove(got);

@@ -146,6 +146,8 @@ pub struct DesignInfo {
     pub holds: u8,
     /// On a full island, the building of least rank crumbles first.
     pub rank: u8,
+    /// The radius of the ground that it takes, in steps.
+    pub size: u8,
 }
 
 /// What a craft or a building uses up.
@@ -185,6 +187,7 @@ struct Row {
     resources: Vec<String>,
     holds: u8,
     rank: u8,
+    size: u8,
 }
 
 impl File {
@@ -206,7 +209,7 @@ impl File {
         };
         let design = |row: &Row| {
             let KindInfo { id, name, about } = item(row);
-            DesignInfo { id, name, about, cost: cost(row), holds: row.holds, rank: row.rank }
+            DesignInfo { id, name, about, cost: cost(row), holds: row.holds, rank: row.rank, size: row.size }
         };
         Catalog {
             kinds: self.items.iter().map(item).collect(),

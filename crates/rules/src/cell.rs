@@ -119,7 +119,7 @@ impl Cell {
         self.forget_crafts(player);
         self.emit(Event::Departed { slot: self.slot_of(player), player, to, items }, out);
         let Resident { name, satchel, .. } = self.residents.remove(&player)?;
-        Some(Avatar { player, name, items: satchel.all().collect() })
+        Some(Avatar { player, name, satchel })
     }
 
     /// Takes an avatar in: next to `beside` if that player's is here, or else on the shore that faces `from`.
@@ -127,7 +127,8 @@ impl Cell {
     /// The avatar has already left its last cell, so this never fails. If all 65,536 slots are taken it arrives
     /// absent, and if its player somehow has an avatar here already, that one is given its things.
     pub fn arrive(&mut self, avatar: Avatar, from: CellId, beside: Option<PlayerId>, present: bool, out: &mut Effects) {
-        let Avatar { player, name, items } = avatar;
+        let Avatar { player, name, mut satchel } = avatar;
+        let items: Vec<_> = satchel.items.drain(..).chain(satchel.crafts.drain(..).map(|craft| craft.item)).collect();
         let shore = Direction::ALL.into_iter().find(|side| self.grid.neighbour(self.id(), *side) == Some(from));
         let anchor = beside.and_then(|friend| self.spot_of(friend)).or(shore.map(Spot::landing));
         let luck = player.0.iter().fold(self.tick.0 as u32, |luck, byte| mix(luck, (*byte).into()));
@@ -135,7 +136,7 @@ impl Cell {
 
         let slot = self.slot_of(player).or_else(|| self.view.vacancy().filter(|_| present));
         let presence = slot.map_or(Presence::Absent(at), Presence::Present);
-        let newcomer = Resident { name, satchel: Satchel::default(), presence };
+        let newcomer = Resident { name, satchel, presence };
         let resident = self.residents.entry(player).or_insert(newcomer);
         resident.presence = presence;
         resident.satchel.items.extend(&items);
@@ -265,8 +266,12 @@ impl Cell {
                 continue;
             };
             resident.satchel.apply(slot, tick, &event);
-            if let Event::CraftBegun { .. } = event {
-                self.due.extend(resident.satchel.crafts.last().map(|craft| (craft.ready, slot, craft.item)));
+            match &event {
+                Event::CraftBegun { .. } => {
+                    self.due.extend(resident.satchel.crafts.last().map(|craft| (craft.ready, slot, craft.item)));
+                }
+                Event::Renamed { name, .. } => resident.name.clone_from(name),
+                _ => {}
             }
         }
         self.view.apply(tick, &event);

@@ -5,7 +5,7 @@
 use wire::{Data, PlayerId, Tick, printable};
 
 use crate::item::distinct;
-use crate::limits::{MAX_CRAFTS, MAX_DATA, MAX_INSCRIPTION, MAX_SAY, MAX_TRADED};
+use crate::limits::{MAX_CRAFTS, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, MAX_SAY, MAX_TRADED};
 use crate::{
     Action, Breach, BuildingId, Cell, Cost, Design, Event, Item, ItemId, Kind, Node, NodeId, OfferId, Satchel, Slot,
     Spot, View, logbook,
@@ -69,6 +69,7 @@ impl<'a> Turn<'a> {
                 fits(data.0.len(), MAX_DATA)?;
                 Ok(Event::Painted { who, mural: logbook::name_of(&data.0) })
             }
+            Action::Rename { name } => Ok(Event::Renamed { who, name: nameable(name)?.into() }),
             Action::Cross { .. } | Action::Sail { .. } => Err(Breach::NeedsTransfer),
         }
     }
@@ -97,14 +98,19 @@ impl<'a> Turn<'a> {
         require(inscription.0.len() <= MAX_INSCRIPTION, Breach::TooLong)?;
         require(inscription.0.is_empty() || !self.view.logbook_is_full(), Breach::LogbookFull)?;
         require(self.view.has_room_for(design), Breach::TooManyChests)?;
+        let (used, crumbled) = (self.pay(&design.info().cost)?, self.view.next_to_crumble());
+        let site = match at.map(Spot::ashore) {
+            Some(at) => self.view.is_clear(design, at, crumbled).then_some(at),
+            None => self.view.site_near(design, self.at, crumbled),
+        };
         Ok(Event::Built {
             who: self.who,
             building: BuildingId(self.view.serial),
             design,
-            at: at.unwrap_or(self.at).ashore(),
-            used: self.pay(&design.info().cost)?,
+            at: site.ok_or(Breach::SiteTaken)?,
+            used,
             inscription: inscription.clone(),
-            crumbled: self.view.next_to_crumble(),
+            crumbled,
             sealed: None,
         })
     }
@@ -157,6 +163,13 @@ pub(crate) fn fits(len: usize, max: usize) -> Result<(), Breach> {
 pub(crate) fn sayable(text: &str) -> Result<(), Breach> {
     fits(text.len(), MAX_SAY)?;
     require(text.chars().all(printable), Breach::Unprintable)
+}
+
+/// The name, without spaces around it.
+pub(crate) fn nameable(name: &str) -> Result<&str, Breach> {
+    let name = name.trim();
+    fits(name.len(), MAX_NAME)?;
+    require(name.chars().all(printable), Breach::Unprintable).map(|()| name)
 }
 
 /// A gift wants nothing and a plea gives nothing, but an offer must do one or the other.

@@ -123,6 +123,10 @@ pub enum Event {
         slot: Slot,
         player: PlayerId,
     },
+    Renamed {
+        who: Slot,
+        name: String,
+    },
 }
 
 impl Event {
@@ -151,6 +155,7 @@ impl Event {
             | Self::Cancelled { who, .. }
             | Self::Said { who, .. }
             | Self::Wrote { who, .. }
+            | Self::Renamed { who, .. }
             | Self::Painted { who, .. } => Some(*who),
             Self::Returned { slot, .. } | Self::Left { slot, .. } => Some(*slot),
             Self::Arrived { slot, .. } | Self::Departed { slot, .. } => *slot,
@@ -188,6 +193,7 @@ impl Event {
             (Self::Said { text, .. }, Action::Say { text: asked }) => text == asked,
             (Self::Wrote { len, .. }, Action::Write { data }) => *len as usize == data.0.len(),
             (Self::Painted { mural, .. }, Action::Paint { data }) => *mural == logbook::name_of(&data.0),
+            (Self::Renamed { name, .. }, Action::Rename { name: asked }) => name == asked.trim(),
             (Self::Departed { to, .. }, Action::Sail { cell }) => to == cell,
             (Self::Departed { .. }, Action::Cross { .. }) => true,
             _ => false,

@@ -19,6 +19,8 @@ pub struct Spot {
 
 impl Spot {
     pub const CENTRE: Self = Self { x: 128, y: 128 };
+    /// On the far verge, beside the trail north.
+    pub const MURAL: Self = Self { x: 106, y: 31 };
 
     /// This spot, or if it is in the open sky, the shore on the way to it.
     pub fn ashore(self) -> Self {
@@ -38,7 +40,7 @@ impl Spot {
         Self { x: along(self.x, goal.x), y: along(self.y, goal.y) }
     }
 
-    fn shifted(self, dx: i32, dy: i32) -> Self {
+    pub(crate) fn shifted(self, dx: i32, dy: i32) -> Self {
         let shift = |at: u8, by: i32| (i32::from(at) + by).clamp(0, 255) as u8;
         Self { x: shift(self.x, dx), y: shift(self.y, dy) }.ashore()
     }

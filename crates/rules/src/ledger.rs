@@ -91,7 +91,7 @@ impl Event {
             }
             Self::Walked { .. } | Self::Crafted { .. } | Self::Offered { .. } | Self::Cancelled { .. } => Vec::new(),
             Self::Said { .. } | Self::Wrote { .. } | Self::Painted { .. } => Vec::new(),
-            Self::Returned { .. } | Self::Left { .. } => Vec::new(),
+            Self::Returned { .. } | Self::Left { .. } | Self::Renamed { .. } => Vec::new(),
         };
         entries.into_iter()
     }

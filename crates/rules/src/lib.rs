@@ -36,10 +36,11 @@ pub mod limits;
 mod logbook;
 mod permits;
 mod platform;
+mod site;
 mod view;
 
 pub use action::{Action, Breach};
-pub use avatar::{Avatar, Craft, Satchel, Slot};
+pub use avatar::{Avatar, Craft, Feat, Satchel, Slot};
 pub use catalog::{Biome, BiomeInfo, Catalog, Cost, Design, DesignInfo, Kind, KindInfo, Recipe, catalog, recipes};
 pub use cell::{Cell, Effects};
 pub use event::Event;

@@ -2,7 +2,7 @@
 
 /// Raised whenever the same actions would give other events, the same events another view, or the same log
 /// another state. Then run `cargo xtask formats`.
-pub const RULES_VERSION: u16 = 4;
+pub const RULES_VERSION: u16 = 5;
 
 /// Bytes in a name. It is in every view and every chat line.
 pub const MAX_NAME: usize = 20;
@@ -15,6 +15,10 @@ pub const MAX_CRAFTS: usize = 4;
 pub const WALK_SPEED: u64 = 4;
 /// Steps from an island's centre to its shore.
 pub const ISLAND_RADIUS: i32 = 100;
+
+/// The radius of the ground that a node takes, and the mural.
+pub const NODE_SIZE: u8 = 8;
+pub const MURAL_SIZE: u8 = 13;
 
 /// Ticks that a bare node needs to regrow in full.
 pub const REGROW_TICKS: u64 = 600;

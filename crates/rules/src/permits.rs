@@ -4,7 +4,7 @@
 
 use wire::{ChunkRef, PlayerId, Tick};
 
-use crate::decide::{fair_size, fits, require, sayable};
+use crate::decide::{fair_size, fits, nameable, require, sayable};
 use crate::item::distinct;
 use crate::limits::{MAX_CARRIED, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, PAGE_BYTES};
 use crate::{Cost, Event, Item, ItemId, Slot, Spot, View};
@@ -67,6 +67,7 @@ impl View {
                 require(building.0 == self.serial, "the building does not have the next id")?;
                 require(self.has_room_for(*design), "there was no room for another chest")?;
                 require(*crumbled == self.next_to_crumble(), "the wrong building crumbled")?;
+                require(self.is_clear(*design, *at, *crumbled), "something else stood there")?;
                 match inscription.0.len() {
                     0 => require(sealed.is_none(), "a page was sealed though nothing was written"),
                     len => self.permits_writing(len, MAX_INSCRIPTION, *sealed),
@@ -100,6 +101,7 @@ impl View {
             Event::Said { text, .. } => sayable(text).map_err(|_| "the line may not be said"),
             Event::Wrote { len, sealed, .. } => self.permits_writing(*len as usize, MAX_DATA, *sealed),
             Event::Painted { mural, .. } => fits(mural.len as usize, MAX_DATA).map_err(|_| "the mural does not fit"),
+            Event::Renamed { name, .. } => require(nameable(name) == Ok(name), "that is no name"),
             Event::Arrived { .. } | Event::Departed { .. } | Event::Returned { .. } | Event::Left { .. } => Ok(()),
         }
     }

@@ -54,7 +54,7 @@ impl Game for Driftmoor {
             Action::Paint { .. } => usize::MAX,
             _ => 0,
         };
-        Ok(Intent { signed: action.parts_with_items(), way: action.way(), bulk })
+        Ok(Intent { signed: action.is_signed(), way: action.way(), bulk })
     }
 
     fn follow(&self, me: PlayerId, private: &mut Bytes, tick: Tick, event: &[u8]) -> Concern {

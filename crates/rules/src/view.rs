@@ -251,6 +251,7 @@ impl View {
                 self.chat.push(Line { name, text: text.clone() });
             }
             Event::Wrote { sealed, .. } => self.pages.extend(sealed),
+            Event::Renamed { name, .. } => self.figure_mut(slot)?.name.clone_from(name),
             Event::Painted { mural, .. } => self.mural = Some(*mural),
             Event::Arrived { player, name, at, .. } | Event::Returned { player, name, at, .. } => {
                 let walk = Walk { from: *at, to: *at, since: tick };

@@ -1,7 +1,7 @@
-/** Spots, walks and nodes. Mirrors `crates/rules/src/island.rs`, whole-number arithmetic and all. */
+/** Spots, walks and nodes. Mirrors `island.rs` and `site.rs` in `crates/rules/src`, whole-number arithmetic and all. */
 
-import { limits } from "./generated/rules";
-import type { Node, Spot, Tick, Walk } from "./generated/types";
+import { catalog, limits, MURAL_SPOT } from "./generated/rules";
+import type { BuildingId, Design, Node, Spot, Tick, View, Walk } from "./generated/types";
 
 export const CENTRE: Spot = { x: 128, y: 128 };
 /** Parts of a tick in which regrowth is counted. */
@@ -15,6 +15,17 @@ export function distance(a: Spot, b: Spot): number {
 export function ashore(spot: Spot): Spot {
   const far = distance(CENTRE, spot);
   return far <= limits.ISLAND_RADIUS ? spot : towards(CENTRE, spot, limits.ISLAND_RADIUS, far + 1);
+}
+
+/** Whether a building at `at` would touch nothing, once the one that is `leaving` has gone. */
+export function isClear(view: View, design: Design, at: Spot, leaving?: BuildingId): boolean {
+  const sizeOf = (design: Design) => catalog.designs.find(({ id }) => id === design)!.size;
+  const avoids = (other: Spot, size: number) => distance(at, other) >= size + sizeOf(design);
+  return (
+    view.buildings.every((it) => it.id === leaving || avoids(it.at, sizeOf(it.design))) &&
+    view.nodes.every((node) => avoids(node.at, limits.NODE_SIZE)) &&
+    avoids(MURAL_SPOT, limits.MURAL_SIZE)
+  );
 }
 
 export function walkerAt({ from, to, since }: Walk, tick: Tick): Spot {

@@ -1,20 +1,25 @@
 /** What one player carries. Mirrors `crates/rules/src/avatar.rs`. */
 
 import { catalog } from "./generated/rules";
-import type { Cost, Event, Item, Kind, Recipe, Satchel, Slot, Tick } from "./generated/types";
+import type { Cost, Event, Feat, Item, Kind, Recipe, Satchel, Slot, Tick } from "./generated/types";
 import { type Flat, partedWith, subject } from "./view";
 
 export function recipeFor(kind: Kind): Recipe | undefined {
   return catalog.recipes.find((recipe) => recipe.makes === kind);
 }
 
+/** Each is named after the event that shows it. */
+const FEATS: readonly string[] = ["gathered", "crafted", "traded", "built", "departed"] satisfies Feat[];
+
 /** Keeps the satchel of the avatar in slot `me` current, until that avatar has left or departed. */
 export function applyToSatchel(satchel: Satchel, me: Slot, tick: Tick, event: Flat<Event>): void {
   const swap = (lost: Item[], gained: Item[]) => {
     satchel.items = [...satchel.items.filter((item) => !lost.some(({ id }) => id === item.id)), ...gained];
   };
-  if (event.type === "traded" && event.with === me) return swap(event.got, event.gave);
-  if (subject(event) !== me) return;
+  const partner = event.type === "traded" && event.with === me;
+  if (subject(event) !== me && !partner) return;
+  if (FEATS.includes(event.type) && !satchel.feats.includes(event.type as Feat)) satchel.feats.push(event.type as Feat);
+  if (partner) return swap(event.got, event.gave);
   switch (event.type) {
     case "gathered":
     case "picked_up":

@@ -114,6 +114,9 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
     case "painted":
       view.mural = event.mural;
       return;
+    case "renamed":
+      if (figure) figure.name = event.name;
+      return;
     case "arrived":
     case "returned": {
       const { player, name, at } = event;

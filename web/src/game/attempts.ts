@@ -44,6 +44,7 @@ export interface Attempt {
 
 export class Attempts {
   all: Attempt[] = [];
+  onUndone = () => {};
   private count = 0;
 
   constructor(
@@ -96,6 +97,7 @@ export class Attempts {
     const outcome = crowded ? { refused: { why: "overloaded" as const } } : await this.client.act(action, options);
     const state = isSaved(outcome) ? "saved" : outcome === "unknown" ? "unknown" : "undone";
     attempt.state = state;
+    if (state === "undone") this.onUndone();
     attempt.note = isSaved(outcome) ? `${Math.round(performance.now() - began)} ms` : sentence(explain(outcome));
     attempt.awaited &&=
       isSaved(outcome) && outcome.saved.cell === sight.scene.cell && outcome.saved.version > sight.scene.version;

@@ -12,6 +12,7 @@ import {
   type Event,
   type Flat,
   flat,
+  isClear,
   type PeerId,
   type Scene,
   type Slot,
@@ -24,20 +25,19 @@ import {
 } from "@driftmoor/client";
 import { clamp } from "../art/pen";
 import { Attempts } from "./attempts";
-import { Progress } from "./goals";
+import { type Goal, nextGoal } from "./goals";
 
 /** A cell tells its time at least once a second. Beyond this it has fallen silent, and its clock is not run on. */
 const MAX_GUESSED_TICKS = 20;
 
 export type Panel =
-  | { name: "craft" | "build" | "map" | "logbook" | "mural" | "help" }
+  | { name: "craft" | "build" | "map" | "logbook" | "mural" | "help" | "name" }
   | { name: "trade"; partner?: PeerId }
   | { name: "chest"; id: BuildingId };
 
 /** Exists once the first scene has come. From then on there is always one to show, though it may be stale. */
 export class Game {
   readonly attempts: Attempts;
-  readonly progress: Progress;
   readonly player: PeerId;
   readonly world: WorldInfo;
   panel: Panel | null = null;
@@ -56,10 +56,20 @@ export class Game {
     ({ player: this.player, world: this.world } = client.hello!);
     this.cell = this.scene.cell;
     this.attempts = new Attempts(client, () => this.changed());
-    this.progress = new Progress(`goals ${this.player}`);
     client.on("event", ({ event }) => this.note(flat(event)));
     client.on("change", () => this.follow());
     this.follow();
+    if (this.name === null) this.panel = { name: "name" };
+  }
+
+  /** Null while the player has only the name that the rules made from their key. */
+  get name(): string | null {
+    const name = this.scene.view.avatars[this.me ?? -1]?.name ?? "";
+    return name === `Drifter ${this.player.slice(0, 4)}` ? null : name;
+  }
+
+  get goal(): Goal | undefined {
+    return nextGoal(this.scene.satchel);
   }
 
   get scene(): Scene {
@@ -106,11 +116,12 @@ export class Game {
     this.act(choices[0]?.[1] ?? { gather: { node: null } });
   }
 
-  buildAt(at: Spot): void {
+  /** With no spot, on the nearest clear ground. A spot that is taken is refused, and another can be chosen. */
+  buildAt(spot?: Spot): void {
     if (!this.siting) return;
-    const { design, inscription } = this.siting;
-    this.siting = null;
-    this.act({ build: { design, at: whole(at), inscription: toData(inscription) } });
+    const [{ design, inscription }, at] = [this.siting, spot ? whole(spot) : null];
+    if (!at || isClear(this.scene.view, design, at)) this.siting = null;
+    this.act({ build: { design, at, inscription: toData(inscription) } });
   }
 
   /** Where the latest pending action sends the avatar, if any does. */
@@ -125,7 +136,6 @@ export class Game {
 
   private note(event: Flat<Event>): void {
     if (this.me === null) return;
-    this.progress.note(event, this.me);
     if (event.type === "traded" && event.with === this.me) {
       this.attempts.offerTaken(this.scene.view.avatars[event.who]?.name ?? "Somebody", this.me, event.offer);
     }
@@ -134,10 +144,7 @@ export class Game {
   private follow(): void {
     const { cell, tick, view } = this.scene;
     if (tick !== this.clock.tick) this.clock = { tick, heard: performance.now() };
-    if (cell !== this.cell) {
-      [this.cell, this.panel, this.siting] = [cell, null, null];
-      this.progress.advance("cross");
-    }
+    if (cell !== this.cell) [this.cell, this.panel, this.siting] = [cell, null, null];
     if (view.avatars[this.me ?? -1]?.player !== this.player) this.me = slotOf(view, this.player);
     this.fetchMural();
     this.changed();

@@ -50,7 +50,7 @@ export function listenToKeys(game: Game): void {
     else if (tool) game.open(game.panel?.name === tool ? null : { name: tool });
     else if (key === "E") game.gatherNearest();
     else if (key === "I") document.querySelector<HTMLElement>(".satchel button")?.focus();
-    else if (key === "ENTER" && game.siting) game.buildAt(game.here);
+    else if (key === "ENTER" && game.siting) game.buildAt();
     else if (key === "ENTER") document.querySelector<HTMLElement>(".chat input")?.focus();
     else return;
     event.preventDefault();

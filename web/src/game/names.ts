@@ -72,6 +72,8 @@ export function describe(action: Action, { view, satchel }: Scene, world: WorldI
       return "Write in the logbook";
     case "paint":
       return "Paint the mural";
+    case "rename":
+      return `Be called ${about.name}`;
     case "cross":
       return `Cross ${about.direction}`;
     case "sail":

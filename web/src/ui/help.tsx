@@ -1,6 +1,8 @@
-import { useEffect, useState } from "preact/hooks";
+import { limits } from "@driftmoor/client";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { launcher } from "../connect";
-import { type Props, Window } from "./parts";
+import { fit, type Props, Window } from "./parts";
+import { portrait } from "./pictures";
 
 const CONTROLS = [
   ["Click, W A S D", "Walk"],
@@ -10,8 +12,35 @@ const CONTROLS = [
   ["M, L, P", "Map, logbook, paint"],
   ["I, Tab", "Satchel, any button"],
   ["Enter, Esc", "Chat, close"],
-  ["Wheel", "Zoom"],
+  ["Wheel, Pinch", "Zoom"],
 ] as const;
+
+export function Name({ game }: Props) {
+  const [[name, setName], input] = [useState(game.name ?? ""), useRef<HTMLInputElement>(null)];
+  useEffect(() => input.current?.focus(), []);
+  const submit = (event: SubmitEvent) => {
+    event.preventDefault();
+    game.act({ rename: { name: name.trim() } });
+    game.open(null);
+  };
+  return (
+    <Window game={game} title={game.name === null ? "Welcome, drifter" : "Your name"}>
+      <img src={portrait(game.player)} alt="" />
+      <p>What shall the others call you?</p>
+      <form onSubmit={submit}>
+        <input
+          ref={input}
+          aria-label="Your name"
+          value={name}
+          onInput={({ currentTarget: input }) => setName((input.value = fit(input.value, limits.MAX_NAME)))}
+        />
+        <button class="primary" disabled={!name.trim()}>
+          That is me
+        </button>
+      </form>
+    </Window>
+  );
+}
 
 export function Help({ game }: Props) {
   const [invite, setInvite] = useState("");
@@ -42,6 +71,9 @@ export function Help({ game }: Props) {
           </a>{" "}
           shows the machinery.
         </p>
+        <button class="plain" onClick={() => game.open({ name: "name" })}>
+          Change your name
+        </button>
         <h3>Bring a friend</h3>
         <p>
           {launcher

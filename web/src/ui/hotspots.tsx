@@ -1,10 +1,10 @@
 /** A button over each thing in the world that can be used, so that it has a name, a hover and a place in Tab order. */
 
-import { biomeOf, DIRECTIONS, neighbour, type Spot, stock } from "@driftmoor/client";
+import { biomeOf, count, DIRECTIONS, MURAL_SPOT, neighbour, type Spot, stock } from "@driftmoor/client";
 import { project } from "../art/island";
 import { biomeInfo, designInfo, islandName, kindInfo } from "../game/names";
-import { BERTHS } from "../world/archipelago";
-import { MURAL_SPOT, strewn } from "../world/things";
+import { berths } from "../world/archipelago";
+import { strewn } from "../world/things";
 import type { Props } from "./parts";
 
 const ARROWS = { north: "↑", east: "→", south: "↓", west: "←" };
@@ -26,13 +26,14 @@ function Hotspot(props: { at: Spot; sort: string; label: string; note?: string; 
 }
 
 export function Hotspots({ game }: Props) {
-  const { view, cell } = game.scene;
-  const goal = game.progress.next?.id;
+  const { view, cell, satchel } = game.scene;
+  const goal = game.goal?.feat;
+  const wantsWood = goal === "gathered" || (goal === "crafted" && count(satchel.items, "driftwood") < 2);
   return (
     <>
       {view.nodes.map((it, node) => {
         const left = stock(it, game.tick, view.present);
-        const sort = `node ${left ? "" : "bare"} ${goal === "gather" && it.kind === "driftwood" ? "wanted" : ""}`;
+        const sort = `node ${left ? "" : "bare"} ${wantsWood && it.kind === "driftwood" ? "wanted" : ""}`;
         const [label, note] = [`Gather ${kindInfo(it.kind).name}`, left ? `${left} left` : "growing back"];
         return (
           <Hotspot key={node} at={it.at} {...{ sort, label, note }} onClick={() => game.act({ gather: { node } })} />
@@ -65,12 +66,12 @@ export function Hotspots({ game }: Props) {
       ))}
       <Hotspot at={MURAL_SPOT} sort="board" label="Paint the mural" onClick={() => game.open({ name: "mural" })} />
       {DIRECTIONS.map((direction) => {
-        const [other, { x, y, scale }] = [neighbour(game.world, cell, direction), BERTHS[direction]];
+        const [other, { x, y, scale }] = [neighbour(game.world, cell, direction), berths()[direction]];
         if (other === null) return null;
         return (
           <button
             key={direction}
-            class={`berth ${goal === "cross" ? "wanted" : ""}`}
+            class={`berth ${goal === "departed" ? "wanted" : ""}`}
             style={{ left: `${x}px`, top: `${y}px`, "--size": `${scale * 900}px` }}
             aria-label={`Cross ${direction}`}
             onClick={() => game.act({ cross: { direction } })}

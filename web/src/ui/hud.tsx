@@ -4,8 +4,9 @@ import { offerOf } from "@driftmoor/client";
 import { GOALS } from "../game/goals";
 import { TOOLS } from "../game/keys";
 import { biomeInfo, islandName } from "../game/names";
+import { sound } from "../game/sound";
 import { Chat } from "./chat";
-import { Help } from "./help";
+import { Help, Name } from "./help";
 import { Build, Chest, Craft } from "./making";
 import { WorldMap } from "./map";
 import { Banner, Outcomes } from "./notices";
@@ -24,6 +25,7 @@ const WINDOWS = {
   logbook: Logbook,
   mural: Mural,
   help: Help,
+  name: Name,
 };
 const TOOL_ICONS = { craft: "gear", trade: "amber", map: "compass", logbook: "lantern", mural: "kite" };
 
@@ -37,11 +39,14 @@ export function Hud({ game }: Props) {
       </div>
       <Banner game={game} />
       <nav class="top-right">
-        <a class="glass" href="/atlas" target="atlas">
+        <a class="glass wide" href="/atlas" target="atlas">
           Atlas
         </a>
+        <button class="glass sound" aria-label="Sound" aria-pressed={sound.on} onClick={() => sound.toggle(game)}>
+          ♪
+        </button>
         <button class="glass" onClick={() => game.open({ name: "help" })}>
-          Help &amp; invite
+          Help<span class="wide"> &amp; invite</span>
         </button>
       </nav>
       <Chat game={game} />
@@ -66,7 +71,7 @@ function Place({ game }: Props) {
 }
 
 function Goals({ game }: Props) {
-  const { next } = game.progress;
+  const next = game.goal;
   if (!next) {
     return (
       <section class="goals glass" aria-label="Goals">
@@ -80,8 +85,8 @@ function Goals({ game }: Props) {
       <h2>First steps</h2>
       <ol>
         {GOALS.map((goal) => (
-          <li class={game.progress.of(goal) === goal.needs ? "met" : goal === next ? "next" : ""}>
-            {goal.title} {goal === next && goal.needs > 1 && `(${game.progress.of(goal)}/${goal.needs})`}
+          <li class={game.scene.satchel.feats.includes(goal.feat) ? "met" : goal === next ? "next" : ""}>
+            {goal.title}
             {goal === next && <p>{goal.hint}</p>}
           </li>
         ))}
@@ -99,7 +104,7 @@ function Tools({ game }: Props) {
     <nav class="tools glass">
       {TOOLS.map(({ key, name, label }) => (
         <button
-          class={game.progress.next?.id === name && !game.panel ? "wanted" : ""}
+          class={game.goal?.tool === name && !game.panel ? "wanted" : ""}
           aria-label={label}
           aria-pressed={game.panel?.name === name}
           onClick={() => game.open(game.panel?.name === name ? null : { name })}

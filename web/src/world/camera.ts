@@ -4,9 +4,12 @@ import { clamp, type Point } from "../art/pen";
 
 /** What must fit in the window at rest, and the point that is then in its middle. */
 const [WIDTH, HEIGHT, MIDDLE_Y] = [1640, 930, 55];
+const UPRIGHT_WIDTH = 1020;
 const MAX_ZOOM = 2.4;
 /** The share of the way to its goal that it goes in a second is 1 - e^-this. */
 const EASE = 5;
+
+export const isUpright = () => innerHeight > 1.4 * innerWidth;
 
 export class Camera {
   private x = 0;
@@ -19,7 +22,7 @@ export class Camera {
   }
 
   get scaleAtRest(): number {
-    return Math.min(innerWidth / WIDTH, innerHeight / HEIGHT);
+    return Math.min(innerWidth / (isUpright() ? UPRIGHT_WIDTH : WIDTH), innerHeight / HEIGHT);
   }
 
   /** Where the drawing's origin is on the screen. */

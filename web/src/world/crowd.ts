@@ -52,6 +52,7 @@ export class Crowd {
       }
       const walker = this.walkers[slot];
       if (!walker || !figure) continue;
+      walker.name = figure.name;
       const mine = slot === game.me;
       const goal = (mine && game.pendingGoal()) || figure.walk.to;
       if (goal !== walker.goal) [walker.goal, walker.stand] = [goal, standing(walker, goal, game)];

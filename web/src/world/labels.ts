@@ -70,6 +70,8 @@ export class Labels {
       const offer = offerOf(game.scene.view, walkers.indexOf(walker), game.tick);
       tag.classList.toggle("mine", walker.player === game.player);
       tag.classList.toggle("offering", !!offer && (offer.to === null || offer.to === game.me));
+      const [label, { name }] = [tag.querySelector("bdi")!, walker];
+      if (label.textContent !== name) label.textContent = name;
       const [bubble, text] = [tag.querySelector("q")!, this.speech.get(walker.player)?.text ?? ""];
       if (bubble.textContent !== text) bubble.textContent = text;
     }

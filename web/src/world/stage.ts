@@ -8,8 +8,8 @@ import { lookOf } from "../art/biomes";
 import { project, unproject } from "../art/island";
 import { clamp } from "../art/pen";
 import { type Game, whole } from "../game/game";
-import { Archipelago, BERTHS } from "./archipelago";
-import { Camera } from "./camera";
+import { Archipelago, berths } from "./archipelago";
+import { Camera, isUpright } from "./camera";
 import { Crowd } from "./crowd";
 import { Labels } from "./labels";
 import { Sky } from "./sky";
@@ -44,6 +44,7 @@ class Stage {
   private cell: CellId | null = null;
   private pointer: Spot = CENTRE;
   private transform = "";
+  private upright = isUpright();
 
   constructor(
     private readonly game: Game,
@@ -73,12 +74,19 @@ class Stage {
     canvas.parentElement!.addEventListener("wheel", ({ deltaY }) => camera.zoomBy(Math.exp(-deltaY / 600)), {
       passive: true,
     });
+    let span = 0;
+    const pinch = ({ type, touches: [a, b] }: TouchEvent) => {
+      const now = a && b ? Math.hypot(a.clientX - b.clientX, a.clientY - b.clientY) : 0;
+      if (type === "touchmove" && span && now) camera.zoomBy(now / span);
+      span = now;
+    };
+    for (const type of ["touchstart", "touchmove"] as const) canvas.parentElement!.addEventListener(type, pinch);
   }
 
   frame(seconds: number): void {
     const { game, camera, sky } = this;
     const now = calm ? 0 : performance.now() / 1000;
-    if (game.scene.cell !== this.cell) this.arrive(game.scene.cell);
+    if (game.scene.cell !== this.cell || isUpright() !== this.upright) this.arrive(game.scene.cell);
     // After a long time in a hidden tab, the clouds carry on from where they were.
     sky.drift(calm ? 0 : Math.min(seconds, 0.2), now);
     this.islands.bob(now);
@@ -103,9 +111,9 @@ class Stage {
   private arrive(cell: CellId): void {
     const { game, camera, cell: from } = this;
     const heading = DIRECTIONS.find((direction) => from !== null && neighbour(game.world, from, direction) === cell);
-    const { x, y } = heading ? BERTHS[heading] : { x: 0, y: -120 };
+    const { x, y } = heading ? berths()[heading] : { x: 0, y: -120 };
     camera.approachFrom(x, y);
-    this.cell = cell;
+    [this.cell, this.upright] = [cell, isUpright()];
     this.crowd.clear();
     this.sky.wear(lookOf(game.scene.view.biome));
     this.islands.show(game.world, cell, clamp(camera.scaleAtRest * devicePixelRatio * 2, 1, 3));

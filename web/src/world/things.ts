@@ -1,6 +1,6 @@
 /** What stands on the island: nodes, buildings, dropped items and the mural, and the ghosts of pending buildings. */
 
-import { type Design, fromData, type Spot, stock } from "@driftmoor/client";
+import { type Design, fromData, isClear, MURAL_SPOT, type Spot, stock } from "@driftmoor/client";
 import { type Container, Sprite, type Texture } from "pixi.js";
 import { building, BUILDING_FRAME, MURAL_PICTURE, muralStand } from "../art/buildings";
 import { project } from "../art/island";
@@ -9,9 +9,8 @@ import { paintMural } from "../art/mural";
 import type { Game } from "../game/game";
 import { keptTexture, textureOf } from "./sprites";
 
-/** On the far verge, beside the trail north. */
-export const MURAL_SPOT: Spot = { x: 106, y: 31 };
 const GHOSTLY = 0.5;
+const BLOCKED = 0xff5050;
 
 export class Things {
   private sprites = new Map<string, Sprite>();
@@ -47,7 +46,10 @@ export class Things {
     game.attempts
       .awaited("build")
       .forEach((it, index) => place(`ghost ${index}`, design(it.design), it.at ?? game.here, GHOSTLY));
-    if (game.siting) place("site", design(game.siting.design), pointer, GHOSTLY);
+    if (game.siting) {
+      place("site", design(game.siting.design), pointer, GHOSTLY);
+      this.sprites.get("site")!.tint = isClear(view, game.siting.design, pointer) ? 0xffffff : BLOCKED;
+    }
 
     if (mural !== this.mural.data) this.repaint(mural);
     place("mural", this.mural.texture, MURAL_SPOT);

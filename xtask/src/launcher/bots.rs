@@ -82,20 +82,20 @@ fn choose(client: &Client, scene: &Scene, home: CellId, rng: &mut Rng) -> Action
         _ => Deed::Trade,
     };
     match bot::choose(deed, client.player(), &scene.view, &scene.satchel, scene.tick, &[], rng) {
-        Action::Build { design, at, .. } => build(scene, design, at),
+        Action::Build { design, .. } => build(scene, design, Spot::CENTRE.near(80, rng.u32(..)).ashore()),
         action => action,
     }
 }
 
 /// The lab's bots build anything anywhere, and inscribe it with noise. These leave an island fit to look at.
-fn build(scene: &Scene, design: Design, at: Option<Spot>) -> Action {
+fn build(scene: &Scene, design: Design, at: Spot) -> Action {
     let Scene { view, satchel, .. } = scene;
     let mut taken = view.nodes.iter().map(|node| node.at).chain(view.buildings.iter().map(|building| building.at));
-    let clear = at.is_some_and(|at| taken.all(|other| other.distance(at) >= ELBOW_ROOM));
+    let clear = taken.all(|other| other.distance(at) >= ELBOW_ROOM);
     let novel = view.buildings.iter().all(|building| building.design != design);
     match satchel.items.first() {
-        _ if clear && novel => Action::Build { design, at, inscription: Data::default() },
+        _ if clear && novel => Action::Build { design, at: Some(at), inscription: Data::default() },
         Some(oldest) if satchel.room() < MAX_TRADED => Action::Drop { item: oldest.id },
-        _ => Action::Walk { to: at.unwrap_or(Spot::CENTRE) },
+        _ => Action::Walk { to: at },
     }
 }

@@ -103,7 +103,7 @@ async fn clients_of_one_player_act_side_by_side_and_a_subscription_agrees_with_a
     let world = World::of(2).await;
     let said = join_all((0..12).map(async |line| world.cli(1, &["act", "say", &line.to_string()]).await)).await;
     assert!(said.iter().all(|ran| ran.code == 0), "{said:?}");
-    assert_eq!(world.cli(1, &["act", "gather"]).await.code, 0);
+    assert_eq!(world.cli(1, &["act", "gather", "driftwood"]).await.code, 0);
 
     let look = fresh(world.client(1)).await;
     assert_eq!(look.view.chat.len(), said.len());

@@ -70,7 +70,7 @@ mod tests {
             passport.record(ActionId((1 << 50) + id), &wire::encode(&Action::Sail { cell: far }), saved);
         }
         let items: Vec<_> = (0..MAX_CARRIED as u64).map(item).collect();
-        let avatar = wire::encode(&("a".repeat(MAX_NAME), items));
+        let avatar = wire::encode(&("a".repeat(MAX_NAME), rules::Satchel { items, ..Default::default() }));
         Traveller { player, avatar, passport, beside: None }
     }
 

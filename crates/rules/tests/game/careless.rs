@@ -20,7 +20,7 @@ pub fn careless(island: &Island, player: PlayerId, rng: &mut Rng) -> Option<Acti
     let offer = one_of(view.figures().filter_map(|(slot, figure)| Some((slot, figure.offer.as_ref()?.id))), rng);
     let chest = one_of(view.chests(), rng);
     let spot = Spot { x: rng.u8(..), y: rng.u8(..) };
-    Some(match rng.u8(..24) {
+    Some(match rng.u8(..25) {
         0 => Action::Walk { to: spot },
         1..=6 => Action::Gather { node: rng.bool().then(|| NodeId(rng.u8(..9))) },
         7..=9 => Action::Craft { kind: if rng.bool() { kind("plank") } else { one_of(Kind::all(), rng)? } },
@@ -40,6 +40,7 @@ pub fn careless(island: &Island, player: PlayerId, rng: &mut Rng) -> Option<Acti
         19 | 20 => Action::Accept { from: offer?.0, offer: offer?.1 },
         21 => Action::Cancel { offer: offer?.1 },
         22 => Action::Say { text: char::from(rng.u8(..)).into() },
+        23 => Action::Rename { name: char::from(rng.u8(..)).into() },
         _ if rng.bool() => Action::Write { data: data(rng.u16(..34_000).into(), rng.u8(..)) },
         _ => Action::Paint { data: data(rng.u8(..).into(), rng.u8(..)) },
     })

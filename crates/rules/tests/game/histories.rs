@@ -62,5 +62,5 @@ proptest! {
 fn careless_players_bring_about_every_sort_of_event() {
     let [island, _] = play(1, 4000);
     let sorts: BTreeSet<_> = island.history.iter().map(|(_, event)| encode(event)[0]).collect();
-    assert_eq!(sorts.len(), 19);
+    assert_eq!(sorts.len(), 20);
 }

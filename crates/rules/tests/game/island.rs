@@ -109,7 +109,7 @@ impl Island {
         assert!(event.answers(&action) && event.actor() == self.cell.slot_of(player));
         let kept = self.satchel(player);
         let lost_any = before.satchel(player).unwrap().items.iter().any(|item| !kept.items.contains(item));
-        assert!(!lost_any || action.parts_with_items());
+        assert!(!lost_any || action.is_signed());
         Ok(event.clone())
     }
 

@@ -110,6 +110,36 @@ fn on_a_full_island_the_humblest_building_crumbles_and_never_a_chest() {
 }
 
 #[test]
+fn nothing_is_built_inside_anything_else() {
+    let mut island = Island::with(&[ADA]);
+    let cairn_at = |at| Action::Build { design: "cairn".parse().unwrap(), at: Some(at), inscription: data(0, 0) };
+    island.gather_many(ADA, "floatstone", 6);
+    island.act(ADA, cairn_at(Spot::CENTRE)).unwrap();
+    for taken in [Spot::CENTRE, Spot { x: 135, y: 128 }, island.view.nodes[3].at, Spot::MURAL] {
+        assert_eq!(island.act(ADA, cairn_at(taken)), Err(Breach::SiteTaken));
+    }
+    island.act(ADA, cairn_at(Spot { x: 136, y: 128 })).unwrap();
+
+    // With no site named, it goes beside whatever the builder is standing at.
+    island.wait(100);
+    let Ok(Event::Built { at, .. }) = island.act(ADA, build("cairn")) else { panic!() };
+    assert_eq!(at.distance(Spot { x: 136, y: 128 }), 8);
+}
+
+#[test]
+fn a_name_and_what_its_player_has_done_go_with_the_avatar() {
+    let (mut here, mut there) = (Island::with(&[ADA]), Island::at(7));
+    let mut rename = |name: &str| here.act(ADA, Action::Rename { name: name.into() }).map(drop);
+    assert_eq!([rename("  "), rename("a\nb")], [Err(Breach::Empty), Err(Breach::Unprintable)]);
+    assert_eq!([rename(&"a".repeat(MAX_NAME + 1)), rename(" Ada ")], [Err(Breach::TooLong), Ok(())]);
+    here.gather_many(ADA, "driftwood", 2);
+    here.act(ADA, build("cairn")).unwrap();
+    here.send(ADA, &mut there);
+    assert_eq!(there.view.figure(Slot(0)).unwrap().name, "Ada");
+    assert_eq!(there.satchel(ADA).feats, [Feat::Gathered, Feat::Built, Feat::Departed]);
+}
+
+#[test]
 fn chests_are_few() {
     let mut island = Island::with(&[ADA]);
     for _ in 0..MAX_CHESTS {

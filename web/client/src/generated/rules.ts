@@ -13,12 +13,20 @@ export const limits = {
   "MAX_CHESTS": 6,
   "MAX_CRAFTS": 4,
   "MAX_INSCRIPTION": 256,
+  "MAX_NAME": 20,
   "MAX_SAY": 240,
   "MAX_TRADED": 8,
+  "MURAL_SIZE": 13,
+  "NODE_SIZE": 8,
   "OFFER_TICKS": 1200,
   "REGROW_TICKS": 600,
   "WALK_SPEED": 4,
   "YIELD_PER_AVATAR": 10
+};
+
+export const MURAL_SPOT = {
+  "x": 106,
+  "y": 31
 };
 
 export const breaches: Record<Breach, string> = {
@@ -36,7 +44,7 @@ export const breaches: Record<Breach, string> = {
   "needs_transfer": "a crossing takes two cells, and cannot be done by one alone",
   "no_recipe": "that cannot be crafted. Gather it, or trade for it",
   "no_such_chest": "there is no such chest on this island",
-  "no_such_node": "there is no such node on this island",
+  "no_such_node": "that does not grow on this island",
   "no_such_offer": "that offer no longer stands",
   "no_such_partner": "there is no such other player on this island",
   "not_carried": "you are not carrying that",
@@ -44,9 +52,10 @@ export const breaches: Record<Breach, string> = {
   "not_your_offer": "that offer is meant for somebody else",
   "partner_full": "the other player cannot carry that much",
   "satchel_full": "you can carry only 40 things. Build with some, or put them in a chest",
+  "site_taken": "something else stands there",
   "too_long": "that is too long. Shorten it",
   "too_many_chests": "an island has room for only 6 chests. Share one, or build on another island",
-  "unprintable": "chat is one line of plain text, without control characters"
+  "unprintable": "that must be one line of plain text, without control characters"
 };
 
 export const refusals: Record<Refusal, string> = {
@@ -449,7 +458,8 @@ export const catalog: Catalog = {
         "any": 1
       },
       "holds": 0,
-      "rank": 0
+      "rank": 0,
+      "size": 4
     },
     {
       "id": "signpost",
@@ -462,7 +472,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 0,
-      "rank": 1
+      "rank": 1,
+      "size": 4
     },
     {
       "id": "campfire",
@@ -477,7 +488,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 0,
-      "rank": 1
+      "rank": 1,
+      "size": 6
     },
     {
       "id": "chest",
@@ -491,7 +503,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 12,
-      "rank": 1
+      "rank": 1,
+      "size": 5
     },
     {
       "id": "shrine",
@@ -502,7 +515,8 @@ export const catalog: Catalog = {
         "any": 5
       },
       "holds": 0,
-      "rank": 1
+      "rank": 1,
+      "size": 7
     },
     {
       "id": "lamp",
@@ -516,7 +530,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 0,
-      "rank": 2
+      "rank": 2,
+      "size": 4
     },
     {
       "id": "cottage",
@@ -532,7 +547,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 0,
-      "rank": 2
+      "rank": 2,
+      "size": 10
     },
     {
       "id": "inn",
@@ -549,7 +565,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 0,
-      "rank": 3
+      "rank": 3,
+      "size": 14
     },
     {
       "id": "windmill",
@@ -565,7 +582,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 0,
-      "rank": 3
+      "rank": 3,
+      "size": 8
     },
     {
       "id": "dock",
@@ -581,7 +599,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 0,
-      "rank": 3
+      "rank": 3,
+      "size": 11
     },
     {
       "id": "observatory",
@@ -597,7 +616,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 0,
-      "rank": 4
+      "rank": 4,
+      "size": 8
     },
     {
       "id": "beacon",
@@ -614,7 +634,8 @@ export const catalog: Catalog = {
         "any": 0
       },
       "holds": 0,
-      "rank": 5
+      "rank": 5,
+      "size": 8
     }
   ]
 };

@@ -3,7 +3,7 @@
 /**
  * Nothing is ever too far away: an action takes effect at once, and the avatar walks over by itself.
  */
-export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | null, } } | { "craft": { kind: Kind, } } | { "build": { design: Design, at: Spot | null, inscription: Data, } } | { "drop": { item: ItemId, } } | { "pick_up": { item: ItemId, } } | { "put": { chest: BuildingId, item: ItemId, } } | { "take": { chest: BuildingId, item: ItemId, } } | { "offer": { to: PeerId | null, give: Array<ItemId>, want: Array<Kind>, } } | { "accept": { from: Slot, offer: OfferId, } } | { "cancel": { offer: OfferId, } } | { "say": { text: string, } } | { "write": { data: Data, } } | { "paint": { data: Data, } } | { "cross": { direction: Direction, } } | { "sail": { cell: CellId, } };
+export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | null, } } | { "craft": { kind: Kind, } } | { "build": { design: Design, at: Spot | null, inscription: Data, } } | { "drop": { item: ItemId, } } | { "pick_up": { item: ItemId, } } | { "put": { chest: BuildingId, item: ItemId, } } | { "take": { chest: BuildingId, item: ItemId, } } | { "offer": { to: PeerId | null, give: Array<ItemId>, want: Array<Kind>, } } | { "accept": { from: Slot, offer: OfferId, } } | { "cancel": { offer: OfferId, } } | { "say": { text: string, } } | { "write": { data: Data, } } | { "paint": { data: Data, } } | { "cross": { direction: Direction, } } | { "sail": { cell: CellId, } } | { "rename": { name: string, } };
 
 /**
  * Names one action of one player for ever, so that a retry can be told from a new action.
@@ -38,7 +38,7 @@ export type BiomeInfo = { id: string, name: string, resources: Array<Kind>, };
 /**
  * Why an action is against the rules, in words for the player.
  */
-export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed";
+export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken";
 
 export type Building = { id: BuildingId, design: Design, at: Spot,
 /**
@@ -108,7 +108,11 @@ holds: number,
 /**
  * On a full island, the building of least rank crumbles first.
  */
-rank: number, };
+rank: number,
+/**
+ * The radius of the ground that it takes, in steps.
+ */
+size: number, };
 
 /**
  * North is towards row 0, and west towards column 0.
@@ -131,7 +135,12 @@ crumbled: BuildingId | null,
 /**
  * The page of the logbook that the inscription filled.
  */
-sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } };
+sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } };
+
+/**
+ * Something that a player has done at least once. Nothing depends on it but the goals that they are shown.
+ */
+export type Feat = "gathered" | "crafted" | "traded" | "built" | "departed";
 
 /**
  * A present avatar, as others see it.
@@ -293,7 +302,11 @@ export type Satchel = {
 /**
  * In the order in which they came.
  */
-items: Array<Item>, crafts: Array<Craft>, };
+items: Array<Item>, crafts: Array<Craft>,
+/**
+ * In the order in which they were first done.
+ */
+feats: Array<Feat>, };
 
 /**
  * All that a player needs in order to act in a cell.

@@ -35,11 +35,11 @@ pub enum Verb {
     },
     /// Walk to a spot. The island's centre is 128 128
     Walk { x: u8, y: u8 },
-    /// Gather from a node, by default the nearest that has something
-    Gather { node: Option<u8> },
+    /// Gather a kind, like `driftwood`, or from a node by its number. By default, whatever is nearest
+    Gather { what: Option<Source> },
     /// Craft an item from what you carry
     Craft { kind: Kind },
-    /// Build something where you stand
+    /// Build something on the nearest clear ground
     #[command(disable_help_flag = true)]
     Build {
         design: Design,
@@ -85,6 +85,23 @@ pub enum Verb {
     },
     /// Sail to any island, by its cell's number
     Sail { cell: u32 },
+    /// Change your name
+    #[command(disable_help_flag = true)]
+    Rename { name: String },
+}
+
+#[derive(Clone, Copy)]
+pub enum Source {
+    Node(NodeId),
+    Any(Kind),
+}
+
+impl FromStr for Source {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.parse().map(|node| Self::Node(NodeId(node))).or_else(|_| text.parse().map(Self::Any))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -153,7 +170,15 @@ impl Verb {
         Ok(match self {
             Self::Say { text } => Action::Say { text: text.join(" ") },
             Self::Walk { x, y } => Action::Walk { to: Spot { x, y } },
-            Self::Gather { node } => Action::Gather { node: node.map(NodeId) },
+            Self::Gather { what: None } => Action::Gather { node: None },
+            Self::Gather { what: Some(Source::Node(node)) } => Action::Gather { node: Some(node) },
+            Self::Gather { what: Some(Source::Any(kind)) } => {
+                let Scene { view, tick, .. } = look().await?;
+                let nodes = (0..=u8::MAX).map(NodeId).zip(&view.nodes).filter(|(_, node)| node.kind == kind);
+                let (fullest, _) = nodes.max_by_key(|(_, node)| node.stock(tick, view.present)).unzip();
+                Action::Gather { node: Some(fullest.ok_or(Unsent::Breach(Breach::NoSuchNode))?) }
+            }
+            Self::Rename { name } => Action::Rename { name },
             Self::Craft { kind } => Action::Craft { kind },
             Self::Build { design, inscription } => {
                 Action::Build { design, at: None, inscription: Data(inscription.into()) }
