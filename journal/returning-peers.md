@@ -38,7 +38,7 @@ nothing. The book is read only by a lookup that finds the table empty: dead addr
 
 ## The result
 
-The same day, with the same comings and goings: the two joins take 3.8 s and 4.4 s. Most of that is finding out that the table is dead.
+The same day, with the same comings and goings: the two joins take 3.8 s and 4.4 s. The slowest of all 1,402 takes 5.2 s.
 
 `a_player_who_came_once_gets_back_in_when_everybody_whom_it_met_is_away` tells it in a world of twelve, and fails without the book.
 

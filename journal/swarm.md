@@ -68,3 +68,5 @@ not recover, and a failure now says which running peers are open.
 | 5404 | A newcomer can call nobody in its invite. | Hidden peers that have just arrived do not know it yet, so they are named as open, and chosen as go-betweens. Two open peers take themselves for hidden. |
 | 6159 | The same. | The same, while the one open peer is down. |
 | 5076 | Groups stay short. | Coordinators log off, and those are the open peers, until none is left. A world cannot work so, as the README says. It is not waived. |
+
+At `e3289af`, with uploads and stalls, seeds 1 to 3,000 all pass. In 37 of them a cell is lost.
