@@ -200,6 +200,9 @@ impl Feed {
             self.heard = net.now + PATIENCE.1;
         } else if relay && net.now - self.heard < PATIENCE.0 {
             return;
+        } else if self.outgoing.is_some() && net.now < self.tapped + TAP_AGAIN {
+            // Each late complaint is answered with the same assignment. A second tap would have all that we lack sent twice.
+            return;
         }
         self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), attachment);
     }
