@@ -226,6 +226,7 @@ the first three need a message or a kill at one exact moment, and the next two a
 | Member ids came from `fastrand`, in one stream with a nonce that is sent out. | A stranger could work them out, and speak to a group as a new member. | `whoever_has_worked_out_the_generator_…` | They come from keyed BLAKE3 (`wire/src/secrets.rs`). Tickets and nonces need only be new, and stay as they were. |
 | A feed took any child that asked. | 128 keys could take every place at a crowd's root. | `nobody_is_fed_by_a_coordinator_or_a_relay_…`: 18 children became 26. | The root asks its tree. A relay asks for the coordinator's signature, so a cell without relays pays nothing. |
 | A peer that did not know yet whether it was hidden could be made a relay. | A hole to punch for each of its children, for as long as the crowd lasted. | `a_crowd_is_coordinated_and_relayed_…`, once the random stream had changed. | Open peers come first. |
+| An orphan tapped its new parent again at each repeat of the assignment, and was sent all that it lacked twice. | 1.20 s without events after a relay's failure, on 2 Mbit/s lines. | `a_relay_that_alters_batches_…`, once the random stream had changed. | It taps once. That made it 1.02 s: see Open. |
 
 **The flaky test of flipped bits.** It was reported to fail three or four times in ten, and failed once in 96 runs on a busy machine.
 Our first guess was that two holders, taken in turn, were each always asked for the chunk that they lacked. A unit test showed that the turns cannot
@@ -244,6 +245,8 @@ Where it was 34 KB short on the peer that nobody reads from, all five runs hung.
 
 ## Open
 
+- **A failed relay's children have too little slack under their second.** With 30 orphans on 2 Mbit/s lines most wait 0.8 s, of which 0.4 s is noticing, and in one draw the last waited
+  1.02 s. A shorter queue at the new relay did not help it (1.03 s). The two stories that failed on that draw pass now only because a change to the game gave them another.
 - **A hidden peer passes for open until it has found out,** so an invite may name nobody who can be called: swarm seeds 5404 and 6159, in `swarm.md`.
 - **A lying forwarder still has three ways to do harm,** which a review of the fix above found by reading. Its made-up senders share one allowance for deriving keys with all true ones. They can fill
   the quarter of the table in which a forwarder has no limit. And each counts by itself as a hoarder of memory. All three should be charged to the forwarder.
