@@ -233,6 +233,7 @@ Our first guess was that two holders, taken in turn, were each always asked for 
 fall into step. The second came from the 17 s that even a good run took. We printed each replica's checkpoint at the moment of the damage, with 16 to 32
 writings. The last page was mostly in none. Where the log was 1 KB short of the next checkpoint, the cell's ticks made that up in 13 s and the test passed.
 Where it was 34 KB short on the peer that nobody reads from, all five runs hung. Where a follower's checkpoints fall differs from run to run.
+With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four at a time on six cores of a busy machine, and so did the two of `node/tests/routers`.
 
 ## Found by tracing slow joins and waived seeds
 
