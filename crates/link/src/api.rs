@@ -1,23 +1,25 @@
 //! What the layers above say to the links, and hear from them.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
-use wire::{Blob, Bytes, Contact, Packet, PeerId, Reach};
+use wire::{Blob, Bytes, Contact, Lane, Packet, PeerId, Reach};
 
 /// No message is longer, head and body together.
 pub const MAX_MESSAGE: usize = 16 << 20;
 
-/// What the transport sends, unseen by the links, to open a connection.
-pub const HANDSHAKE_BYTES: usize = 1500;
+/// About what it costs to dial a peer.
+pub const HANDSHAKE_BYTES: usize = 2500;
+
+/// For tests: sees each packet before it is encrypted, and says whether it may go. The others are [`Output::Diverted`].
+pub type Filter = Box<dyn Fn(&Contact, &Packet) -> bool + Send + Sync>;
 
 /// What a message is for, most urgent first.
 ///
 /// The first four are *prompt*: they leave at once unless the uplink is overloaded. The others are *paced*: they take
-/// only what the uplink can spare. Messages of one class to one peer arrive in order, except that a prompt message too
-/// long for one packet is paced, and that messages may pass each other when the route changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// only what the uplink can spare. Reliable messages of one class to one peer arrive in order, except that a prompt message
+/// of over 128 KB goes as a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Class {
+    /// Elections, liveness, and what this peer's own player does.
     Vote,
     Commit,
     Event,
@@ -36,6 +38,15 @@ impl Class {
 
     pub fn is_paced(self) -> bool {
         self >= Self::View
+    }
+
+    pub fn is_copy(self) -> bool {
+        self >= Self::Rescue
+    }
+
+    /// The lane of its reliable messages.
+    pub(crate) fn lane(self) -> Lane {
+        if self.is_paced() { Lane::Bulk } else { Lane::Prompt }
     }
 }
 
@@ -66,9 +77,11 @@ pub enum Condition {
 pub struct Vitals {
     pub condition: Condition,
     pub reach: Reach,
-    /// Its mean round trip to its partners, without queueing, with detours at their real cost, and with a handicap if
+    /// Its mean round trip to its partners, without queueing, with forwarders at their real cost, and with a handicap if
     /// it is hidden or its disk is slow. `u16::MAX` while unknown.
     pub remoteness_ms: u16,
+    /// What its own line has lately added to that: by a queue in the router or in the scheduler, or by loss.
+    pub delay_ms: u16,
     /// Zero while unknown.
     pub uplink_kbit: u32,
     /// The uplink less what the prompt classes use.
@@ -76,6 +89,15 @@ pub struct Vitals {
 }
 
 impl Vitals {
+    pub(crate) const STRAINED_MS: u16 = 60;
+    /// Enough to follow a few busy cells, and to play.
+    const STRAINED_KBIT: u32 = 400;
+
+    /// Whether its line is in no state to carry others' traffic.
+    pub fn is_strained(&self) -> bool {
+        self.delay_ms >= Self::STRAINED_MS || self.uplink_kbit > 0 && self.spare_kbit < Self::STRAINED_KBIT
+    }
+
     /// Whether the uplink is known, and further from `kbit` than two measurements of one line would be.
     pub fn has_another_uplink_than(&self, kbit: u32) -> bool {
         self.uplink_kbit > 0 && self.uplink_kbit.abs_diff(kbit) > self.uplink_kbit.max(kbit) / 4
@@ -88,37 +110,37 @@ impl Default for Vitals {
             condition: Condition::Well,
             reach: Reach::Unknown,
             remoteness_ms: u16::MAX,
+            delay_ms: 0,
             uplink_kbit: 0,
             spare_kbit: 0,
         }
     }
 }
 
-/// How the uplink has been used since boot.
+/// How the line has been used since boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// Bytes sent, indexed by `Class as usize`.
+    /// Bytes on the wire, indexed by `Class as usize`. A datagram counts towards the class whose turn it took.
     pub sent: [u64; Class::ALL.len()],
-    /// Bytes of probes, alarms and receipts.
-    pub upkeep: u64,
-    /// Bytes carried for pairs that cannot talk.
+    /// The same for bandwidth probes.
+    pub probing: u64,
+    /// The part of all that which was for pairs that cannot talk.
     pub forwarded: u64,
-    /// Messages given up for want of room, time or a route.
+    /// Messages given up for want of room, time or a path.
     pub dropped: u64,
-    /// Zero while unknown.
-    pub uplink_kbit: u32,
-    /// How long a packet is thought to wait in the home router.
-    pub queue_delay: Duration,
+    pub datagrams_sent: u64,
+    pub datagrams_received: u64,
+    /// These two count UDP payloads.
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub dials: u64,
+    pub handshakes: u64,
+    /// As of now.
+    pub sessions: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
-    Transmit {
-        to: Contact,
-        packet: Packet,
-    },
-    /// Drop the connection to this peer, so that the next packet dials afresh.
-    Disconnect(PeerId),
     Message {
         from: Contact,
         head: Bytes,
@@ -140,22 +162,11 @@ pub enum Output {
     Moved(Contact),
     /// This hidden peer does not answer through its go-between. Somebody may know of a newer one.
     Seek(PeerId),
-}
-
-/// The choices that `journal/` compares. The default is what was chosen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Tuning {
-    /// The mean time from one ping between two partners to the next.
-    pub quiet: Duration,
-    /// Whether to tell others of a suspect. If not, each partner must find out alone.
-    pub alarms: bool,
-    /// Whether anything waits for the uplink. If not, all leaves as fast as the transport would take it.
-    pub pacing: bool,
-}
-
-impl Default for Tuning {
-    fn default() -> Self {
-        // With 28 partners out of phase, somebody probes a peer every tenth of a second, for ten packets a second.
-        Self { quiet: Duration::from_secs(3), alarms: true, pacing: true }
-    }
+    /// This peer's own line has just become much worse. It may have duties to give up.
+    Strained,
+    /// A packet that the [`Filter`] has held back.
+    Diverted {
+        to: Contact,
+        packet: Packet,
+    },
 }

@@ -1,7 +1,7 @@
 //! How much time this peer has lately lost by not running.
 //!
 //! A peer that waits for its processor gives answers late, and reads them late. With the usual timeouts it would accuse
-//! and be accused, and scouts, handshakes, elections and copies would starve it further. So it tells its partners how
+//! and be accused, and probes, handshakes, elections and copies would starve it further. So it tells its partners how
 //! much time it has lost in the last few seconds, and both ends wait that much longer. A healthy peer loses none, and
 //! its death is noticed as soon as ever.
 

@@ -1,140 +1,160 @@
-//! One peer's links to the others: liveness, detours and the uplink.
+//! The network layer: everything between a peer's core and its UDP socket.
 //!
-//! [`Links`] stands between a peer's core and its transport. The core hands it messages of any size for any peer, and
-//! it answers three questions so that nothing above has to:
+//! The core hands [`Links`] messages of any size for any peer, and it answers four questions so that nothing above has to:
 //!
-//! - **Who is alive?** Peers that the core [holds](Links::hold) are *partners*. A partner is probed now and
-//!   then (`liveness`), and one that misses a probe gets an `inquiry`, which ends in [`Health::Up`] or
-//!   [`Health::Down`]. The first to notice raises an [alarm](Links::alarm), and the others check for themselves.
-//! - **Which way?** Where a pair cannot talk, a third peer forwards (`detour`) what it can neither read nor forge
-//!   (`seal`). A peer that only we cannot reach is not down. A peer behind a home router finds that out (`reach`), and
-//!   is called through a go-between while a hole is punched (`hidden`).
-//! - **When?** A home router has one deep queue, and whatever waits in it delays everything behind. So the `uplink`
-//!   keeps that queue short and does the waiting here, by [`Class`]. Long messages go in paced pieces (`bulk`,
-//!   `reassembly`), at a rate that the `gauge` learns.
+//! - **Who is it?** The `transport` opens an authenticated QUIC session to each peer that is spoken to.
+//! - **Who is alive?** Peers that the core [holds](Links::hold) are *partners*. A partner is pinged now and then
+//!   (`liveness`), and one that misses a ping gets an `inquiry`, which ends in [`Health::Up`] or [`Health::Down`]. The
+//!   first to notice raises an [alarm](Links::alarm), and the others check for themselves.
+//! - **Which way?** Where a pair cannot talk, a third peer forwards their datagrams unread (`paths`), so a peer that only
+//!   we cannot reach is not down. A peer behind a home router finds that out (`reach`), and is called through a go-between
+//!   while a hole is punched.
+//! - **When?** Every byte passes one scheduler, which keeps the home router's queue short and does the waiting here, by
+//!   [`Class`]. Its pace comes from `probing` for the capacity and from watching the `uplink` for a queue. What they find
+//!   is told to others as [`Vitals`], by which duties are given out.
 //!
 //! Delivery is best effort: a message reaches each boot of its receiver at most once, and every protocol above has a
 //! retry of its own. [`Health`] is a hint about time. No promise may rest on it.
 //!
-//! There is no I/O here. After each call, [`poll`](Links::poll) until it returns nothing, and call
-//! [`tick`](Links::tick) at [`next_wake`](Links::next_wake).
+//! There is no I/O here. After each call, [`poll`](Links::poll) until it returns nothing. Then [`flush`](Links::flush),
+//! and call [`tick`](Links::tick) at [`next_wake`](Links::next_wake).
 
 mod api;
 mod bucket;
-mod bulk;
-mod detour;
-#[cfg(test)]
-mod floods;
 mod frame;
-mod gauge;
-mod hidden;
 mod inquiry;
 mod lateness;
 mod link;
 mod liveness;
 mod messages;
+mod paths;
+mod probing;
 mod reach;
-mod reassembly;
-mod rtt;
-mod seal;
 mod table;
+mod timing;
+mod transport;
 mod uplink;
+mod vitals;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-pub use api::{Class, Condition, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Tuning, Usage, Vitals};
-use wire::{Contact, Identity, Packet, PeerId, Rng, Time};
+pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Usage, Vitals};
+pub use messages::Care;
+pub use transport::MAX_DATAGRAM;
+use wire::{Contact, Identity, PeerId, Rng, RulesId, Time, World};
 
-use crate::bulk::Bulk;
-use crate::detour::Detours;
-use crate::frame::{Boot, Serial};
+use crate::bucket::Bucket;
+use crate::frame::Boot;
 use crate::link::Link;
 use crate::liveness::Liveness;
+use crate::probing::Probing;
 use crate::reach::Outside;
 use crate::table::{Slot, Table};
+use crate::transport::Transport;
 use crate::uplink::Uplink;
+use crate::vitals::Line;
 
 /// Several times the largest crowd. Beyond this, strangers are ignored until some are forgotten.
 const MAX_LINKS: usize = 8192;
 /// Others never begin the last of them, so that we can always call somebody.
 const MAX_CALLERS: usize = MAX_LINKS - 512;
 
-/// Everything between one peer and its transport.
+/// One peer's links to all the others.
 pub struct Links {
     me: PeerId,
-    /// The last serial that was used.
-    serial: Serial,
-    tuning: Tuning,
+    boot: Boot,
     rng: Rng,
+    transport: Transport,
     table: Table,
     liveness: Liveness,
-    detours: Detours,
     outside: Outside,
     uplink: Uplink,
-    bulk: Bulk,
-    /// Second copies, and when each is due.
-    echoes: VecDeque<(Time, PeerId, Packet)>,
-    /// The memory taken by messages that have partly arrived.
-    reassembling: usize,
+    probing: Probing,
+    line: Line,
+    seeking: Bucket,
+    outputs: VecDeque<Output>,
+    filter: Option<Filter>,
 }
 
 impl Links {
-    /// `rng` must differ from boot to boot: the boot id, and with it every nonce, is drawn from it.
-    pub fn new(identity: Identity, rng: Rng, now: Time) -> Self {
-        Self::tuned(identity, rng, now, Tuning::default())
-    }
-
-    pub fn tuned(identity: Identity, mut rng: Rng, now: Time, tuning: Tuning) -> Self {
+    /// `rng` must differ from boot to boot.
+    pub fn new(identity: &Identity, world: &World, rules: RulesId, mut rng: Rng, now: Time) -> Self {
+        let uplink = Uplink::new();
         Self {
             me: identity.id(),
-            serial: Serial { boot: Boot(rng.u64(..)), number: 0 },
-            tuning,
+            boot: Boot(rng.u64(..)),
+            transport: Transport::new(identity, world, rules, rng.u64(..), uplink.pace(now)),
             rng,
             table: Table::new(),
             liveness: Liveness::default(),
-            detours: Detours::new(&identity),
             outside: Outside::new(),
-            uplink: Uplink::new(now, tuning.pacing),
-            bulk: Bulk::new(),
-            echoes: VecDeque::new(),
-            reassembling: 0,
+            uplink,
+            probing: Probing::new(),
+            line: Line::default(),
+            seeking: Bucket::default(),
+            outputs: VecDeque::new(),
+            filter: None,
         }
+    }
+
+    /// The most that the owner lets this peer send.
+    pub fn set_max_kbit(&mut self, now: Time, kbit: Option<u32>) {
+        self.uplink.set_cap(kbit);
+        self.review_uplink(now);
+    }
+
+    /// For the simulator: lets a [`Blob::StandIn`](wire::Blob::StandIn) arrive.
+    pub fn allow_stand_ins(&mut self) {
+        self.transport.stand_ins = true;
+    }
+
+    pub fn set_filter(&mut self, filter: Option<Filter>) {
+        self.filter = filter;
     }
 
     /// Does whatever is due. It is harmless to call early.
     pub fn tick(&mut self, now: Time) {
         self.notice_lateness(now);
+        self.transport.tick(now);
         while let Some(slot) = self.table.due(now) {
             self.attend(now, slot);
         }
         if self.outside.wake <= now {
             self.tend_trial(now);
         }
-        self.uplink.drain(now);
-        self.send_echoes(now);
-        if self.bulk.next_wake() <= now {
-            self.pump(now);
+        if self.probing.wake <= now {
+            self.tend_probing(now);
         }
     }
 
     pub fn next_wake(&self) -> Time {
-        let echo = self.echoes.front().map_or(Time::NEVER, |&(due, ..)| due);
-        self.table.next_wake().min(self.uplink.next_wake()).min(self.bulk.next_wake()).min(echo).min(self.outside.wake)
+        let news = if self.outputs.is_empty() { Time::NEVER } else { Time(0) };
+        self.table.next_wake().min(self.transport.next_wake()).min(self.outside.wake).min(self.probing.wake).min(news)
     }
 
     pub fn poll(&mut self) -> Option<Output> {
-        let output = self.uplink.outputs.pop_front();
+        let output = self.outputs.pop_front();
         if output.is_none() {
             // Back to the start of the ring, which would otherwise go round through memory that is never in the cache.
-            self.uplink.outputs.clear();
+            self.outputs.clear();
         }
         output
     }
 
+    /// The datagrams that may leave now. Until this is called, messages to one peer gather to share them.
+    pub fn flush(&mut self, now: Time) -> impl Iterator<Item = (SocketAddr, Vec<u8>)> {
+        self.transport.evict_hoarders();
+        self.transport.flush(now);
+        self.watch_uplink(now);
+        self.transport.outgoing.drain(..)
+    }
+
     /// Gives back the memory of a burst, but for `room` outputs.
     pub fn shrink_to(&mut self, room: usize) {
-        self.uplink.outputs.shrink_to(room);
+        self.outputs.shrink_to(room);
+        self.transport.outgoing.shrink_to(room);
     }
 
     /// A peer that is not a partner is forgotten, and so up again, half a minute after it was last used or heard.
@@ -164,9 +184,9 @@ impl Links {
         self.table.get(peer).is_some_and(|link| !link.is_cold(now))
     }
 
-    /// The smoothed round trip by the present route.
+    /// The smoothed round trip by the present path.
     pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
-        self.table.get(peer)?.rtt.mean()
+        self.table.get(peer)?.timing.mean()
     }
 
     /// How much longer than usual its answers may take, because it or this peer is short of processor time.
@@ -188,35 +208,28 @@ impl Links {
         Some(self.table.get(peer)?.card?.vitals)
     }
 
-    pub fn own_vitals(&self) -> Vitals {
-        let handicap_ms = reach::handicap_ms(self.outside.reach).saturating_add(self.liveness.handicap_ms);
-        Vitals {
-            condition: self.liveness.condition,
-            reach: self.outside.reach,
-            remoteness_ms: self.liveness.remoteness.millis().saturating_add(handicap_ms),
-            uplink_kbit: self.uplink.gauge.known_kbit(),
-            spare_kbit: self.uplink.spare_kbit(),
-        }
-    }
-
     /// The mean round trip to our partners.
     pub fn own_round_trip_ms(&self) -> Option<u16> {
-        Some(self.liveness.remoteness.millis()).filter(|&millis| millis != u16::MAX)
+        self.line.round_trip_ms
     }
 
-    /// The bytes of this class that have yet to leave.
+    /// Whether somebody else in the home is filling the uplink.
+    pub fn is_uplink_shared(&self) -> bool {
+        self.uplink.is_shared()
+    }
+
+    /// The bytes of this class that wait only for the uplink.
     pub fn backlog(&self, class: Class) -> usize {
-        self.uplink.backlog(class) + self.bulk.backlog(class)
+        self.transport.scheduler.backlog(class)
+    }
+
+    /// How long a message of this class would wait for the uplink.
+    pub fn wait(&self, now: Time, class: Class) -> Duration {
+        self.transport.scheduler.wait(now, class)
     }
 
     pub fn usage(&self) -> Usage {
-        let gauge = &self.uplink.gauge;
-        Usage { uplink_kbit: gauge.known_kbit(), queue_delay: gauge.queue_delay(), ..self.uplink.usage }
-    }
-
-    fn next_serial(&mut self) -> Serial {
-        self.serial.number += 1;
-        self.serial
+        Usage { sessions: self.transport.sessions(), ..self.transport.usage }
     }
 
     /// The link to `contact`, begun if need be and if there is room.
@@ -239,5 +252,5 @@ impl Links {
 
 #[test]
 fn the_formats_of_frames_change_only_with_their_version() {
-    formats::check!("frames", wire::WIRE_VERSION, formats::Schema::default().with::<frame::Frame>());
+    formats::check!("frames", wire::WIRE_VERSION, transport::schema().with::<frame::Frame>());
 }

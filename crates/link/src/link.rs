@@ -5,16 +5,12 @@ use std::time::Duration;
 
 use wire::{Contact, PeerId, Reach, Time};
 
-use crate::Health;
-use crate::detour::{Retry, Route, Sealing};
-use crate::frame::{Boot, Card};
+use crate::frame::Card;
 use crate::inquiry::Inquiry;
-use crate::reassembly::Arrivals;
-use crate::rtt::Rtt;
-use crate::seal::Seen;
-
-/// The transport gives up a connection 13 to 21 s after it was last heard. After this long, allow for a handshake.
-const COLD_AFTER: Duration = Duration::from_secs(14);
+use crate::paths::Retry;
+use crate::timing::Timing;
+use crate::transport::{self, Path};
+use crate::{Class, Health};
 
 pub enum Watch {
     Calm,
@@ -26,41 +22,36 @@ pub enum Watch {
 pub struct Link {
     /// The address is the one that we dial: where it was last heard from, if it ever was.
     pub contact: Contact,
-    /// Another address that somebody gave for it. It gets its turn when the first one fails.
+    /// Another address that somebody gave for it. It is tried when the first one fails.
     pub rumour: Option<SocketAddr>,
     /// It is a partner while this is above zero.
     pub holds: u32,
-    pub boot: Option<Boot>,
     pub card: Option<Card>,
 
     pub watch: Watch,
     /// As last reported.
     pub health: Health,
     pub heard_at: Option<Time>,
-    pub heard_directly_at: Option<Time>,
+    /// When it dialled us as a stranger.
+    pub called_at: Option<Time>,
     /// When the layers above last sent to it or asked after it.
-    pub used_at: Time,
+    pub used_at: Option<Time>,
     /// When it is our turn to ping, if it is a partner.
     pub turn_at: Time,
-    /// When we ping out of turn, for something that we have yet to measure.
-    pub refresh_at: Time,
-    /// It lost a probe without being dead, so until this time one miss means nothing.
+    /// Pings that have had no pong, and when the last one left.
+    pub unanswered: u8,
+    pub pinged_at: Time,
+    /// It lost a ping without being dead, so until this time one miss means nothing.
     pub lossy_until: Time,
 
-    pub route: Route,
-    /// When the route was last chosen or proved.
-    pub route_at: Time,
-    /// Present while the direct route is given up.
+    pub forwarder: Option<PeerId>,
+    /// When the path was last chosen or proved.
+    pub path_at: Time,
+    /// Present while the direct path is given up.
     pub retry: Option<Retry>,
-    pub rtt: Rtt,
-    /// A probe that was sent before this time may have waited for a handshake, or has been answered already.
-    pub timed_from: Time,
-    /// Its part in our remoteness, in microseconds.
-    pub counted: Option<u32>,
-
-    pub sealing: Option<Box<Sealing>>,
-    pub seen: Seen,
-    pub arrivals: Arrivals,
+    pub timing: Timing,
+    /// The packets of its bandwidth probe that have come.
+    pub padding: u8,
 }
 
 impl Link {
@@ -69,25 +60,21 @@ impl Link {
             contact,
             rumour: None,
             holds: 0,
-            boot: None,
             card: None,
             watch: Watch::Calm,
             health: Health::Up,
             heard_at: None,
-            heard_directly_at: None,
-            used_at: now,
+            called_at: None,
+            used_at: None,
             turn_at: now,
-            refresh_at: Time::NEVER,
+            unanswered: 0,
+            pinged_at: now,
             lossy_until: now,
-            route: Route::Direct,
-            route_at: Time::default(),
+            forwarder: None,
+            path_at: Time::default(),
             retry: None,
-            rtt: Rtt::default(),
-            timed_from: now,
-            counted: None,
-            sealing: None,
-            seen: Seen::default(),
-            arrivals: Arrivals::default(),
+            timing: Timing::default(),
+            padding: 0,
         }
     }
 
@@ -108,7 +95,21 @@ impl Link {
     }
 
     pub fn is_direct(&self) -> bool {
-        self.route == Route::Direct
+        self.forwarder.is_none()
+    }
+
+    pub fn path(&self) -> Path {
+        self.forwarder.map_or(Path::Direct(self.contact.addr), Path::Via)
+    }
+
+    /// A crowd's pings must not hold up its commits.
+    pub fn ping_class(&self) -> Class {
+        if self.is_partner() { Class::Vote } else { Class::Event }
+    }
+
+    /// Whether it has said that it should not be given others' traffic.
+    pub fn is_strained(&self) -> bool {
+        self.card.is_some_and(|card| card.vitals.is_strained() || card.vitals.condition == crate::Condition::Leaving)
     }
 
     /// Whether a probe has gone unanswered since it was last heard.
@@ -120,19 +121,14 @@ impl Link {
         }
     }
 
-    /// Whether the transport may have to dial before a packet can go to it directly.
+    /// Whether the transport may have to dial before a packet can go to it.
     pub fn is_cold(&self, now: Time) -> bool {
-        self.heard_directly_at.is_none_or(|heard| now - heard > COLD_AFTER)
+        self.is_silent_for(now, transport::IDLE) || self.is_lost()
     }
 
     /// Whether a packet can go to it at once, and directly.
     pub fn is_at_hand(&self, now: Time) -> bool {
         self.is_direct() && !self.is_doubted() && !self.is_cold(now)
-    }
-
-    /// Whether it is likely to hear nothing from us until its go-between has spoken for us.
-    pub fn needs_calling(&self, now: Time) -> bool {
-        self.contact.via.is_some() && self.is_direct() && self.is_cold(now)
     }
 
     pub fn reach(&self) -> Reach {

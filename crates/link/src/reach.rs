@@ -3,7 +3,7 @@
 //! In a *trial* we ask a *helper* how it sees us. It tells us, and has one of its own acquaintances call that address.
 //! If the caller is a stranger and gets through, we are open. If no call comes, twice, we are hidden, and whether the
 //! two helpers saw the same address shows what kind of router hides us. A caller that knows us proves nothing, so in a
-//! world where everybody knows everybody the answer may stay unknown. There scouts find the way without it.
+//! world where everybody knows everybody the answer may stay unknown. There indirect probes find the way without it.
 //!
 //! An open peer pays for one trial when it starts and one every [`AGAIN`]. A wrong verdict costs only time.
 
@@ -16,8 +16,8 @@ use crate::bucket::Bucket;
 use crate::frame::{Acquaintances, Frame, Trial};
 use crate::link::Link;
 use crate::table::Slot;
-use crate::uplink::Cargo;
-use crate::{Links, Output};
+use crate::transport::Path;
+use crate::{Class, Links, Output};
 
 /// For each step of a trial: time for a handshake that loses its first packet.
 const STEP: Duration = Duration::from_secs(1);
@@ -127,9 +127,9 @@ impl Links {
         let before = self.own_contact();
         (self.outside.addr, self.outside.via) = (addr, via);
         if let Some((before, after)) = before.zip(self.own_contact()).filter(|(before, after)| before != after) {
-            self.uplink.outputs.push_back(Output::Moved(after));
+            self.outputs.push_back(Output::Moved(after));
             if before.via != after.via {
-                self.tell(now, |link| link.heard_at.is_some());
+                self.tell(now, Lane::Prompt, |link| link.used_at.is_some() || link.is_partner());
             }
         }
     }
@@ -158,8 +158,8 @@ impl Links {
                 // The call may be unread, our side of its handshake may be queued, and a caller that has got in before
                 // is only slow.
                 let is_excused = self.liveness.woke_at.is_some_and(|woke| now - woke < STEP)
-                    || self.uplink.wait(now) > STEP / 10
-                    || self.table.get(caller).is_some_and(|link| link.heard_directly_at.is_some());
+                    || self.queue(now) > STEP / 10
+                    || self.table.get(caller).is_some_and(|link| link.heard_at.is_some() && link.is_direct());
                 self.end_trial(now, if is_excused { 0 } else { -1 });
             }
         }
@@ -220,8 +220,7 @@ impl Links {
         self.move_to(now, addr, self.outside.via);
     }
 
-    /// `is_stranger` if this is the first that we know of its sender.
-    pub(crate) fn take_trial(&mut self, now: Time, slot: Slot, is_stranger: bool, trial: Trial) {
+    pub(crate) fn take_trial(&mut self, now: Time, slot: Slot, trial: Trial) {
         let from = self.table[slot].contact;
         match trial {
             Trial::Ask(known) if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH) => {
@@ -234,9 +233,8 @@ impl Links {
             }
             Trial::Call(asker) if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH) => {
                 let called = Trial::Called { by_stranger: self.table.find(asker.id).is_none() };
-                if self.link_to(now, &asker).is_some() {
-                    self.uplink.offer(now, Cargo::Upkeep, asker, Frame::Trial(called).alone(Lane::Prompt));
-                }
+                let packet = Frame::Trial(called).alone(Lane::Prompt);
+                self.transport.send(now, &asker, Path::Direct(asker.addr), Class::Lookup, packet, false);
             }
             Trial::Seen { at, caller } if self.outside.step == Step::Asked(from.id) => {
                 let outside = &mut self.outside;
@@ -252,6 +250,7 @@ impl Links {
                 }
             }
             Trial::Called { by_stranger } if self.outside.step == Step::Awaiting(from.id) => {
+                let is_stranger = self.table[slot].called_at.is_some_and(|called| now - called < STEP);
                 self.end_trial(now, i8::from(by_stranger && is_stranger));
             }
             Trial::Moved(to) if self.outside.is_telling(to) && Some(to) != self.outside.addr => self.doubt_reach(now),
@@ -264,27 +263,18 @@ impl Links {
         if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH / 2) {
             let contact = self.table[slot].contact;
             self.say(now, slot, Trial::Moved(contact.addr));
-            self.uplink.outputs.push_back(Output::Moved(contact));
+            self.outputs.push_back(Output::Moved(contact));
         }
     }
 
     fn say(&mut self, now: Time, slot: Slot, trial: Trial) {
-        self.uplink.offer(now, Cargo::Upkeep, self.table[slot].contact, Frame::Trial(trial).alone(Lane::Prompt));
-    }
-}
-
-/// What being hidden adds to a peer's remoteness: strangers take longer to call it, and some or most need a detour.
-pub fn handicap_ms(reach: Reach) -> u16 {
-    match reach {
-        Reach::Unknown | Reach::Open => 0,
-        Reach::Cone => 30,
-        Reach::Symmetric => 60,
+        self.transmit(now, slot, Class::Event, Frame::Trial(trial).alone(Lane::Prompt));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use wire::{Identity, Rng};
+    use wire::{Identity, Rng, World};
 
     use super::*;
     use crate::Vitals;
@@ -294,13 +284,14 @@ mod tests {
     fn verdict(claimants: u8, has_go_between: bool) -> Reach {
         let (now, at) = (Time(0), |host| SocketAddr::from(([203, 0, 113, host], 7470)));
         let peer = |n| Contact::new(PeerId([n; 32]), at(n));
-        let mut links = Links::new(Identity::from_secret([1; 32]), Rng::with_seed(1), now);
+        let (identity, world) = (Identity::from_secret([1; 32]), World::new([0; 32], 0, 1));
+        let mut links = Links::new(&identity, &world, Default::default(), Rng::with_seed(1), now);
         links.listen_at(now, at(100));
         links.set_go_between(now, has_go_between.then(|| peer(50).into()));
         (links.outside.reach, links.outside.score) = (Reach::Cone, HIDDEN);
         let vitals = Vitals { reach: Reach::Symmetric, ..Vitals::default() };
         let card = Card { boot: Boot(1), edition: 0, vitals, via: None, lost_ms: 0 };
-        (1..=claimants).for_each(|n| links.receive(now, peer(n), Frame::Notice(card).alone(Lane::Prompt)));
+        (1..=claimants).for_each(|n| links.inject(now, peer(n), Frame::Notice(card).alone(Lane::Prompt)));
         for _ in 0..3 {
             links.outside.sighting = Some((peer(50).id, at(100)));
             links.end_trial(now, -1);

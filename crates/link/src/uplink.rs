@@ -1,218 +1,250 @@
-//! The one door through which every packet leaves.
+//! Estimating the uplink: how much it carries, whether it has a queue, and whose queue that is.
 //!
-//! Two buckets model the uplink. The *router* drains at the link's capacity, so its level is how long a packet sent
-//! now would wait there. Prompt packets leave at once until that level is high, and then wait here, where a vote can
-//! pass them. The *budget* drains at only a share of the capacity. Every packet fills it but only pieces wait for it,
-//! so bulk gets what the game leaves over.
+//! Every exchange shows how much longer than its least our packet took on the way there. That *excess* has many causes,
+//! and each is told from the others by what it does and does not delay:
+//!
+//! | cause                    | how it shows                                                                     |
+//! | ------------------------ | -------------------------------------------------------------------------------- |
+//! | jitter, or a far queue   | Only some partners are late. We go by the least late of several.                 |
+//! | a stall of the Wi-Fi     | All are late, but their answers come together and the next are on time.          |
+//! | our own traffic          | All stay late, and we have sent enough to explain it. Backing off drains it.     |
+//! | somebody else's upload   | All stay late, though we send less than any line can carry.                      |
+//!
+//! Copies stop at the first sign of a queue, since that costs little. All else waits for a verdict. The capacity itself
+//! comes from [`probing`](crate::probing), and is only ever *lowered* here. `journal/uplink.md` has the measurements.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::{Contact, Lane, Packet, Time};
+use wire::{PeerId, Time};
 
-use crate::bucket::Bucket;
-use crate::gauge::Gauge;
-use crate::{Class, HANDSHAKE_BYTES, Output, Usage};
+use crate::transport::{Meter, Pace};
 
-/// What fits in one datagram, and what IP, UDP and QUIC add to it.
-const DATAGRAM: usize = 1150;
-const DATAGRAM_OVERHEAD: usize = 60;
-/// The router's level up to which commits, events and lookups leave at once. Votes and probes always do.
-const PROMPT_LEVELS: [Duration; 3] = [Duration::from_millis(30), Duration::from_millis(20), Duration::from_millis(20)];
-/// Estimates of the capacity are seldom high by more than one part in this many.
-const PROMPT_MARGIN_PARTS: u32 = 8;
-/// A prompt packet that has waited this long has been sent again by its owner, or is of no more use.
-const MAX_WAIT: Duration = Duration::from_secs(2);
-const MAX_WAITING_BYTES: usize = 2 << 20;
-/// A router drops what does not fit, so its queue is never longer than about this.
-const ROUTER_BRIM: Duration = Duration::from_millis(300);
-/// Bulk makes way for a burst of prompt packets for no longer than this.
-const BUDGET_BRIM: Duration = Duration::from_secs(1);
-/// A piece leaves when both buckets are this nearly empty, so that a late timer wastes nothing.
-const PIECE_LEVEL: Duration = Duration::from_millis(2);
-/// A piece holds up what follows it for its own length. Larger ones need fewer receipts and timers.
-const PIECE_TIME: Duration = Duration::from_millis(6);
-const MAX_PIECE_DATAGRAMS: usize = 4;
-/// What somebody is waiting for may borrow this much of the budget, and so leave at the link's full speed.
-const URGENT_CREDIT: Duration = Duration::from_millis(250);
-/// However busy the game is, bulk gets one part in this many. Otherwise nobody could join a crowd.
-const TRICKLE_PARTS: u32 = 10;
-const METER_SPAN: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cargo {
-    Upkeep,
-    Prompt(Class),
-    Piece(Class),
-    Forwarded,
-}
-
-struct Waiting {
-    since: Time,
-    cargo: Cargo,
-    to: Contact,
-    packet: Packet,
-}
+/// Until the first reading.
+const ASSUMED_KBIT: u32 = 2_000;
+/// No line is taken to be slower, so a queue that outlasts sending less than this is not ours. No probe can tell faster ones apart.
+pub const KBIT: std::ops::RangeInclusive<u32> = 200..=100_000;
+/// So many partners must all be late. With exponential jitter, the least of four has a quarter of the noise.
+const WITNESSES: usize = 4;
+const SAMPLE_LIFE: Duration = Duration::from_secs(2);
+/// The scheduler's own bursts make a queue of up to this. An excess is late beyond it and twice the noise.
+const TOLERATED: Duration = Duration::from_millis(20);
+/// How long a queue is watched before each verdict. The answers that a stall has held back come closer together.
+const ROUND: Duration = Duration::from_millis(250);
+/// Shares of the capacity up to which copies may fill it, in percent. The share is halved by a queue and regained slowly.
+const SHARE: std::ops::RangeInclusive<f32> = 10.0..=70.0;
+const SHARE_A_SECOND: f32 = 12.0;
+/// Beside somebody else's upload, copies trickle and pause by turns. If the verdict was wrong, a pause shows it.
+const TRICKLE_TURN: Duration = Duration::from_secs(2);
+/// A delay is owned up to at once and forgotten over this long, so that duties do not come back in every lull.
+const DELAY_MEMORY: Duration = Duration::from_secs(10);
 
 pub struct Uplink {
-    pub outputs: VecDeque<Output>,
-    pub gauge: Gauge,
-    pub usage: Usage,
-    pacing: bool,
-    router: Bucket,
-    budget: Bucket,
-    trickle_at: Time,
-    waiting: [VecDeque<Waiting>; PROMPT_LEVELS.len()],
-    waiting_bytes: [usize; PROMPT_LEVELS.len()],
-    metered_since: Time,
-    metered_bytes: u64,
-    prompt_kbit: u32,
+    /// What the owner allows.
+    cap_kbit: u32,
+    kbit: u32,
+    /// The last three, oldest first.
+    readings: Vec<u32>,
+    /// A queue or a reading has suggested this much, and copies keep to it until a probe says otherwise.
+    suspected_kbit: u32,
+    queue: Queue,
+    /// The latest from each of a few partners, oldest first.
+    samples: VecDeque<Sample>,
+    /// The median excess while there is no queue.
+    noise: Duration,
+    share: f32,
+    delay: (Duration, Time),
+}
+
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub peer: PeerId,
+    pub sent: Time,
+    pub answered: Time,
+    pub excess: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Queue {
+    None,
+    /// It may be a stall.
+    Seen {
+        at: Time,
+    },
+    /// The estimate has been cut from `kbit_before`, and we send half of it. The queue was so deep at that time.
+    Draining {
+        since: Time,
+        depth: Duration,
+        kbit_before: u32,
+    },
+    Foreign {
+        since: Time,
+    },
 }
 
 impl Uplink {
-    pub fn new(now: Time, pacing: bool) -> Self {
+    pub fn new() -> Self {
         Self {
-            outputs: VecDeque::new(),
-            gauge: Gauge::new(now),
-            usage: Usage::default(),
-            pacing,
-            router: Bucket::default(),
-            budget: Bucket::default(),
-            trickle_at: now,
-            waiting: Default::default(),
-            waiting_bytes: Default::default(),
-            metered_since: now,
-            metered_bytes: 0,
-            prompt_kbit: 0,
+            cap_kbit: *KBIT.end(),
+            kbit: ASSUMED_KBIT,
+            readings: Vec::new(),
+            suspected_kbit: u32::MAX,
+            queue: Queue::None,
+            samples: VecDeque::new(),
+            noise: Duration::ZERO,
+            share: *SHARE.end(),
+            delay: (Duration::ZERO, Time(0)),
         }
     }
 
-    /// Sends a packet now, or when its turn comes. A piece must already have waited for [`Self::opens_for`].
-    pub fn offer(&mut self, now: Time, cargo: Cargo, to: Contact, packet: Packet) {
-        let rank = match cargo {
-            Cargo::Prompt(class) => rank_of(class),
-            Cargo::Forwarded if packet.lane == Lane::Prompt => rank_of(Class::Commit),
-            Cargo::Forwarded | Cargo::Upkeep | Cargo::Piece(_) => None,
-        };
-        match rank {
-            Some(rank) if !self.is_open(now, rank) || self.waiting_bytes[..=rank].iter().any(|&bytes| bytes > 0) => {
-                if self.waiting_bytes[rank] + packet.size() > MAX_WAITING_BYTES {
-                    self.usage.dropped += 1;
+    pub fn set_cap(&mut self, kbit: Option<u32>) {
+        self.cap_kbit = kbit.unwrap_or(u32::MAX).min(*KBIT.end());
+        self.kbit = self.kbit.min(self.cap_kbit);
+        self.readings.iter_mut().for_each(|reading| *reading = self.cap_kbit.min(*reading));
+    }
+
+    pub fn cap_kbit(&self) -> u32 {
+        self.cap_kbit
+    }
+
+    /// Zero until it has been measured.
+    pub fn known_kbit(&self) -> u32 {
+        if self.readings.is_empty() { 0 } else { self.kbit }
+    }
+
+    /// The least that the capacity is thought or suspected to be.
+    pub fn cautious_kbit(&self) -> u32 {
+        self.kbit.min(self.suspected_kbit)
+    }
+
+    pub fn noise(&self) -> Duration {
+        self.noise
+    }
+
+    pub fn is_late(&self, excess: Duration) -> bool {
+        excess > TOLERATED + 2 * self.noise
+    }
+
+    pub fn is_clear(&self, now: Time) -> bool {
+        self.queue == Queue::None || self.samples.back().is_none_or(|last| now - last.answered > SAMPLE_LIFE)
+    }
+
+    /// Whether somebody else in the home keeps the router's queue full.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.queue, Queue::Foreign { .. })
+    }
+
+    /// How long packets have lately had to wait, in the router or for the scheduler.
+    pub fn delay(&self, now: Time) -> Duration {
+        let (peak, at) = self.delay;
+        peak.mul_f32(DELAY_MEMORY.saturating_sub(now - at).div_duration_f32(DELAY_MEMORY))
+    }
+
+    pub fn note_delay(&mut self, now: Time, delay: Duration) {
+        if delay >= self.delay(now) {
+            self.delay = (delay, now);
+        }
+    }
+
+    pub fn pace(&self, now: Time) -> Pace {
+        // An estimate that is 1% high would fill the router in the end.
+        let kbit = self.kbit / 10 * 9;
+        match self.queue {
+            Queue::Draining { .. } if !self.is_clear(now) => {
+                Pace { kbit: self.kbit.max(KBIT.start() * 3 / 2) / 2, copying_kbit: 0 }
+            }
+            Queue::Seen { .. } if !self.is_clear(now) => Pace { kbit, copying_kbit: 0 },
+            Queue::Foreign { since } => {
+                Pace { kbit, copying_kbit: (now - since).div_duration_f32(TRICKLE_TURN) as u32 % 2 }
+            }
+            _ => Pace { kbit, copying_kbit: (self.cautious_kbit() as f32 * self.share / 100.0) as u32 },
+        }
+    }
+
+    /// Takes a probe's reading, and returns whether the estimate now rests on two that agree.
+    pub fn take_reading(&mut self, kbit: u32) -> bool {
+        let kbit = kbit.clamp(*KBIT.start(), *KBIT.end()).min(self.cap_kbit);
+        let agrees = self.readings.last().is_some_and(|&last| last.abs_diff(kbit) <= last.max(kbit) / 4);
+        self.readings.drain(..self.readings.len().saturating_sub(2));
+        self.readings.push(kbit);
+        let mut sorted = self.readings.clone();
+        sorted.sort_unstable();
+        self.kbit = if let [_, median, _] = sorted[..] { median } else { kbit };
+        self.suspected_kbit = kbit;
+        agrees
+    }
+
+    /// Takes the excess of one exchange, when so many partners can be asked. Returns whether a queue has just ended that
+    /// we may have made ourselves, which calls for a probe.
+    pub fn take_sample(&mut self, sample: Sample, partners: usize, meter: &Meter) -> bool {
+        let now = sample.answered;
+        let last = self.samples.back().map_or(now, |last| last.answered);
+        self.samples.retain(|other| other.peer != sample.peer && now - other.answered <= SAMPLE_LIFE);
+        self.samples.drain(..self.samples.len().saturating_sub(WITNESSES - 1));
+        self.samples.push_back(sample);
+        if self.queue == Queue::None {
+            // A step towards each sample, whose size does not depend on it, settles on their median.
+            let step = self.noise / 32 + Duration::from_micros(20);
+            self.noise = if sample.excess > self.noise { self.noise + step } else { self.noise.saturating_sub(step) };
+            self.share = (self.share + SHARE_A_SECOND * (now - last).min(ROUND).as_secs_f32()).min(*SHARE.end());
+        }
+        let least = *self.samples.iter().min_by_key(|sample| sample.excess).expect("one was just added");
+        if !self.is_late(least.excess) {
+            let was = std::mem::replace(&mut self.queue, Queue::None);
+            return matches!(was, Queue::Seen { .. } | Queue::Draining { .. })
+                && self.suspected_kbit < self.kbit / 4 * 3
+                || matches!(was, Queue::Draining { .. });
+        }
+        if self.samples.len() >= partners.min(WITNESSES) {
+            self.judge(now, sample.sent, least, meter);
+        }
+        false
+    }
+
+    /// All witnesses are late, `least` the least so. The newest saw a packet that left at `latest`.
+    fn judge(&mut self, now: Time, latest: Time, least: Sample, meter: &Meter) {
+        let (floor, depth) = (*KBIT.start(), least.excess);
+        let explained = |since| meter.kbit_that_explains(since, least.sent, depth);
+        match self.queue {
+            Queue::None => {
+                self.queue = Queue::Seen { at: now };
+                self.share = (self.share / 2.0).max(*SHARE.start());
+                if explained(Time(0)) >= floor {
+                    self.suspected_kbit = explained(Time(0));
+                }
+                return;
+            }
+            Queue::Seen { at } if now - at < ROUND => return,
+            // A queue that is too short to matter is not worth holding the game back for.
+            Queue::Seen { .. } if explained(Time(0)) < floor || !self.is_late(depth.saturating_sub(TOLERATED)) => {
+                self.yield_line(now)
+            }
+            Queue::Seen { .. } => {
+                self.queue = Queue::Draining { since: now, depth, kbit_before: self.kbit };
+                self.cut(explained(Time(0)));
+            }
+            Queue::Draining { since, depth: before, kbit_before } if latest >= since + ROUND => {
+                self.queue = Queue::Draining { since: now, depth, kbit_before };
+                let sent_kbit = meter.kbit_that_explains(since, latest, Duration::ZERO);
+                if depth < before / 4 * 3 {
+                } else if sent_kbit.min(self.kbit / 2) < floor {
+                    (self.kbit, self.readings) = (kbit_before, vec![kbit_before]);
+                    self.yield_line(now);
                 } else {
-                    self.waiting_bytes[rank] += packet.size();
-                    self.waiting[rank].push_back(Waiting { since: now, cargo, to, packet });
+                    self.cut(self.kbit / 2);
                 }
             }
-            _ => self.emit(now, cargo, to, packet),
+            Queue::Draining { .. } | Queue::Foreign { .. } => {}
         }
+        self.note_delay(now, depth);
     }
 
-    /// Sends the waiting packets whose turn has come.
-    pub fn drain(&mut self, now: Time) {
-        for rank in 0..PROMPT_LEVELS.len() {
-            while let Some(is_stale) = self.waiting[rank].front().map(|first| now - first.since > MAX_WAIT)
-                && (is_stale || self.is_open(now, rank))
-                && let Some(Waiting { cargo, to, packet, .. }) = self.waiting[rank].pop_front()
-            {
-                self.waiting_bytes[rank] -= packet.size();
-                if is_stale {
-                    self.usage.dropped += 1;
-                } else {
-                    self.emit(now, cargo, to, packet);
-                }
-            }
-        }
+    fn cut(&mut self, kbit: u32) {
+        self.kbit = self.kbit.min(kbit.max(*KBIT.start()));
+        (self.readings, self.suspected_kbit) = (vec![self.kbit], self.kbit);
     }
 
-    /// Waking at half the level lets several packets leave at each wake-up.
-    pub fn next_wake(&self) -> Time {
-        let first = self.waiting_bytes.iter().position(|&bytes| bytes > 0);
-        first.map_or(Time::NEVER, |rank| self.router.falls_to(PROMPT_LEVELS[rank] * 3 / 4))
+    fn yield_line(&mut self, now: Time) {
+        (self.queue, self.share, self.suspected_kbit) = (Queue::Foreign { since: now }, *SHARE.start(), u32::MAX);
     }
-
-    /// Nothing prompt is held back on a mere assumption.
-    fn is_open(&self, now: Time, rank: usize) -> bool {
-        self.router.level(now) <= PROMPT_LEVELS[rank] || self.gauge.known_kbit() == 0 || !self.pacing
-    }
-
-    /// When the next piece of this class may leave.
-    pub fn opens_for(&self, class: Class) -> Time {
-        if !self.pacing {
-            return Time::default();
-        }
-        let credit = if class <= Class::View { URGENT_CREDIT } else { PIECE_LEVEL };
-        self.router.falls_to(PIECE_LEVEL).max(self.budget.falls_to(credit).min(self.trickle_at))
-    }
-
-    fn emit(&mut self, now: Time, cargo: Cargo, to: Contact, packet: Packet) {
-        let size = packet.size();
-        let cost = self.time_to_send(size);
-        let lane = if let Cargo::Prompt(_) = cargo { Lane::Prompt } else { packet.lane };
-        // Prompt packets may fill the link for long, and then an estimate that is 1% high would fill the router too.
-        let margin = if lane == Lane::Prompt { cost / PROMPT_MARGIN_PARTS } else { Duration::ZERO };
-        self.router.pour(now, cost + margin, ROUTER_BRIM);
-        self.gauge.count_sent(now, on_the_wire(size), self.router.level(now));
-        self.budget.pour(now, self.gauge.at_share(cost), BUDGET_BRIM);
-        match lane {
-            Lane::Bulk => self.trickle_at = now + cost * TRICKLE_PARTS,
-            Lane::Prompt => self.metered_bytes += on_the_wire(size) as u64,
-            Lane::Probe => {}
-        }
-        *match cargo {
-            Cargo::Upkeep => &mut self.usage.upkeep,
-            Cargo::Prompt(class) | Cargo::Piece(class) => &mut self.usage.sent[class as usize],
-            Cargo::Forwarded => &mut self.usage.forwarded,
-        } += size as u64;
-        self.outputs.push_back(Output::Transmit { to, packet });
-    }
-
-    /// A few handshakes are lost in the margin, but a crowd's would overflow the router. They hold back all but commits:
-    /// nothing limits how many there are, and a cell that commits nothing only brings more.
-    pub fn count_handshake(&mut self, now: Time) {
-        let room = PROMPT_LEVELS[0].saturating_sub(self.router.level(now));
-        self.router.pour(now, self.time_to_send(HANDSHAKE_BYTES).min(room), ROUTER_BRIM);
-        self.gauge.count_sent(now, HANDSHAKE_BYTES, self.router.level(now));
-    }
-
-    pub fn time_to_send(&self, size: usize) -> Duration {
-        Duration::from_micros(on_the_wire(size) as u64 * 8000 / u64::from(self.gauge.kbit()))
-    }
-
-    /// How many bytes of a message go in one piece. It leaves room for the piece's own frame.
-    pub fn piece_len(&self) -> usize {
-        let datagrams = PIECE_TIME.as_micros() / self.time_to_send(DATAGRAM).as_micros().max(1);
-        (datagrams as usize).clamp(1, MAX_PIECE_DATAGRAMS) * DATAGRAM - 40
-    }
-
-    /// How long a probe that is sent now may wait in the router.
-    pub fn wait(&self, now: Time) -> Duration {
-        self.router.level(now).max(self.gauge.queue_delay())
-    }
-
-    pub fn backlog(&self, class: Class) -> usize {
-        rank_of(class).map_or(0, |rank| self.waiting_bytes[rank])
-    }
-
-    /// Brings [`Self::spare_kbit`] up to date.
-    pub fn meter(&mut self, now: Time) {
-        let span = now - self.metered_since;
-        if span >= METER_SPAN {
-            let kbit = std::mem::take(&mut self.metered_bytes) * 8 / span.as_millis() as u64;
-            self.prompt_kbit = self.prompt_kbit.midpoint(kbit.try_into().unwrap_or(u32::MAX));
-            self.metered_since = now;
-        }
-    }
-
-    pub fn spare_kbit(&self) -> u32 {
-        self.gauge.known_kbit().saturating_sub(self.prompt_kbit.saturating_add(self.prompt_kbit / PROMPT_MARGIN_PARTS))
-    }
-}
-
-/// Which of the waiting queues a class uses, if any.
-fn rank_of(class: Class) -> Option<usize> {
-    (class as usize).checked_sub(Class::Commit as usize).filter(|&rank| rank < PROMPT_LEVELS.len())
-}
-
-pub fn on_the_wire(size: usize) -> usize {
-    size + size.div_ceil(DATAGRAM) * DATAGRAM_OVERHEAD
 }

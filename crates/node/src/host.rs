@@ -18,10 +18,8 @@ use wire::{Admission, Hash, Identity, Invite, Map, PeerId, Planted, RulesId, Wor
 use crate::clock::Clock;
 use crate::event_loop::{self, EventLoop};
 use crate::mail::{self, Mail};
-use crate::options::{Options, Upload};
+use crate::options::Options;
 use crate::sockets::{self, Udp};
-use crate::throttle::Throttle;
-use crate::transport::Transport;
 use crate::{App, http, port_mapping, random};
 
 /// Time for a first dial to fail.
@@ -88,7 +86,6 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         Disk::open(&folder, outside.clone(), options.max_disk.map(|size| size.0), done)
     })?;
 
-    let transport = Transport::new(&identity, &profile.world, rules)?;
     let mut clock = Clock::start();
     let now = clock.now();
     let boot = Boot {
@@ -105,15 +102,17 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         planted: Planted::default(),
     };
     let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
-    peer.set_limits(peer::Limits { disk: contents.room, upload: options.max_upload.is_some() });
+    peer.set_limits(peer::Limits {
+        disk: contents.room,
+        upload_kbit: options.max_upload.map(|upload| upload.kbit().get()),
+    });
 
     let out_of_time = tokio::spawn(event_loop::leave_on_signal(mail.clone())?);
     greet(app.name, dir, &identity, &profile.world, addr, &address);
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
     tokio::spawn(port_mapping::keep_mapped(options.map_port.unwrap_or_default(), udp.addr, mail.clone()));
     tokio::spawn(http::serve(app, listener, address.token, mail));
-    let throttle = Throttle::new(now, options.max_upload.map(Upload::kbit));
-    let event_loop = EventLoop { peer, clock, transport, throttle, udp, disk, clients: Map::default(), log };
+    let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log };
     let ended = tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),

@@ -22,8 +22,6 @@ mod mail;
 mod options;
 mod port_mapping;
 mod sockets;
-mod throttle;
-pub mod transport;
 mod waiting;
 
 pub use app::{App, File, Json};

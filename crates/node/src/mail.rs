@@ -9,7 +9,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use wire::Reach;
 
 use crate::Json;
-use crate::transport::Counters;
 
 /// Inputs of each kind in one turn, so that a flood of one starves neither the other nor the timers.
 pub const MAX_TURN: usize = 512;
@@ -20,7 +19,7 @@ const MAX_BACKLOG: usize = 16 << 20;
 pub enum Mail {
     Input(Input),
     ClientCame(ClientId, Outbox),
-    Counters(oneshot::Sender<Counters>),
+    Counters(oneshot::Sender<peer::Usage>),
     Reach(oneshot::Sender<(Reach, SocketAddr)>),
 }
 

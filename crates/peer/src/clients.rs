@@ -69,7 +69,7 @@ impl Peer {
         let (partners, usage) = (self.host.partners(net, net.me.id), net.links.usage());
         let by_class =
             Class::ALL.into_iter().map(|class| (format!("{class:?}").to_lowercase(), usage.sent[class as usize]));
-        let sent = by_class.chain([("upkeep".into(), usage.upkeep), ("forwarded".into(), usage.forwarded)]).collect();
+        let sent = by_class.chain([("probing".into(), usage.probing), ("forwarded".into(), usage.forwarded)]).collect();
         let (hosted, copying) = self.host.status(&self.env);
         Status {
             peer: net.me.id,
@@ -92,7 +92,7 @@ impl Peer {
             },
             at_limit: self.host.at_limit(&self.env.chunks),
             chunk_bytes: self.env.chunks.stored_bytes(),
-            uplink: Uplink { kbit: Some(usage.uplink_kbit).filter(|&kbit| kbit > 0), sent },
+            uplink: Uplink { kbit: Some(net.links.own_vitals().uplink_kbit).filter(|&kbit| kbit > 0), sent },
             hosted,
             copying,
             feeding: self.env.feeds.children() as u32,

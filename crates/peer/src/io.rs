@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use game::Game;
 use serde::{Deserialize, Serialize};
-use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Identity, Invite, Packet, PeerId, Planted, World};
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Identity, Invite, Packet, Planted, World};
 
 /// Everything that a peer starts from.
 pub struct Boot {
@@ -62,8 +62,8 @@ pub enum Origin {
 pub struct Limits {
     /// Bytes for chunks and records.
     pub disk: Option<u64>,
-    /// Whether the uplink is narrowed. The peer measures by how much, as it would any line.
-    pub upload: bool,
+    /// For all that the peer sends. It enforces this one itself.
+    pub upload_kbit: Option<u32>,
 }
 
 impl Limits {
@@ -79,7 +79,7 @@ pub struct ClientId(pub u64);
 
 #[derive(Debug)]
 pub enum Input {
-    /// The transport has authenticated `from`, as a peer that knows the world's secret.
+    /// For tests: a packet that no session has carried. Real ones come by [`Peer::receive`](crate::Peer::receive).
     Packet {
         from: Contact,
         packet: Packet,
@@ -104,13 +104,16 @@ pub enum Input {
 /// Writes have no way to fail. A shell whose disk is full or failing keeps trying, in order, and the core sees a stall.
 #[derive(Debug)]
 pub enum Effect {
-    /// Dial if there is no connection. Best effort.
-    Send {
+    /// A UDP datagram.
+    Transmit {
+        to: SocketAddr,
+        datagram: Vec<u8>,
+    },
+    /// For tests: a packet that a [filter](crate::Peer::set_filter) has held back.
+    Diverted {
         to: Contact,
         packet: Packet,
     },
-    /// Drop the connection and what it holds, so that the next packet dials afresh.
-    Disconnect(PeerId),
     Write(Batch),
     /// Operations on one chunk happen in order. None of them may hold up a batch.
     StoreChunk(ChunkRef, Blob),

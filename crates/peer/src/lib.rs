@@ -38,5 +38,6 @@ mod sizes;
 pub mod stored;
 
 pub use io::{Batch, Boot, ClientId, Counter, Edit, Effect, Guard, Input, Key, Limits, Mark, Note, Origin, Rare};
+pub use link::{MAX_DATAGRAM, Usage};
 pub use message::respell;
 pub use peer::{Peer, Unreadable};

@@ -9,9 +9,7 @@ use overlay::Overlay;
 use wire::{Blob, Bug, CellId, Contact, Secrets, Time, decode, encode};
 
 use crate::allowance::Allowances;
-use crate::env::{
-    Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Sounding, Stamp, Waiter,
-};
+use crate::env::{Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
 use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::message::{Answer, ChunkTalk, FeedTalk, Message, PollTalk, RouteTalk};
@@ -49,7 +47,6 @@ pub struct Peer {
     listening: SocketAddr,
     pub(crate) mapped: Option<SocketAddr>,
     go_betweens: GoBetweens,
-    sounding: Sounding,
     chores_at: Time,
     rounds: u32,
     saved_contacts: usize,
@@ -91,7 +88,7 @@ impl Peer {
             now,
             booted: now,
             me,
-            links: Links::new(identity.clone(), rng.fork(), now),
+            links: Links::new(&identity, &world, game.id(), rng.fork(), now),
             overlay: Overlay::new(me.id, known, rng.fork(), now)
                 .under(world.admission)
                 .with_address_book(contacts(Record::AddressBook)),
@@ -140,7 +137,6 @@ impl Peer {
             listening: addr,
             mapped: None,
             go_betweens: GoBetweens::default(),
-            sounding: Sounding::default(),
             chores_at,
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
@@ -151,7 +147,29 @@ impl Peer {
     }
 
     pub fn set_limits(&mut self, limits: crate::Limits) {
+        self.env.net.links.set_max_kbit(self.env.net.now, limits.upload_kbit);
         self.host.set_limits(limits);
+    }
+
+    /// For tests: shows `filter` each packet before it is encrypted.
+    pub fn set_filter(&mut self, filter: Option<link::Filter>) {
+        self.env.net.links.set_filter(filter);
+    }
+
+    /// For the simulator, whose chunks have no contents.
+    pub fn allow_stand_ins(&mut self) {
+        self.env.net.links.allow_stand_ins();
+    }
+
+    pub fn usage(&self) -> link::Usage {
+        self.env.net.links.usage()
+    }
+
+    /// Takes a UDP datagram from anybody at all.
+    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        self.set_time(now);
+        self.env.net.links.receive(now, from, datagram);
+        self.drain_links();
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
@@ -159,7 +177,7 @@ impl Peer {
         let Env { net, disk, chunks, feeds, planted, .. } = &mut self.env;
         match input {
             Input::Packet { from, packet } => {
-                net.links.receive(now, from, packet);
+                net.links.inject(now, from, packet);
                 self.drain_links();
             }
             Input::Written { seq } if !planted.has(Bug::SkipFsync) => disk.written(now, seq),
@@ -212,6 +230,7 @@ impl Peer {
         }
         effects.extend(self.unsynced.extract_if(.., |(due, _)| now >= *due).map(|(_, batch)| Effect::Write(batch)));
         effects.append(&mut self.env.net.effects);
+        effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
         if now >= self.exit_at() {
             self.course = Course::Gone;
             effects.push(Effect::Exit);
@@ -280,7 +299,6 @@ impl Peer {
         }
         net.links.set_handicap(disk.handicap());
         self.go_betweens.tend(net);
-        self.sounding.tend(net, feeds.is_in_a_crowd() && !self.host.is_needed());
         feeds.report_uplink(net, routes);
         if condition == Condition::Sick {
             return;
@@ -386,11 +404,14 @@ impl Peer {
     fn drain_links(&mut self) -> bool {
         let mut stirred = false;
         while let Some(output) = self.env.net.links.poll() {
-            stirred |= !matches!(output, link::Output::Transmit { .. });
+            stirred = true;
             let net = &mut self.env.net;
             match output {
-                link::Output::Transmit { to, packet } => net.effects.push(Effect::Send { to, packet }),
-                link::Output::Disconnect(peer) => net.effects.push(Effect::Disconnect(peer)),
+                link::Output::Diverted { to, packet } => net.effects.push(Effect::Diverted { to, packet }),
+                link::Output::Strained => {
+                    self.host.on_strained();
+                    self.env.feeds.report_uplink(net, &mut self.env.routes);
+                }
                 link::Output::Message { from, head, body } => match decode(&head) {
                     Ok(message) if self.allowances.admit(net.now, from.id, &message, head.len()) => {
                         self.dispatch(from, message, body)

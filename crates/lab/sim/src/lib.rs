@@ -3,15 +3,15 @@
 //! ```text
 //!   Sim      the director's orders in, the judge's report out; or a test's script
 //!   Engine   steps all hosts through windows of time, on all cores
-//!   Host     one home: a player, a peer, its QUIC, its clock, its disk and its line
+//!   Host     one home: a player, a peer, its clock, its disk and its line
 //! ```
 //!
 //! **A seed repeats exactly, whatever the number of threads.** A host changes only itself, draws from its own
 //! generators, and hears of others only by packets, which it takes in an order that their senders fixed. No packet
 //! arrives sooner than the least delay between two homes, so for that long all hosts can run side by side.
 //!
-//! What is real: every line of the peer and of the layers beneath it, and every byte of their messages and records.
-//! What is modelled: QUIC, links and disks. What is left out: the time that computing takes, and the bytes of the
+//! What is real: every line of the peer, QUIC and its cryptography included, and every byte of its datagrams and
+//! records. What is modelled: links and disks. What is left out: the time that computing takes, and the bytes of the
 //! starting world's pages, which are stand-ins with a size and a hash.
 
 mod address;
@@ -21,7 +21,6 @@ mod disk;
 mod engine;
 mod gang;
 mod host;
-mod quic;
 mod shard;
 pub mod trace;
 mod world;

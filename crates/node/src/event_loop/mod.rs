@@ -9,7 +9,7 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use peer::{ClientId, Effect, Input, Peer};
+use peer::{ClientId, Effect, Input, MAX_DATAGRAM, Peer};
 use store::Disk;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
@@ -20,8 +20,6 @@ use crate::clock::Clock;
 use crate::logging::LogFormat;
 use crate::mail::{MAX_TURN, Mail, Outbox};
 use crate::sockets::Udp;
-use crate::throttle::Throttle;
-use crate::transport::{MTU, Transport};
 use crate::waiting::Waiting;
 
 /// The peer says goodbye sooner than this. Should it not, the process still ends within the promised two seconds.
@@ -32,8 +30,6 @@ const NAP: Duration = Duration::from_secs(60);
 pub struct EventLoop {
     pub peer: Peer,
     pub clock: Clock,
-    pub transport: Transport,
-    pub throttle: Throttle,
     pub udp: Udp,
     pub disk: Disk,
     pub clients: Map<ClientId, Outbox>,
@@ -66,32 +62,19 @@ impl EventLoop {
         mail.drain(..).for_each(|mail| self.open(now, mail));
         self.peer.flush(self.clock.at(now), effects);
         let exit = effects.iter().any(|effect| matches!(effect, Effect::Exit));
+        self.carry_out(effects);
         let now = self.clock.now();
-        self.carry_out(now, effects);
-        let send = |to, datagram: &[u8]| self.udp.send(to, datagram);
-        self.throttle.release(now, send);
-        self.transport.flush(now, |to, datagram| self.throttle.offer(now, to, datagram, send));
-        if exit {
-            return None;
-        }
-
-        let peer_wake = now + NAP.min(self.peer.next_wake() - self.clock.at(now));
-        let wake =
-            self.transport.next_wake().into_iter().chain(self.throttle.next_wake()).fold(peer_wake, Instant::min);
-        Some(if flooded { Duration::ZERO } else { wake.saturating_duration_since(self.clock.now()) })
+        (!exit).then(|| if flooded { Duration::ZERO } else { NAP.min(self.peer.next_wake() - self.clock.at(now)) })
     }
 
     /// Says how many datagrams it took.
     fn receive(&mut self, now: Instant) -> usize {
-        let (mut buffer, mut count) = ([0; MTU as usize], 0);
+        let (mut buffer, mut count) = ([0; MAX_DATAGRAM], 0);
         while count < MAX_TURN
             && let Some((from, len)) = self.udp.receive(&mut buffer)
         {
-            self.transport.receive(now, from, &buffer[..len]);
+            self.peer.receive(self.clock.at(now), from, &buffer[..len]);
             count += 1;
-        }
-        for (from, packet) in self.transport.arrived() {
-            self.peer.handle(self.clock.at(now), Input::Packet { from, packet });
         }
         count
     }
@@ -104,7 +87,7 @@ impl EventLoop {
                 Input::ClientCame(client)
             }
             Mail::Reach(asker) => return asker.send(self.peer.reach()).unwrap_or(()),
-            Mail::Counters(asker) => return asker.send(self.transport.counters()).unwrap_or(()),
+            Mail::Counters(asker) => return asker.send(self.peer.usage()).unwrap_or(()),
         };
         if let Input::ClientLeft(client) = input {
             self.clients.remove(&client);
@@ -112,12 +95,11 @@ impl EventLoop {
         self.peer.handle(self.clock.at(now), input);
     }
 
-    fn carry_out(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+    fn carry_out(&mut self, effects: &mut Vec<Effect>) {
         let mut batches = Vec::new();
         for effect in effects.drain(..) {
             match effect {
-                Effect::Send { to, packet } => self.transport.send(now, to, &packet),
-                Effect::Disconnect(peer) => self.transport.disconnect(now, peer),
+                Effect::Transmit { to, datagram } => self.udp.send(to, &datagram),
                 Effect::Write(batch) => batches.push(batch),
                 Effect::StoreChunk(chunk, Blob::Bytes(bytes)) => self.disk.store_chunk(chunk.hash, bytes),
                 Effect::StoreChunk(_, Blob::StandIn(_)) => unreachable!("only the simulator makes stand-ins"),
@@ -125,7 +107,7 @@ impl EventLoop {
                 Effect::EraseChunk(hash) => self.disk.erase_chunk(hash),
                 Effect::Reply(client, reply) => self.clients.get(&client).map_or((), |outbox| outbox.push(reply)),
                 Effect::Note(note) => self.log.note(note),
-                Effect::Exit => {}
+                Effect::Diverted { .. } | Effect::Exit => {}
             }
         }
         if !batches.is_empty() {

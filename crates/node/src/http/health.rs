@@ -14,7 +14,6 @@ use tokio::sync::oneshot;
 
 use super::clients::Clients;
 use crate::mail::Mail;
-use crate::transport::Counters;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -47,14 +46,14 @@ async fn status(clients: &Clients) -> Option<Box<Status>> {
     }
 }
 
-fn registry(status: &Status, counters: Counters) -> Registry {
+fn registry(status: &Status, counters: peer::Usage) -> Registry {
     let in_role = |role| status.hosted.iter().filter(|hosted| hosted.role == role).count() as f64;
     let frozen = status.hosted.iter().filter(|hosted| hosted.lacks_majority());
     let gauges = [
         ("contacts", "Peers in the routing table", status.contacts.into()),
         ("partners", "Peers that share a group with this one", status.partners.into()),
         ("partners_down", "Partners that do not answer", status.partners_down.into()),
-        ("connections", "QUIC connections", counters.connections as f64),
+        ("connections", "QUIC connections", counters.sessions as f64),
         ("cells_hosted", "Cells of which this peer holds a replica", status.hosted.len() as f64),
         ("cells_coordinated", "Cells that this peer coordinates", in_role(Role::Coordinator)),
         ("cells_unconfirmed", "Replicas that wait to be confirmed after a restart", in_role(Role::Unconfirmed)),

@@ -114,7 +114,7 @@ impl Budget {
 
     /// When the next entry may be proposed.
     pub fn opens_at(&self, net: &Net) -> Time {
-        let congested = net.backlog() > 0 && net.now < self.proposed + LONGEST_WAIT;
+        let congested = !net.wait().is_zero() && net.now < self.proposed + LONGEST_WAIT;
         let wait =
             (self.sent_by - net.now).saturating_sub(BURST).max(if congested { CONGESTED } else { Duration::ZERO });
         self.spaced_until.max(net.now + wait)
@@ -125,9 +125,9 @@ impl Budget {
     }
 }
 
-/// Whether what is sent now would wait long, in our own queue or in the router's.
+/// Whether what is sent now would wait long.
 fn is_congested(net: &Net) -> bool {
-    time_to_send(net, net.backlog(), 100).max(net.links.usage().queue_delay) > SWAMPED
+    net.wait() > SWAMPED
 }
 
 /// Nothing is held back while the uplink is unknown.

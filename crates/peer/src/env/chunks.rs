@@ -20,8 +20,8 @@ const MAX_ASKED: usize = 8;
 const ASK_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a holder that was busy, or lacked a chunk, is left alone.
 const SHUN: Duration = Duration::from_millis(500);
-/// A holder with this much waiting sends askers to the others: about a second's worth on a slow uplink.
-const BUSY_BYTES: usize = 256 << 10;
+/// A holder that would take longer than this to begin a chunk sends its asker to the others.
+const BUSY: Duration = Duration::from_millis(500);
 const MAX_READS: usize = 64;
 /// Spare chunks are kept at least this long, which outlasts any write that still names them.
 const SPARE_AT_LEAST: Duration = Duration::from_secs(30);
@@ -264,8 +264,8 @@ impl Chunks {
     pub fn on_talk(&mut self, net: &mut Net, from: Contact, hash: Hash, talk: ChunkTalk, body: &Blob) {
         if let ChunkTalk::Want { urgent } = talk {
             let class = if urgent { Class::Rescue } else { Class::Repair };
-            let waiting = net.links.backlog(Class::Rescue) + if urgent { 0 } else { net.links.backlog(Class::Repair) };
-            let busy = from.id != net.me.id && (waiting > BUSY_BYTES || net.condition() == Condition::Leaving);
+            let is_slow = net.links.wait(net.now, class) > BUSY;
+            let busy = from.id != net.me.id && (is_slow || net.condition() == Condition::Leaving);
             if busy || !self.read(net, hash, Reader::Peer(from, class)) {
                 net.send(&from, Message::Chunk(hash, if self.has(hash) { ChunkTalk::Busy } else { ChunkTalk::Lack }));
             }

@@ -56,10 +56,6 @@ impl Feeds {
         self.feeds.keys().copied().collect()
     }
 
-    pub fn is_in_a_crowd(&self) -> bool {
-        self.feeds.values().any(Feed::is_in_a_crowd)
-    }
-
     /// Tells the coordinators of crowds if our uplink has changed, since they load their relays by it.
     pub fn report_uplink(&mut self, net: &mut Net, routes: &mut Routes) {
         let vitals = net.links.own_vitals();

@@ -41,8 +41,12 @@ impl GoBetweens {
             }
         }
         // One that does not know yet whether it is open is better than none.
+        let named = net.me.via.map(|via| via.id);
         let heard = self.held.iter().filter(|&&peer| net.links.heard(peer));
-        let best = heard.min_by_key(|&&peer| net.vitals(peer).reach != Reach::Open);
+        let best = heard.min_by_key(|&&peer| {
+            let vitals = net.vitals(peer);
+            (vitals.reach != Reach::Open, vitals.is_strained(), named != Some(peer))
+        });
         let via = best.and_then(|&peer| net.links.contact(peer));
         net.links.set_go_between(net.now, via.map(Into::into));
     }

@@ -11,7 +11,6 @@ mod go_betweens;
 mod mirror;
 mod net;
 mod routes;
-mod sounding;
 mod witnesses;
 
 pub(crate) use chunks::{Chunks, Reader};
@@ -24,7 +23,6 @@ pub(crate) use go_betweens::GoBetweens;
 pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{Net, Peers, Quest, Signal};
 pub(crate) use routes::Routes;
-pub(crate) use sounding::Sounding;
 use wire::{CellId, Planted, Secrets};
 
 use crate::message::Petition;

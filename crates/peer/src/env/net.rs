@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use group::{Group, Liveness, Standing};
-use link::{Class, Condition, Health, Links, Vitals};
+use link::{Care, Class, Condition, Health, Links, Vitals};
 use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
@@ -18,7 +18,7 @@ const LONGEST_PROMPT: usize = 6 << 10;
 /// the crowd's views, for it is on its way to a better coordinator.
 const LONGEST_FOR_GROUP: usize = 48 << 10;
 /// Longer than one entry takes to reach a whole group.
-const BACKED_UP_MS: u64 = 80;
+const BACKED_UP: Duration = Duration::from_millis(80);
 
 /// News from one part of the peer for the others.
 #[derive(Debug)]
@@ -78,12 +78,8 @@ impl Net {
         let head = encode(&message);
         let longest = if matches!(message, Message::Group(..)) { LONGEST_FOR_GROUP } else { LONGEST_PROMPT };
         let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
-        match message {
-            Message::Petition(_, Petition::Act { .. }) if !class.is_paced() => {
-                self.links.send_twice(self.now, to, class, head)
-            }
-            _ => self.links.send(self.now, to, class, head, body),
-        }
+        let care = if let Message::Petition(_, Petition::Act { .. }) = message { Care::Twice } else { Care::Reliable };
+        self.links.send_with(self.now, to, class, care, head, body);
     }
 
     /// For a message that can be spared: the transport need not repeat it if it is lost.
@@ -93,18 +89,14 @@ impl Net {
             return self.send(to, message);
         }
         tracing::trace!(to = ?to.id, ?message, "send");
-        self.links.send_once(self.now, to, class_of(&message), head);
+        self.links.send_with(self.now, to, class_of(&message), Care::Once, head, Blob::default());
     }
 
     /// Sends one message of events to many, none of whom is this peer.
     pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message, twice: bool) {
         let head = encode(message);
-        for contact in to {
-            match twice {
-                true => self.links.send_twice(self.now, contact, Class::Event, head.clone()),
-                false => self.links.send(self.now, contact, Class::Event, head.clone(), Blob::default()),
-            }
-        }
+        let care = if twice { Care::Twice } else { Care::Reliable };
+        to.for_each(|to| self.links.send_with(self.now, to, Class::Event, care, head.clone(), Blob::default()));
     }
 
     pub fn answer(&mut self, to: &Contact, cell: CellId, answer: Answer) {
@@ -159,16 +151,15 @@ impl Net {
         if peer == self.me.id { self.links.own_vitals() } else { self.links.vitals(peer).unwrap_or_default() }
     }
 
-    /// The bytes of entries and events that wait for the uplink.
-    pub fn backlog(&self) -> usize {
-        self.links.backlog(Class::Commit) + self.links.backlog(Class::Event)
+    /// How long an event would wait for the uplink.
+    pub fn wait(&self) -> Duration {
+        self.links.wait(self.now, Class::Event)
     }
 
     /// Whether so much waits for the uplink that an answer would be asked for again before it had left. Whatever its
     /// asker will repeat is then better not answered: the repeats would soon leave room for nothing else.
     pub fn is_backed_up(&self) -> bool {
-        let bits = 8 * self.backlog() as u64;
-        bits > 0 && bits > u64::from(self.links.own_vitals().uplink_kbit) * BACKED_UP_MS
+        self.wait() > BACKED_UP
     }
 
     pub fn condition(&self) -> Condition {
@@ -221,7 +212,9 @@ impl Net {
 fn class_of(message: &Message) -> Class {
     match message {
         Message::Group(_, message) if message.is_urgent() => Class::Vote,
-        Message::Group(..) | Message::Petition(_, Petition::Act { .. } | Petition::Word { .. }) => Class::Commit,
+        // A peer that can bear nothing else can still play.
+        Message::Petition(_, Petition::Act { .. } | Petition::Enter(_) | Petition::Stay) => Class::Vote,
+        Message::Group(..) | Message::Petition(_, Petition::Word { .. }) => Class::Commit,
         Message::Petition(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) => Class::Repair,
@@ -245,8 +238,12 @@ impl Peers<'_> {
         const UNKNOWN: (u32, u32) = (400, 2_000);
         /// Bits that a coordinator sends in one round, for each player or member.
         const BITS_EACH: u32 = 500;
+        /// What a message to each member costs whatever it says.
+        const GROUP_BITS: u32 = 16_000;
         let uplink_kbit = if vitals.uplink_kbit == 0 { UNKNOWN.1 } else { vitals.uplink_kbit };
-        u32::from(vitals.remoteness_ms).min(UNKNOWN.0) + (self.crowd as u32 + 8) * BITS_EACH / uplink_kbit
+        let sending_ms = (GROUP_BITS + self.crowd as u32 * BITS_EACH) / uplink_kbit;
+        // An action passes its coordinator's uplink twice.
+        u32::from(vitals.remoteness_ms).min(UNKNOWN.0) + 2 * u32::from(vitals.delay_ms) + sending_ms
     }
 }
 

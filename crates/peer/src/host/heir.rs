@@ -60,7 +60,7 @@ impl Heir {
             return;
         }
         if self.round.is_empty() {
-            net.links.gauge_soon();
+            net.links.probe_soon(net.now);
             self.round = state.present().map(|player| player.id).collect();
             self.stride = crowd.div_ceil(ROUND.div_duration_f32(STEP) as usize);
         }

@@ -136,6 +136,10 @@ impl Keeper {
         }
     }
 
+    pub fn compare_now(&mut self) {
+        (self.compare, self.handover_at) = (true, Time(0));
+    }
+
     /// The slow round: is the group still near its key, and its coordinator the best there is?
     pub fn look_in(&mut self, env: &mut Env, group: &Group) {
         let net = &mut env.net;

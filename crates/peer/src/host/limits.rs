@@ -6,7 +6,7 @@
 //! tells its coordinators beforehand how much room is left, and they refuse what a majority would not take.
 //! Nothing that it has acknowledged is given up until the group has removed it.
 //!
-//! `journal/limits.md` says why. Without a limit, nothing here does anything.
+//! `journal/limits.md` says why. An uplink that stays nearly full counts as a limit, whether the owner set one or not.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -121,12 +121,8 @@ impl Host {
 
     /// Once in each round of chores.
     pub(super) fn mind_limits(&mut self, env: &mut Env) {
-        let Allowance { limits, strained_rounds, .. } = &mut self.allowance;
-        if limits.upload {
-            let vitals = env.net.links.own_vitals();
-            let strained = vitals.spare_kbit < vitals.uplink_kbit / STRAINED.0;
-            *strained_rounds = if strained { strained_rounds.saturating_add(1) } else { 0 };
-        }
+        let (vitals, rounds) = (env.net.links.own_vitals(), &mut self.allowance.strained_rounds);
+        *rounds = if vitals.spare_kbit < vitals.uplink_kbit / STRAINED.0 { rounds.saturating_add(1) } else { 0 };
         self.tell_room(env, |_| true);
         for cell in self.too_heavy(&env.chunks).into_iter().chain(self.too_busy()) {
             match self.replicas[&cell].group.coordinator() {

@@ -404,6 +404,13 @@ impl Host {
         });
     }
 
+    /// This peer's line has become worse, so somebody else may now make a better coordinator.
+    pub fn on_strained(&mut self) {
+        self.touch_where(Replica::is_coordinating_awake, |replica| {
+            replica.keeper.iter_mut().for_each(|it| it.compare_now())
+        });
+    }
+
     /// This peer's own condition has changed, or it has been out of touch.
     pub fn stir_all(&mut self, hail: bool) {
         self.touch_where(

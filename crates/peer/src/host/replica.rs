@@ -533,7 +533,7 @@ impl Replica {
         let digests = std::mem::take(&mut applied.digests);
         if awake.state.game.present_count() >= awake.gauge_at {
             awake.gauge_at = 4 * awake.state.game.present_count();
-            env.net.links.gauge_soon();
+            env.net.links.probe_soon(env.net.now);
         }
         if stirring {
             awake.active = env.net.now;

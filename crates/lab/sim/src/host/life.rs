@@ -10,7 +10,6 @@ use wire::{Planted, Time};
 
 use super::{CLIENT, Context, Host, Process};
 use crate::clock::Clock;
-use crate::quic::Transport;
 use crate::{address, trace};
 
 impl Host {
@@ -35,9 +34,10 @@ impl Host {
             planted,
         };
         let clock = Clock::new(now, self.line.link.conditions().clock_rate);
-        let peer = Peer::boot(clock.read(now), boot).expect("a peer can read what it wrote");
-        self.process = Some(Box::new(Process { peer, transport: Transport::new(self.boots), clock, wake: now }));
-        self.boots += 1;
+        let mut peer = Peer::boot(clock.read(now), boot).expect("a peer can read what it wrote");
+        peer.allow_stand_ins();
+        self.process = Some(Box::new(Process { peer, clock, wake: now, lab_time: None }));
+        self.install_intercept(context.network);
         self.recorder.life(now, Life::Started);
         if self.guest.is_none() {
             self.player.start(now);

@@ -1,20 +1,22 @@
 //! A host's way onto the network.
 
-use stage::{Cuts, Endpoint, HomeLink, Path, PeerNo, Place, Router};
+use std::sync::Arc;
+
+use stage::{Cuts, Endpoint, HomeLink, Path, PeerNo, Place, Router, UDP_OVERHEAD};
 use wire::{Map, Packet, PeerId, Time};
 
-use crate::quic::{Datagram, Wire};
+const MAX_IDLE_PATHS: usize = 100;
 
 /// What a test's [`Intercept`] makes of a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Pass,
-    /// As if a connection had been replaced while it held the packet.
+    /// As if a session had been replaced while it held the packet.
     Drop,
 }
 
 /// Sees every packet as its core hands it over: the time, from whom, and to whom.
-pub type Intercept = Box<dyn Fn(Time, PeerNo, PeerNo, &Packet) -> Verdict + Send + Sync>;
+pub type Intercept = Arc<dyn Fn(Time, PeerNo, PeerNo, &Packet) -> Verdict + Send + Sync>;
 
 /// What all hosts share. It does not change within a window.
 #[derive(Default)]
@@ -43,7 +45,7 @@ pub struct Flight {
     /// Counts its sender's datagrams.
     pub serial: u32,
     pub leg: Leg,
-    pub datagram: Datagram,
+    pub datagram: Vec<u8>,
 }
 
 /// When one of a window's flights is due. Arrivals are taken in the order of these fields, none of which, up to the
@@ -82,29 +84,25 @@ pub struct Line {
     pub router: Router,
     pub meter: Meter,
     pub serial: u32,
+    /// Those that have a packet on the way, which a later one must not pass.
+    pub paths: Map<PeerNo, Path>,
 }
 
-/// A line, while its host is being run.
-pub struct Plugged<'a> {
-    pub line: &'a mut Line,
-    pub network: &'a Network,
-    pub sent: &'a mut Vec<Flight>,
-}
-
-impl Wire for Plugged<'_> {
-    fn path_to(&self, peer: PeerNo) -> Path {
-        Path::between(&self.network.places[self.line.me.index()], &self.network.places[peer.index()])
-    }
-
-    fn transmit(&mut self, now: Time, to: Endpoint, path: &mut Path, datagram: Datagram) {
-        let Self { line, network, sent } = self;
-        let from = Endpoint { peer: line.me, port: line.router.outbound(now, to) };
-        let Some(copies) = line.link.send(now, path, datagram.bytes.into()) else { return };
-        line.meter.bytes += u64::from(datagram.bytes);
-        line.meter.packets += 1;
-        line.serial = line.serial.wrapping_add(1);
+impl Line {
+    pub fn transmit(&mut self, now: Time, to: Endpoint, datagram: Vec<u8>, network: &Network, sent: &mut Vec<Flight>) {
+        if self.paths.len() >= MAX_IDLE_PATHS.max(self.paths.capacity()) {
+            self.paths.retain(|_, path| !path.is_idle(now));
+        }
+        let places = [self.me, to.peer].map(|peer| &network.places[peer.index()]);
+        let path = self.paths.entry(to.peer).or_insert_with(|| Path::between(places[0], places[1]));
+        let (from, bytes) =
+            (Endpoint { peer: self.me, port: self.router.outbound(now, to) }, datagram.len() + UDP_OVERHEAD);
+        let Some(copies) = self.link.send(now, path, bytes) else { return };
+        self.meter.bytes += bytes as u64;
+        self.meter.packets += 1;
+        self.serial = self.serial.wrapping_add(1);
         let Some(at) = copies.first.filter(|_| !network.cuts.sever(from.peer, to.peer)) else { return };
-        let flight = Flight { at, from, to, serial: line.serial, leg: Leg::ToHome, datagram };
+        let flight = Flight { at, from, to, serial: self.serial, leg: Leg::ToHome, datagram };
         sent.extend(copies.duplicate.map(|at| Flight { at, ..flight.clone() }));
         sent.push(flight);
     }

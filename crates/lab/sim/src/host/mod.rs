@@ -6,20 +6,21 @@ mod line;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use ahead::{Turn, anticipate};
 use api::{Reply, Request};
 use judge::Recorder;
 pub use line::{Arrival, Flight, Intercept, Network, Verdict};
-use line::{Leg, Line, Meter, Plugged};
+use line::{Leg, Line, Meter};
 use peer::{ClientId, Effect, Input, Note, Peer};
 use stage::scenario::DiskFate;
-use stage::{HomeLink, Move, PeerNo, Player, Population, Router};
+use stage::{Endpoint, HomeLink, Move, PeerNo, Player, Population, Router, UDP_OVERHEAD};
 use wire::{Contact, Invite, Packet, PeerId, Rng, Time};
 
 use crate::clock::Clock;
 use crate::disk::{ChunkJob, Disk, Shelves};
-use crate::quic::Transport;
 use crate::{address, trace};
 
 /// The player's connection, the only one that a simulated peer has.
@@ -59,10 +60,17 @@ pub struct Scratch {
 
 struct Process {
     peer: Peer,
-    transport: Transport,
     clock: Clock,
     /// When the peer wants its next flush, on the lab's clock.
     wake: Time,
+    /// What the lab's clock reads, for a test's intercept.
+    lab_time: Option<Arc<AtomicU64>>,
+}
+
+impl Process {
+    fn tell_time(&self, now: Time) {
+        self.lab_time.iter().for_each(|time| time.store(now.0, Ordering::Relaxed));
+    }
 }
 
 pub struct Host {
@@ -83,7 +91,6 @@ pub struct Host {
     pub invite: Option<Invite>,
     /// The latest that it made.
     made_invite: Option<String>,
-    boots: u32,
     rng: Rng,
 }
 
@@ -95,7 +102,7 @@ impl Host {
             socket: None,
             inputs: Vec::new(),
             moves: Vec::new(),
-            line: Line { me: no, link, router, meter: Meter::default(), serial: 0 },
+            line: Line { me: no, link, router, meter: Meter::default(), serial: 0, paths: Default::default() },
             disk: Disk::default(),
             shelves: Shelves::default(),
             player: Player::new(population, no, id),
@@ -104,7 +111,6 @@ impl Host {
             guest: None,
             invite: None,
             made_invite: None,
-            boots: 0,
             rng: population.rng("host", no),
         }
     }
@@ -123,7 +129,7 @@ impl Host {
 
     pub fn next_timer(&self) -> Time {
         let process = self.process.as_ref().filter(|_| self.socket.is_none());
-        let timers = |process: &Process| process.wake.min(process.transport.next_wake()).min(self.disk.next_wake());
+        let timers = |process: &Process| process.wake.min(self.disk.next_wake());
         process.map_or(Time::NEVER, |process| timers(process)).min(self.player.next_wake())
     }
 
@@ -161,10 +167,20 @@ impl Host {
         self.react(context);
     }
 
-    /// Gives the peer a packet that no transport carried.
+    /// Gives the peer a packet that no session carried.
     pub fn inject(&mut self, context: &mut Context, from: Contact, packet: Packet) {
         self.inputs.push(Input::Packet { from, packet });
         self.react(context);
+    }
+
+    /// Shows the network's intercept, if it has one, every packet that this peer sends from now on.
+    pub fn install_intercept(&mut self, network: &Network) {
+        let Some((process, see)) = self.process.as_mut().zip(network.intercept.clone()) else { return };
+        let (me, time) = (self.line.me, process.lab_time.get_or_insert_default().clone());
+        process.peer.set_filter(Some(Box::new(move |to, packet| {
+            let now = Time(time.load(Ordering::Relaxed));
+            address::endpoint(to.addr).is_none_or(|to| see(now, me, to.peer, packet) == Verdict::Pass)
+        })));
     }
 
     /// Has the peer do what its own code never would.
@@ -188,7 +204,7 @@ impl Host {
 
     fn let_in(&mut self, arrival: Arrival, flight: &Flight, arrivals: &mut BinaryHeap<Reverse<Arrival>>) {
         if self.process.is_some() && self.line.router.inbound(flight.at, flight.from, flight.to.port) {
-            let copies = self.line.link.receive(flight.at, flight.datagram.bytes.into());
+            let copies = self.line.link.receive(flight.at, flight.datagram.len() + UDP_OVERHEAD);
             copies.into_iter().for_each(|at| arrivals.push(Reverse(arrival.let_in(at))));
         }
     }
@@ -198,12 +214,9 @@ impl Host {
         if let Some(socket) = &mut self.socket {
             return socket.extend((socket.len() < SOCKET_BUFFER).then(|| flight.clone()));
         }
-        let network = context.network;
-        let wire = &mut Plugged { line: &mut self.line, network, sent: &mut context.scratch.sent };
-        process.transport.receive(context.now, flight.from, &flight.datagram, wire, &mut |packet| {
-            let from = Contact::new(network.ids[flight.from.peer.index()], address::of(flight.from));
-            self.inputs.push(Input::Packet { from, packet });
-        });
+        process.tell_time(context.now);
+        process.peer.receive(process.clock.read(context.now), address::of(flight.from), &flight.datagram);
+        process.wake = context.now;
         self.react(context);
     }
 
@@ -230,16 +243,15 @@ impl Host {
             self.make_moves(now);
             let Some(process) = self.process.as_mut().filter(|_| self.socket.is_none()) else { return };
             if self.inputs.is_empty() && process.wake > now {
-                let (network, sent) = (context.network, &mut context.scratch.sent);
-                return process.transport.flush(now, &mut Plugged { line: &mut self.line, network, sent });
+                return;
             }
             trace::enter(now, self.line.me);
+            process.tell_time(now);
             let reading = process.clock.read(now);
             self.inputs.drain(..).for_each(|input| process.peer.handle(reading, input));
             let mut effects = std::mem::take(&mut context.scratch.effects);
             process.peer.flush(reading, &mut effects);
             process.wake = process.clock.alarm(now, process.peer.next_wake());
-            ahead::anticipate_sends(&process.transport, &effects);
             effects.drain(..).for_each(|effect| self.carry_out(context, effect));
             context.scratch.effects = effects;
             self.disk.start(now, self.line.link.conditions());
@@ -255,22 +267,15 @@ impl Host {
 
     fn carry_out(&mut self, context: &mut Context, effect: Effect) {
         let (now, network) = (context.now, context.network);
-        let Some(process) = &mut self.process else { return };
-        let wire = &mut Plugged { line: &mut self.line, network, sent: &mut context.scratch.sent };
         match effect {
-            Effect::Send { to, packet } => {
-                // Whoever is at another key's address cannot finish a handshake.
-                let to = address::endpoint(to.addr).filter(|at| network.ids.get(at.peer.index()) == Some(&to.id));
-                if let Some(to) = to.filter(|to| to.peer != wire.line.me)
-                    && (network.intercept.as_ref())
-                        .is_none_or(|see| see(now, wire.line.me, to.peer, &packet) == Verdict::Pass)
-                {
-                    process.transport.send(now, to, packet, wire);
+            _ if self.process.is_none() => {}
+            Effect::Transmit { to, datagram } => {
+                let is_other = |to: &Endpoint| to.peer != self.line.me && to.peer.index() < network.ids.len();
+                if let Some(to) = address::endpoint(to).filter(is_other) {
+                    self.line.transmit(now, to, datagram, network, &mut context.scratch.sent);
                 }
             }
-            Effect::Disconnect(id) => {
-                network.numbers.get(&id).into_iter().for_each(|peer| process.transport.disconnect(now, *peer, wire));
-            }
+            Effect::Diverted { .. } => {}
             Effect::Write(batch) => self.disk.write(batch),
             Effect::StoreChunk(chunk, blob) => self.disk.submit(now, ChunkJob::Store(chunk, blob)),
             Effect::ReadChunk(hash) => self.disk.submit(now, ChunkJob::Read(hash)),
@@ -281,10 +286,7 @@ impl Host {
                 self.recorder.note(now, note);
                 self.transcript.iter_mut().for_each(|transcript| transcript.notes.push((now, note)));
             }
-            Effect::Exit => {
-                process.transport.flush(now, wire);
-                self.kill(now, DiskFate::Kept);
-            }
+            Effect::Exit => self.kill(now, DiskFate::Kept),
         }
     }
 

@@ -190,7 +190,11 @@ impl Sim {
 
     /// Shows every packet to `see` from now on, in place of any earlier one.
     pub fn intercept(&mut self, see: impl Fn(Time, PeerNo, PeerNo, &Packet) -> Verdict + Send + Sync + 'static) {
-        self.engine.network.intercept = Some(Box::new(see));
+        self.engine.network.intercept = Some(std::sync::Arc::new(see));
+        self.engine.with_all(|host, context| {
+            host.install_intercept(context.network);
+            None::<()>
+        });
     }
 
     /// Has a peer do what its own code never would: see [`peer::hostile`].

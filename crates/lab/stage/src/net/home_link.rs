@@ -95,6 +95,11 @@ impl Path {
         Duration::from_micros(self.delay_us)
     }
 
+    /// Whether all that was sent on it has arrived.
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.last_arrival <= now
+    }
+
     /// No path in this population is shorter.
     pub fn least_delay(population: &Population) -> Duration {
         Self::of(2.0 * population.scenario().network.last_mile_ms.0).delay()

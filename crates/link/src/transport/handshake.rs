@@ -13,8 +13,8 @@ use std::sync::Arc;
 use data_encoding::BASE32_DNSSEC;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    ClientConfig, Connection, ConnectionError, ConnectionId, ConnectionIdGenerator, EndpointConfig, InvalidCid,
-    RandomConnectionIdGenerator, ServerConfig, TransportErrorCode,
+    ClientConfig, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, RandomConnectionIdGenerator,
+    ServerConfig, TransportErrorCode,
 };
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, ring as provider};
@@ -22,78 +22,59 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{AlertDescription, CertificateError, DigitallySignedStruct, Error, SignatureScheme};
-use wire::{Identity, PeerId, RulesId, WIRE_VERSION, World};
+use wire::{Hash, Identity, PeerId, World};
 
-use super::tuning;
+use super::datagram::SessionId;
+use super::quic;
 
 /// What DER puts in front of a bare Ed25519 public key.
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PURPOSE: &str = "driftmoor handshake";
 
-/// What two peers must agree on in order to talk.
-pub fn release(rules: RulesId) -> String {
-    format!("driftmoor/{WIRE_VERSION}/{rules}")
-}
-
-/// Connection ids whose last twelve bits show that this peer made them, in this run or an earlier one. Only a packet with
-/// such an id is answered by a reset, which would otherwise tell any stranger that a peer is here.
-#[derive(Clone, Copy)]
-struct TaggedIds([u8; 32]);
-
-impl TaggedIds {
-    fn tagged(&self, id: &ConnectionId) -> Option<ConnectionId> {
-        const TAG: u32 = 0xfff;
-        let drawn = u32::from_be_bytes(*id.first_chunk::<{ tuning::CONNECTION_ID_LEN }>()?) & !TAG;
-        let tag = u32::from_be_bytes(*blake3::keyed_hash(&self.0, &drawn.to_be_bytes()).as_bytes().first_chunk()?);
-        Some(ConnectionId::new(&(drawn | tag & TAG).to_be_bytes()))
-    }
-}
-
-impl ConnectionIdGenerator for TaggedIds {
-    fn generate_cid(&mut self) -> ConnectionId {
-        self.tagged(&RandomConnectionIdGenerator::new(self.cid_len()).generate_cid()).expect("it is of our length")
-    }
-
-    fn validate(&self, id: &ConnectionId) -> Result<(), InvalidCid> {
-        if self.tagged(id) == Some(*id) { Ok(()) } else { Err(InvalidCid) }
-    }
-
-    fn cid_len(&self) -> usize {
-        tuning::CONNECTION_ID_LEN
-    }
-
-    fn cid_lifetime(&self) -> Option<std::time::Duration> {
-        None
-    }
-}
+/// The last bits of a session's id show that it was made by a peer of this world. Only such an id gets a reset, which would
+/// otherwise tell any stranger that a peer is here.
+const TAG_BITS: u64 = 0xfff;
 
 /// A peer's key, and its proof of having been invited.
 #[derive(Clone)]
 pub struct Credentials {
     identity: Identity,
     world_key: [u8; 32],
+    /// What nobody else can guess, and a seed repeats: the ids of sessions, and QUIC's own random numbers.
+    secrets: blake3::OutputReader,
 }
 
 impl Credentials {
-    pub fn new(identity: &Identity, world: &World) -> Self {
-        Self { identity: identity.clone(), world_key: blake3::derive_key("driftmoor world key", &wire::encode(world)) }
+    pub fn new(identity: &Identity, world: &World, entropy: u64) -> Self {
+        let mut secrets = blake3::Hasher::new_derive_key("driftmoor sessions");
+        let secrets = secrets.update(&identity.secret()).update(&entropy.to_le_bytes()).finalize_xof();
+        let world_key = blake3::derive_key("driftmoor world key", &wire::encode(world));
+        Self { identity: identity.clone(), world_key, secrets }
     }
 
-    pub fn endpoint_config(&self) -> EndpointConfig {
-        // The same after a restart, so that the first packet of a forgotten connection is answered by a valid reset.
-        let reset_key = blake3::derive_key("driftmoor stateless reset", &self.identity.secret());
-        let mut config = EndpointConfig::new(Arc::new(ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &reset_key)));
-        // All of a restarted peer's partners need a reset at once, and one is shorter than the packet that it answers.
-        config.min_reset_interval(std::time::Duration::ZERO);
-        // The bit tells QUIC from postcards.
-        config.grease_quic_bit(false);
-        let ids = TaggedIds(blake3::derive_key("driftmoor connection ids", &self.identity.secret()));
-        config.cid_generator(move || Box::new(ids));
-        config
+    pub fn draw_session(&mut self) -> SessionId {
+        let mut drawn = [0; _];
+        self.secrets.fill(&mut drawn);
+        self.tagged(SessionId(drawn))
     }
 
-    /// How to dial, and how to answer.
-    pub fn configs(&self, release: &str) -> anyhow::Result<(ClientConfig, ServerConfig)> {
+    pub fn knows(&self, id: SessionId) -> bool {
+        self.tagged(id) == id
+    }
+
+    fn tagged(&self, SessionId([a, b, c, d, e]): SessionId) -> SessionId {
+        let drawn = u64::from_be_bytes([0, 0, 0, a, b, c, d, e]) & !TAG_BITS;
+        let [_, _, _, id @ ..] = (drawn | Hash(self.keyed(&drawn.to_be_bytes())).short() & TAG_BITS).to_be_bytes();
+        SessionId(id)
+    }
+
+    /// Only a peer of this world can make it. An eavesdropper can repeat one, and then fails at the signature.
+    pub fn first_connection_id(&self, session: SessionId) -> ConnectionId {
+        ConnectionId::new(&self.keyed(&session.0)[..8])
+    }
+
+    /// What answers calls, and how to dial.
+    pub fn endpoint(&mut self, release: &str) -> Result<(Endpoint, ClientConfig), Box<dyn std::error::Error>> {
         #[expect(deprecated, reason = "a post-quantum key exchange would double the bytes of every handshake")]
         let crypto = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -121,23 +102,16 @@ impl Credentials {
         answer.send_tls13_tickets = 0;
 
         let mut dial = ClientConfig::new(Arc::new(QuicClientConfig::try_from(dial)?));
-        dial.transport_config(tuning::transport());
-        dial.initial_dst_cid_provider(Arc::new(move || ours.knock(crate::random())));
+        dial.transport_config(quic::config());
         let mut answer = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(answer)?));
-        answer.transport_config(tuning::transport());
+        answer.transport_config(quic::config()).time_source(Arc::new(quic::NoWallClock));
         // While a caller waits for its answer, QUIC would keep megabytes of whatever else it sends.
-        answer.incoming_buffer_size(2 * u64::from(tuning::MTU));
-        Ok((dial, answer))
-    }
+        answer.incoming_buffer_size(0);
 
-    /// Whether a dial's first connection id was made by a peer of this world. An eavesdropper can repeat one, and then
-    /// fails at the signature.
-    pub fn knows_knock(&self, id: &ConnectionId) -> bool {
-        id.first_chunk().is_some_and(|nonce| self.knock(*nonce) == *id)
-    }
-
-    fn knock(&self, nonce: [u8; 8]) -> ConnectionId {
-        ConnectionId::new(&[&nonce, &self.keyed(&nonce)[..8]].concat())
+        let (mut config, mut seed) = (EndpointConfig::default(), [0; _]);
+        self.secrets.fill(&mut seed);
+        config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0))).rng_seed(Some(seed));
+        Ok((Endpoint::new(Arc::new(config), Some(Arc::new(answer)), false, None), dial))
     }
 
     fn keyed(&self, message: &[u8]) -> [u8; 32] {

@@ -1,0 +1,186 @@
+//! Choosing the path to a peer: direct if that works, and otherwise through a third peer.
+//!
+//! A ping may be sent by any path, and is answered the way it came, so its pong proves that path in both directions. An
+//! inquiry sends such *indirect probes* through several forwarders, and the first to bring back a pong becomes the path.
+//! The far side follows as soon as it is sent something that way.
+//!
+//! Meanwhile both sides retry the direct path, less and less often, and each has been told where the forwarder sees the
+//! other: which is also how a hole is punched through a NAT. If the forwarder's line is strained, they try others too.
+//!
+//! A peer whose router lets no stranger in names a *go-between* in its contact: an open partner of its own, and so a
+//! forwarder that can always reach it. That one may have left since the contact was written down. If a call stays
+//! unanswered, the layers above are asked to [seek](Output::Seek) a newer contact.
+
+use std::time::Duration;
+
+use wire::{Contact, PeerId, Time};
+
+use crate::frame::Frame;
+use crate::link::{Link, Watch};
+use crate::table::Slot;
+use crate::timing::Timing;
+use crate::transport::Path;
+use crate::{Class, Links, Output};
+
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+/// How long it may take to notice that a partition has healed, or to find a forwarder that is not strained.
+const MAX_RETRY_URGENT: Duration = Duration::from_secs(2);
+/// A forwarder works, so there is less hurry, and some pairs never meet.
+const MAX_RETRY: Duration = Duration::from_secs(20);
+/// A peer that is not a partner is retried only for this long after it was last used.
+const RETRY_AFTER_USE: Duration = Duration::from_secs(5);
+/// What the far side sent before it learned of our new path must not talk us out of it.
+const SETTLE: Duration = Duration::from_secs(1);
+/// Most who do not answer are dead, and a search costs some twenty queries: one every two seconds, and five at once.
+const SEEK_COST: Duration = Duration::from_secs(2);
+const SEEK_DEPTH: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Retry {
+    last: Time,
+    gap: Duration,
+}
+
+impl Links {
+    /// Takes in somebody's word on how to reach a peer. What the peer itself has said counts for more, while it lasts.
+    pub(crate) fn note_hearsay(&mut self, slot: Slot, contact: &Contact) {
+        let link = &mut self.table[slot];
+        link.note_rumour(contact.addr);
+        if contact.via.is_some() && (link.card.is_none() || link.is_lost()) {
+            link.contact.via = contact.via;
+        }
+    }
+
+    /// A frame has come by another path than ours. Decides whether that is the better one.
+    pub(crate) fn consider_path(&mut self, now: Time, slot: Slot, came: Path, frame: &Frame) {
+        let link = &self.table[slot];
+        let is_better = match (frame, came) {
+            (Frame::Pong(_), Path::Direct(_)) => true,
+            (Frame::Pong(_), Path::Via(other)) => {
+                link.is_doubted() || self.has_strained_forwarder(link) && !self.is_strained(other)
+            }
+            (Frame::Ping { is_off_path: true, .. }, _) => false,
+            // The far side has chosen it. If both have just chosen, the lesser id prevails.
+            _ => link.is_doubted() || now - link.path_at >= SETTLE || !link.is_direct() && link.id() < self.me,
+        };
+        if is_better {
+            self.take_path(now, slot, came);
+            // Shows the far side the way, even if we have nothing to say.
+            self.ping(now, slot);
+        }
+    }
+
+    pub(crate) fn take_path(&mut self, now: Time, slot: Slot, path: Path) {
+        let link = &mut self.table[slot];
+        if link.path() != path {
+            (link.timing, link.unanswered) = (Timing::default(), 0);
+        }
+        (link.forwarder, link.retry) = match path {
+            Path::Direct(addr) => {
+                link.contact.addr = addr;
+                (None, None)
+            }
+            Path::Via(forwarder) => (Some(forwarder), link.retry.or(Some(Retry { last: now, gap: FIRST_RETRY }))),
+        };
+        link.path_at = now;
+        self.transport.set_path(now, link.id(), path);
+        self.hear(now, slot);
+        self.rearm(now, slot);
+    }
+
+    /// Pings through the peer's go-between, and through up to `count` other forwarders, which it returns.
+    pub(crate) fn probe_indirectly(&mut self, now: Time, slot: Slot, count: usize) -> Vec<PeerId> {
+        let target = &self.table[slot];
+        let inquiry = match &target.watch {
+            Watch::Asking(inquiry) => Some(inquiry),
+            _ => None,
+        };
+        // By lot, for those who share our trouble are the ones that we hear most from. Only if we seem to have lost
+        // the others too is it better to ask whoever was heard last.
+        let is_cut_off = inquiry.is_some_and(|inquiry| inquiry.is_adjourned());
+        let has_routers = self.outside.reach.is_hidden() || target.is_hidden();
+        let mut lots = Vec::new();
+        for (other, link) in self.table.iter() {
+            let is_fit = other != slot && link.is_at_hand(now) && target.forwarder != Some(link.id());
+            if is_fit && !inquiry.is_some_and(|inquiry| inquiry.has_asked(link.id())) {
+                let odds: u64 = match inquiry {
+                    // It need not dial.
+                    Some(inquiry) if inquiry.is_acquaintance(link.id()) => 1,
+                    _ if link.is_partner() => 4,
+                    _ => 64,
+                };
+                // An open peer can talk to both, whatever their routers are.
+                let odds = if has_routers && link.is_hidden() || link.is_strained() { 64 * odds } else { odds };
+                let silence = link.heard_at.filter(|_| is_cut_off).map(|heard| now - heard);
+                lots.push(((silence, odds * self.rng.u64(..1 << 16)), link.id()));
+            }
+        }
+        lots.sort_unstable();
+        let chosen: Vec<_> = lots.into_iter().take(count).map(|(_, peer)| peer).collect();
+        let go_between = target.contact.via.filter(|via| via.id != target.id() && !chosen.contains(&via.id));
+        let go_between = go_between.filter(|via| self.transport.dial(now, &via.contact(), Class::Event).is_some());
+        for forwarder in go_between.map(|via| via.id).into_iter().chain(chosen.iter().copied()) {
+            self.ping_by(now, slot, Path::Via(forwarder));
+        }
+        chosen
+    }
+
+    pub(crate) fn seek(&mut self, now: Time, slot: Slot) {
+        let link = &self.table[slot];
+        if link.contact.via.is_some() && link.heard_at.is_none() && self.seeking.admit(now, SEEK_COST, SEEK_DEPTH) {
+            self.outputs.push_back(Output::Seek(link.id()));
+        }
+    }
+
+    /// No path works. Whatever is sent from now on begins a new session, since QUIC's own backoff would hide a recovery.
+    pub(crate) fn give_up(&mut self, now: Time, slot: Slot) {
+        let link = &mut self.table[slot];
+        (link.forwarder, link.retry, link.unanswered) = (None, Some(Retry { last: now, gap: FIRST_RETRY }), 0);
+        link.timing = Timing::default();
+        self.transport.disconnect(link.id());
+    }
+
+    /// Has those whose path leads through this peer look for another at once.
+    pub(crate) fn leave_forwarder(&mut self, now: Time, forwarder: PeerId) {
+        for slot in self.table.select(|link| link.forwarder == Some(forwarder)) {
+            self.table[slot].retry = Some(Retry { last: now, gap: self.jittered(FIRST_RETRY) });
+            self.rearm(now, slot);
+        }
+    }
+
+    pub(crate) fn retry_at(link: &Link, now: Time) -> Time {
+        match link.retry {
+            Some(retry) if link.is_partner() || link.used_at.is_some_and(|used| now - used < RETRY_AFTER_USE) => {
+                retry.last + retry.gap
+            }
+            _ => Time::NEVER,
+        }
+    }
+
+    pub(crate) fn retry(&mut self, now: Time, slot: Slot) {
+        let is_urgent = self.table[slot].is_lost() || self.has_strained_forwarder(&self.table[slot]);
+        let max_gap = self.jittered(if is_urgent { MAX_RETRY_URGENT } else { MAX_RETRY });
+        let link = &mut self.table[slot];
+        link.retry = link.retry.map(|retry| Retry { last: now, gap: (retry.gap * 2).min(max_gap) });
+        self.try_addresses(now, slot);
+        if is_urgent {
+            self.probe_indirectly(now, slot, 1);
+        }
+    }
+
+    /// Pings each address at which the peer may be.
+    pub(crate) fn try_addresses(&mut self, now: Time, slot: Slot) {
+        let link = &self.table[slot];
+        for addr in [link.contact.addr].into_iter().chain(link.rumour.filter(|&rumour| rumour != link.contact.addr)) {
+            self.ping_by(now, slot, Path::Direct(addr));
+        }
+    }
+
+    fn has_strained_forwarder(&self, link: &Link) -> bool {
+        link.forwarder.is_some_and(|forwarder| self.is_strained(forwarder))
+    }
+
+    fn is_strained(&self, peer: PeerId) -> bool {
+        self.table.get(peer).is_some_and(Link::is_strained)
+    }
+}

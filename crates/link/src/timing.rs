@@ -1,0 +1,88 @@
+//! How long one path takes.
+
+use std::time::Duration;
+
+use wire::Time;
+
+use crate::transport::{Echo, Stamp};
+
+/// The least delays are those of the last one or two such spans. They stand still while our own uplink has a queue, or a
+/// long upload would come to look like distance.
+const FLOOR_SPAN: Duration = Duration::from_secs(60);
+/// No sample counts as longer than twice the mean and this. One answer from a peer that was paused must not make us
+/// patient with it for minutes.
+const MAX_SURPRISE: Duration = Duration::from_millis(200);
+/// The least allowance for jitter, and for a partner's own bursts.
+const MIN_SLACK: Duration = Duration::from_millis(30);
+/// The floor of fewer samples may itself include a queue.
+const SETTLED: u8 = 3;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Timing {
+    mean: Option<Duration>,
+    deviation: Duration,
+    /// Of this span, and of the last.
+    floors: [Floor; 2],
+    floor_since: Time,
+    samples: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Floor {
+    round_trip: Duration,
+    outward: Stamp,
+}
+
+impl Floor {
+    fn min(self, other: Self) -> Self {
+        let outward = if self.outward.since(other.outward).is_zero() { self.outward } else { other.outward };
+        Self { round_trip: self.round_trip.min(other.round_trip), outward }
+    }
+}
+
+impl Timing {
+    /// Takes one exchange, of which `lateness` may have been spent waiting for a processor. Once the floor is known, returns
+    /// how much longer than that the way out took.
+    pub fn sample(&mut self, now: Time, echo: Echo, lateness: Duration, is_uplink_clear: bool) -> Option<Duration> {
+        let seen = Floor { round_trip: echo.round_trip, outward: echo.outward };
+        let Some(mean) = self.mean else {
+            let (mean, deviation) = (Some(seen.round_trip), seen.round_trip / 8);
+            *self = Self { mean, deviation, floors: [seen; 2], floor_since: now, samples: is_uplink_clear.into() };
+            return None;
+        };
+        if !is_uplink_clear {
+            self.floor_since = now;
+        } else if now - self.floor_since >= FLOOR_SPAN {
+            (self.floors, self.floor_since) = ([seen, self.floors[0]], now);
+        }
+        self.floors[0] = self.floors[0].min(seen);
+        let floor = self.floors[0].min(self.floors[1]);
+        // Waiting for a processor is allowed for apart. Counted here, it would make us slow long after it had ended.
+        let both_ways = (seen.round_trip - floor.round_trip).saturating_sub(lateness);
+        let round_trip = (floor.round_trip + both_ways).min(2 * mean + MAX_SURPRISE);
+        self.deviation = (3 * self.deviation + mean.abs_diff(round_trip)) / 4;
+        self.mean = Some((3 * mean + round_trip) / 4);
+        let was_settled = self.is_settled();
+        self.samples = self.samples.saturating_add(is_uplink_clear.into());
+        // Two clocks drift apart, but one way cannot have taken longer than both.
+        was_settled.then(|| seen.outward.since(floor.outward).min(both_ways))
+    }
+
+    pub fn mean(&self) -> Option<Duration> {
+        self.mean
+    }
+
+    /// The round trip when no queue is in the way.
+    pub fn floor(&self) -> Option<Duration> {
+        self.mean.map(|_| self.floors[0].min(self.floors[1]).round_trip)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.samples >= SETTLED
+    }
+
+    /// How long an answer may take before it is missed.
+    pub fn patience(&self) -> Option<Duration> {
+        self.mean.map(|mean| mean + (4 * self.deviation).max(MIN_SLACK))
+    }
+}

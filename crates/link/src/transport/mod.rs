@@ -1,0 +1,489 @@
+//! Packets between peers: sessions, paths and the one scheduler. Datagrams in, datagrams out.
+//!
+//! ```text
+//!   send ─> session's outbox ─> scheduler ─> QUIC stream, or item ─> header ─> [a forwarder's session] ─> outgoing
+//! ```
+//!
+//! Sending to a peer dials it if need be. A [`session`] is a QUIC connection under a header of our own ([`datagram`]), so it
+//! can take any [`Path`], and change paths without QUIC's knowing. A forwarder passes its datagrams on unread.
+//!
+//! A peer may have a few sessions, after a restart or when both sides dial at once. All of them deliver, and one is used for
+//! sending: the newest, except that the peer with the higher key follows the other's choice. Without that exception two
+//! simultaneous diallers would each pick the other's session for good, and no acknowledgment could ride on a reply.
+//!
+//! Nothing is ever closed politely. A session that has been forgotten is reset when the other side next uses it.
+
+mod callers;
+mod datagram;
+mod handshake;
+mod meter;
+mod quic;
+mod scheduler;
+mod sending;
+mod session;
+mod stream;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use callers::{Accounts, Call};
+use datagram::{Datagram, Item, SessionId};
+pub use datagram::{Echo, Stamp};
+use handshake::Credentials;
+pub use meter::{Meter, kbit};
+use quinn_proto::{ClientConfig, DatagramEvent, Dir, Endpoint, EndpointEvent, Event, StreamEvent};
+pub use scheduler::{Pace, Scheduler};
+use sending::Parcel;
+use session::{Handshake, Load, Session, Stage};
+use wire::{
+    Admission, Blob, Contact, Identity, Lane, Malformed, Map, Packet, PeerId, RulesId, Time, WIRE_VERSION, World,
+};
+
+use crate::bucket::Bucket;
+use crate::{Class, Usage};
+
+/// No datagram is longer.
+pub const MAX_DATAGRAM: usize = 1440;
+/// A silent session is not used after this long. It is kept for a sweep or two more, in case the other side still does.
+/// Home routers forget a mapping after 30 s.
+pub const IDLE: Duration = Duration::from_secs(22);
+const SWEEP: Duration = Duration::from_secs(5);
+/// Four times what the coordinator of the largest planned crowd has.
+const MAX_SESSIONS: usize = 4096;
+/// Two for a simultaneous dial, and one for a restart.
+const MAX_PER_PEER: usize = 3;
+/// The paths that one handshake tries.
+const MAX_PATHS: usize = 6;
+/// For all messages that have yet to leave or have partly arrived. Beyond it, whoever takes the most loses its session.
+const MAX_MEMORY: usize = 8 * crate::MAX_MESSAGE;
+
+/// The way that a datagram goes, or came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Path {
+    Direct(SocketAddr),
+    Via(PeerId),
+}
+
+/// Where a datagram came from. A forwarder says who sent it, and where it sees that peer.
+#[derive(Clone, Copy)]
+struct Source {
+    path: Path,
+    addr: SocketAddr,
+    claimed: Option<PeerId>,
+}
+
+/// A datagram that is known to be from this peer.
+pub struct Arrival {
+    pub from: Contact,
+    pub path: Path,
+    /// It ended a handshake, and its path is the new session's.
+    pub is_first: bool,
+    pub echo: Option<Echo>,
+    pub packets: Vec<Packet>,
+}
+
+pub enum Turn {
+    Session(SessionId),
+    Ready(Box<Parcel>),
+    Call(Box<Call>),
+}
+
+pub struct Transport {
+    pub scheduler: Scheduler<Turn>,
+    pub meter: Meter,
+    pub usage: Usage,
+    pub stand_ins: bool,
+    pub arrivals: VecDeque<Arrival>,
+    pub outgoing: Vec<(SocketAddr, Vec<u8>)>,
+
+    me: PeerId,
+    credentials: Credentials,
+    admission: Admission,
+    /// What two peers must agree on in order to talk.
+    release: String,
+    endpoint: Endpoint,
+    dial_config: ClientConfig,
+
+    sessions: Map<SessionId, Box<Session>>,
+    /// The sessions of each peer: one dial, or else a few open ones. The last is used for sending.
+    peers: Map<PeerId, Vec<SessionId>>,
+    timers: BTreeSet<(Time, SessionId)>,
+    sweep_at: Time,
+    /// Second copies, and when each is due.
+    copies: VecDeque<(Time, SessionId, Class, Item)>,
+    memory: usize,
+    load: Load,
+
+    accounts: Accounts,
+    /// Those who wait for an answer.
+    callers: usize,
+    forwarding: Bucket,
+    complaints: Bucket,
+}
+
+impl Transport {
+    /// `entropy` must differ from boot to boot.
+    pub fn new(identity: &Identity, world: &World, rules: RulesId, entropy: u64, pace: Pace) -> Self {
+        let release = format!("driftmoor/{WIRE_VERSION}/{rules}");
+        let mut credentials = Credentials::new(identity, world, entropy);
+        let (endpoint, dial_config) = credentials.endpoint(&release).expect("our own TLS settings are sound");
+        Self {
+            scheduler: Scheduler::new(pace),
+            meter: Meter::default(),
+            usage: Usage::default(),
+            arrivals: VecDeque::new(),
+            outgoing: Vec::new(),
+            me: identity.id(),
+            credentials,
+            admission: world.admission,
+            release,
+            stand_ins: false,
+            endpoint,
+            dial_config,
+            sessions: Map::default(),
+            peers: Map::default(),
+            timers: BTreeSet::new(),
+            sweep_at: Time::NEVER,
+            copies: VecDeque::new(),
+            memory: 0,
+            load: Load::default(),
+            accounts: Accounts::default(),
+            callers: 0,
+            forwarding: Bucket::default(),
+            complaints: Bucket::default(),
+        }
+    }
+
+    pub fn sessions(&self) -> usize {
+        self.sessions.len()
+    }
+
+    /// Best effort. Nothing leaves before the next [`flush`](Self::flush), so that packets to one peer share datagrams.
+    ///
+    /// A handshake tries `by` beside the ways that the contact names. After it, only an unreliable packet can take another
+    /// path than the session's. A message that is sent `twice` is followed by an unreliable copy, and arrives once.
+    pub fn send(&mut self, now: Time, to: &Contact, by: Path, class: Class, packet: Packet, twice: bool) {
+        let Some(id) = self.dial(now, to, class) else { return self.usage.dropped += 1 };
+        self.try_path(now, id, by);
+        let session = self.session(id);
+        if packet.lane != Lane::Probe {
+            self.usage.dropped += u64::from(!session.queue_message(now, class, packet, twice));
+            self.settle(now, id);
+        } else if session.is_open() && by != session.path {
+            let datagram = session.datagram(now, false, &wire::encode(&Item::Packet(packet.head)), &[]);
+            let probe = Some(to.via.is_none().then_some(to.addr));
+            self.queue_parcel(now, class, Parcel { path: by, to: Some(to.id), probe, datagram });
+        } else {
+            self.queue_item(now, id, class, &Item::Packet(packet.head));
+        }
+    }
+
+    /// The session on which to send to this peer. It is dialled if need be, and its go-between too.
+    pub fn dial(&mut self, now: Time, to: &Contact, class: Class) -> Option<SessionId> {
+        while let Some(&id) = self.peers.get(&to.id).and_then(|sessions| sessions.last()) {
+            let session = &self.sessions[&id];
+            match &session.stage {
+                Stage::Open(cipher) if now - session.heard >= IDLE || cipher.is_spent() => _ = self.forget(id),
+                Stage::Open(_) => return Some(id),
+                Stage::Handshake(_) => return Some(self.try_contact(now, id, to, class)),
+                Stage::Refused => return None,
+            }
+        }
+        let id = self.credentials.draw_session();
+        if to.id == self.me || self.sessions.len() >= MAX_SESSIONS || self.sessions.contains_key(&id) {
+            return None;
+        }
+        let (mut config, first) = (self.dial_config.clone(), self.credentials.first_connection_id(id));
+        config.initial_dst_cid_provider(std::sync::Arc::new(move || first));
+        let (addr, name) = (quic::made_up_address(id, 0), handshake::name_of(to.id));
+        let connection = self.endpoint.connect(quic::instant(now), config, addr, &name).ok()?;
+        let (paths, class) = (vec![Path::Direct(to.addr)], class.min(Class::Lookup));
+        let how = Handshake { paths, class, is_hidden: to.via.is_some(), last_sent: Vec::new() };
+        let mut session = Session::new(now, id, connection, to.addr, how);
+        session.peer = Some(to.id);
+        self.sessions.insert(id, session);
+        self.peers.insert(to.id, vec![id]);
+        self.usage.dials += 1;
+        self.try_contact(now, id, to, class);
+        self.settle(now, id);
+        Some(id)
+    }
+
+    /// Has a dial try the ways that a contact names.
+    fn try_contact(&mut self, now: Time, id: SessionId, to: &Contact, class: Class) -> SessionId {
+        self.try_path(now, id, Path::Direct(to.addr));
+        if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact(), class).is_some()) {
+            self.try_path(now, id, Path::Via(via.id));
+        }
+        id
+    }
+
+    fn try_path(&mut self, now: Time, id: SessionId, path: Path) {
+        let session = self.session(id);
+        let Stage::Handshake(handshake) = &mut session.stage else { return };
+        if handshake.paths.contains(&path) || handshake.paths.len() >= MAX_PATHS {
+            return;
+        }
+        handshake.paths.push(path);
+        let (class, packet) = (handshake.class, handshake.last_sent.clone());
+        let probe = Some(Some(session.addr).filter(|_| !handshake.is_hidden));
+        if !packet.is_empty() {
+            let parcel = Parcel { path, to: session.peer, probe, datagram: session.datagram(now, false, &[], &packet) };
+            self.queue_parcel(now, class, parcel);
+        }
+    }
+
+    /// Moves a peer's sessions to another path. What was lost on the old one is sent again.
+    pub fn set_path(&mut self, now: Time, peer: PeerId, path: Path) {
+        for id in self.peers.get(&peer).cloned().unwrap_or_default() {
+            let session = self.session(id);
+            if session.is_open() && std::mem::replace(&mut session.path, path) != path {
+                session.unechoed = None;
+                session.quic.ping();
+                session.stir_quic();
+                self.settle(now, id);
+            }
+        }
+    }
+
+    /// Drops a peer's sessions and all that waits on them, so that the next packet dials afresh.
+    pub fn disconnect(&mut self, peer: PeerId) {
+        self.peers.remove(&peer).into_iter().flatten().for_each(|id| _ = self.forget(id));
+    }
+
+    pub fn next_wake(&self) -> Time {
+        let timer = self.timers.first().map_or(Time::NEVER, |&(at, _)| at);
+        let copy = self.copies.front().map_or(Time::NEVER, |&(at, ..)| at);
+        timer.min(copy).min(self.sweep_at).min(self.scheduler.next_wake())
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        while let Some(&(_, id)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            let session = self.session(id);
+            if session.deadline() <= now {
+                self.forget(id);
+            } else {
+                session.quic.handle_timeout(quic::instant(now));
+                session.stir_quic();
+                self.settle(now, id);
+            }
+        }
+        while let Some((_, id, class, copy)) = self.copies.pop_front_if(|(at, ..)| *at <= now) {
+            // A full uplink has no room for second copies.
+            if self.sessions.contains_key(&id) && self.scheduler.wait(now, Class::Lookup).is_zero() {
+                self.queue_item(now, id, class, &copy);
+            }
+        }
+        if self.sweep_at <= now {
+            let idle = self.sessions.values().filter(|session| now - session.heard >= IDLE + SWEEP);
+            idle.map(|session| session.id).collect::<Vec<_>>().into_iter().for_each(|id| _ = self.forget(id));
+            self.accounts.forget_the_paid(now);
+            self.sweep_at = if self.sessions.is_empty() { Time::NEVER } else { now + SWEEP };
+        }
+    }
+
+    /// Whatever comes of it is added to `arrivals`.
+    pub fn receive(&mut self, now: Time, addr: SocketAddr, datagram: &[u8]) {
+        self.usage.datagrams_received += 1;
+        self.usage.bytes_received += datagram.len() as u64;
+        self.receive_from(now, Source { path: Path::Direct(addr), addr, claimed: None }, datagram);
+    }
+
+    fn receive_from(&mut self, now: Time, source: Source, bytes: &[u8]) {
+        let Some(datagram) = Datagram::parse(bytes).filter(|_| bytes.len() <= MAX_DATAGRAM) else { return };
+        let id = datagram.header.session;
+        let Some(session) = self.sessions.get(&id) else { return self.receive_unknown(now, source, &datagram) };
+        if datagram.is_reset() {
+            // Only somebody on the path can forge this, who could as well drop all that we send.
+            let is_believed = match &session.stage {
+                Stage::Open(_) => session.path == source.path,
+                _ => session.quic.side().is_server(),
+            };
+            is_believed.then(|| self.forget(id));
+            return;
+        }
+        let Ok((arrival, items)) = self.read(now, id, source, &datagram) else { return drop(self.forget(id)) };
+        self.settle(now, id);
+        let Some(arrival) = arrival else { return };
+        let from = arrival.from;
+        self.arrivals.push_back(arrival);
+        // A path has one forwarder at most.
+        for item in items.into_iter().filter(|_| source.claimed.is_none()) {
+            match item {
+                Item::Forwarded { from: sender, addr, datagram } => {
+                    self.receive_from(now, Source { path: Path::Via(from.id), addr, claimed: Some(sender) }, &datagram)
+                }
+                item => self.forward(now, from, item),
+            }
+        }
+    }
+
+    /// Returns what a datagram has brought for the layers above, and the items that concern other sessions.
+    fn read(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        source: Source,
+        datagram: &Datagram,
+    ) -> Result<(Option<Arrival>, Vec<Item>), Malformed> {
+        let (mut packets, was_open) = (Vec::new(), self.session(id).is_open());
+        if !datagram.quic.is_empty() {
+            self.feed_quic(now, id, source, datagram.quic, &mut packets)?;
+        }
+        let session = self.sessions.get_mut(&id).ok_or(Malformed)?;
+        let is_heard = !datagram.quic.is_empty() && session.quic_has_heard();
+        let (Stage::Open(cipher), Some(peer)) = (&mut session.stage, session.peer) else {
+            return Ok((None, Vec::new()));
+        };
+        let items = cipher.decrypt(datagram, &mut self.load.items);
+        if items.is_none() && !is_heard && was_open {
+            return Ok((None, Vec::new()));
+        }
+        let mut others = Vec::new();
+        for item in items.into_iter().flatten() {
+            let (lane, head) = match item {
+                Item::Packet(head) => (Lane::Probe, head),
+                Item::Copy { class, number, head } if session.takes_copy(class, number) => (class.lane(), head),
+                Item::Copy { .. } | Item::Witness => continue,
+                Item::Forward { .. } | Item::Forwarded { .. } => {
+                    others.push(item);
+                    continue;
+                }
+            };
+            packets.push(Packet { lane, head, body: Blob::default() });
+        }
+        let is_on_path = source.path == session.path;
+        (session.heard, session.addr) = (now, source.addr);
+        if is_on_path && was_open {
+            session.unechoed = Some((datagram.header.sent, now));
+        }
+        let sessions = self.peers.get_mut(&peer).filter(|_| peer < self.me && !packets.is_empty());
+        sessions.into_iter().for_each(|sessions| sessions.sort_by_key(|&other| other == id));
+        let (from, echo) = (Contact::new(peer, source.addr), datagram.header.echo(now).filter(|_| is_on_path));
+        Ok((Some(Arrival { from, path: source.path, is_first: !was_open, echo, packets }), others))
+    }
+
+    fn feed_quic(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        source: Source,
+        bytes: &[u8],
+        packets: &mut Vec<Packet>,
+    ) -> Result<(), Malformed> {
+        let (addr, handle) = (self.session(id).quic.remote_address(), self.session(id).handle);
+        match self.endpoint.handle(quic::instant(now), addr, None, None, bytes.into(), &mut Vec::new()) {
+            Some(DatagramEvent::ConnectionEvent(to, event)) if to == handle => {
+                self.session(id).quic.handle_event(event)
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.endpoint.ignore(incoming),
+            _ => {}
+        }
+        // The caller is trying several paths, and may hear us only on this one.
+        if self.session(id).quic.side().is_server() && source.claimed.is_some() && !self.session(id).is_open() {
+            self.session(id).peer = source.claimed;
+            self.try_path(now, id, source.path);
+        }
+        self.session(id).stir_quic();
+        while let Some(event) = self.session(id).quic.poll() {
+            let (stand_ins, session) = (self.stand_ins, self.session(id));
+            match event {
+                Event::Connected => self.opened(now, id, source.path).ok_or(Malformed)?,
+                Event::Stream(StreamEvent::Opened { .. }) => {
+                    while let Some(stream) = session.quic.streams().accept(Dir::Uni) {
+                        session.read(stream, stand_ins, packets)?;
+                    }
+                }
+                Event::Stream(StreamEvent::Readable { id }) => session.read(id, stand_ins, packets)?,
+                Event::Stream(StreamEvent::Writable { id }) => session.unblock(id),
+                Event::ConnectionLost { reason } => {
+                    let was_dialling = !session.is_open() && session.quic.side().is_client();
+                    session.stage = Stage::Refused;
+                    self.explain(now, source.addr, &reason);
+                    return if was_dialling { Ok(()) } else { Err(Malformed) };
+                }
+                _ => {}
+            }
+        }
+        // They are about connection ids and stateless resets, of which we use neither.
+        while self.session(id).quic.poll_endpoint_events().is_some() {}
+        Ok(())
+    }
+
+    fn opened(&mut self, now: Time, id: SessionId, path: Path) -> Option<()> {
+        let peer = handshake::peer_of(&self.session(id).quic).filter(|&peer| peer != self.me)?;
+        self.session(id).open(now, peer, path)?;
+        self.usage.handshakes += 1;
+        let mut others = self.peers.remove(&peer).unwrap_or_default();
+        others.retain(|&other| other != id);
+        while let Some(&oldest) =
+            others.first().filter(|it| others.len() >= MAX_PER_PEER || !self.sessions[it].is_open())
+        {
+            others.remove(0);
+            self.forget(oldest).into_iter().for_each(|oldest| self.session(id).inherit(*oldest));
+        }
+        others.push(id);
+        self.peers.insert(peer, others);
+        Some(())
+    }
+
+    fn session(&mut self, id: SessionId) -> &mut Session {
+        self.sessions.get_mut(&id).expect("no id is used after its session is forgotten")
+    }
+
+    /// The session to a peer, open or not, if it needs no forwarder.
+    fn direct_session(&self, peer: PeerId) -> Option<(SessionId, SocketAddr)> {
+        let session = &self.sessions[self.peers.get(&peer)?.last()?];
+        if let Path::Direct(addr) = session.path { Some((session.id, addr)) } else { None }
+    }
+
+    fn queue_item(&mut self, now: Time, id: SessionId, class: Class, item: &Item) {
+        let has_room = self.session(id).queue_item(now, class, item);
+        self.usage.dropped += u64::from(!has_room);
+        self.settle(now, id);
+    }
+
+    /// Must follow anything that is done to a session: brings its turns and its timer up to date.
+    fn settle(&mut self, now: Time, id: SessionId) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.enlist(now, &mut self.scheduler, &mut self.memory);
+        let is_refused = matches!(session.stage, Stage::Refused);
+        let timer = session.quic.poll_timeout().filter(|_| !is_refused).map_or(Time::NEVER, quic::time);
+        let timer = timer.max(Time(now.0 + 1)).min(session.deadline());
+        if timer != session.timer {
+            self.timers.remove(&(std::mem::replace(&mut session.timer, timer), id));
+            self.timers.extend((timer != Time::NEVER).then_some((timer, id)));
+        }
+        self.sweep_at = self.sweep_at.min(now + SWEEP);
+    }
+
+    /// Makes room, if messages take too much memory. Call it when no session is in use.
+    pub fn evict_hoarders(&mut self) {
+        while self.memory > MAX_MEMORY
+            && let Some(hoarder) = self.sessions.values().max_by_key(|session| session.memory())
+        {
+            self.forget(hoarder.id);
+        }
+    }
+
+    /// Ends a session without a word.
+    fn forget(&mut self, id: SessionId) -> Option<Box<Session>> {
+        let session = self.sessions.remove(&id)?;
+        session.withdraw(&mut self.scheduler, &mut self.memory);
+        self.timers.remove(&(session.timer, id));
+        self.endpoint.handle_event(session.handle, EndpointEvent::drained());
+        if let Some((peer, sessions)) = session.peer.and_then(|peer| Some((peer, self.peers.get_mut(&peer)?))) {
+            sessions.retain(|&other| other != id);
+            if sessions.is_empty() {
+                self.peers.remove(&peer);
+            }
+        }
+        Some(session)
+    }
+}
+
+#[cfg(test)]
+pub fn schema() -> formats::Schema {
+    formats::Schema::default().with::<Item>().with::<stream::Prefix>()
+}

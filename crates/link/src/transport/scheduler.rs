@@ -1,0 +1,147 @@
+//! The one door through which every byte leaves.
+//!
+//! A home router has one deep queue, and whatever waits in it delays everything behind. So the waiting is done here, in
+//! one lane for each [`Class`], where a vote can pass a copy.
+//!
+//! Two buckets model the uplink, and every datagram fills both. The *router* drains at the pace, so its level is how long
+//! a datagram sent now would wait there. A lane is open while that is below the lane's own limit. The *budget* drains at
+//! only a share of the pace, and only copies wait for it, so they get what the game leaves over.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use wire::Time;
+
+use super::quic::MTU;
+use crate::Class;
+use crate::bucket::Bucket;
+
+const LANES: usize = Class::ALL.len();
+/// The router's level up to which each lane is open, in milliseconds.
+const LIMITS_MS: [u64; LANES] = [25, 20, 15, 10, 6, 6, 6];
+/// A closed lane is looked at again when it is this far below its limit, so that each wake-up sends several datagrams.
+const BATCH: Duration = Duration::from_millis(4);
+/// However busy the game is, each lane below it gets one datagram in so many. Otherwise nobody could join a crowd.
+const TRICKLE: u32 = 12;
+/// Copies make way for a burst of other traffic for no longer than this.
+const LONGEST_DEBT: Duration = Duration::from_secs(1);
+
+/// How fast the scheduler lets bytes out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pace {
+    pub kbit: u32,
+    /// Copies leave only while all traffic together is below this. At zero they get not even a trickle.
+    pub copying_kbit: u32,
+}
+
+pub struct Scheduler<T> {
+    pub pace: Pace,
+    router: Bucket,
+    budget: Bucket,
+    lanes: [Lane<T>; LANES],
+}
+
+struct Lane<T> {
+    turns: VecDeque<T>,
+    bytes: usize,
+    /// Since when it has had something to send and no turn.
+    since: Time,
+}
+
+impl<T> Scheduler<T> {
+    pub fn new(pace: Pace) -> Self {
+        let lanes = std::array::from_fn(|_| Lane { turns: VecDeque::new(), bytes: 0, since: Time(0) });
+        Self { pace, router: Bucket::default(), budget: Bucket::default(), lanes }
+    }
+
+    /// One that is in the middle of a message keeps its place at the front.
+    pub fn push(&mut self, now: Time, class: Class, turn: T, is_resuming: bool) {
+        let lane = &mut self.lanes[class as usize];
+        if lane.turns.is_empty() {
+            lane.since = now;
+        }
+        if is_resuming { lane.turns.push_front(turn) } else { lane.turns.push_back(turn) }
+    }
+
+    pub fn turns(&self, class: Class) -> usize {
+        self.lanes[class as usize].turns.len()
+    }
+
+    /// Notes that some sender in this lane, which had `before` bytes ready, has `after`.
+    pub fn recount(&mut self, class: Class, before: usize, after: usize) {
+        let lane = &mut self.lanes[class as usize];
+        lane.bytes = lane.bytes + after - before;
+    }
+
+    /// Whose turn it is to send a datagram, if anybody's.
+    pub fn next(&mut self, now: Time) -> Option<(Class, T)> {
+        let waiting = Class::ALL.into_iter().filter(|&class| self.turns(class) > 0);
+        let starved = waiting.clone().find(|&class| self.trickles_at(class) <= now);
+        let class = starved.or_else(|| waiting.clone().find(|&class| self.opens_at(class, Duration::ZERO) <= now))?;
+        let lane = &mut self.lanes[class as usize];
+        lane.since = now;
+        Some((class, lane.turns.pop_front()?))
+    }
+
+    /// The least urgent class that may share a datagram whose turn was that of `class`.
+    pub fn riders(&self, now: Time, class: Class) -> Class {
+        let is_open = |other: &Class| !other.is_paced() && self.opens_at(*other, Duration::ZERO) <= now;
+        Class::ALL.into_iter().rfind(is_open).map_or(class, |open| open.max(class))
+    }
+
+    pub fn next_wake(&self) -> Time {
+        let waiting = Class::ALL.into_iter().filter(|&class| self.turns(class) > 0);
+        waiting.map(|class| self.opens_at(class, BATCH).min(self.trickles_at(class))).min().unwrap_or(Time::NEVER)
+    }
+
+    fn opens_at(&self, class: Class, margin: Duration) -> Time {
+        let limit = Duration::from_millis(LIMITS_MS[class as usize]) - margin;
+        match class.is_copy() {
+            true if self.pace.copying_kbit == 0 => Time::NEVER,
+            true => self.router.falls_to(limit).max(self.budget.falls_to(limit)),
+            false => self.router.falls_to(limit),
+        }
+    }
+
+    fn trickles_at(&self, class: Class) -> Time {
+        if class < Class::Lookup || class.is_copy() && self.pace.copying_kbit == 0 {
+            return Time::NEVER;
+        }
+        let due = self.lanes[class as usize].since + time_to_send(MTU.into(), self.pace.kbit) * TRICKLE;
+        due.max(self.opens_at(Class::Commit, Duration::ZERO))
+    }
+
+    /// Accounts for bytes that have left.
+    pub fn charge(&mut self, now: Time, bytes: usize) {
+        self.router.pour(now, time_to_send(bytes, self.pace.kbit), Duration::MAX);
+        if self.pace.copying_kbit > 0 {
+            self.budget.pour(now, time_to_send(bytes, self.pace.copying_kbit), LONGEST_DEBT);
+        }
+    }
+
+    /// Accounts for a burst whose very point is that the pace may be wrong, as if it took no more than `longest`.
+    pub fn forgive(&mut self, now: Time, longest: Duration) {
+        self.router.pour(now, Duration::ZERO, longest);
+    }
+
+    /// How long a datagram sent now would wait in the router, if the pace is right and nobody else uses the line.
+    pub fn router_level(&self, now: Time) -> Duration {
+        self.router.level(now)
+    }
+
+    pub fn backlog(&self, class: Class) -> usize {
+        self.lanes[class as usize].bytes
+    }
+
+    /// How long a message of this class would wait here.
+    pub fn wait(&self, now: Time, class: Class) -> Duration {
+        let ahead = Class::ALL.into_iter().filter(|&other| other <= class).map(|other| self.backlog(other)).sum();
+        let kbit = if class.is_copy() { self.pace.copying_kbit.max(self.pace.kbit / TRICKLE) } else { self.pace.kbit };
+        (self.router.level(now) + time_to_send(ahead, kbit))
+            .saturating_sub(Duration::from_millis(LIMITS_MS[class as usize]))
+    }
+}
+
+pub fn time_to_send(bytes: usize, kbit: u32) -> Duration {
+    Duration::from_micros((bytes as u64 * 8000).div_ceil(kbit.max(1).into()))
+}

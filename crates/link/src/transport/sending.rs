@@ -1,0 +1,172 @@
+//! From a turn to a datagram on the wire, directly or through a forwarder.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use wire::{Contact, Packet, PeerId, Time};
+
+use super::datagram::{self, Header, Item, SessionId, Stamp};
+use super::scheduler::time_to_send;
+use super::session::Stage;
+use super::{Path, Source, Transport, Turn, quic};
+use crate::Class;
+
+/// Long enough for a second copy to get a datagram of its own.
+const COPY_DELAY: Duration = Duration::from_millis(3);
+/// Handshakes answered in one flush. Each takes as long as a hundred packets, which would otherwise wait behind them all.
+const ANSWERS_AT_ONCE: usize = 16;
+/// No more datagrams are made ahead of their turn while a lane is this long.
+const MAX_READY: usize = 2048;
+/// The prompt traffic that we forward may take one part in this many of the uplink, in bursts of half a second's worth.
+const FORWARD_PARTS: u32 = 4;
+const FORWARD_DEPTH: Duration = Duration::from_millis(500);
+
+/// A datagram, and the way that it is to go.
+pub struct Parcel {
+    pub path: Path,
+    /// Needed only on a path through a forwarder.
+    pub to: Option<PeerId>,
+    /// Whether the forwarder is being tried out, and where it may dial the receiver.
+    pub probe: Option<Option<SocketAddr>>,
+    pub datagram: Vec<u8>,
+}
+
+impl Transport {
+    /// Makes every datagram that may leave now.
+    pub fn flush(&mut self, now: Time) {
+        let mut answers = 0;
+        while answers < ANSWERS_AT_ONCE
+            && let Some((class, turn)) = self.scheduler.next(now)
+        {
+            match turn {
+                Turn::Session(id) => self.serve(now, id, class),
+                Turn::Ready(parcel) => self.dispatch(now, class, *parcel),
+                Turn::Call(call) => {
+                    answers += 1;
+                    self.answer(now, *call);
+                }
+            }
+        }
+    }
+
+    /// Sends these unreliable packets back to back, a datagram each, without waiting for their turns. The scheduler takes
+    /// them to last no longer than `longest`. Returns the bytes that each put on the wire.
+    pub fn burst(
+        &mut self,
+        now: Time,
+        packets: impl Iterator<Item = (PeerId, Packet)>,
+        longest: Duration,
+    ) -> Vec<usize> {
+        let send = |(peer, packet): (PeerId, Packet)| {
+            let (id, addr) = self.direct_session(peer).filter(|(id, _)| self.sessions[id].is_open())?;
+            let datagram = self.session(id).datagram(now, true, &wire::encode(&Item::Packet(packet.head)), &[]);
+            Some(self.emit(now, None, addr, datagram))
+        };
+        let sizes = packets.map(send).map(Option::unwrap_or_default).collect();
+        self.scheduler.forgive(now, longest);
+        sizes
+    }
+
+    pub(super) fn serve(&mut self, now: Time, id: SessionId, class: Class) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let load = &mut self.load;
+        if session.load(now, class..=self.scheduler.riders(now, class), load).is_err() {
+            return drop(self.forget(id));
+        }
+        self.usage.dropped += std::mem::take(&mut load.dropped);
+        self.copies.extend(load.copies.drain(..).map(|(class, copy)| (now + COPY_DELAY, id, class, copy)));
+
+        let (to, path) = (session.peer, session.path);
+        let mut parcels = Vec::new();
+        if let Stage::Handshake(handshake) = &mut session.stage {
+            if !load.quic.is_empty() {
+                let is_first = std::mem::replace(&mut handshake.last_sent, load.quic.clone()).is_empty();
+                // A hidden peer's router would drop the first packet. One byte opens our own router just as well.
+                let punches = is_first && handshake.is_hidden && session.quic.side().is_client();
+                let dial = Some(session.addr).filter(|_| !handshake.is_hidden);
+                for path in handshake.paths.clone() {
+                    let is_punch = punches && matches!(path, Path::Direct(_));
+                    let datagram = if is_punch { vec![0] } else { session.datagram(now, false, &[], &load.quic) };
+                    parcels.push(Parcel { path, to, probe: dial.map(Some), datagram });
+                }
+            }
+        } else {
+            let fit_together = load.items.len() + load.quic.len() + datagram::OVERHEAD <= quic::MTU.into();
+            let (items, quic) = (&load.items[..], &load.quic[..]);
+            let loads = if fit_together { [(items, quic), (&[], &[])] } else { [(&[][..], quic), (items, &[])] };
+            for (items, quic) in loads.into_iter().filter(|(items, quic)| items.len() + quic.len() > 0) {
+                parcels.push(Parcel { path, to, probe: None, datagram: session.datagram(now, true, items, quic) });
+            }
+        }
+        self.settle(now, id);
+        parcels.into_iter().for_each(|parcel| self.dispatch(now, class, parcel));
+    }
+
+    /// Queues a datagram that is made ahead of its turn, because it takes another path than its session or has none.
+    pub(super) fn queue_parcel(&mut self, now: Time, class: Class, parcel: Parcel) {
+        if self.scheduler.turns(class) < MAX_READY {
+            self.scheduler.push(now, class, Turn::Ready(Box::new(parcel)), false);
+        }
+    }
+
+    /// Answers for a session that we do not have: with a retry, with a refusal, or with nothing, which is a reset.
+    pub(super) fn reply(&mut self, now: Time, source: Source, session: SessionId, quic: &[u8]) {
+        let datagram = Header { session, sent: Stamp::of(now), echo: None }.write(None, quic);
+        self.queue_parcel(now, Class::Lookup, Parcel { path: source.path, to: source.claimed, probe: None, datagram });
+    }
+
+    fn dispatch(&mut self, now: Time, class: Class, Parcel { path, to, probe, datagram }: Parcel) {
+        let forwarder = match path {
+            Path::Direct(addr) => {
+                self.emit(now, Some(class), addr, datagram);
+                return;
+            }
+            Path::Via(forwarder) => self.direct_session(forwarder),
+        };
+        let Some(((id, addr), to)) = forwarder.zip(to) else { return self.usage.dropped += 1 };
+        let item = Item::Forward { to, class, probe, datagram: datagram.into() };
+        let session = self.session(id);
+        if session.is_open() {
+            let datagram = session.datagram(now, true, &wire::encode(&item), &[]);
+            self.emit(now, Some(class), addr, datagram);
+        } else {
+            self.queue_item(now, id, class, &item);
+        }
+    }
+
+    /// Passes on a datagram for somebody else, if we can reach its receiver and spare the uplink.
+    pub(super) fn forward(&mut self, now: Time, from: Contact, item: Item) {
+        let Item::Forward { to, class, probe, datagram } = item else { return };
+        if let Some((sender, _)) = self.direct_session(from.id).filter(|_| probe.is_some()) {
+            self.queue_item(now, sender, Class::Event, &Item::Witness);
+        }
+        // Our own group's business goes first. A forwarder that is half full takes on no more pairs.
+        let class = class.max(Class::Event);
+        let depth = if probe.is_some() || class == Class::Lookup { FORWARD_DEPTH / 2 } else { FORWARD_DEPTH };
+        let cost = time_to_send(datagram.len() + 2 * datagram::OVERHEAD, self.scheduler.pace.kbit) * FORWARD_PARTS;
+        let fits = datagram.len() <= usize::from(quic::MTU) + datagram::OVERHEAD && to != from.id;
+        if !fits || !class.is_paced() && !self.forwarding.admit(now, cost, depth) {
+            return self.usage.dropped += 1;
+        }
+        if let Some(Some(addr)) = probe.filter(|_| !self.peers.contains_key(&to)) {
+            self.dial(now, &Contact::new(to, addr), Class::Lookup);
+        }
+        if let Some((receiver, _)) = self.direct_session(to) {
+            self.usage.forwarded += datagram.len() as u64;
+            self.queue_item(now, receiver, class, &Item::Forwarded { from: from.id, addr: from.addr, datagram });
+        }
+    }
+
+    /// The end of every way out. Returns the bytes on the wire.
+    fn emit(&mut self, now: Time, class: Option<Class>, to: SocketAddr, datagram: Vec<u8>) -> usize {
+        // The headers of IP and UDP count against the line too.
+        let bytes = datagram.len() + if to.is_ipv4() { 28 } else { 48 };
+        self.scheduler.charge(now, bytes);
+        self.meter.count(now, bytes, class.is_some_and(|class| !class.is_paced()));
+        *class.map_or(&mut self.usage.probing, |class| &mut self.usage.sent[class as usize]) += bytes as u64;
+        self.usage.datagrams_sent += 1;
+        self.usage.bytes_sent += datagram.len() as u64;
+        self.outgoing.push((to, datagram));
+        bytes
+    }
+}

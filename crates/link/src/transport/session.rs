@@ -1,0 +1,340 @@
+//! One authenticated connection to a peer, and what waits to be sent on it.
+//!
+//! Messages wait here and not in QUIC, which is given one datagram's worth at each turn. So whatever QUIC has to say is
+//! either what the scheduler has just allowed, or an acknowledgment or a repeat.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use quinn_proto::{Connection, ConnectionHandle, Dir, ReadError, StreamId, WriteError};
+use wire::{Bytes, Malformed, Packet, PeerId, Time};
+
+use super::datagram::{Cipher, Header, Item, SessionId, Stamp};
+use super::scheduler::Scheduler;
+use super::stream::{self, Reader};
+use super::{Path, Turn, quic};
+use crate::Class;
+
+const LANES: usize = Class::ALL.len();
+/// Time for four tries at a handshake. The layers above have given up by then.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// What has not begun to leave by then has been sent again by its owner, or is of no more use. A long message is asked
+/// for again less hastily.
+const MAX_WAIT: Duration = Duration::from_secs(3);
+const MAX_WAIT_PACED: Duration = Duration::from_secs(30);
+const MAX_QUEUED: usize = 2048;
+/// What QUIC adds to the messages in a packet: its header and tag, an acknowledgment, and a stream's own header.
+const QUIC_OVERHEAD: usize = 50;
+/// After a packet this long, QUIC may have another.
+const FULL_PACKET: usize = 1100;
+/// A clock that runs at another rate would spoil the round trip of an older echo.
+const MAX_ECHO_AGE: Duration = Duration::from_millis(500);
+
+pub struct Session {
+    pub id: SessionId,
+    pub quic: Connection,
+    pub handle: ConnectionHandle,
+    pub stage: Stage,
+    /// Whom we dialled, or who a forwarder says is calling, until the handshake shows who it is.
+    pub peer: Option<PeerId>,
+    /// Where the peer was last seen, by us or by a forwarder.
+    pub addr: SocketAddr,
+    pub path: Path,
+    /// When the handshake began, and after it, when the peer was last heard.
+    pub heard: Time,
+    /// This session's entry among the transport's timers.
+    pub timer: Time,
+    /// The lane in which QUIC is to be asked for an acknowledgment, a repeat or a handshake's next flight.
+    pub quic_due: Option<Class>,
+    /// The stamp of the last datagram that came by `path`, and when it did.
+    pub unechoed: Option<(Stamp, Time)>,
+    /// By class, then by age.
+    outbox: VecDeque<Outgoing>,
+    lanes: [Lane; LANES],
+    /// Its memory, as the transport last counted it.
+    counted: usize,
+    quic_frames: u64,
+}
+
+pub enum Stage {
+    Handshake(Box<Handshake>),
+    Open(Box<Cipher>),
+    /// Somebody answered the dial and it failed. Nothing is dialled again until its time is up.
+    Refused,
+}
+
+/// Nobody knows yet which path works, so a handshake's packets take them all.
+pub struct Handshake {
+    pub paths: Vec<Path>,
+    pub class: Class,
+    /// The peer is behind a router that lets no stranger in, so nobody but its go-between should dial it for us.
+    pub is_hidden: bool,
+    /// QUIC's latest packet, for a path that is added later.
+    pub last_sent: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Lane {
+    queued: usize,
+    /// What the scheduler has been told of that.
+    counted: usize,
+    has_turn: bool,
+    /// Its stream's window is full.
+    is_blocked: bool,
+    written: u32,
+    reader: Reader,
+}
+
+struct Outgoing {
+    class: Class,
+    since: Time,
+    what: Unsent,
+}
+
+enum Unsent {
+    Item(Bytes),
+    Message { rest: [Bytes; 2], is_begun: bool, copy: Option<Bytes> },
+}
+
+impl Outgoing {
+    fn len(&self) -> usize {
+        match &self.what {
+            Unsent::Item(item) => item.len(),
+            Unsent::Message { rest, .. } => rest[0].len() + rest[1].len(),
+        }
+    }
+
+    fn is_begun(&self) -> bool {
+        matches!(self.what, Unsent::Message { is_begun: true, .. })
+    }
+
+    fn is_stale(&self, now: Time) -> bool {
+        let is_long = self.class.is_paced() && matches!(self.what, Unsent::Message { .. });
+        !self.is_begun() && now - self.since > if is_long { MAX_WAIT_PACED } else { MAX_WAIT }
+    }
+}
+
+/// What one turn has produced. The buffers are kept from turn to turn.
+#[derive(Default)]
+pub struct Load {
+    pub items: Vec<u8>,
+    pub quic: Vec<u8>,
+    /// To be sent a moment later.
+    pub copies: Vec<(Class, Item)>,
+    pub dropped: u64,
+}
+
+impl Session {
+    pub fn new(
+        now: Time,
+        id: SessionId,
+        quic: (ConnectionHandle, Connection),
+        addr: SocketAddr,
+        how: Handshake,
+    ) -> Box<Self> {
+        Box::new(Self {
+            id,
+            handle: quic.0,
+            quic: quic.1,
+            peer: None,
+            addr,
+            path: how.paths[0],
+            heard: now,
+            timer: Time::NEVER,
+            quic_due: Some(how.class),
+            stage: Stage::Handshake(Box::new(how)),
+            unechoed: None,
+            outbox: VecDeque::new(),
+            lanes: Default::default(),
+            counted: 0,
+            quic_frames: 0,
+        })
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.stage, Stage::Open(_))
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.is_open() { Time::NEVER } else { self.heard + HANDSHAKE_TIMEOUT }
+    }
+
+    /// Ends the handshake. Each class gets a stream, in their order.
+    pub fn open(&mut self, now: Time, peer: PeerId, path: Path) -> Option<()> {
+        for class in Class::ALL {
+            let stream = self.quic.streams().open(Dir::Uni)?;
+            self.quic.send_stream(stream).set_priority(-(class as i32)).ok()?;
+        }
+        self.stage = Stage::Open(Box::new(Cipher::beside(&self.quic)?));
+        // The last flight may still have to leave, and no item could be read before it.
+        (self.peer, self.path, self.heard, self.quic_due) = (Some(peer), path, now, Some(Class::Vote));
+        Some(())
+    }
+
+    /// Sees to it that QUIC is asked for a packet.
+    pub fn stir_quic(&mut self) {
+        let class = if let Stage::Handshake(handshake) = &self.stage { handshake.class } else { Class::Event };
+        self.quic_due = Some(self.quic_due.map_or(class, |due| due.min(class)));
+    }
+
+    /// Whether QUIC has accepted a packet since this was last asked.
+    pub fn quic_has_heard(&mut self) -> bool {
+        let frames = self.quic.stats().frame_rx;
+        let count = frames.acks + frames.stream + frames.ping;
+        std::mem::replace(&mut self.quic_frames, count) != count
+    }
+
+    /// These two return whether there was room.
+    pub fn queue_item(&mut self, now: Time, class: Class, item: &Item) -> bool {
+        self.queue(Outgoing { class, since: now, what: Unsent::Item(wire::encode(item)) })
+    }
+
+    pub fn queue_message(&mut self, now: Time, class: Class, packet: Packet, twice: bool) -> bool {
+        let copy = twice.then(|| packet.head.clone());
+        self.queue(Outgoing {
+            class,
+            since: now,
+            what: Unsent::Message { rest: stream::encode(packet), is_begun: false, copy },
+        })
+    }
+
+    fn queue(&mut self, outgoing: Outgoing) -> bool {
+        let has_room = self.outbox.len() < MAX_QUEUED;
+        if has_room {
+            self.lanes[outgoing.class as usize].queued += outgoing.len();
+            self.outbox.insert(self.outbox.partition_point(|other| other.class <= outgoing.class), outgoing);
+        }
+        has_room
+    }
+
+    /// Takes over all that has not begun to leave on another session to the same peer.
+    pub fn inherit(&mut self, other: Self) {
+        other.outbox.into_iter().filter(|outgoing| !outgoing.is_begun()).for_each(|outgoing| _ = self.queue(outgoing));
+    }
+
+    pub fn unblock(&mut self, stream: StreamId) {
+        self.lanes.get_mut(stream.index() as usize).into_iter().for_each(|lane| lane.is_blocked = false);
+    }
+
+    /// Asks for a turn in each lane in which it has something to send, and brings the `memory` of all sessions up to date.
+    pub fn enlist(&mut self, now: Time, scheduler: &mut Scheduler<Turn>, memory: &mut usize) {
+        let is_open = self.is_open();
+        for (class, lane) in Class::ALL.into_iter().zip(&mut self.lanes) {
+            let ready = if is_open && !lane.is_blocked { lane.queued } else { 0 };
+            scheduler.recount(class, std::mem::replace(&mut lane.counted, ready), ready);
+            if (ready > 0 || self.quic_due == Some(class)) && !std::mem::replace(&mut lane.has_turn, true) {
+                let first = self.outbox.iter().find(|outgoing| outgoing.class == class);
+                scheduler.push(now, class, Turn::Session(self.id), first.is_some_and(Outgoing::is_begun));
+            }
+        }
+        *memory = *memory + self.memory() - self.counted;
+        self.counted = self.memory();
+    }
+
+    /// Undoes [`enlist`](Self::enlist). Its turns are skipped when they come.
+    pub fn withdraw(&self, scheduler: &mut Scheduler<Turn>, memory: &mut usize) {
+        Class::ALL.into_iter().zip(&self.lanes).for_each(|(class, lane)| scheduler.recount(class, lane.counted, 0));
+        *memory -= self.counted;
+    }
+
+    pub fn memory(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.queued + lane.reader.partial.len()).sum()
+    }
+
+    /// Takes the turn of the first of `classes`, and fills about one datagram from all of them.
+    pub fn load(&mut self, now: Time, classes: RangeInclusive<Class>, load: &mut Load) -> Result<(), Malformed> {
+        let class = *classes.start();
+        self.lanes[class as usize].has_turn = false;
+        load.items.clear();
+        load.quic.clear();
+        let is_due = self.quic_due.take_if(|due| classes.contains(due)).is_some();
+        let has_written = self.is_open() && self.unload_outbox(now, classes, load)?;
+        if (is_due || has_written) && self.quic.poll_transmit(quic::instant(now), 1, &mut load.quic).is_some() {
+            // Repeats of a copy must not go on at the pace of an acknowledgment.
+            let longest = self.outbox.back().map_or(class, |last| last.class.max(class));
+            // A handshake's flight fits one datagram, and QUIC would send each repeat of it twice.
+            let has_more = load.quic.len() >= FULL_PACKET && self.is_open();
+            self.quic_due = self.quic_due.or(has_more.then_some(if has_written { class } else { longest }));
+        }
+        Ok(())
+    }
+
+    /// Returns whether anything was written to a stream.
+    fn unload_outbox(&mut self, now: Time, classes: RangeInclusive<Class>, load: &mut Load) -> Result<bool, Malformed> {
+        let whole = usize::from(self.quic.current_mtu()) - QUIC_OVERHEAD;
+        let (mut room, mut has_written) = (whole, false);
+        let mut at = self.outbox.partition_point(|outgoing| outgoing.class < *classes.start());
+        while let Some(outgoing) = self.outbox.get_mut(at).filter(|it| room > 0 && it.class <= *classes.end()) {
+            let (class, len, is_stale) = (outgoing.class, outgoing.len(), outgoing.is_stale(now));
+            let lane = &mut self.lanes[class as usize];
+            let taken = match &mut outgoing.what {
+                _ if is_stale => len,
+                Unsent::Item(_) if len > room && room < whole => break,
+                Unsent::Item(item) => {
+                    load.items.extend_from_slice(item);
+                    len
+                }
+                Unsent::Message { .. } if lane.is_blocked => 0,
+                Unsent::Message { rest, is_begun, copy } => {
+                    let first = rest[0].len().min(room);
+                    let mut part = [rest[0].slice(..first), rest[1].slice(..rest[1].len().min(room - first))];
+                    let stream = StreamId::new(self.quic.side(), Dir::Uni, class as u64);
+                    let written = match self.quic.send_stream(stream).write_chunks(&mut part) {
+                        Ok(written) => written.bytes,
+                        Err(WriteError::Blocked) => 0,
+                        Err(_) => return Err(Malformed),
+                    };
+                    *rest = [rest[0].slice(written.min(first)..), rest[1].slice(written.saturating_sub(first)..)];
+                    (lane.is_blocked, *is_begun) = (written == 0, *is_begun || written > 0);
+                    has_written |= written > 0;
+                    if written == len {
+                        load.copies
+                            .extend(copy.take().map(|head| (class, Item::Copy { class, number: lane.written, head })));
+                        lane.written = lane.written.wrapping_add(1);
+                    }
+                    written
+                }
+            };
+            lane.queued -= taken;
+            load.dropped += u64::from(is_stale);
+            room = room.saturating_sub(if is_stale { 0 } else { taken });
+            match taken {
+                0 => at += 1,
+                _ if taken == len => _ = self.outbox.remove(at),
+                _ => {}
+            }
+        }
+        Ok(has_written)
+    }
+
+    /// Makes a datagram that is to leave now. Only what goes by the session's own path is timed.
+    pub fn datagram(&mut self, now: Time, is_timed: bool, items: &[u8], quic: &[u8]) -> Vec<u8> {
+        let echo = self.unechoed.take_if(|_| is_timed).filter(|&(_, arrived)| now - arrived < MAX_ECHO_AGE);
+        let header =
+            Header { session: self.id, sent: Stamp::of(now), echo: echo.map(|(sent, at)| (sent, Stamp::of(at))) };
+        match &mut self.stage {
+            Stage::Open(cipher) if !items.is_empty() => header.write(Some((cipher, items)), quic),
+            _ => header.write(None, quic),
+        }
+    }
+
+    pub fn takes_copy(&mut self, class: Class, number: u32) -> bool {
+        self.lanes[class as usize].reader.takes_copy(number)
+    }
+
+    /// Delivers every whole message that has arrived on a stream.
+    pub fn read(&mut self, stream: StreamId, stand_ins: bool, packets: &mut Vec<Packet>) -> Result<(), Malformed> {
+        let class = *Class::ALL.get(stream.index() as usize).ok_or(Malformed)?;
+        let (reader, mut stream) = (&mut self.lanes[class as usize].reader, self.quic.recv_stream(stream));
+        let mut chunks = stream.read(true).map_err(|_| Malformed)?;
+        loop {
+            match chunks.next(usize::MAX) {
+                Ok(Some(chunk)) => reader.partial.extend_from_slice(&chunk.bytes),
+                Err(ReadError::Blocked) => return reader.deliver(class, stand_ins, packets),
+                Ok(None) | Err(ReadError::Reset(_)) => return Err(Malformed),
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! What this peer tells others of its line, so that duties go to those who can bear them.
+
+use std::time::Duration;
+
+use wire::{Reach, Time};
+
+use crate::table::Slot;
+use crate::transport::Echo;
+use crate::uplink::Sample;
+use crate::{Class, Links, Output, Vitals};
+
+const REVIEW: Duration = Duration::from_secs(1);
+/// Coordinators are chosen by remoteness, so it ignores changes up to this.
+const STEADY_MS: u16 = 2;
+/// Events that have had to wait for the scheduler for this long without a break are not just a burst.
+const STANDING: Duration = Duration::from_millis(300);
+/// The share of lost pings is a mean over about so many.
+const LOSS_SAMPLES: f32 = 48.0;
+/// Beyond this share of lost pings, messages are not trusted to a single datagram.
+const LOSSY: f32 = 0.04;
+/// Beyond three times that, each further loss counts as a delay of one retry.
+const RETRY_MS: f32 = 400.0;
+/// While one partner is late and nothing else is known, others are asked this often.
+const SECOND_OPINIONS: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Line {
+    /// As of the last review.
+    pub vitals: Vitals,
+    reviewed: Time,
+    /// The best that partners may still believe.
+    told: Vitals,
+    /// The mean of the partners' least round trips.
+    pub round_trip_ms: Option<u16>,
+    pub handicap_ms: u16,
+    loss: f32,
+    waiting_since: Option<Time>,
+    asked_at: Time,
+}
+
+impl Line {
+    pub fn count_ping(&mut self, is_lost: bool) {
+        self.loss += (f32::from(is_lost) - self.loss) / LOSS_SAMPLES;
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.loss > LOSSY
+    }
+
+    /// The round trip to expect of a peer that we know nothing about.
+    pub fn typical_round_trip(&self) -> Duration {
+        Duration::from_millis(self.round_trip_ms.unwrap_or(100).into())
+    }
+}
+
+impl Links {
+    /// Learns from one exchange. Returns what it says of the uplink, if it can be trusted to.
+    pub(crate) fn take_echo(&mut self, now: Time, slot: Slot, echo: Echo) -> Option<Sample> {
+        self.notice_lateness(now);
+        // Stamps wrap, so one from before a pause means nothing.
+        self.liveness.woke_at.is_none_or(|woke| echo.sent >= woke).then_some(())?;
+        let (lateness, is_clear) = (self.allowance(now, slot), self.uplink.is_clear(now));
+        let link = &mut self.table[slot];
+        let excess = link.timing.sample(now, echo, lateness, is_clear).filter(|_| link.is_direct())?;
+        let sample = Sample { peer: link.id(), sent: echo.sent, answered: now, excess };
+        if self.probing.hides(echo.sent) {
+            return Some(sample);
+        }
+        let is_late = self.uplink.is_late(excess);
+        let can_witness = |slot: &Slot| self.table[*slot].is_at_hand(now) && self.table[*slot].timing.is_settled();
+        let witnesses: Vec<_> =
+            self.liveness.partners.iter().copied().filter(|slot| is_late && can_witness(slot)).collect();
+        if self.uplink.take_sample(sample, witnesses.len(), &self.transport.meter) {
+            self.probe_soon(now);
+        }
+        let gap = SECOND_OPINIONS * if self.uplink.is_shared() { 4 } else { 1 };
+        if is_late && now - self.line.asked_at >= gap {
+            self.line.asked_at = now;
+            self.rng.choose_multiple(witnesses, 2).into_iter().for_each(|witness| self.ping(now, witness));
+        }
+        self.transport.scheduler.pace = self.uplink.pace(now);
+        if !is_clear {
+            self.review_uplink(now);
+        }
+        Some(sample)
+    }
+
+    /// Notes what the scheduler has had to hold back, and brings the vitals up to date if it is time to.
+    pub(crate) fn watch_uplink(&mut self, now: Time) {
+        let wait = self.transport.scheduler.wait(now, Class::Event);
+        self.line.waiting_since = self.line.waiting_since.or(Some(now)).filter(|_| !wait.is_zero());
+        if self.line.waiting_since.take_if(|since| now - *since >= STANDING).is_some() {
+            self.uplink.note_delay(now, wait);
+            self.review_uplink(now);
+        }
+        if now - self.line.reviewed >= REVIEW || self.line.round_trip_ms.is_none() {
+            self.line.reviewed = now;
+            self.measure_remoteness();
+            self.review_uplink(now);
+        }
+    }
+
+    fn measure_remoteness(&mut self) {
+        let any = self.liveness.partners.is_empty().then(|| self.table.iter().map(|(_, link)| link));
+        let links = self.liveness.partners.iter().map(|&slot| &self.table[slot]).chain(any.into_iter().flatten());
+        let floors = links.filter_map(|link| link.timing.floor());
+        let (count, total) = floors.fold((0, Duration::ZERO), |(count, total), floor| (count + 1, total + floor));
+        let mean = total.checked_div(count).map(millis);
+        if mean.zip(self.line.round_trip_ms).is_none_or(|(mean, told)| mean.abs_diff(told) > STEADY_MS) {
+            self.line.round_trip_ms = mean.or(self.line.round_trip_ms);
+        }
+    }
+
+    /// Must follow a change of the estimate. Bad news is told at once, and good news waits for the next ping.
+    pub(crate) fn review_uplink(&mut self, now: Time) {
+        self.transport.scheduler.pace = self.uplink.pace(now);
+        let Self { line, uplink, .. } = self;
+        let delay_ms = millis(uplink.delay(now)).saturating_add(((line.loss - 3.0 * LOSSY) * RETRY_MS) as u16);
+        let uplink_kbit = uplink.known_kbit();
+        let usable = if uplink.is_shared() { uplink_kbit / 10 } else { uplink_kbit / 10 * 9 };
+        let spare_kbit = usable.saturating_sub(self.transport.meter.prompt_kbit(now));
+        line.vitals = Vitals { delay_ms, uplink_kbit, spare_kbit, ..line.vitals };
+
+        let Line { told, vitals, .. } = line;
+        (told.delay_ms, told.uplink_kbit) = (told.delay_ms.min(delay_ms), told.uplink_kbit.max(uplink_kbit));
+        let is_slower = delay_ms >= Vitals::STRAINED_MS / 2 && delay_ms / 2 > told.delay_ms;
+        if is_slower || uplink_kbit < told.uplink_kbit / 3 * 2 {
+            *told = *vitals;
+            tracing::debug!(?vitals, "the uplink is worse");
+            self.outputs.push_back(Output::Strained);
+            self.tell_watchers(now);
+        }
+    }
+
+    pub fn own_vitals(&self) -> Vitals {
+        /// Strangers take longer to call a hidden peer, and some or most need a forwarder.
+        fn handicap_ms(reach: Reach) -> u16 {
+            match reach {
+                Reach::Unknown | Reach::Open => 0,
+                Reach::Cone => 30,
+                Reach::Symmetric => 60,
+            }
+        }
+        let (line, reach) = (&self.line, self.outside.reach);
+        let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), line.handicap_ms];
+        let remoteness_ms = parts.into_iter().fold(0, u16::saturating_add);
+        Vitals { condition: self.liveness.condition, reach, remoteness_ms, ..line.vitals }
+    }
+
+    /// Makes this peer seem so much more remote than it is, for a slowness that round trips do not show.
+    pub fn set_handicap(&mut self, handicap: Duration) {
+        self.line.handicap_ms = millis(handicap);
+    }
+}
+
+pub fn millis(span: Duration) -> u16 {
+    span.as_millis().try_into().unwrap_or(u16::MAX)
+}
