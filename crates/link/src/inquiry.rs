@@ -25,7 +25,7 @@ const ROUNDS_FOR_A_STRANGER: [usize; 4] = [1, 0, 1, 1];
 /// The least time between rounds. Closer pings would be lost to one and the same burst.
 const MIN_GAP: Duration = Duration::from_millis(60);
 /// The least time from the first miss to a verdict: its router may have filled before it could tell us.
-const MIN_TRIAL: Duration = Duration::from_millis(600);
+const MIN_TRIAL: Duration = Duration::from_millis(500);
 /// The same where the transport has to dial, and may have to repeat a lost handshake packet.
 const MIN_COLD_TRIAL: Duration = Duration::from_millis(1500);
 const MAX_PATIENCE: Duration = Duration::from_secs(2);
@@ -147,7 +147,11 @@ impl Links {
         // An indirect probe takes two round trips, and its forwarder may have to dial.
         let indirect = patience + 2 * self.line.typical_round_trip();
         let is_router_full = self.queue(now) > FULL_ROUTER;
+        let is_unsent = self.transport.is_undialled(self.table[slot].id());
         let Watch::Asking(inquiry) = &mut self.table[slot].watch else { return };
+        if is_unsent {
+            return inquiry.next = now + patience;
+        }
 
         inquiry.met_full_router |= is_router_full;
         let is_late = inquiry.rounds == 1;

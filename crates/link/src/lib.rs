@@ -199,6 +199,14 @@ impl Links {
         self.table.get(peer).is_none_or(Link::is_direct)
     }
 
+    /// The same, or for a stranger, whether the two routers may let us talk directly.
+    pub fn seems_direct(&self, contact: &Contact) -> bool {
+        match self.table.get(contact.id).filter(|link| link.heard_at.is_some()) {
+            Some(link) => link.is_direct(),
+            None => contact.via.is_none() || self.outside.reach != wire::Reach::Symmetric,
+        }
+    }
+
     /// The best way to it that we know: where it was last heard from, while that works.
     pub fn contact(&self, peer: PeerId) -> Option<Contact> {
         self.table.get(peer).map(|link| link.contact)

@@ -20,7 +20,7 @@ use crate::link::{Link, Watch};
 use crate::table::Slot;
 use crate::timing::Timing;
 use crate::transport::Path;
-use crate::{Class, Links, Output};
+use crate::{Links, Output};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// How long it may take to notice that a partition has healed, or to find a forwarder that is not strained.
@@ -118,7 +118,7 @@ impl Links {
         lots.sort_unstable();
         let chosen: Vec<_> = lots.into_iter().take(count).map(|(_, peer)| peer).collect();
         let go_between = target.contact.via.filter(|via| via.id != target.id() && !chosen.contains(&via.id));
-        let go_between = go_between.filter(|via| self.transport.dial(now, &via.contact(), Class::Event).is_some());
+        let go_between = go_between.filter(|via| self.transport.dial(now, &via.contact()).is_some());
         for forwarder in go_between.map(|via| via.id).into_iter().chain(chosen.iter().copied()) {
             self.ping_by(now, slot, Path::Via(forwarder));
         }

@@ -15,7 +15,7 @@ use crate::link::Link;
 use crate::table::Slot;
 use crate::transport::kbit;
 use crate::uplink::Sample;
-use crate::{Class, Links};
+use crate::Links;
 
 /// And twice the noise.
 const BURST: Duration = Duration::from_millis(36);
@@ -82,7 +82,7 @@ impl Links {
         self.probing.wake = if asked.is_empty() { Time::NEVER } else { now + SOON };
         if settled.len() <= unsettled.len() {
             unsettled.into_iter().for_each(|slot| self.ping(now, slot));
-        } else if self.uplink.is_clear(now) && self.transport.scheduler.wait(now, Class::View).is_zero() {
+        } else if self.uplink.is_clear(now) {
             self.send_burst(now, &settled);
         }
     }

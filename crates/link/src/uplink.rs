@@ -196,13 +196,13 @@ impl Uplink {
                 || matches!(was, Queue::Draining { .. });
         }
         if self.samples.len() >= partners.min(WITNESSES) {
-            self.judge(now, sample.sent, least, meter);
+            self.judge(now, least, meter);
         }
         false
     }
 
-    /// All witnesses are late, `least` the least so. The newest saw a packet that left at `latest`.
-    fn judge(&mut self, now: Time, latest: Time, least: Sample, meter: &Meter) {
+    /// All witnesses are late, `least` the least so.
+    fn judge(&mut self, now: Time, least: Sample, meter: &Meter) {
         let (floor, depth) = (*KBIT.start(), least.excess);
         let explained = |since| meter.kbit_that_explains(since, least.sent, depth);
         match self.queue {
@@ -223,10 +223,15 @@ impl Uplink {
                 self.queue = Queue::Draining { since: now, depth, kbit_before: self.kbit };
                 self.cut(explained(Time(0)));
             }
-            Queue::Draining { since, depth: before, kbit_before } if latest >= since + ROUND => {
+            // The queue went on growing until the cut took effect.
+            Queue::Draining { since, kbit_before, .. } if least.sent < since => {
+                self.queue = Queue::Draining { since, depth, kbit_before }
+            }
+            Queue::Draining { since, depth: before, kbit_before } if least.sent >= since + ROUND => {
                 self.queue = Queue::Draining { since: now, depth, kbit_before };
-                let sent_kbit = meter.kbit_that_explains(since, latest, Duration::ZERO);
-                if depth < before / 4 * 3 {
+                let sent_kbit = meter.kbit_since(since, now);
+                // At half the capacity, it would have shrunk by half a round.
+                if depth + ROUND / 8 < before {
                 } else if sent_kbit.min(self.kbit / 2) < floor {
                     (self.kbit, self.readings) = (kbit_before, vec![kbit_before]);
                     self.yield_line(now);

@@ -35,6 +35,10 @@ impl Meter {
         kbit(recent.map(|step| u64::from(step.prompt_bytes)).sum(), MEMORY)
     }
 
+    pub fn kbit_since(&self, since: Time, now: Time) -> u32 {
+        kbit(self.0.iter().filter(|step| step.began >= since).map(|step| u64::from(step.bytes)).sum(), now - since)
+    }
+
     /// The fastest line on which our own traffic since `since` would make a packet sent at `sent` wait so long.
     pub fn kbit_that_explains(&self, since: Time, sent: Time, wait: Duration) -> u32 {
         let ahead = self.0.iter().rev().filter(|step| (since..=sent).contains(&step.began));

@@ -164,8 +164,8 @@ impl Transport {
     /// A handshake tries `by` beside the ways that the contact names. After it, only an unreliable packet can take another
     /// path than the session's. A message that is sent `twice` is followed by an unreliable copy, and arrives once.
     pub fn send(&mut self, now: Time, to: &Contact, by: Path, class: Class, packet: Packet, twice: bool) {
-        let Some(id) = self.dial(now, to, class) else { return self.usage.dropped += 1 };
-        self.try_path(now, id, by);
+        let Some(id) = self.dial(now, to) else { return self.usage.dropped += 1 };
+        self.try_path(now, id, by, false);
         let session = self.session(id);
         if packet.lane != Lane::Probe {
             self.usage.dropped += u64::from(!session.queue_message(now, class, packet, twice));
@@ -180,13 +180,13 @@ impl Transport {
     }
 
     /// The session on which to send to this peer. It is dialled if need be, and its go-between too.
-    pub fn dial(&mut self, now: Time, to: &Contact, class: Class) -> Option<SessionId> {
+    pub fn dial(&mut self, now: Time, to: &Contact) -> Option<SessionId> {
         while let Some(&id) = self.peers.get(&to.id).and_then(|sessions| sessions.last()) {
             let session = &self.sessions[&id];
             match &session.stage {
                 Stage::Open(cipher) if now - session.heard >= IDLE || cipher.is_spent() => _ = self.forget(id),
                 Stage::Open(_) => return Some(id),
-                Stage::Handshake(_) => return Some(self.try_contact(now, id, to, class)),
+                Stage::Handshake(_) => return Some(self.try_contact(now, id, to)),
                 Stage::Refused => return None,
             }
         }
@@ -198,39 +198,40 @@ impl Transport {
         config.initial_dst_cid_provider(std::sync::Arc::new(move || first));
         let (addr, name) = (quic::made_up_address(id, 0), handshake::name_of(to.id));
         let connection = self.endpoint.connect(quic::instant(now), config, addr, &name).ok()?;
-        let (paths, class) = (vec![Path::Direct(to.addr)], class.min(Class::Lookup));
-        let how = Handshake { paths, class, is_hidden: to.via.is_some(), last_sent: Vec::new() };
+        let paths = vec![Path::Direct(to.addr)];
+        let how = Handshake { paths, is_hidden: to.via.is_some(), last_sent: Vec::new() };
         let mut session = Session::new(now, id, connection, to.addr, how);
         session.peer = Some(to.id);
         self.sessions.insert(id, session);
         self.peers.insert(to.id, vec![id]);
         self.usage.dials += 1;
-        self.try_contact(now, id, to, class);
+        self.try_contact(now, id, to);
         self.settle(now, id);
         Some(id)
     }
 
     /// Has a dial try the ways that a contact names.
-    fn try_contact(&mut self, now: Time, id: SessionId, to: &Contact, class: Class) -> SessionId {
-        self.try_path(now, id, Path::Direct(to.addr));
-        if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact(), class).is_some()) {
-            self.try_path(now, id, Path::Via(via.id));
+    fn try_contact(&mut self, now: Time, id: SessionId, to: &Contact) -> SessionId {
+        self.try_path(now, id, Path::Direct(to.addr), true);
+        if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact()).is_some()) {
+            self.try_path(now, id, Path::Via(via.id), true);
         }
         id
     }
 
-    fn try_path(&mut self, now: Time, id: SessionId, path: Path) {
+    /// Sends a handshake's latest packet by another path. Its repeats take that too if it `is_likely`.
+    fn try_path(&mut self, now: Time, id: SessionId, path: Path, is_likely: bool) {
         let session = self.session(id);
         let Stage::Handshake(handshake) = &mut session.stage else { return };
         if handshake.paths.contains(&path) || handshake.paths.len() >= MAX_PATHS {
             return;
         }
-        handshake.paths.push(path);
-        let (class, packet) = (handshake.class, handshake.last_sent.clone());
+        let packet = handshake.last_sent.clone();
+        handshake.paths.extend((is_likely || packet.is_empty()).then_some(path));
         let probe = Some(Some(session.addr).filter(|_| !handshake.is_hidden));
         if !packet.is_empty() {
             let parcel = Parcel { path, to: session.peer, probe, datagram: session.datagram(now, false, &[], &packet) };
-            self.queue_parcel(now, class, parcel);
+            self.queue_parcel(now, Class::Lookup, parcel);
         }
     }
 
@@ -247,9 +248,16 @@ impl Transport {
         }
     }
 
-    /// Drops a peer's sessions and all that waits on them, so that the next packet dials afresh.
+    /// Drops a peer's open sessions and all that waits on them, so that the next packet dials afresh.
     pub fn disconnect(&mut self, peer: PeerId) {
-        self.peers.remove(&peer).into_iter().flatten().for_each(|id| _ = self.forget(id));
+        for id in self.peers.get(&peer).cloned().unwrap_or_default() {
+            self.session(id).is_open().then(|| self.forget(id));
+        }
+    }
+
+    /// Whether we have yet to get round to dialling this peer.
+    pub fn is_undialled(&self, peer: PeerId) -> bool {
+        self.peers.get(&peer).is_some_and(|sessions| sessions.iter().all(|id| self.sessions[id].is_unsent()))
     }
 
     pub fn next_wake(&self) -> Time {
@@ -383,7 +391,7 @@ impl Transport {
         // The caller is trying several paths, and may hear us only on this one.
         if self.session(id).quic.side().is_server() && source.claimed.is_some() && !self.session(id).is_open() {
             self.session(id).peer = source.claimed;
-            self.try_path(now, id, source.path);
+            self.try_path(now, id, source.path, true);
         }
         self.session(id).stir_quic();
         while let Some(event) = self.session(id).quic.poll() {

@@ -54,13 +54,13 @@ impl<T> Scheduler<T> {
         Self { pace, router: Bucket::default(), budget: Bucket::default(), lanes }
     }
 
-    /// One that is in the middle of a message keeps its place at the front.
-    pub fn push(&mut self, now: Time, class: Class, turn: T, is_resuming: bool) {
+    /// The front is for one that is in the middle of a message, or that holds up something more urgent.
+    pub fn push(&mut self, now: Time, class: Class, turn: T, in_front: bool) {
         let lane = &mut self.lanes[class as usize];
         if lane.turns.is_empty() {
             lane.since = now;
         }
-        if is_resuming { lane.turns.push_front(turn) } else { lane.turns.push_back(turn) }
+        if in_front { lane.turns.push_front(turn) } else { lane.turns.push_back(turn) }
     }
 
     pub fn turns(&self, class: Class) -> usize {

@@ -17,7 +17,8 @@ const COPY_DELAY: Duration = Duration::from_millis(3);
 const ANSWERS_AT_ONCE: usize = 16;
 /// No more datagrams are made ahead of their turn while a lane is this long.
 const MAX_READY: usize = 2048;
-/// The prompt traffic that we forward may take one part in this many of the uplink, in bursts of half a second's worth.
+/// What we forward for others' games competes with our own events, so it may take only one part in this many of the uplink,
+/// in bursts of half a second's worth. The rest of what we forward takes only what is left over.
 const FORWARD_PARTS: u32 = 4;
 const FORWARD_DEPTH: Duration = Duration::from_millis(500);
 
@@ -81,6 +82,8 @@ impl Transport {
         if let Stage::Handshake(handshake) = &mut session.stage {
             if !load.quic.is_empty() {
                 let is_first = std::mem::replace(&mut handshake.last_sent, load.quic.clone()).is_empty();
+                if is_first {
+ session.heard = now; }
                 // A hidden peer's router would drop the first packet. One byte opens our own router just as well.
                 let punches = is_first && handshake.is_hidden && session.quic.side().is_client();
                 let dial = Some(session.addr).filter(|_| !handshake.is_hidden);
@@ -98,6 +101,7 @@ impl Transport {
                 parcels.push(Parcel { path, to, probe: None, datagram: session.datagram(now, true, items, quic) });
             }
         }
+        let class = if let Path::Via(_) = path { class.max(session.class_in_flight(now)) } else { class };
         self.settle(now, id);
         parcels.into_iter().for_each(|parcel| self.dispatch(now, class, parcel));
     }
@@ -142,14 +146,14 @@ impl Transport {
         }
         // Our own group's business goes first. A forwarder that is half full takes on no more pairs.
         let class = class.max(Class::Event);
-        let depth = if probe.is_some() || class == Class::Lookup { FORWARD_DEPTH / 2 } else { FORWARD_DEPTH };
+        let depth = if probe.is_some() { FORWARD_DEPTH / 2 } else { FORWARD_DEPTH };
         let cost = time_to_send(datagram.len() + 2 * datagram::OVERHEAD, self.scheduler.pace.kbit) * FORWARD_PARTS;
         let fits = datagram.len() <= usize::from(quic::MTU) + datagram::OVERHEAD && to != from.id;
-        if !fits || !class.is_paced() && !self.forwarding.admit(now, cost, depth) {
+        if !fits || self.scheduler.wait(now, class) > 2 * FORWARD_DEPTH || class == Class::Event && !self.forwarding.admit(now, cost, depth) {
             return self.usage.dropped += 1;
         }
         if let Some(Some(addr)) = probe.filter(|_| !self.peers.contains_key(&to)) {
-            self.dial(now, &Contact::new(to, addr), Class::Lookup);
+            self.dial(now, &Contact::new(to, addr));
         }
         if let Some((receiver, _)) = self.direct_session(to) {
             self.usage.forwarded += datagram.len() as u64;

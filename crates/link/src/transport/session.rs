@@ -56,6 +56,8 @@ pub struct Session {
     /// Its memory, as the transport last counted it.
     counted: usize,
     quic_frames: u64,
+    /// The least urgent class of the datagrams that may still be on their way, and until when.
+    in_flight: (Class, Time),
 }
 
 pub enum Stage {
@@ -65,10 +67,10 @@ pub enum Stage {
     Refused,
 }
 
-/// Nobody knows yet which path works, so a handshake's packets take them all.
+/// Nobody knows yet which path works, so a handshake's packets take them all. They all go in the lane of lookups: if dialling
+/// came before answering and forwarding, peers that start together would only begin handshakes, and finish none.
 pub struct Handshake {
     pub paths: Vec<Path>,
-    pub class: Class,
     /// The peer is behind a router that lets no stranger in, so nobody but its go-between should dial it for us.
     pub is_hidden: bool,
     /// QUIC's latest packet, for a path that is added later.
@@ -143,13 +145,14 @@ impl Session {
             path: how.paths[0],
             heard: now,
             timer: Time::NEVER,
-            quic_due: Some(how.class),
+            quic_due: Some(Class::Lookup),
             stage: Stage::Handshake(Box::new(how)),
             unechoed: None,
             outbox: VecDeque::new(),
             lanes: Default::default(),
             counted: 0,
             quic_frames: 0,
+            in_flight: (Class::Vote, now),
         })
     }
 
@@ -158,7 +161,12 @@ impl Session {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.is_open() { Time::NEVER } else { self.heard + HANDSHAKE_TIMEOUT }
+        if self.is_open() || self.is_unsent() { Time::NEVER } else { self.heard + HANDSHAKE_TIMEOUT }
+    }
+
+    /// Whether it is a handshake whose first packet still waits for its turn.
+    pub fn is_unsent(&self) -> bool {
+        matches!(&self.stage, Stage::Handshake(handshake) if handshake.last_sent.is_empty())
     }
 
     /// Ends the handshake. Each class gets a stream, in their order.
@@ -175,7 +183,7 @@ impl Session {
 
     /// Sees to it that QUIC is asked for a packet.
     pub fn stir_quic(&mut self) {
-        let class = if let Stage::Handshake(handshake) = &self.stage { handshake.class } else { Class::Event };
+        let class = if self.is_open() { Class::Event } else { Class::Lookup };
         self.quic_due = Some(self.quic_due.map_or(class, |due| due.min(class)));
     }
 
@@ -226,7 +234,8 @@ impl Session {
             scheduler.recount(class, std::mem::replace(&mut lane.counted, ready), ready);
             if (ready > 0 || self.quic_due == Some(class)) && !std::mem::replace(&mut lane.has_turn, true) {
                 let first = self.outbox.iter().find(|outgoing| outgoing.class == class);
-                scheduler.push(now, class, Turn::Session(self.id), first.is_some_and(Outgoing::is_begun));
+                let is_awaited = !is_open && self.outbox.front().is_some_and(|first| first.class < Class::Lookup);
+                scheduler.push(now, class, Turn::Session(self.id), is_awaited || first.is_some_and(Outgoing::is_begun));
             }
         }
         *memory = *memory + self.memory() - self.counted;
@@ -252,13 +261,24 @@ impl Session {
         let is_due = self.quic_due.take_if(|due| classes.contains(due)).is_some();
         let has_written = self.is_open() && self.unload_outbox(now, classes, load)?;
         if (is_due || has_written) && self.quic.poll_transmit(quic::instant(now), 1, &mut load.quic).is_some() {
-            // Repeats of a copy must not go on at the pace of an acknowledgment.
-            let longest = self.outbox.back().map_or(class, |last| last.class.max(class));
+            let is_handshake = load.quic[0] & 0x80 != 0;
+            let carries = if is_handshake { Class::Lookup } else { class };
+            if (is_handshake || has_written) && carries >= self.class_in_flight(now) {
+                self.in_flight = (carries, now + 2 * self.quic.rtt());
+            }
             // A handshake's flight fits one datagram, and QUIC would send each repeat of it twice.
             let has_more = load.quic.len() >= FULL_PACKET && self.is_open();
-            self.quic_due = self.quic_due.or(has_more.then_some(if has_written { class } else { longest }));
+            // Repeats of a copy must not go on at the pace of an acknowledgment.
+            let next = if has_written { class } else { class.max(self.class_in_flight(now)) };
+            self.quic_due = self.quic_due.or(has_more.then_some(next));
         }
         Ok(())
+    }
+
+    /// A forwarder must not let a datagram pass those before it, or QUIC would take them for lost and send them all again. So
+    /// it is told that each is no more urgent than this.
+    pub fn class_in_flight(&self, now: Time) -> Class {
+        if now < self.in_flight.1 { self.in_flight.0 } else { Class::Vote }
     }
 
     /// Returns whether anything was written to a stream.

@@ -313,13 +313,19 @@ impl Chunks {
 
         for copy in self.copies.iter_mut().filter(|_| net.condition() == Condition::Well).collect::<Vec<_>>() {
             let urgent = copy.holders.len() <= crate::sizes::SHED_FLOOR + 1;
+            // A copy through a forwarder costs a third peer as much as it costs the holder.
+            let is_good = |net: &Net, holder: &Contact| {
+                net.links.seems_direct(holder) && net.standing(holder.id) == Standing::Up && !net.vitals(holder.id).is_strained()
+            };
+            let is_shunned = |holder: &Contact| self.shunned.iter().any(|&(shunned, _)| shunned == holder.id);
+            let is_choosy = copy.holders.iter().any(|holder| is_good(net, holder) && !is_shunned(holder));
             // Holders are taken in turn, so that one who lacks a chunk is not always asked for the same.
             copy.turn += 1;
             for holder in
                 copy.holders.iter().cycle().skip(copy.turn % copy.holders.len().max(1)).take(copy.holders.len())
             {
-                let engaged = self.asked.iter().any(|ask| ask.holder.id == holder.id)
-                    || self.shunned.iter().any(|&(shunned, _)| shunned == holder.id);
+                let engaged = self.asked.iter().any(|ask| ask.holder.id == holder.id) || is_shunned(holder);
+                let engaged = engaged || is_choosy && !is_good(net, holder);
                 if self.asked.len() >= MAX_ASKED || engaged || net.standing(holder.id) != Standing::Up {
                     continue;
                 }
