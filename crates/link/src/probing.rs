@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use wire::{Blob, Lane, Packet, PeerId, Time};
 
+use crate::Links;
 use crate::frame::Frame;
 use crate::link::Link;
 use crate::table::Slot;
 use crate::transport::kbit;
 use crate::uplink::Sample;
-use crate::Links;
 
 /// And twice the noise.
 const BURST: Duration = Duration::from_millis(36);

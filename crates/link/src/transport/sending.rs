@@ -83,7 +83,8 @@ impl Transport {
             if !load.quic.is_empty() {
                 let is_first = std::mem::replace(&mut handshake.last_sent, load.quic.clone()).is_empty();
                 if is_first {
- session.heard = now; }
+                    session.heard = now;
+                }
                 // A hidden peer's router would drop the first packet. One byte opens our own router just as well.
                 let punches = is_first && handshake.is_hidden && session.quic.side().is_client();
                 let dial = Some(session.addr).filter(|_| !handshake.is_hidden);
@@ -149,7 +150,10 @@ impl Transport {
         let depth = if probe.is_some() { FORWARD_DEPTH / 2 } else { FORWARD_DEPTH };
         let cost = time_to_send(datagram.len() + 2 * datagram::OVERHEAD, self.scheduler.pace.kbit) * FORWARD_PARTS;
         let fits = datagram.len() <= usize::from(quic::MTU) + datagram::OVERHEAD && to != from.id;
-        if !fits || self.scheduler.wait(now, class) > 2 * FORWARD_DEPTH || class == Class::Event && !self.forwarding.admit(now, cost, depth) {
+        if !fits
+            || self.scheduler.wait(now, class) > 2 * FORWARD_DEPTH
+            || class == Class::Event && !self.forwarding.admit(now, cost, depth)
+        {
             return self.usage.dropped += 1;
         }
         if let Some(Some(addr)) = probe.filter(|_| !self.peers.contains_key(&to)) {

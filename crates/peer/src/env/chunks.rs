@@ -315,7 +315,9 @@ impl Chunks {
             let urgent = copy.holders.len() <= crate::sizes::SHED_FLOOR + 1;
             // A copy through a forwarder costs a third peer as much as it costs the holder.
             let is_good = |net: &Net, holder: &Contact| {
-                net.links.seems_direct(holder) && net.standing(holder.id) == Standing::Up && !net.vitals(holder.id).is_strained()
+                net.links.seems_direct(holder)
+                    && net.standing(holder.id) == Standing::Up
+                    && !net.vitals(holder.id).is_strained()
             };
             let is_shunned = |holder: &Contact| self.shunned.iter().any(|&(shunned, _)| shunned == holder.id);
             let is_choosy = copy.holders.iter().any(|holder| is_good(net, holder) && !is_shunned(holder));

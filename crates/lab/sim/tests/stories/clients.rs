@@ -219,6 +219,7 @@ fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
         planted: Planted::default(),
     };
     let (mut twin, inbox) = (Peer::boot(sim.now(), boot).unwrap(), Arc::new(Mutex::new(Tape::new())));
+    twin.set_filter(Some(Box::new(|_, _| false)));
     let diverted = inbox.clone();
     sim.intercept(move |_, from, to, packet| {
         diverted.lock().unwrap().extend((to == player).then(|| (from, to, packet.clone())));
@@ -233,7 +234,7 @@ fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
         twin.flush(now, &mut effects);
         for effect in effects {
             match effect {
-                Effect::Send { to, packet } => sim.inject(player, sim.number(to.id), packet),
+                Effect::Diverted { to, packet } => sim.inject(player, sim.number(to.id), packet),
                 Effect::Write(batch) => twin.handle(now, Input::Written { seq: batch.seq }),
                 Effect::Reply(_, reply) if let Reply::View { scene } = reply.clone().decode::<api::Driftmoor>() => {
                     shown = scene.stale.is_none()

@@ -14,7 +14,7 @@ use crate::telling::{Telling, busy_world, is_saved, secs};
 const MB: u64 = 1 << 20;
 
 fn disk(bytes: u64) -> Limits {
-    Limits { disk: Some(bytes), upload: false }
+    Limits { disk: Some(bytes), upload_kbit: None }
 }
 
 fn group_sizes(sim: &Sim) -> impl Iterator<Item = usize> {
@@ -137,7 +137,7 @@ fn a_peer_whose_limited_uplink_stays_full_hands_on_its_busy_seats_and_takes_no_m
     let frugal = sim.peers().max_by_key(|peer| seats(&sim, *peer)).unwrap();
     let before = seats(&sim, frugal);
     sim.condition(frugal, |line| line.uplink_mbit = 0.4);
-    sim.limit(frugal, Limits { disk: None, upload: true });
+    sim.limit(frugal, Limits { disk: None, upload_kbit: Some(400) });
     sim.within(60, "it says so", |sim| sim.status(frugal).at_limit == Some(Limit::Upload));
     sim.within(90, "it has room to breathe", |sim| {
         assert!(group_sizes(sim).all(|voters| voters >= 9));
