@@ -149,7 +149,7 @@ impl Group {
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
             Body::Canvass { trial: true, .. } if self.turns_down_trial(from, message.epoch, peers) => {}
-            Body::TakeOver if message.epoch != self.epoch() || !self.is_timely_order(now, from, peers) => {}
+            Body::TakeOver { last } if (message.epoch, last) != (self.epoch(), self.tip().index) || !self.is_timely_order(now, from, peers) => {}
             _ => self.step_raft(now, message),
         }
     }
@@ -444,7 +444,7 @@ impl Group {
             }
             Body::HeartbeatReply { .. } if message.epoch == self.epoch() => self.on_heartbeat_reply(now, from),
             Body::Canvass { .. } => self.give_way(now),
-            Body::TakeOver => self.accept_handover(now),
+            Body::TakeOver { .. } => self.accept_handover(now),
             _ => {}
         }
         if let Some(message) = message.into_raft() {

@@ -5,6 +5,9 @@
 //! is dated by an exchange. The coordinator sends a heartbeat, and gives the order when that is answered. The successor
 //! obeys only within [`PATIENCE`] of the heartbeat, and the coordinator waits as long from the answer.
 //!
+//! A coordinator often hands over because its uplink has a long queue, in which each of these steps waits. So it takes
+//! proposals until the answer comes, and sends the order right behind its last entry, which the order names.
+//!
 //! The heartbeat also tells a successor that has just been promoted that it is a voter.
 //!
 //! An unrelated heartbeat can still make an old order look new. That costs an election, and never an entry.
@@ -20,58 +23,68 @@ use crate::{Group, Liveness, Standing};
 /// Proposals wait during a handover, so one that does not go through is soon called off.
 const PATIENCE: Duration = Duration::from_millis(600);
 
-/// The coordinator's side. Raft knows who the successor is.
+/// The coordinator's side.
 #[derive(Clone, Copy)]
 pub(crate) struct Handover {
+    successor: MemberId,
     stage: Stage,
     since: Time,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
     Asked,
     Answered,
+    /// The last entry was still on its way. If that is lost, the order must be given again.
+    OrderedAhead,
     Ordered,
 }
 
 impl Group {
-    /// Asks `voter` to coordinate in our place. Proposals are not taken until it does or this is called off.
+    /// Asks `voter` to coordinate in our place. Once it has answered, no proposal is taken until it does or this is called off.
     pub fn hand_over(&mut self, now: Time, voter: MemberId) {
-        if let (true, Phase::Coordinating(reign)) = (self.is_staying(), &mut self.phase) {
-            reign.handover = Some(Handover { stage: Stage::Asked, since: now });
-            self.node.transfer_leader(voter.0);
+        if let Phase::Coordinating(reign) = &mut self.phase
+            && reign.handover.is_none()
+        {
+            reign.handover = Some(Handover { successor: voter, stage: Stage::Asked, since: now });
             self.heartbeat_for(voter).into_iter().for_each(|heartbeat| self.tell_at_once(voter, heartbeat));
         }
     }
 
+    pub fn is_handing_over(&self) -> bool {
+        self.reign().is_some_and(|reign| reign.handover.is_some())
+    }
+
     pub(crate) fn on_heartbeat_reply(&mut self, now: Time, from: MemberId) {
         if let Phase::Coordinating(reign) = &mut self.phase
-            && let Some(handover) = reign.handover.as_mut().filter(|handover| handover.stage == Stage::Asked)
-            && self.node.raft.lead_transferee == Some(from.0)
+            && let Some(handover) = reign.handover.as_mut().filter(|it| (it.successor, it.stage) == (from, Stage::Asked))
         {
-            *handover = Handover { stage: Stage::Answered, since: now };
+            (handover.stage, handover.since) = (Stage::Answered, now);
         }
     }
 
     /// Gives the order once the successor is ready, or calls it off. Returns when to look again.
     pub(crate) fn mind_handover(&mut self, now: Time, peers: &impl Liveness) -> Time {
-        let Some(successor) = self.node.raft.lead_transferee.map(MemberId) else { return Time::NEVER };
-        let (patience, last, roster) = (self.patience(successor, peers), self.tip().index, self.roster().index);
-        let progress = self.node.raft.prs().get(successor.0);
+        let Some(mut handover) = self.reign().and_then(|reign| reign.handover) else { return Time::NEVER };
+        let (successor, ends) = (handover.successor, handover.since + self.patience(handover.successor, peers));
         // One whose disk has stopped hears no answer, and will not go on without the successor either.
         let is_deaf = self.roster().get(self.me).is_some_and(|me| peers.standing(me.contact.id) == Standing::Down);
-        let is_ready = progress.is_some_and(|it| it.matched == last.0 && (is_deaf || it.committed_index >= roster.0));
-        let Phase::Coordinating(reign) = &mut self.phase else { return Time::NEVER };
-        let Some(handover) = reign.handover.as_mut().filter(|handover| now < handover.since + patience) else {
+        if now >= ends {
             self.node.raft.abort_leader_transfer();
-            return Time::NEVER;
-        };
-        let ends = handover.since + patience;
-        if is_ready && (handover.stage == Stage::Answered || is_deaf && handover.stage == Stage::Asked) {
-            handover.stage = Stage::Ordered;
-            self.tell_at_once(successor, Body::TakeOver);
+        } else if is_deaf || handover.stage > Stage::Asked {
+            self.node.raft.lead_transferee = Some(successor.0);
+            let (last, progress) = (self.tip().index, self.node.raft.prs().get(successor.0));
+            let knows_roster = progress.filter(|it| is_deaf || it.committed_index >= self.roster().index.0);
+            let due = knows_roster.map(|it| if it.matched == last.0 { Stage::Ordered } else { Stage::OrderedAhead });
+            if let Some(stage) = due.filter(|&due| due > handover.stage) {
+                handover.stage = stage;
+                self.tell_at_once(successor, Body::TakeOver { last });
+            }
         }
-        ends
+        if let Phase::Coordinating(reign) = &mut self.phase {
+            reign.handover = Some(handover).filter(|_| now < ends);
+        }
+        if now < ends { ends } else { Time::NEVER }
     }
 
     /// Whether the coordinator who gave this order is still waiting for it to be obeyed.

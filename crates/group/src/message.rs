@@ -54,7 +54,7 @@ pub(crate) enum Body {
         granted: bool,
         committed: Tip,
     },
-    TakeOver,
+    TakeOver { last: Index },
     Install(Box<Image>),
 
     /// Do you coordinate? Answered by a heartbeat or by `NotCoordinating`.
@@ -96,7 +96,7 @@ impl Message {
 
     /// Whether it belongs to an election, and so should never wait behind entries.
     pub fn is_urgent(&self) -> bool {
-        !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::TakeOver | Body::Removed { .. })
+        !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::TakeOver { .. } | Body::Removed { .. })
             && self.image().is_none()
     }
 
@@ -206,7 +206,7 @@ impl Message {
                 (m.reject, m.commit, m.commit_term) = (!granted, committed.index.0, committed.epoch.0);
                 if trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
             }
-            Body::TakeOver => MessageType::MsgTimeoutNow,
+            Body::TakeOver { .. } => MessageType::MsgTimeoutNow,
             _ => return None,
         };
         Some(m)

@@ -36,7 +36,6 @@ const CATCHING_UP: usize = 2;
 pub(crate) struct Reign {
     pub wake: Time,
     pub spacing: Spacing,
-    /// The latest, which may be over.
     pub handover: Option<Handover>,
     since: Time,
     /// The commit index, while entries wait behind it, and since when.

@@ -184,9 +184,11 @@ impl Links {
         self.table.get(peer).is_some_and(|link| !link.is_cold(now))
     }
 
-    /// The smoothed round trip by the present path.
+    /// The round trip by the present path: as it has been, or as the queues that either end knows of would make it.
     pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
-        self.table.get(peer)?.timing.mean()
+        let link = self.table.get(peer)?;
+        let queues_ms = u64::from(self.line.vitals.delay_ms) + u64::from(link.card.map_or(0, |card| card.vitals.delay_ms));
+        link.timing.mean().max(link.timing.floor().map(|floor| floor + Duration::from_millis(queues_ms)))
     }
 
     /// How much longer than usual its answers may take, because it or this peer is short of processor time.

@@ -80,6 +80,7 @@ impl Links {
         let Some(slot) = self.link_to(now, &contact) else { return };
         self.note_hearsay(slot, &contact);
         self.table[slot].used_at = Some(now);
+        self.transport.hurry(now, contact.id);
         self.inquire(now, slot, Cause::Doubt);
     }
 

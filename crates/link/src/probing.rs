@@ -73,7 +73,7 @@ impl Links {
         if let Some(burst) = self.probing.burst.take() {
             return self.conclude_probe(now, burst);
         }
-        let rank = |link: &Link| (!link.is_partner(), link.is_strained(), !link.timing.is_settled());
+        let rank = |link: &Link| (!link.is_partner(), link.is_strained(), !link.timing.is_trusted(), !link.timing.is_settled());
         let fit = self.table.iter().filter(|(_, link)| link.is_at_hand(now));
         let mut asked: Vec<_> = fit.map(|(slot, link)| (rank(link), self.rng.u32(..), slot)).collect();
         asked.sort_unstable();

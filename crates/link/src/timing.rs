@@ -14,8 +14,10 @@ const FLOOR_SPAN: Duration = Duration::from_secs(60);
 const MAX_SURPRISE: Duration = Duration::from_millis(200);
 /// The least allowance for jitter, and for a partner's own bursts.
 const MIN_SLACK: Duration = Duration::from_millis(30);
-/// The floor of fewer samples may itself include a queue.
+/// The floor of fewer samples is mostly jitter.
 const SETTLED: u8 = 3;
+/// A floor that was found in a queue would hide that queue. It is trusted once none has been noticed for this long after.
+const TRUSTED_AFTER: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Timing {
@@ -25,6 +27,7 @@ pub struct Timing {
     floors: [Floor; 2],
     floor_since: Time,
     samples: u8,
+    is_trusted: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,15 +45,17 @@ impl Floor {
 
 impl Timing {
     /// Takes one exchange, of which `lateness` may have been spent waiting for a processor. Once the floor is known, returns
-    /// how much longer than that the way out took.
-    pub fn sample(&mut self, now: Time, echo: Echo, lateness: Duration, is_uplink_clear: bool) -> Option<Duration> {
+    /// how much longer than that the way out took. `clear_since` is when our uplink was last thought to have a queue.
+    pub fn sample(&mut self, now: Time, echo: Echo, lateness: Duration, clear_since: Option<Time>) -> Option<Duration> {
         let seen = Floor { round_trip: echo.round_trip, outward: echo.outward };
         let Some(mean) = self.mean else {
             let (mean, deviation) = (Some(seen.round_trip), seen.round_trip / 8);
-            *self = Self { mean, deviation, floors: [seen; 2], floor_since: now, samples: is_uplink_clear.into() };
+            *self = Self { mean, deviation, floors: [seen; 2], floor_since: now, samples: 1, is_trusted: false };
             return None;
         };
-        if !is_uplink_clear {
+        let is_undisturbed = clear_since.is_some_and(|since| since <= self.floor_since);
+        self.is_trusted |= is_undisturbed && self.is_settled() && now - self.floor_since >= TRUSTED_AFTER;
+        if !is_undisturbed {
             self.floor_since = now;
         } else if now - self.floor_since >= FLOOR_SPAN {
             (self.floors, self.floor_since) = ([seen, self.floors[0]], now);
@@ -63,7 +68,7 @@ impl Timing {
         self.deviation = (3 * self.deviation + mean.abs_diff(round_trip)) / 4;
         self.mean = Some((3 * mean + round_trip) / 4);
         let was_settled = self.is_settled();
-        self.samples = self.samples.saturating_add(is_uplink_clear.into());
+        self.samples = self.samples.saturating_add(1);
         // Two clocks drift apart, but one way cannot have taken longer than both.
         was_settled.then(|| seen.outward.since(floor.outward).min(both_ways))
     }
@@ -79,6 +84,10 @@ impl Timing {
 
     pub fn is_settled(&self) -> bool {
         self.samples >= SETTLED
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        self.is_trusted
     }
 
     /// How long an answer may take before it is missed.

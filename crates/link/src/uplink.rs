@@ -48,6 +48,9 @@ pub struct Uplink {
     /// A queue or a reading has suggested this much, and copies keep to it until a probe says otherwise.
     suspected_kbit: u32,
     queue: Queue,
+    /// When the last queue was seen, and when the last packet left that met none.
+    queued_at: Time,
+    clear_at: Time,
     /// The latest from each of a few partners, oldest first.
     samples: VecDeque<Sample>,
     /// The median excess while there is no queue.
@@ -71,7 +74,7 @@ enum Queue {
     Seen {
         at: Time,
     },
-    /// The estimate has been cut from `kbit_before`, and we send half of it. The queue was so deep at that time.
+    /// The estimate has been cut from `kbit_before`, and we send less than that. The queue was so deep at that time.
     Draining {
         since: Time,
         depth: Duration,
@@ -90,6 +93,8 @@ impl Uplink {
             readings: Vec::new(),
             suspected_kbit: u32::MAX,
             queue: Queue::None,
+            queued_at: Time(0),
+            clear_at: Time(0),
             samples: VecDeque::new(),
             noise: Duration::ZERO,
             share: *SHARE.end(),
@@ -129,6 +134,10 @@ impl Uplink {
         self.queue == Queue::None || self.samples.back().is_none_or(|last| now - last.answered > SAMPLE_LIFE)
     }
 
+    pub fn clear_since(&self, now: Time) -> Option<Time> {
+        self.is_clear(now).then_some(self.queued_at)
+    }
+
     /// Whether somebody else in the home keeps the router's queue full.
     pub fn is_shared(&self) -> bool {
         matches!(self.queue, Queue::Foreign { .. })
@@ -151,7 +160,7 @@ impl Uplink {
         let kbit = self.kbit / 10 * 9;
         match self.queue {
             Queue::Draining { .. } if !self.is_clear(now) => {
-                Pace { kbit: self.kbit.max(KBIT.start() * 3 / 2) / 2, copying_kbit: 0 }
+                Pace { kbit: self.kbit / 4 * 3, copying_kbit: 0 }
             }
             Queue::Seen { .. } if !self.is_clear(now) => Pace { kbit, copying_kbit: 0 },
             Queue::Foreign { since } => {
@@ -190,6 +199,7 @@ impl Uplink {
         }
         let least = *self.samples.iter().min_by_key(|sample| sample.excess).expect("one was just added");
         if !self.is_late(least.excess) {
+            self.clear_at = self.clear_at.max(least.sent);
             let was = std::mem::replace(&mut self.queue, Queue::None);
             return matches!(was, Queue::Seen { .. } | Queue::Draining { .. })
                 && self.suspected_kbit < self.kbit / 4 * 3
@@ -204,35 +214,37 @@ impl Uplink {
     /// All witnesses are late, `least` the least so.
     fn judge(&mut self, now: Time, least: Sample, meter: &Meter) {
         let (floor, depth) = (*KBIT.start(), least.excess);
-        let explained = |since| meter.kbit_that_explains(since, least.sent, depth);
+        let explained = meter.kbit_that_explains(self.clear_at, least.sent, depth);
+        self.queued_at = now;
         match self.queue {
             Queue::None => {
                 self.queue = Queue::Seen { at: now };
                 self.share = (self.share / 2.0).max(*SHARE.start());
-                if explained(Time(0)) >= floor {
-                    self.suspected_kbit = explained(Time(0));
+                if explained >= floor {
+                    self.suspected_kbit = explained;
                 }
                 return;
             }
             Queue::Seen { at } if now - at < ROUND => return,
             // A queue that is too short to matter is not worth holding the game back for.
-            Queue::Seen { .. } if explained(Time(0)) < floor || !self.is_late(depth.saturating_sub(TOLERATED)) => {
+            Queue::Seen { .. } if explained < floor || !self.is_late(depth.saturating_sub(TOLERATED)) => {
                 self.yield_line(now)
             }
+            // The first cut is gentle, since it is as likely that somebody has begun an upload.
             Queue::Seen { .. } => {
                 self.queue = Queue::Draining { since: now, depth, kbit_before: self.kbit };
-                self.cut(explained(Time(0)));
+                self.cut(explained.max(2 * floor));
             }
             // The queue went on growing until the cut took effect.
             Queue::Draining { since, kbit_before, .. } if least.sent < since => {
                 self.queue = Queue::Draining { since, depth, kbit_before }
             }
-            Queue::Draining { since, depth: before, kbit_before } if least.sent >= since + ROUND => {
+            Queue::Draining { since, depth: before, kbit_before } if least.sent >= since + 3 * ROUND => {
                 self.queue = Queue::Draining { since: now, depth, kbit_before };
                 let sent_kbit = meter.kbit_since(since, now);
-                // At half the capacity, it would have shrunk by half a round.
-                if depth + ROUND / 8 < before {
-                } else if sent_kbit.min(self.kbit / 2) < floor {
+                // If it is ours and the cut was right, it has shrunk by a quarter of that time.
+                if depth + ROUND / 4 < before {
+                } else if sent_kbit < floor {
                     (self.kbit, self.readings) = (kbit_before, vec![kbit_before]);
                     self.yield_line(now);
                 } else {

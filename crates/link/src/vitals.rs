@@ -61,13 +61,13 @@ impl Links {
         self.liveness.woke_at.is_none_or(|woke| echo.sent >= woke).then_some(())?;
         let (lateness, is_clear) = (self.allowance(now, slot), self.uplink.is_clear(now));
         let link = &mut self.table[slot];
-        let excess = link.timing.sample(now, echo, lateness, is_clear).filter(|_| link.is_direct())?;
+        let excess = link.timing.sample(now, echo, lateness, self.uplink.clear_since(now)).filter(|_| link.is_direct())?;
         let sample = Sample { peer: link.id(), sent: echo.sent, answered: now, excess };
-        if self.probing.hides(echo.sent) {
+        if !link.timing.is_trusted() || self.probing.hides(echo.sent) {
             return Some(sample);
         }
         let is_late = self.uplink.is_late(excess);
-        let can_witness = |slot: &Slot| self.table[*slot].is_at_hand(now) && self.table[*slot].timing.is_settled();
+        let can_witness = |slot: &Slot| self.table[*slot].is_at_hand(now) && self.table[*slot].timing.is_trusted();
         let witnesses: Vec<_> =
             self.liveness.partners.iter().copied().filter(|slot| is_late && can_witness(slot)).collect();
         if self.uplink.take_sample(sample, witnesses.len(), &self.transport.meter) {

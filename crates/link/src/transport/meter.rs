@@ -41,7 +41,7 @@ impl Meter {
 
     /// The fastest line on which our own traffic since `since` would make a packet sent at `sent` wait so long.
     pub fn kbit_that_explains(&self, since: Time, sent: Time, wait: Duration) -> u32 {
-        let ahead = self.0.iter().rev().filter(|step| (since..=sent).contains(&step.began));
+        let ahead = self.0.iter().rev().filter(|step| step.began + STEP > since && step.began <= sent);
         let rates = ahead.scan(0, |bytes, step| {
             *bytes += u64::from(step.bytes);
             Some(kbit(*bytes, sent - step.began + wait.max(STEP)))

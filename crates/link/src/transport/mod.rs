@@ -241,10 +241,19 @@ impl Transport {
             let session = self.session(id);
             if session.is_open() && std::mem::replace(&mut session.path, path) != path {
                 session.unechoed = None;
-                session.quic.ping();
-                session.stir_quic();
-                self.settle(now, id);
             }
+        }
+        self.hurry(now, peer);
+    }
+
+    /// Asks for an acknowledgment if any is outstanding. That shows a loss sooner than QUIC's own timer would.
+    pub fn hurry(&mut self, now: Time, peer: PeerId) {
+        let Some(&id) = self.peers.get(&peer).and_then(|sessions| sessions.last()) else { return };
+        let session = self.session(id);
+        if session.is_open() && session.timer != Time::NEVER {
+            session.quic.ping();
+            session.stir_quic();
+            self.settle(now, id);
         }
     }
 

@@ -271,7 +271,9 @@ impl Keeper {
             return Time::NEVER;
         }
         let own_cost = self.own_cost(&Peers { net, crowd }, group, watchers);
-        if group.can_change() {
+        // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows.
+        let is_strained = net.links.own_vitals().is_strained() && (watchers > 0 || !net.is_backed_up());
+        if group.can_change() && !group.is_handing_over() {
             match self.next_change(net, group, crowd) {
                 Some(Change::Remove(member)) if member == group.me() => self.hand_over(net, group, crowd, |_| true),
                 Some(change @ Change::Remove(_)) => {
@@ -281,17 +283,17 @@ impl Keeper {
                     group.change(change);
                 }
                 Some(change) => _ = group.change(change),
-                None if self.compare
+                None if (self.compare || is_strained)
                     && net.now >= self.handover_at
                     && group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER
-                    && (crowd >= CROWD || self.coming(group).next().is_none()) =>
+                    && (crowd >= CROWD || is_strained || self.coming(group).next().is_none()) =>
                 {
                     // A handover would only put off the coming of a recruit that is better still. But a throng cannot wait.
-                    let awaited = self.coming(group).filter(|_| watchers < THRONG);
+                    let awaited = self.coming(group).filter(|_| watchers < THRONG && !is_strained);
                     let to_beat = awaited.map(|peer| Peers { net, crowd }.cost(peer)).fold(own_cost, u32::min);
                     self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
                     self.compare = false;
-                    if !group.is_open() {
+                    if group.is_handing_over() && !is_strained {
                         self.handover_at = net.now + SETTLE_IN;
                     }
                 }

@@ -469,6 +469,9 @@ impl Host {
         self.outputs = Vec::new();
         self.mind_limits(env);
         self.continue_poll(env);
+        if env.net.links.own_vitals().is_strained() {
+            self.touch_where(|replica| replica.keeper.is_some(), |_| {});
+        }
         if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
             let short =
                 |replica: &Replica| replica.keeper.is_some() && replica.group.roster().members.len() < GROUP_SIZE;
