@@ -50,7 +50,7 @@ A survey before the project (30 processes in a full mesh) gave quinn-proto 0.47%
 0.72% and 50 KB for quinn and more for noq, iroh and libp2p. That was not repeated. Its other virtue showed at once: with
 no I/O in it, the whole transport is tested in virtual time, restarts and loss included, in under a second.
 
-As built (`cargo run --release -p driftmoor --example transport_cost`; 1,000 connections, without system calls):
+As built (the example `transport_cost`, as of 8c2ed67; 1,000 connections, without system calls):
 
 | | |
 | --- | --- |

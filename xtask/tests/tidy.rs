@@ -14,12 +14,17 @@ const GAME: [&str; 3] = ["rules", "bot", "api"];
 const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
 
 /// Libraries that have been read for I/O, clocks and randomness, as the core uses them. Read a new one before adding it.
-const PURE_LIBRARIES: &str = "blake3 branches bytes chacha20poly1305 data-encoding ed25519-dalek fastrand postcard raft \
+const PURE_LIBRARIES: &str = "blake3 branches bytes data-encoding ed25519-dalek fastrand postcard raft \
     rustc-hash serde slog thiserror toml tracing ts-rs";
 /// The parts of `std` through which a run could differ from the last. `std::{` could hide any of them.
 const IMPURE_PATHS: &str = "std::{ std::env std::fs std::io std::os std::process std::thread";
 const IMPURE_WORDS: &str = "Instant SystemTime UNIX_EPOCH HashMap HashSet RandomState UdpSocket TcpStream \
     TcpListener ToSocketAddrs thread_local println eprintln dbg";
+/// The one exception. TLS draws real random bytes, which show only in ciphertext, and QUIC's interface has `std`'s types of
+/// time. So `link` may import these, and one of its files may have these words, in code that reads no clock but for an origin.
+const QUIC_LIBRARIES: [&str; 3] = ["quinn-proto", "ring", "rustls"];
+const QUIC_FILE: &str = "link/src/transport/quic.rs";
+const QUIC_WORDS: [&str; 3] = ["Instant", "SystemTime", "UNIX_EPOCH"];
 const LONGEST_FILE: usize = 700;
 
 fn crates() -> PathBuf {
@@ -74,18 +79,30 @@ fn the_core_does_no_io_reads_no_clock_and_draws_no_randomness_of_its_own() {
     for folder in CORE.split(' ') {
         for import in imports(folder) {
             let known = CORE.split(' ').chain(PURE_LIBRARIES.split(' ')).any(|known| known == import);
+            let known = known || folder == "link" && QUIC_LIBRARIES.contains(&import.as_str());
             assert!(known, "{folder} imports {import}, which is not known to be pure");
         }
         for (path, text) in sources_under(&crates().join(folder).join("src")) {
             for (number, line) in (1..).zip(text.lines()) {
                 let code = line.split("//").next().unwrap_or_default();
-                let mut words = code.split(|c: char| !c.is_alphanumeric() && c != '_');
+                let words = code.split(|c: char| !c.is_alphanumeric() && c != '_');
+                let mut words = words.filter(|word| !(path.ends_with(QUIC_FILE) && QUIC_WORDS.contains(word)));
                 let word = words.find(|word| IMPURE_WORDS.split(' ').any(|impure| impure == *word));
                 let found = word.or(IMPURE_PATHS.split(' ').find(|impure| code.contains(impure)));
                 assert_eq!(found, None, "at {}:{number}", path.display());
             }
         }
     }
+}
+
+#[test]
+fn quic_reads_the_clock_only_for_its_origin() {
+    let folder = crates().join("link/src");
+    let readings = sources_under(&folder).flat_map(|(_, text)| {
+        let reads = |line: &&str| ["::now", ".elapsed("].iter().any(|call| line.contains(call));
+        text.lines().filter(reads).map(String::from).collect::<Vec<_>>()
+    });
+    assert_eq!(readings.collect::<Vec<_>>(), ["static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);"]);
 }
 
 #[test]

@@ -42,7 +42,7 @@ use std::time::Duration;
 
 pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Usage, Vitals};
 pub use messages::Care;
-pub use transport::MAX_DATAGRAM;
+pub use transport::{MAX_DATAGRAM, hostile};
 use wire::{Contact, Identity, PeerId, Rng, RulesId, Time, World};
 
 use crate::bucket::Bucket;

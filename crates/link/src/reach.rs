@@ -285,7 +285,8 @@ mod tests {
         let (now, at) = (Time(0), |host| SocketAddr::from(([203, 0, 113, host], 7470)));
         let peer = |n| Contact::new(PeerId([n; 32]), at(n));
         let (identity, world) = (Identity::from_secret([1; 32]), World::new([0; 32], 0, 1));
-        let mut links = Links::new(&identity, &world, Default::default(), Rng::with_seed(1), now);
+        let mut links =
+            Links::new(&identity, &world, wire::RulesId { version: 1, fingerprint: [0; 6] }, Rng::with_seed(1), now);
         links.listen_at(now, at(100));
         links.set_go_between(now, has_go_between.then(|| peer(50).into()));
         (links.outside.reach, links.outside.score) = (Reach::Cone, HIDDEN);

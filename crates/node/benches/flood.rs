@@ -14,11 +14,11 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use api::Outcome;
-use driftmoor::transport::{MTU, Transport};
+use link::{Class, Links, MAX_DATAGRAM};
 use peer::hostile::Demand;
-use peer::{Boot, Effect, Input, Origin, Peer};
+use peer::{Boot, Effect, Origin, Peer};
 use rules::Action;
-use wire::{Blob, CellId, Contact, Hash, Identity, Invite, Lane, Packet, Planted, Time};
+use wire::{Blob, CellId, Contact, Hash, Identity, Invite, Planted, Rng, Time};
 use world::{World, eventually};
 
 type Client = client::Client<api::Driftmoor>;
@@ -82,7 +82,7 @@ impl Line {
     }
 
     fn receive(&mut self, socket: usize) -> Option<(SocketAddr, Vec<u8>)> {
-        let mut buffer = [0; MTU as usize];
+        let mut buffer = [0; MAX_DATAGRAM];
         let (len, from) = self.sockets[socket].recv_from(&mut buffer).ok()?;
         self.received += len + HEADERS;
         Some((from, buffer[..len].to_vec()))
@@ -93,34 +93,32 @@ fn new_identity(line: &Line) -> Identity {
     Identity::from_secret(Hash::of(format!("{:?} {}", line.start, line.sent).as_bytes()).0)
 }
 
-/// The connection ids in a long header of QUIC: the receiver's, then the sender's.
-fn connection_ids(datagram: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (len, rest) = datagram.get(5..).filter(|_| datagram[0] & 0x80 != 0)?.split_first()?;
-    let (receiver, rest) = rest.split_at_checked((*len).into())?;
-    Some((receiver, rest.get(1..=usize::from(*rest.first()?))?))
+/// The session that a datagram's header names.
+fn session_of(datagram: &[u8]) -> Vec<u8> {
+    datagram.iter().skip(1).take(5).copied().collect()
 }
 
 /// Each caller proves its address if it is asked to, and finishes its handshake if it is let in.
 fn call(line: &mut Line, victim: Victim) {
-    let packet = Packet { lane: Lane::Prompt, head: vec![0].into(), body: Blob::default() };
     let (mut callers, mut ids) = (BTreeMap::new(), vec![Vec::new(); MAX_CALLERS]);
     for number in 0.. {
         if !line.has_room() {
             return;
         }
-        let (now, socket, id) = (Instant::now(), number % line.sockets.len(), &mut ids[number % MAX_CALLERS]);
+        let (now, socket) = (Time::default() + line.start.elapsed(), number % line.sockets.len());
+        let id = &mut ids[number % MAX_CALLERS];
         callers.remove(id);
-        let mut caller = Transport::new(&new_identity(line), &victim.world, rules::id()).unwrap();
-        caller.send(now, victim.contact, &packet);
-        caller.flush(now, |to, datagram| {
-            *id = connection_ids(datagram).unwrap().1.to_vec();
-            line.send(socket, to, datagram);
-        });
+        let mut caller = Links::new(&new_identity(line), &victim.world, rules::id(), Rng::with_seed(1), now);
+        caller.send(now, &victim.contact, Class::Lookup, vec![0].into(), Blob::default());
+        for (to, datagram) in caller.flush(now) {
+            *id = session_of(&datagram);
+            line.send(socket, to, &datagram);
+        }
         callers.insert(id.clone(), caller);
         while let Some((from, answer)) = line.receive(socket) {
-            if let Some(caller) = connection_ids(&answer).and_then(|(id, _)| callers.get_mut(id)) {
+            if let Some(caller) = callers.get_mut(&session_of(&answer)) {
                 caller.receive(now, from, &answer);
-                caller.flush(now, |to, datagram| line.send(socket, to, datagram));
+                caller.flush(now).for_each(|(to, datagram)| line.send(socket, to, &datagram));
             }
         }
     }
@@ -129,7 +127,6 @@ fn call(line: &mut Line, victim: Victim) {
 /// A real peer, so that it answers probes. It has no disk, and so never takes a seat.
 fn look_up(line: &mut Line, victim: Victim, at_once: usize) {
     let identity = new_identity(line);
-    let mut transport = Transport::new(&identity, &victim.world, rules::id()).unwrap();
     let boot = Boot {
         game: &rules::Driftmoor,
         identity,
@@ -145,19 +142,17 @@ fn look_up(line: &mut Line, victim: Victim, at_once: usize) {
     };
     let (mut peer, mut effects) = (Peer::boot(Time::default(), boot).unwrap(), Vec::new());
     while line.has_room() {
-        let (now, time) = (Instant::now(), Time::default() + line.start.elapsed());
+        let time = Time::default() + line.start.elapsed();
         while let Some((from, datagram)) = line.receive(0) {
-            transport.receive(now, from, &datagram);
+            peer.receive(time, from, &datagram);
         }
-        transport.arrived().for_each(|(from, packet)| peer.handle(time, Input::Packet { from, packet }));
         (0..at_once).for_each(|_| peer.demand(victim.contact, victim.cell, Demand::Lookup));
         peer.flush(time, &mut effects);
         for effect in effects.drain(..) {
-            if let Effect::Send { to, packet } = effect {
-                transport.send(now, to, &packet);
+            if let Effect::Transmit { to, datagram } = effect {
+                line.send(0, to, &datagram);
             }
         }
-        transport.flush(now, |to, datagram| line.send(0, to, datagram));
     }
 }
 

@@ -23,6 +23,8 @@ struct Net {
     now: Time,
     peers: Vec<(Contact, Peer)>,
     inputs: Vec<(usize, Input)>,
+    /// To whom, and from where.
+    datagrams: Vec<(usize, SocketAddr, Vec<u8>)>,
     replies: Vec<Reply>,
 }
 
@@ -30,7 +32,8 @@ impl Net {
     /// The first founds the world, and the rest join at once.
     fn of(admission: Admission, peers: impl Iterator<Item = (u32, [u8; 4])>) -> Self {
         let world = World { admission, ..World::new([1; 32], 2, 9) };
-        let mut net = Self { world, now: Time(0), peers: Vec::new(), inputs: Vec::new(), replies: Vec::new() };
+        let (now, peers_so_far, inputs, datagrams, replies) = Default::default();
+        let mut net = Self { world, now, peers: peers_so_far, inputs, datagrams, replies };
         for (port, (number, ip)) in (7000..).zip(peers) {
             net.start(identity(number), SocketAddr::from((ip, port)));
         }
@@ -63,6 +66,9 @@ impl Net {
         let end = self.now + span;
         while self.now < end {
             self.now += STEP;
+            for (at, from, datagram) in std::mem::take(&mut self.datagrams) {
+                self.peers[at].1.receive(self.now, from, &datagram);
+            }
             for (at, input) in std::mem::take(&mut self.inputs) {
                 self.peers[at].1.handle(self.now, input);
             }
@@ -76,9 +82,9 @@ impl Net {
 
     fn carry_out(&mut self, at: usize, effect: Effect) {
         match effect {
-            Effect::Send { to, packet } => {
-                let to = self.peers.iter().position(|(contact, _)| contact.id == to.id);
-                self.inputs.extend(to.map(|to| (to, Input::Packet { from: self.peers[at].0, packet })));
+            Effect::Transmit { to, datagram } => {
+                let to = self.peers.iter().position(|(contact, _)| contact.addr == to);
+                self.datagrams.extend(to.map(|to| (to, self.peers[at].0.addr, datagram)));
             }
             Effect::Write(batch) => self.inputs.push((at, Input::Written { seq: batch.seq })),
             Effect::Reply(_, reply) => self.replies.push(reply),

@@ -1,70 +1,11 @@
 //! Targets that only decode.
 
-use std::cell::RefCell;
-use std::time::{Duration, Instant};
-
 use api::{Reply, Request};
 use data_encoding::BASE32_DNSSEC;
-use node::transport::{Transport, frame};
-use wire::{Blob, Hash, Invite, Lane, Packet};
+use wire::{Hash, Invite};
 
 use crate::peers::{self, documented};
-use crate::tape::{IDENTITIES, contact};
-
-fn transport(peer: usize) -> Transport {
-    Transport::new(&IDENTITIES[peer], &peers::world(), rules::id()).expect("the keys are sound")
-}
-
-/// What arrives at the socket: the input as it is, and laid over each datagram of a live connection, whose numbers no
-/// fuzzer could guess. One pair of transports takes them all, since a handshake costs as much as a hundred inputs.
-pub fn datagram(input: &[u8]) {
-    thread_local!(static PAIR: RefCell<([Transport; 2], Instant)> = RefCell::new(([0, 1].map(transport), Instant::now())));
-    PAIR.with_borrow_mut(|([listener, friend], now)| {
-        *now += Duration::from_millis(100);
-        let (now, [here, there]) = (*now, [0, 1].map(|peer| contact(peer).addr));
-        listener.receive(now, contact(2).addr, input);
-        let lane = if input.len().is_multiple_of(8) { Lane::Prompt } else { Lane::Probe };
-        friend.send(now, contact(0), &Packet { lane, head: "hello".into(), body: Blob::default() });
-        friend.flush(now, |_, real| {
-            let damaged: Vec<_> = real.iter().zip(input).map(|(byte, flips)| byte ^ flips).collect();
-            [&damaged, real].into_iter().for_each(|datagram| listener.receive(now, there, datagram));
-        });
-        for (from, packet) in listener.arrived().collect::<Vec<_>>() {
-            assert_eq!((from.id, &packet.head[..]), (contact(1).id, &b"hello"[..]));
-            listener.send(now, contact(1), &packet);
-        }
-        listener.flush(now, |to, datagram| {
-            if to == there {
-                friend.receive(now, here, datagram);
-            }
-        });
-        friend.arrived().for_each(drop);
-    });
-}
-
-/// Inputs that damage nothing, a handshake, and a first packet.
-pub fn datagrams() -> Vec<Vec<u8>> {
-    let (mut ends, mut datagrams, now) = ([0, 1].map(transport), vec![vec![0; 31], vec![0; 64]], Instant::now());
-    ends[1].send(now, contact(0), &peers::packets()[0]);
-    for from in [1, 0, 1, 0, 1] {
-        let first = datagrams.len();
-        ends[from].flush(now, |_, datagram| datagrams.push(datagram.to_vec()));
-        datagrams[first..].iter().for_each(|datagram| ends[1 - from].receive(now, contact(from).addr, datagram));
-    }
-    datagrams
-}
-
-/// What comes out of a QUIC stream.
-pub fn stream(mut input: &[u8]) {
-    while let Ok(Some(packet)) = frame::decode(Lane::Prompt, &mut input) {
-        let again = frame::encode(&packet).expect("what was received can be sent");
-        assert_eq!(frame::decode(Lane::Prompt, &mut &again[..]), Ok(Some(packet)));
-    }
-}
-
-pub fn streams() -> Vec<Vec<u8>> {
-    peers::packets().chunks(3).take(50).map(|some| some.iter().flat_map(frame::encode).flatten().collect()).collect()
-}
+use crate::tape::IDENTITIES;
 
 pub fn message(input: &[u8]) {
     if let Ok(plain) = peer::respell(input) {

@@ -14,6 +14,7 @@ mod files;
 mod links;
 pub mod mutate;
 mod peers;
+mod sessions;
 pub mod tape;
 
 use std::alloc::System;
@@ -36,8 +37,9 @@ pub struct Target {
 }
 
 pub const TARGETS: &[Target] = &[
-    Target { name: "datagram", run: decoders::datagram, seeds: decoders::datagrams, max_len: 1500 },
-    Target { name: "stream", run: decoders::stream, seeds: decoders::streams, max_len: 1024 },
+    Target { name: "datagram", run: sessions::datagram, seeds: sessions::datagrams, max_len: 1500 },
+    Target { name: "items", run: sessions::items, seeds: sessions::item_seeds, max_len: 1400 },
+    Target { name: "stream", run: sessions::stream, seeds: sessions::streams, max_len: 1024 },
     Target { name: "link", run: links::run, seeds: links::seeds, max_len: 4096 },
     Target { name: "message", run: decoders::message, seeds: peers::messages, max_len: 2048 },
     Target { name: "peer", run: peers::run, seeds: peers::seeds, max_len: 16 << 10 },

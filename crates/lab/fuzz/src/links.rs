@@ -1,21 +1,31 @@
-//! A tape for the links alone: probes, trains, detours and their seals, pieces and receipts.
+//! A tape for the links alone: the frames of pings, inquiries, trials and bandwidth probes, without their sessions.
 
 use link::{Class, Links, Output};
 use wire::{Blob, Contact, Packet, Rng, Time};
 
+use crate::peers;
 use crate::tape::{self, CAST, Company, Core, IDENTITIES, contact};
 
 struct Lone {
     links: Links,
     now: Time,
+    sent: Vec<(Contact, Packet)>,
 }
 
 impl Lone {
     fn new(me: usize) -> Self {
         let now = Time::default();
-        let mut links = Links::new(IDENTITIES[me].clone(), Rng::with_seed(me as u64), now);
+        let mut links = Links::new(&IDENTITIES[me], &peers::world(), rules::id(), Rng::with_seed(me as u64), now);
+        links.set_filter(Some(Box::new(|_, _| false)));
+        links.listen_at(now, contact(me).addr);
         (0..CAST).filter(|peer| *peer != me).for_each(|peer| links.hold(now, contact(peer)));
-        Self { links, now }
+        Self { links, now, sent: Vec::new() }
+    }
+
+    fn drain(&mut self) {
+        let diverted = |output| if let Output::Diverted { to, packet } = output { Some((to, packet)) } else { None };
+        self.sent.extend(std::iter::from_fn(|| self.links.poll()).filter_map(diverted));
+        self.links.flush(self.now).for_each(drop);
     }
 }
 
@@ -24,6 +34,7 @@ impl Core for Lone {
         while self.links.next_wake() <= time {
             self.now = self.links.next_wake().max(Time(self.now.0 + 1000)).min(time);
             self.links.tick(self.now);
+            self.drain();
             if self.now == time {
                 break;
             }
@@ -32,7 +43,7 @@ impl Core for Lone {
     }
 
     fn receive(&mut self, from: Contact, packet: Packet) {
-        self.links.receive(self.now, from, packet);
+        self.links.inject(self.now, from, packet);
     }
 
     /// To whom to send, in which class, and how many tens of bytes.
@@ -43,8 +54,8 @@ impl Core for Lone {
     }
 
     fn take_sent(&mut self) -> Vec<(Contact, Packet)> {
-        let transmitted = |output| if let Output::Transmit { to, packet } = output { Some((to, packet)) } else { None };
-        std::iter::from_fn(|| self.links.poll()).filter_map(transmitted).collect()
+        self.drain();
+        std::mem::take(&mut self.sent)
     }
 }
 

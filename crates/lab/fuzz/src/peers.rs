@@ -62,7 +62,8 @@ impl Home {
             planted: Planted::default(),
         };
         let (now, completions, sent) = Default::default();
-        let peer = Peer::boot(now, boot).ok()?;
+        let mut peer = Peer::boot(now, boot).ok()?;
+        peer.set_filter(Some(Box::new(|_, _| false)));
         let mut home = Self { peer, now, disk, completions, completed_at: Time::NEVER, sent };
         home.give(Input::ClientCame(CLIENT));
         Some(home)
@@ -79,7 +80,7 @@ impl Home {
         let Disk { records, chunks, guard } = &mut self.disk;
         for effect in effects {
             match effect {
-                Effect::Send { to, packet } => self.sent.push((to, packet)),
+                Effect::Diverted { to, packet } => self.sent.push((to, packet)),
                 Effect::Write(batch) => {
                     guard.keep(&batch);
                     records.extend(batch.edits);

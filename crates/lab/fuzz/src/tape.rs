@@ -1,7 +1,7 @@
 //! All that one peer was given since it started, as bytes that still mean something after they have been damaged.
 //!
 //! A core repeats exactly. So a tape that was recorded in company brings a lone core to the same state again, with
-//! every nonce and seal in it still good, and a damaged step meets the core in the midst of real work.
+//! every nonce in it still good, and a damaged step meets the core in the midst of real work.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -123,7 +123,7 @@ impl<C: Core> Company<C> {
 /// Every beginning of a tape, so that each step is the last of some seed.
 pub fn beginnings(first: u8, steps: &[Vec<u8>], max_len: usize) -> impl Iterator<Item = Vec<u8>> {
     let grow = |tape: &mut Vec<u8>, step: &Vec<u8>| {
-        // A packet train's padding would fill the tape.
+        // A bandwidth probe's padding would fill the tape.
         let kept = step.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
         tape.extend([NEXT, &step[..if step.len() - kept > 500 { kept + 8 } else { step.len() }]].concat());
         Some(tape.clone())

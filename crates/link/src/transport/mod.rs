@@ -16,6 +16,7 @@
 mod callers;
 mod datagram;
 mod handshake;
+pub mod hostile;
 mod meter;
 mod quic;
 mod scheduler;

@@ -39,7 +39,7 @@ impl Machine {
         let done = move |input| mail.blocking_send(Mail::Input(input)).unwrap_or(());
         let (disk, _) = Disk::open(&folder, Default::default(), None, done).unwrap();
 
-        let (now, transport) = (clock.now(), Transport::new(&identity, &world, rules::id()).unwrap());
+        let now = clock.now();
         let (name, records, chunks) = (format!("P{number}"), Vec::new(), Vec::new());
         let (addr, entropy, planted) = (udp.addr, number.into(), Planted::default());
         let boot = Boot {
@@ -55,9 +55,9 @@ impl Machine {
             guard: Default::default(),
             planted,
         };
-        let (peer, throttle) = (Peer::boot(clock.at(now), boot).unwrap(), Throttle::new(now, None));
+        let peer = Peer::boot(clock.at(now), boot).unwrap();
         let (clients, log) = (Map::default(), LogFormat::default());
-        let event_loop = EventLoop { peer, clock, transport, throttle, udp, disk, clients, log };
+        let event_loop = EventLoop { peer, clock, udp, disk, clients, log };
         Self { event_loop, mailbox, replies, is_current: false, _folder: (folder, dir) }
     }
 
@@ -94,15 +94,15 @@ fn a_laptop_that_wakes_marks_its_view_stale_and_dials_afresh_in_its_first_turn_a
     let invited = Origin::Invited(founder.event_loop.peer.invite());
     let mut laptop = Machine::boot(2, invited, Clock::with(|| SUSPENDED.get()));
     run_until_current(&mut [&mut founder, &mut laptop]);
-    let dials = laptop.event_loop.transport.counters().dials;
+    let dials = laptop.event_loop.peer.usage().dials;
 
     // What was on its way to the laptop is lost.
     std::thread::sleep(Duration::from_millis(100));
-    while laptop.event_loop.udp.receive(&mut [0; MTU as usize]).is_some() {}
+    while laptop.event_loop.udp.receive(&mut [0; MAX_DATAGRAM]).is_some() {}
     SUSPENDED.set(Duration::from_secs(3600));
     let span = laptop.turn();
     assert!(!laptop.is_current);
-    assert!(laptop.event_loop.transport.counters().dials > dials, "it trusts a connection that is an hour old");
+    assert!(laptop.event_loop.peer.usage().dials > dials, "it trusts a session that is an hour old");
     assert!(span <= NAP, "it would sleep for {span:?}");
     run_until_current(&mut [&mut founder, &mut laptop]);
 }

@@ -3,8 +3,7 @@
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
-use driftmoor::transport::Transport;
-use link::{Class, Links, Output, Tuning};
+use link::{Class, Links, Output};
 use wire::{Blob, Contact, Identity, Invite, Rng, Time};
 
 use crate::world::{World, eventually, within};
@@ -12,11 +11,10 @@ use crate::world::{World, eventually, within};
 /// Of IP and UDP.
 const HEADERS: usize = 28;
 
-/// Links and QUIC, with no peer on top, and no restraint.
+/// Links with no peer on top.
 struct Guest {
     me: Contact,
     socket: UdpSocket,
-    transport: Transport,
     links: Links,
     datagram_bytes: usize,
     message_bytes: usize,
@@ -27,29 +25,27 @@ impl Guest {
         let (identity, socket) = (Identity::from_secret([number; 32]), UdpSocket::bind("127.0.0.1:0").unwrap());
         socket.set_nonblocking(true).unwrap();
         let me = Contact::new(identity.id(), socket.local_addr().unwrap());
-        let transport = Transport::new(&identity, &invite.world, rules::id()).unwrap();
-        let tuning = Tuning { pacing: false, ..Tuning::default() };
-        let links = Links::tuned(identity, Rng::with_seed(number.into()), Time::default(), tuning);
-        Self { me, socket, transport, links, datagram_bytes: 0, message_bytes: 0 }
+        let links = Links::new(&identity, &invite.world, rules::id(), Rng::with_seed(number.into()), Time::default());
+        Self { me, socket, links, datagram_bytes: 0, message_bytes: 0 }
     }
 
     /// It can reach nobody but the host.
     fn turn(&mut self, time: Time, host: Contact) {
-        let (now, mut buffer) = (Instant::now(), [0; 2000]);
+        let mut buffer = [0; 2000];
         while let Ok((len, from)) = self.socket.recv_from(&mut buffer) {
             self.datagram_bytes += len + HEADERS;
-            self.transport.receive(now, from, &buffer[..len]);
+            self.links.receive(time, from, &buffer[..len]);
         }
-        self.transport.arrived().for_each(|(from, packet)| self.links.receive(time, from, packet));
         self.links.tick(time);
         while let Some(output) = self.links.poll() {
             match output {
-                Output::Transmit { to, packet } if to.id == host.id => self.transport.send(now, to, &packet),
                 Output::Message { from, body, .. } if from.id != host.id => self.message_bytes += body.len(),
                 _ => {}
             }
         }
-        self.transport.flush(now, |to, datagram| drop(self.socket.send_to(datagram, to)));
+        for (to, datagram) in self.links.flush(time).filter(|(to, _)| *to == host.addr) {
+            let _ = self.socket.send_to(&datagram, to);
+        }
     }
 }
 
