@@ -119,6 +119,8 @@ impl<'a> Datagram<'a> {
             _ => return None,
         };
         let (items, quic) = rest.split_at_checked(items_len.unwrap_or(rest.len()))?;
+        // Otherwise a datagram that was cut short would pass for a reset.
+        (items.is_empty() == (flags & HAS_ITEMS == 0) && quic.is_empty() == (flags & HAS_QUIC == 0)).then_some(())?;
         let header = Header { session: SessionId(session), sent, echo };
         Some(Self { header, header_bytes: &bytes[..bytes.len() - rest.len()], items, quic })
     }
