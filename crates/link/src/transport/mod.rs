@@ -294,7 +294,9 @@ impl Transport {
             }
         }
         if self.sweep_at <= now {
-            let idle = self.sessions.values().filter(|session| now - session.heard >= IDLE + SWEEP);
+            // One that only forwards is never dialled, so nothing else would notice that it is spent.
+            let is_spent = |session: &Session| matches!(&session.stage, Stage::Open(cipher) if cipher.is_spent());
+            let idle = self.sessions.values().filter(|it| now - it.heard >= IDLE + SWEEP || is_spent(it));
             idle.map(|session| session.id).collect::<Vec<_>>().into_iter().for_each(|id| _ = self.forget(id));
             self.accounts.forget_the_paid(now);
             self.sweep_at = if self.sessions.is_empty() { Time::NEVER } else { now + SWEEP };
