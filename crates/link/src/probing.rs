@@ -14,7 +14,7 @@ use crate::Links;
 use crate::frame::Frame;
 use crate::link::Link;
 use crate::table::Slot;
-use crate::transport::kbit;
+use crate::transport::{Stamp, kbit};
 use crate::uplink::Sample;
 
 /// And twice the noise.
@@ -104,7 +104,9 @@ impl Links {
         let bytes_each = self.transport.burst(now, all, self.burst_time())[0];
         self.probing.burst =
             Some(Burst { packets, bytes_each, began, sink, arrived: None, awaited, drained: Time::NEVER });
-        (self.probing.wake, self.probing.blind) = (now + PATIENCE, (now, now + 3 * self.burst_time()));
+        // An echo tells when its datagram left only to within a tick.
+        let from = Time(now.0.saturating_sub(Stamp::TICK_US));
+        (self.probing.wake, self.probing.blind) = (now + PATIENCE, (from, now + 3 * self.burst_time()));
     }
 
     /// Takes the answer to a probe's question, which says how much padding has come since the last.

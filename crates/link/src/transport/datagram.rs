@@ -37,6 +37,8 @@ pub struct SessionId(pub [u8; 5]);
 pub struct Stamp(u16);
 
 impl Stamp {
+    pub const TICK_US: u64 = 1 << 8;
+
     pub fn of(time: Time) -> Self {
         Self((time.0 >> 8) as u16)
     }
