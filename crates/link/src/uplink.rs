@@ -227,7 +227,7 @@ impl Uplink {
             }
             Queue::Seen { at } if now - at < ROUND => return,
             // A queue that is too short to matter is not worth holding the game back for.
-            Queue::Seen { .. } if explained < floor || !self.is_late(depth.saturating_sub(TOLERATED)) => {
+            Queue::Seen { .. } if explained < floor || !self.is_late(depth.saturating_sub(TOLERATED / 2)) => {
                 self.yield_line(now)
             }
             // The first cut is gentle, since it is as likely that somebody has begun an upload.
