@@ -242,6 +242,7 @@ impl Transport {
             let session = self.session(id);
             if session.is_open() && std::mem::replace(&mut session.path, path) != path {
                 session.unechoed = None;
+                session.quic.path_changed(quic::instant(now));
             }
         }
         self.hurry(now, peer);
