@@ -1,7 +1,7 @@
 //! Measuring the uplink's capacity, while it is idle too: coordinators and relays are chosen by it.
 //!
 //! A *bandwidth probe* is a burst of padding to one partner, and right behind it a tiny question to each of several. The
-//! questions wait in the home router until the padding has left, so the least excess among their answers is how long that
+//! questions wait in the home router until the padding has left, so a low excess among their answers is how long that
 //! took. Timing the padding itself, as packet trains do, measures the jitter of one path as much as the line.
 //!
 //! A burst is sized to take [`BURST`]. One that drains much sooner is only noise, and is followed by a longer one.
@@ -46,7 +46,8 @@ struct Burst {
     sink: PeerId,
     arrived: Option<u32>,
     awaited: Vec<PeerId>,
-    drained: Time,
+    /// When each question seems to have left the router.
+    drained: Vec<Time>,
 }
 
 impl Probing {
@@ -103,7 +104,7 @@ impl Links {
         let all = std::iter::repeat_n((sink, padding), packets as usize).chain(questions);
         let bytes_each = self.transport.burst(now, all, self.burst_time())[0];
         self.probing.burst =
-            Some(Burst { packets, bytes_each, began, sink, arrived: None, awaited, drained: Time::NEVER });
+            Some(Burst { packets, bytes_each, began, sink, arrived: None, awaited, drained: Vec::new() });
         // An echo tells when its datagram left only to within a tick.
         let from = Time(now.0.saturating_sub(Stamp::TICK_US));
         (self.probing.wake, self.probing.blind) = (now + PATIENCE, (from, now + 3 * self.burst_time()));
@@ -113,7 +114,7 @@ impl Links {
     pub(crate) fn take_measurement(&mut self, now: Time, sample: Option<Sample>, peer: PeerId, padding: u8) {
         let Some(burst) = self.probing.burst.as_mut().filter(|burst| burst.awaited.contains(&peer)) else { return };
         burst.awaited.retain(|&other| other != peer);
-        burst.drained = burst.drained.min(sample.map_or(Time::NEVER, |sample| sample.sent + sample.excess));
+        burst.drained.extend(sample.map(|sample| sample.sent + sample.excess));
         if peer == burst.sink {
             burst.arrived = Some(burst.packets.min(padding.into()));
         }
@@ -122,7 +123,10 @@ impl Links {
         }
     }
 
-    fn conclude_probe(&mut self, now: Time, Burst { packets, bytes_each, began, arrived, drained, .. }: Burst) {
+    fn conclude_probe(&mut self, now: Time, Burst { packets, bytes_each, began, arrived, mut drained, .. }: Burst) {
+        // Jitter makes an excess too long, but a floor that is still too high makes it too short. So the two least count.
+        drained.sort_unstable();
+        let drained = drained.get(drained.len() / 4).map_or(Time::NEVER, |next| Time(next.0.midpoint(drained[0].0)));
         let rate = |packets: u32, span| kbit(u64::from(packets) * bytes_each as u64, span);
         let (took, aimed) = (drained - began, rate(packets, self.burst_time()));
         self.probing.wake = now + SOON;

@@ -170,7 +170,7 @@ impl Uplink {
         }
     }
 
-    /// Takes a probe's reading, and returns whether the estimate now rests on two that agree.
+    /// Takes a probe's reading, and returns whether the estimate now rests on three, of which the last two agree.
     pub fn take_reading(&mut self, kbit: u32) -> bool {
         let kbit = kbit.clamp(*KBIT.start(), *KBIT.end()).min(self.cap_kbit);
         let agrees = self.readings.last().is_some_and(|&last| last.abs_diff(kbit) <= last.max(kbit) / 4);
@@ -180,7 +180,7 @@ impl Uplink {
         sorted.sort_unstable();
         self.kbit = if let [_, median, _] = sorted[..] { median } else { kbit };
         self.suspected_kbit = kbit;
-        agrees
+        agrees && self.readings.len() == 3
     }
 
     /// Takes the excess of one exchange, when so many partners can be asked. Returns whether a queue has just ended that
