@@ -17,8 +17,9 @@ use crate::Class;
 pub const MTU: u16 = 1290;
 /// A slow round trip on one continent. The first packet of a dial is sent again after three of these.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
-/// The only window there is: what may be on its way on one stream. A view or a page fits, so neither waits for a reply.
-const STREAM_WINDOW: u32 = 72 << 10;
+/// The only window there is: what may be on its way on one stream. A view or a page fits, so neither waits for a reply,
+/// and a copy to one peer 80 ms away can reach 10 Mbit/s.
+const STREAM_WINDOW: u32 = 128 << 10;
 /// A recruit on a thin line copies from eight holders at once, and must not spend its uplink on acknowledging them.
 const PACKETS_PER_ACK: u32 = 8;
 
