@@ -18,7 +18,7 @@ use crate::bucket::Bucket;
 const HANDSHAKE: Duration = Duration::from_millis(100);
 const CREDIT: Duration = Duration::from_secs(3);
 /// Sessions with one address: enough for a hall full of players, and a small part of the whole.
-const MAX_PER_HOME: usize = 64;
+pub const MAX_PER_HOME: usize = 64;
 /// A forwarder speaks for many, and could make them up. All that it brings are charged to it, and it may bring this many
 /// times as much as one address.
 const FORWARDER_HOMES: u32 = 10;

@@ -23,6 +23,8 @@ mod scheduler;
 mod sending;
 mod session;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;

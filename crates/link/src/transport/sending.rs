@@ -14,7 +14,7 @@ use crate::Class;
 /// Long enough for a second copy to get a datagram of its own.
 const COPY_DELAY: Duration = Duration::from_millis(3);
 /// Handshakes answered in one flush. Each takes as long as a hundred packets, which would otherwise wait behind them all.
-const ANSWERS_AT_ONCE: usize = 16;
+pub const ANSWERS_AT_ONCE: usize = 16;
 /// No more datagrams are made ahead of their turn while a lane is this long.
 const MAX_READY: usize = 2048;
 /// What we forward for others' games competes with our own events, so it may take only one part in this many of the uplink,

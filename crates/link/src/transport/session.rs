@@ -19,7 +19,7 @@ use crate::Class;
 
 const LANES: usize = Class::ALL.len();
 /// Time for four tries at a handshake. The layers above have given up by then.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// What has not begun to leave by then has been sent again by its owner, or is of no more use. A long message is asked
 /// for again less hastily.
 const MAX_WAIT: Duration = Duration::from_secs(3);

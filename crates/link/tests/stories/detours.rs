@@ -1,5 +1,5 @@
-use driftmoor_link::{Class, Health, Tuning};
-use wire::{Blob, Bytes, Rng};
+use driftmoor_link::{Care, Class, Condition, Health};
+use wire::{Blob, Rng};
 
 use crate::net::{Net, ms, stand_in};
 
@@ -88,7 +88,7 @@ fn a_death_is_noticed_through_a_detour() {
 
 #[test]
 fn first_words_to_a_stranger_beyond_a_cut_arrive_in_order_within_a_second() {
-    let mut net = Net::strangers(6, 6, Tuning::default());
+    let mut net = Net::strangers(6, 6);
     net.form((0..5).collect());
     net.cut(0, 5);
     net.run(ms(10_000));
@@ -136,14 +136,26 @@ fn a_long_message_survives_a_cut_halfway() {
 fn a_forwarder_can_neither_read_nor_replay() {
     const SECRET: &[u8] = b"the treasure is under the oak";
     let mut net = chain(9);
+    let [sender, receiver, forwarder] = [0, 1, 2].map(|n| net.nodes[n].contact);
     net.tap = Some((1, Vec::new()));
     net.send(0, 1, Class::Commit, SECRET, Blob::Bytes(SECRET.into()));
     net.send(0, 1, Class::View, SECRET, Blob::Bytes(SECRET.into()));
     net.run(ms(5000));
     assert_eq!(net.inbox(1).len(), 2);
     let (_, recorded) = net.tap.take().unwrap();
-    let shows = |bytes: &Bytes| bytes.windows(SECRET.len()).any(|window| window == SECRET);
-    assert!(!recorded.iter().any(|(_, p)| shows(&p.head) || matches!(&p.body, Blob::Bytes(body) if shows(body))));
+    let shows = |bytes: &[u8]| bytes.windows(SECRET.len()).any(|window| window == SECRET);
+    assert!(!recorded.iter().any(|(_, datagram)| shows(datagram)));
+    // What the forwarder itself reads: the pair's datagrams, which it could send again in its own session.
+    net.tap = Some((1, Vec::new()));
+    net.cuts.clear();
+    net.run(ms(30_000));
+    net.send(0, 1, Class::Commit, SECRET, Blob::Bytes(SECRET.into()));
+    net.with(0, |links, now| links.send_with(now, &receiver, Class::Event, Care::Once, SECRET.into(), Blob::default()));
+    net.run(ms(1000));
+    let mut inner = net.tap.take().unwrap().1;
+    inner.retain(|(from, _)| *from == sender.addr);
+    assert!(net.inbox(1).len() == 4 && !inner.is_empty() && !inner.iter().any(|(_, datagram)| shows(datagram)));
+    net.cut(0, 1);
 
     // At once, after the sender has restarted, and after the receiver has.
     for restarted in [None, Some(0), Some(1)] {
@@ -151,9 +163,13 @@ fn a_forwarder_can_neither_read_nor_replay() {
         net.run(ms(5000));
         assert!(can_talk(&mut net, 0, 1));
         net.forget();
-        for (from, packet) in recorded.clone() {
-            let from = net.nodes[from].contact;
-            net.with(1, |links, now| links.receive(now, from, packet));
+        for (from, datagram) in &recorded {
+            net.with(1, |links, now| links.receive(now, *from, datagram));
+        }
+        for (_, datagram) in &inner {
+            let forwarded = wire::encode(&(3_u8, sender.id, sender.addr, datagram));
+            let forged = net.nodes[2].links.forge(net.now, receiver.id, &forwarded).unwrap();
+            net.with(1, |links, now| links.receive(now, forwarder.addr, &forged));
         }
         assert_eq!(net.nodes[1].log, []);
     }
@@ -168,4 +184,56 @@ fn a_forwarder_gives_only_part_of_its_uplink() {
         net.run(ms(2));
     }
     assert!((0.15..0.3).contains(&net.nodes[2].share(ms(10_000))));
+}
+
+#[test]
+fn a_rider_leaves_a_strained_forwarder() {
+    for is_leaving in [false, true] {
+        let mut net = Net::settled(6, 11);
+        net.cut(0, 1);
+        net.run(ms(10_000));
+        // Those that carry any of a few long messages.
+        let forwarders = |net: &mut Net| {
+            let before: Vec<_> = net.nodes.iter().map(|node| node.links.usage().forwarded).collect();
+            let got = net.inbox(1).len();
+            net.send(0, 1, Class::Commit, "append", stand_in(10_000));
+            net.run(ms(1000));
+            assert_eq!(net.inbox(1).len(), got + 1);
+            Vec::from_iter((2..6).filter(|&n| net.nodes[n].links.usage().forwarded > before[n] + 5000))
+        };
+        let [first] = forwarders(&mut net)[..] else { panic!("not one forwarder") };
+        match is_leaving {
+            true => net.with(first, |links, now| links.set_condition(now, Condition::Leaving)),
+            false => net.nodes[first].other_kbit = 12_000,
+        }
+        net.run(ms(6000));
+        assert!(matches!(forwarders(&mut net)[..], [second] if second != first));
+        assert_eq!(net.reports(Health::Down), 0);
+    }
+}
+
+#[test]
+fn a_session_survives_each_change_of_path_with_all_its_messages_in_order() {
+    let mut net = Net::settled(3, 12);
+    let handshakes = |net: &Net| net.nodes.iter().map(|node| node.links.usage().handshakes).sum::<u64>();
+    let before = handshakes(&net);
+    for n in 0..1000_u32 {
+        match n {
+            100 => net.cut(0, 1),
+            300 => {
+                assert!(!net.is_direct(0, 1));
+                net.cuts.clear();
+            }
+            900 => {
+                assert!(net.is_direct(0, 1));
+                net.nodes[0].contact.addr.set_port(9);
+            }
+            _ => {}
+        }
+        net.send(0, 1, Class::Commit, n.to_le_bytes().to_vec(), Blob::default());
+        net.run(ms(50));
+    }
+    net.run(ms(1000));
+    assert!(net.inbox(1).into_iter().map(|(_, head, _)| head).eq((0..1000_u32).map(|n| n.to_le_bytes().to_vec())));
+    assert_eq!((handshakes(&net), net.nodes[1].links.contact(net.id(0))), (before, Some(net.nodes[0].contact)));
 }

@@ -1,13 +1,22 @@
+use std::sync::{Arc, Mutex};
+
 use driftmoor_link::Class;
 use proptest::prelude::*;
 use wire::{Blob, Lane, Packet};
 
 use crate::net::{Net, ms, stand_in};
 
-/// Peer 0 in the midst of everything, and all that it was sent: probes, trains, pieces, receipts and detours.
+/// Peer 0 in the midst of everything, and all that it was sent: pings and messages, some of them forwarded.
 fn busy_peer() -> (Net, Vec<(usize, Packet)>) {
     let mut net = Net::group(4, 1);
-    net.tap = Some((0, Vec::new()));
+    let (recorded, listener) = (Arc::new(Mutex::new(Vec::new())), net.id(0));
+    for from in 1..4 {
+        let recorded = recorded.clone();
+        net.nodes[from].links.set_filter(Some(Box::new(move |to, packet| {
+            recorded.lock().unwrap().extend((to.id == listener).then(|| (from, packet.clone())));
+            true
+        })));
+    }
     net.cut(0, 1);
     net.cut(2, 3);
     net.run(ms(4000));
@@ -16,7 +25,7 @@ fn busy_peer() -> (Net, Vec<(usize, Packet)>) {
         net.send(from, to, Class::Repair, "chunk", stand_in(1 << 20));
     }
     net.run(ms(300));
-    let (_, recorded) = net.tap.take().unwrap();
+    let recorded = recorded.lock().unwrap().clone();
     (net, recorded)
 }
 
@@ -37,7 +46,21 @@ proptest! {
         let (mut net, _) = busy_peer();
         for (from, lane, head, body) in packets {
             let (from, body) = (net.nodes[from].contact, Blob::Bytes(vec![0; body].into()));
-            net.with(0, |links, now| links.receive(now, from, Packet { lane, head: head.into(), body }));
+            net.with(0, |links, now| links.inject(now, from, Packet { lane, head: head.into(), body }));
+            net.run(ms(5));
+        }
+        net.run(ms(40_000));
+    }
+
+    #[test]
+    fn no_items_can_panic_a_receiver(
+        items in prop::collection::vec((1..4_usize, prop::collection::vec(byte(), 0..120)), 200),
+    ) {
+        let (mut net, _) = busy_peer();
+        for (from, items) in items {
+            let (now, to, addr) = (net.now, net.id(0), net.nodes[from].contact.addr);
+            let forged = net.nodes[from].links.forge(now, to, &items).unwrap_or_default();
+            net.with(0, |links, now| links.receive(now, addr, &forged));
             net.run(ms(5));
         }
         net.run(ms(40_000));
@@ -53,7 +76,7 @@ proptest! {
             let (from, mut head) = (net.nodes[from].contact, packet.head.to_vec());
             let at = at % head.len();
             head.splice(at..=at, vec![byte; repeats]);
-            net.with(0, |links, now| links.receive(now, from, Packet { lane, head: head.into(), body: packet.body }));
+            net.with(0, |links, now| links.inject(now, from, Packet { lane, head: head.into(), body: packet.body }));
             net.run(ms(5));
         }
         net.run(ms(40_000));

@@ -1,4 +1,4 @@
-use driftmoor_link::{Class, Condition, Health, Output, Tuning};
+use driftmoor_link::{Class, Condition, Health, Output};
 use wire::{Blob, Contact, Time};
 
 use crate::net::{Net, ms, quantile};
@@ -160,7 +160,7 @@ fn the_address_that_a_peer_was_heard_from_beats_an_old_contact() {
 
 #[test]
 fn a_second_address_is_tried_when_the_first_fails() {
-    let mut net = Net::strangers(2, 10, Tuning::default());
+    let mut net = Net::strangers(2, 10);
     let right = net.nodes[1].contact;
     net.with(0, |links, now| {
         links.hold(now, Contact { addr: ([127, 0, 0, 1], 9).into(), ..right });
@@ -192,23 +192,36 @@ fn remoteness_is_the_mean_round_trip_to_partners() {
 
 #[test]
 fn a_stranger_is_probed_only_on_request_and_is_forgotten() {
-    let mut net = Net::strangers(2, 13, Tuning::default());
+    // A peer with too few partners does measure its uplink against strangers.
+    let mut net = Net::strangers(12, 13);
+    [0, 1].into_iter().for_each(|side| net.form((side..12).step_by(2).collect()));
+    net.run(ms(5000));
+    net.send(0, 1, Class::Lookup, "who?", Blob::default());
+    net.run(ms(500));
+    net.tap = Some((0, Vec::new()));
+    net.run(ms(10_000));
+    let is_from_stranger = |(from, _): &(_, _)| *from == net.nodes[1].contact.addr;
+    assert!(net.nodes[1].links.heard(net.id(0)) && !net.tap.as_ref().unwrap().1.iter().any(is_from_stranger));
+
+    let mut net = Net::strangers(2, 13);
     net.send(0, 1, Class::Lookup, "who?", Blob::default());
     net.run(ms(10_000));
-    assert!(net.nodes[1].links.heard(net.id(0)) && net.nodes[1].sent.is_empty());
-
     net.kill(1);
     let stranger = net.nodes[1].contact;
     net.with(0, |links, now| links.check(now, stranger));
     net.run(ms(3000));
     assert_eq!(net.health(0, 1), Health::Down);
     net.run(ms(40_000));
-    assert_eq!((net.nodes[0].links.contact(stranger.id), net.nodes[0].links.next_wake()), (None, Time::NEVER));
+    assert_eq!(net.nodes[0].links.contact(stranger.id), None);
+    // The next bandwidth probe comes due, and finds nobody to ask.
+    net.forget();
+    net.run(ms(70_000));
+    assert_eq!((net.nodes[0].sent.len(), net.nodes[0].links.next_wake()), (0, Time::NEVER));
 }
 
 #[test]
 fn a_peer_is_watched_until_its_last_hold_is_released() {
-    let mut net = Net::strangers(2, 14, Tuning::default());
+    let mut net = Net::strangers(2, 14);
     let other = net.nodes[1].contact;
     net.with(0, |links, now| {
         links.hold(now, other);

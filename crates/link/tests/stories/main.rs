@@ -1,8 +1,10 @@
 //! Short stories about a few peers on a small network, in virtual time.
 
 mod detours;
+mod estimate;
 mod hostile;
 mod liveness;
 mod net;
+mod pace;
 mod routers;
 mod uplink;

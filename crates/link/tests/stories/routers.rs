@@ -1,4 +1,4 @@
-use driftmoor_link::{Class, Health, Output, Tuning};
+use driftmoor_link::{Class, Health, Output};
 use wire::{Blob, Contact, Reach};
 
 use crate::net::{Net, ms};
@@ -8,7 +8,7 @@ const CALLER: usize = 5;
 
 /// A hidden peer whose partners are the open peers 1 and 2, and a hidden stranger whose partners are 3 and 4.
 fn two_streets(seed: u64) -> Net {
-    let mut net = Net::strangers(6, seed, Tuning::default());
+    let mut net = Net::strangers(6, seed);
     net.nodes.iter_mut().for_each(|node| node.loss = 0.0);
     net.hidden.extend([HIDDEN, CALLER]);
     net.form(vec![HIDDEN, 1, 2]);
@@ -73,7 +73,7 @@ fn a_caller_whose_contact_names_a_dead_go_between_seeks_a_newer_one_and_loses_no
 #[test]
 fn a_strangers_call_shows_whether_a_peer_is_open_and_an_acquaintances_shows_nothing() {
     for (has_strangers, expected) in [(true, [Reach::Cone, Reach::Open]), (false, [Reach::Unknown; 2])] {
-        let mut net = Net::strangers(6, 3, Tuning::default());
+        let mut net = Net::strangers(6, 3);
         net.hidden.insert(0);
         net.form((2..6).collect());
         for n in 0..2 {
@@ -92,7 +92,7 @@ fn a_strangers_call_shows_whether_a_peer_is_open_and_an_acquaintances_shows_noth
 #[test]
 fn a_peer_learns_its_new_address_at_whichever_moment_of_a_trial_it_moves() {
     for moment in 0..40 {
-        let mut net = Net::strangers(6, moment, Tuning::default());
+        let mut net = Net::strangers(6, moment);
         net.form((2..6).collect());
         net.form(vec![0, 2, 3]);
         net.run(ms(5000));

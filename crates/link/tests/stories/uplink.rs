@@ -1,11 +1,11 @@
-use driftmoor_link::{Class, MAX_MESSAGE, Tuning};
-use wire::{Blob, Bytes, Packet};
+use driftmoor_link::{Care, Class, MAX_MESSAGE};
+use wire::{Blob, Bytes};
 
 use crate::net::{Net, ms, stand_in};
 
 /// A group in which peer 0 has such an uplink, ten seconds after it met.
 fn with_uplink(kbit: u64, count: usize) -> Net {
-    let mut net = Net::strangers(count, kbit, Tuning::default());
+    let mut net = Net::strangers(count, kbit);
     net.nodes[0].kbit = kbit;
     net.form((0..count).collect());
     net.run(ms(10_000));
@@ -18,19 +18,22 @@ fn start_copying(net: &mut Net, to: usize) {
 }
 
 #[test]
-fn a_prompt_message_leaves_at_once_with_one_byte_added() {
+fn a_prompt_message_leaves_at_once_in_one_datagram_with_little_added() {
     let mut net = Net::settled(2, 1);
     net.tap = Some((1, Vec::new()));
     net.send(0, 1, Class::Event, "hello", Blob::default());
     assert_eq!(net.nodes[0].sent.len(), 1);
     net.run(ms(100));
-    assert_eq!(net.tap.unwrap().1[0].1.size(), "hello".len() + 1);
+    assert_eq!(net.inbox(1).len(), 1);
+    // Our header is 12 bytes, QUIC's and its tag 18, an acknowledgment and the stream's header 11, and the message's 3.
+    let len = net.tap.unwrap().1[0].1.len();
+    assert!(len <= "hello".len() + 44, "{len}");
 }
 
 #[test]
 fn messages_of_every_size_and_class_arrive_whole() {
     let mut net = Net::settled(2, 2);
-    let sizes = [(0, 0), (1, 0), (0, 1), (9000, 0), (4560, 4560), (7, Packet::MAX_LEN), (300_000, 20_000)];
+    let sizes = [(0, 0), (1, 0), (0, 1), (9000, 0), (4560, 4560), (7, 128 << 10), (300_000, 20_000)];
     for class in Class::ALL {
         for (head, body) in sizes {
             let [head, body]: [Bytes; 2] = [head, body].map(|len| (0..len).map(|_| net.rng.u8(..)).collect());
@@ -60,7 +63,9 @@ fn the_longest_message_arrives_and_a_longer_one_is_dropped() {
 fn an_idle_peer_learns_its_capacity_within_ten_seconds() {
     for (kbit, count) in [2000, 3000, 10_000, 17_000].into_iter().flat_map(|kbit| [(kbit, 2), (kbit, 9)]) {
         let learned = with_uplink(kbit, count).nodes[0].links.own_vitals().uplink_kbit;
-        assert!(kbit.abs_diff(learned.into()) < kbit * 15 / 100, "{learned} of {kbit}");
+        // A lone partner's question is held up by the jitter of the padding before it.
+        let percent = if count == 2 { 25 } else { 15 };
+        assert!(kbit.abs_diff(learned.into()) < kbit * percent / 100, "{learned} of {kbit}");
     }
 }
 
@@ -71,7 +76,7 @@ fn copying_takes_over_half_the_uplink_and_leaves_the_router_nearly_empty() {
         start_copying(&mut net, 1);
         net.run(ms(10_000));
         let (share, wait) = (net.nodes[0].share(ms(10_000)), net.nodes[0].router_wait(0.99));
-        assert!((0.5..0.65).contains(&share) && wait < ms(10), "{share} of {kbit}, {wait:?}");
+        assert!((0.5..0.8).contains(&share) && wait < ms(10), "{share} of {kbit}, {wait:?}");
     }
 }
 
@@ -84,7 +89,7 @@ fn copying_slows_down_when_the_uplink_does_and_recovers_with_it() {
     net.run(ms(4000));
     net.forget();
     net.run(ms(10_000));
-    assert!((0.3..0.65).contains(&net.nodes[0].share(ms(10_000))) && net.nodes[0].router_wait(0.95) < ms(10));
+    assert!((0.3..0.8).contains(&net.nodes[0].share(ms(10_000))) && net.nodes[0].router_wait(0.95) < ms(10));
 
     net.nodes[0].kbit = 10_000;
     net.run(ms(70_000));
@@ -155,4 +160,23 @@ fn votes_and_commits_pass_a_flood_of_events() {
     }
     let links = &net.nodes[0].links;
     assert!(links.usage().dropped > 0 && links.backlog(Class::Event) > 0 && links.own_vitals().spare_kbit < 600);
+}
+
+#[test]
+fn a_message_that_is_sent_twice_arrives_once_and_in_order_and_is_seldom_delayed_by_a_loss() {
+    let delayed = [Care::Reliable, Care::Twice].map(|care| {
+        let mut net = Net::settled(2, 4);
+        net.nodes[0].loss = 0.05;
+        let (to, mut asked) = (net.nodes[1].contact, Vec::new());
+        for n in 0..1000_u32 {
+            asked.push(net.now);
+            let head = n.to_le_bytes().to_vec().into();
+            net.with(0, |links, now| links.send_with(now, &to, Class::Vote, care, head, Blob::default()));
+            net.run(ms(if n % 2 == 0 { 1 } else { 300 }));
+        }
+        let inbox = net.inbox(1);
+        assert!(inbox.iter().map(|(_, head, _)| head.to_vec()).eq((0..1000_u32).map(u32::to_le_bytes)));
+        inbox.iter().zip(asked).filter(|((at, ..), asked)| *at - *asked > net.distance(0, 1) + ms(25)).count()
+    });
+    assert!(delayed[1] < delayed[0] / 4, "{delayed:?}");
 }

@@ -1,0 +1,149 @@
+//! Invited peers with altered code try to use up what all others share.
+
+use wire::Hash;
+
+use super::*;
+use crate::transport::callers::MAX_PER_HOME;
+use crate::{Links, MAX_LINKS, MAX_MESSAGE};
+
+type End = (Contact, Transport);
+
+fn guarded(number: u16) -> End {
+    let identity = Identity::from_secret(Hash::of(&number.to_le_bytes()).0);
+    let transport = boot(&identity, &World { admission: Admission::Guarded, ..world() }, 0);
+    (Contact::new(identity.id(), ([10, 0, 0, 1], number).into()), transport)
+}
+
+/// Gives `to` what `from` has for it, and loses the rest.
+fn pass(now: Time, from: &mut End, to: &mut End) {
+    for (_, datagram) in flush(&mut from.1, now).into_iter().filter(|(addr, _)| *addr == to.0.addr) {
+        to.1.receive(now, from.0.addr, &datagram);
+    }
+}
+
+fn has_got_a_packet(end: &mut End) -> bool {
+    end.1.arrivals.drain(..).map(|arrival| arrival.packets.len()).sum::<usize>() > 0
+}
+
+/// Says how many round trips it takes to get a packet through, if three will do.
+fn deliver(now: Time, from: &mut End, to: &mut End) -> Option<usize> {
+    send(&mut from.1, now, to.0, &packet(Lane::Prompt, 1, 0));
+    (0..=3).find(|_| {
+        pass(now, from, to);
+        pass(now, to, from);
+        has_got_a_packet(to)
+    })
+}
+
+fn call(now: Time, number: u16, ip: [u8; 4], victim: &mut End) -> Option<usize> {
+    let mut caller = guarded(number);
+    caller.0.addr.set_ip(ip.into());
+    deliver(now, &mut caller, victim)
+}
+
+#[test]
+fn a_flood_of_calls_from_one_address_costs_few_handshakes_and_holds_up_nobody_else() {
+    let (mut victim, mut now) = (guarded(5000), Time(0));
+    let mut let_in = 0;
+    for number in 1..=1000 {
+        now += Duration::from_millis(5);
+        let_in += usize::from(call(now, number, [203, 0, 113, 7], &mut victim).is_some());
+        if number % 100 == 0 {
+            assert_eq!(call(now, 2000 + number, [192, 0, 2, 1], &mut victim), Some(1));
+        }
+    }
+    assert_eq!(let_in, MAX_PER_HOME);
+}
+
+#[test]
+fn callers_from_many_addresses_neither_overfill_the_table_nor_oust_a_friend_nor_stop_a_dial() {
+    let ([mut victim, mut friend, mut fellow], mut now) = ([5000, 5001, 5002].map(guarded), Time(0));
+    assert_eq!(deliver(now, &mut friend, &mut victim), Some(1));
+    for number in 0..MAX_SESSIONS as u16 + 100 {
+        let [a, b] = number.to_be_bytes();
+        now += Duration::from_micros(10);
+        call(now, number, [198, 18, a, b], &mut victim);
+    }
+    assert_eq!(call(now, 5003, [192, 0, 2, 1], &mut victim), None, "the attack has filled all that it can");
+    assert_eq!(deliver(now, &mut friend, &mut victim), Some(0));
+    assert_eq!(deliver(now, &mut victim, &mut fellow), Some(1));
+
+    // Nor can it be lured into dialling without end.
+    for number in 0..MAX_SESSIONS as u16 {
+        let nobody = Contact::new(PeerId(Hash::of(&number.to_be_bytes()).0), ([192, 0, 2, 2], 1 + number).into());
+        send(&mut victim.1, now, nobody, &packet(Lane::Prompt, 1, 0));
+    }
+    assert_eq!(victim.1.sessions(), MAX_SESSIONS);
+
+    let later = now + 2 * IDLE;
+    flush(&mut victim.1, later);
+    assert_eq!(call(later, 5003, [192, 0, 2, 1], &mut victim), Some(1));
+}
+
+#[test]
+fn senders_that_one_forwarder_makes_up_leave_room_for_another_forwarders() {
+    let ([mut victim, mut liar, mut honest], mut now) = ([5000, 5001, 5002].map(guarded), Time(0));
+    let mut is_let_in = |forwarder: &mut End, number: u16| {
+        now += Duration::from_millis(10);
+        assert!(deliver(now, forwarder, &mut victim).is_some());
+        let (session, _) = forwarder.1.direct_session(victim.0.id).unwrap();
+        let (mut caller, [a, b]) = (guarded(number), number.to_be_bytes());
+        caller.0.addr.set_ip([198, 18, a, b].into());
+        send(&mut caller.1, now, victim.0, &packet(Lane::Prompt, 1, 0));
+        for _ in 0..2 {
+            for (_, datagram) in flush(&mut caller.1, now) {
+                let item = Item::Forwarded { from: caller.0.id, addr: caller.0.addr, datagram: datagram.into() };
+                forwarder.1.queue_item(now, session, Class::Event, &item);
+            }
+            pass(now, forwarder, &mut victim);
+            for (to, datagram) in flush(&mut victim.1, now) {
+                let hearer = if to == caller.0.addr { &mut caller.1 } else { &mut forwarder.1 };
+                hearer.receive(now, victim.0.addr, &datagram);
+            }
+        }
+        has_got_a_packet(&mut victim)
+    };
+    let let_in = (0..MAX_SESSIONS as u16 / 3).filter(|&number| is_let_in(&mut liar, number)).count();
+    assert!((1..MAX_SESSIONS / 4).contains(&let_in), "{let_in}");
+    assert!(is_let_in(&mut honest, 4000));
+}
+
+#[test]
+fn a_peer_that_everybody_calls_can_still_call_somebody() {
+    let mut links = Links::new(&identity(0), &world(), RULES, Rng::with_seed(1), Time(0));
+    for caller in 0..MAX_LINKS {
+        let caller = Contact::new(PeerId(Hash::of(&caller.to_le_bytes()).0), contact(2).addr);
+        links.inject(Time(0), caller, crate::frame::Frame::Message.alone(Lane::Prompt));
+    }
+    links.send(Time(0), &contact(1), Class::Lookup, "hello".into(), Blob::default());
+    assert!(links.contact(contact(1).id).is_some());
+}
+
+#[test]
+fn senders_who_hoard_unfinished_messages_do_not_shut_out_a_whole_one() {
+    const HOARDERS: usize = MAX_MEMORY / MAX_MESSAGE + 2;
+    let mut network = Network::of(HOARDERS + 2);
+    let endless = packet(Lane::Bulk, 1, MAX_MESSAGE);
+    (2..HOARDERS + 2).for_each(|hoarder| network.send(hoarder, contact(0), &endless));
+    let mut most = 0;
+    while network.peers[2..].iter().all(|hoarder| hoarder.memory > MAX_MESSAGE / 64 || hoarder.sessions() == 0) {
+        network.run(ONE_WAY);
+        most = most.max(network.peers[0].memory);
+    }
+    network.peers.truncate(2);
+    assert!((MAX_MEMORY / 8 * 7..=MAX_MEMORY).contains(&most), "{most}");
+    network.send(1, contact(0), &packet(Lane::Bulk, 2, MAX_MESSAGE / 2));
+    network.run(10 * SECOND);
+    assert_eq!(network.numbers(0), [2]);
+}
+
+#[test]
+fn a_session_that_only_confirms_indirect_probes_is_given_up_before_its_keys_wear_out() {
+    let mut network = Network::connected();
+    let (session, _) = network.peers[1].direct_session(contact(0).id).unwrap();
+    while matches!(&network.peers[1].sessions[&session].stage, Stage::Open(cipher) if !cipher.is_spent()) {
+        network.peers[1].session(session).datagram(network.now, false, &[0], &[]);
+    }
+    network.run(SWEEP);
+    assert!(!network.peers[1].sessions.contains_key(&session));
+}

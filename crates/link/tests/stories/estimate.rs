@@ -1,0 +1,122 @@
+//! The estimate of the uplink tells our own queue from jitter, stalls, far queues and somebody else's upload.
+
+use std::time::Duration;
+
+use driftmoor_link::{Class, Output};
+
+use crate::net::{Net, ms, stand_in};
+
+const KBIT: u64 = 5000;
+
+/// Nine partners, twenty seconds after they met.
+fn home(seed: u64, kbit: u64, jitter: Duration, queue: Duration) -> Net {
+    let mut net = Net::strangers(9, seed);
+    (net.nodes[0].kbit, net.nodes[0].queue, net.jitter) = (kbit, queue, jitter);
+    net.form((0..9).collect());
+    net.run(ms(20_000));
+    net.forget();
+    net
+}
+
+fn estimate(net: &Net) -> u64 {
+    net.nodes[0].links.own_vitals().uplink_kbit.into()
+}
+
+fn start_copying(net: &mut Net) {
+    (0..32).for_each(|n| net.send(0, 1 + n % 8, Class::Repair, "chunk", stand_in(1 << 20)));
+}
+
+/// Peer 0 copies for twenty seconds, while `trouble` is called every tenth of a second.
+fn assert_keeps_its_estimate(mut net: Net, mut trouble: impl FnMut(&mut Net, u32)) {
+    start_copying(&mut net);
+    let mut least = estimate(&net);
+    for step in 0..200 {
+        trouble(&mut net, step);
+        net.run(ms(100));
+        least = least.min(estimate(&net));
+    }
+    let share = net.nodes[0].share(ms(20_000));
+    assert!(least > KBIT * 3 / 4 && share > 0.35, "it fell to {least}, and copies took {share}");
+}
+
+#[test]
+fn the_capacity_is_learned_within_a_quarter_behind_any_router_and_mostly_so_at_20_ms_of_jitter() {
+    let mut misses = Vec::new();
+    for (seed, kbit) in (0..).zip([1000, KBIT, 15_000]) {
+        for (jitter, queue) in [0, 5, 20].into_iter().flat_map(|jitter| [50, 200, 1000].map(|queue| (jitter, queue))) {
+            let learned = estimate(&home(seed + jitter + queue, kbit, ms(jitter), ms(queue)));
+            let case = format!("{learned} of {kbit}, at {jitter} ms of jitter and {queue} of queue");
+            assert!(learned.abs_diff(kbit) <= kbit / if jitter < 20 { 4 } else { 2 }, "{case}");
+            misses.extend((learned.abs_diff(kbit) > kbit / 4).then_some(case));
+        }
+    }
+    assert!(misses.len() <= 2, "{misses:#?}");
+}
+
+#[test]
+fn jitter_does_not_cut_the_estimate() {
+    for jitter in [5, 10, 20] {
+        assert_keeps_its_estimate(home(jitter, KBIT, ms(jitter), ms(200)), |_, _| {});
+    }
+}
+
+#[test]
+fn stalls_do_not_cut_the_estimate() {
+    for stall in [100, 300] {
+        assert_keeps_its_estimate(home(stall, KBIT, ms(2), ms(1000)), |net, step| {
+            if step % 50 == 10 {
+                net.stall(0, ms(stall));
+            }
+        });
+    }
+}
+
+#[test]
+fn queues_at_the_far_end_do_not_cut_the_estimate() {
+    assert_keeps_its_estimate(home(1, KBIT, ms(2), ms(200)), |net, step| {
+        let is_full = step % 100 >= 20;
+        net.nodes[1].other_kbit = if is_full { 10_500 } else { 0 };
+        net.nodes[2].downlink_wait = if is_full { ms(150) } else { ms(0) };
+    });
+}
+
+#[test]
+fn a_sag_is_found_and_told_to_partners_within_five_seconds() {
+    for queue in [50, 200, 1000] {
+        let mut net = home(queue, 10_000, ms(2), ms(queue));
+        net.nodes[0].kbit = 1000;
+        // A coordinator's 1.6 Mbit/s.
+        for _ in 0..250 {
+            (1..9).for_each(|n| net.send(0, n, Class::Event, "event", stand_in(420)));
+            net.run(ms(20));
+        }
+        let told: Vec<_> = (1..9).map(|n| net.nodes[n].links.vitals(net.id(0)).unwrap()).collect();
+        assert!(told.iter().all(|vitals| vitals.is_strained() && vitals.uplink_kbit < 2000), "{queue}: {told:?}");
+        assert!(net.nodes[0].log.iter().any(|(_, output)| *output == Output::Strained));
+    }
+}
+
+#[test]
+fn beside_somebody_elses_upload_copies_trickle_and_afterwards_they_flow() {
+    for queue in [200, 1000] {
+        let mut net = home(queue, KBIT, ms(2), ms(queue));
+        start_copying(&mut net);
+        net.run(ms(2000));
+        net.nodes[0].other_kbit = KBIT * 6 / 5;
+        net.run(ms(8000));
+        net.forget();
+        let before = net.nodes[0].links.backlog(Class::Repair);
+        net.run(ms(8000));
+        let (links, share) = (&net.nodes[0].links, net.nodes[0].share(ms(8000)));
+        assert!(links.is_uplink_shared() && share < 0.1, "{queue}: {share}, {:?}", links.own_vitals());
+        assert!(links.backlog(Class::Repair) < before);
+
+        net.nodes[0].other_kbit = 0;
+        net.run(ms(10_000));
+        start_copying(&mut net);
+        net.forget();
+        net.run(ms(5000));
+        let (links, share) = (&net.nodes[0].links, net.nodes[0].share(ms(5000)));
+        assert!(!links.is_uplink_shared() && share > 0.45, "{queue}: {share}, {:?}", links.own_vitals());
+    }
+}
