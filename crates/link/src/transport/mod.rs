@@ -281,7 +281,9 @@ impl Transport {
 
     pub fn tick(&mut self, now: Time) {
         while let Some(&(_, id)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.timers.pop_first();
             let session = self.session(id);
+            session.timer = Time::NEVER;
             if session.deadline() <= now {
                 self.forget(id);
             } else {
@@ -473,7 +475,8 @@ impl Transport {
         session.enlist(now, &mut self.scheduler, &mut self.memory);
         let is_refused = matches!(session.stage, Stage::Refused);
         let timer = session.quic.poll_timeout().filter(|_| !is_refused).map_or(Time::NEVER, quic::time);
-        let timer = timer.max(Time(now.0 + 1)).min(session.deadline());
+        // One that has just fired must not fire again at this instant, and one that is due must not be put off.
+        let timer = timer.max(Time(now.0 + 1).min(session.timer)).min(session.deadline());
         if timer != session.timer {
             self.timers.remove(&(std::mem::replace(&mut session.timer, timer), id));
             self.timers.extend((timer != Time::NEVER).then_some((timer, id)));

@@ -396,3 +396,17 @@ fn a_rush_of_callers_is_answered_a_few_at_a_time_and_nobody_has_to_call_again() 
     network.run(2 * ONE_WAY);
     assert_eq!(network.numbers(0).len(), CALLERS);
 }
+
+#[test]
+fn a_timer_fires_even_if_its_session_is_used_before_every_tick() {
+    let mut network = Network::connected();
+    network.say(0, 1, 1);
+    flush(&mut network.peers[0], network.now);
+    network.now += SECOND;
+    network.probe(0, 1, 2);
+    let sent = flush(&mut network.peers[0], network.now);
+    assert!(
+        sent.iter().any(|(_, it)| !Datagram::parse(it).unwrap().quic.is_empty()),
+        "the lost packet is not repeated"
+    );
+}
