@@ -52,6 +52,50 @@ only to a peer that has never been in play, the checker believes one late remova
 The model's scenes were checked with the last row. `TWO_PROMOTIONS` has a longer opening because the new guards forbid the old one. It
 still ends with member 0 two changes behind, and `AdoptCommit` must still be needed in it. No property was weakened and no scene dropped.
 
+## The move to one network layer
+
+The stories of `link` ran over a model of QUIC, and now run over the real one, datagram by datagram. The tests of the node's
+transport are now those of `link`'s. Whatever is not listed has its old seeds, timings and assertions. These rows have not yet been checked by a second person.
+
+| the test | the change | as strict? |
+| --- | --- | --- |
+| A forwarder can neither read nor replay | It sees only a session's datagrams. Those are replayed as they came, and also wrapped anew in the forwarder's own session. | Yes, at the same three moments. |
+| A prompt message leaves at once with one byte added | It now counts the whole datagram: at most 44 bytes are added. | Yes. QUIC's bytes were not counted before. |
+| Copying takes over half the uplink; copying slows down with the uplink | The greatest share is 0.8, not 0.65. | **Looser, by design:** copies may now fill 70% of the estimate. The bounds on the router's queue and the least shares are unchanged. |
+| An idle peer learns its capacity within ten seconds | With a single partner, within 25%, not 15. With eight, 15 as before. | **Looser, a real loss.** One path's jitter makes the reading low: 79% to 100% of the truth over 60 runs. |
+| A stranger is probed only on request and is forgotten | The two have partners of their own, and the count begins after the handshake. Having no timer at all is checked 70 s later, with nothing sent meanwhile. | **Narrower, by design:** a peer with fewer than five partners measures its uplink against strangers. |
+| No bytes, and no damage to real packets, can panic a receiver | Packets are recorded by a filter and injected. A third test forges a session's items. | Yes. Bandwidth probes pass no filter, so only the random bytes reach their frames. |
+| Senders that one forwarder makes up | They make real handshakes. The bound is a quarter of the sessions, not of the links. | Stricter, and some must get in. |
+| Hoarders of unfinished messages | Ten of them overfill the memory over real streams, which must stay in bounds, and the whole message is 8 MB, not 60 KB. | Stricter. |
+| Packets of every lane leave one round trip after a dial | Their order across lanes is not compared. | The time and the sender are as before. Order between lanes has its own test. |
+| Simultaneous diallers settle on one session | They talk for four thirds of the time for which a silent session is kept, which is now 27 s. | Yes, as before. |
+| Nothing is kept for a peer that stops | No second dial is expected: 4.5 MB no longer overflow a session. Memory and backlog must be zero too. | Yes. The limit on memory has the hoarders' test. |
+| Probes alone keep a session open | None is acknowledged, where a tenth might be. | Stricter. |
+| A few unanswered probes find a restart | One does. | Stricter. |
+| Postcards open once; a stray packet gets no answer | Items for postcards. Strays are also tried under our header. | Yes. |
+| Detours count against the upload limit (real process) | The guests pace themselves, since that can no longer be switched off. | Yes. They still offer many times the limit. |
+| Admission | The peers exchange real datagrams. | Yes. |
+| `tidy` | `link` may import QUIC and TLS, and one file may name `std`'s types of time. A new test allows one reading of the clock, the origin. | Looser by just that. |
+
+The example `transport_cost` is gone: it timed a transport that no longer exists apart from the links.
+
+A new story holds less than was hoped. At 20 ms of jitter up to one estimate of the capacity in ten is more than a quarter
+off (73% to 127% over 60 runs), so it allows two such of nine, and none beyond a half.
+
+What the ported tests found, each mended in a commit of its own:
+
+- A session that was used before every tick never had its timer fire, so a lost packet was never repeated. Only the real process showed it.
+- A bandwidth probe's own questions were taken for a queue, since an echo's time is rounded. One estimate fell to 11% of the truth.
+- A sag behind a router with 50 ms of queue was taken for somebody else's upload, for good.
+- A session that only forwarded was never replaced, and after 8 million datagrams would have panicked.
+- A datagram cut off after its header passed for a reset.
+- After a change of path QUIC kept the old round trip, and one loss cost up to 750 ms. Measuring afresh was not enough for a vote to
+  arrive within 400 ms, so a forwarded vote is sent twice.
+- A window of 72 KB held a copy to one peer to 6.5 Mbit/s.
+- Readings of the capacity were up to 23% high, because the least of five answers picks the partner whose floor is most wrong. At 2 ms
+  of jitter, over 60 runs: the least gave 96% to 123%, the second least 90% to 107%, their mean 97% to 110%, and that over three readings
+  97% to 109%. At 20 ms: 86 to 148, 61 to 133, 39 to 133, and 73 to 127. Longer bursts and a quicker estimate of the noise gained little.
+
 ## Still looser than the promises
 
 - In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its

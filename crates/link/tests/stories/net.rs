@@ -16,6 +16,9 @@ pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+/// Where it came from, and its bytes.
+type Datagram = (SocketAddr, Vec<u8>);
+
 pub struct Node {
     pub links: Links,
     pub contact: Contact,
@@ -62,7 +65,7 @@ pub struct Net {
     /// Whether those who were told of a suspect, and then miss it themselves, tell their own groups.
     pub pass_alarms_on: bool,
     /// Every datagram that arrived at one node, and from where.
-    pub tap: Option<(usize, Vec<(SocketAddr, Vec<u8>)>)>,
+    pub tap: Option<(usize, Vec<Datagram>)>,
     pub rng: Rng,
     events: BTreeMap<(Time, u64), (usize, Event)>,
     counter: u64,
