@@ -58,13 +58,14 @@ impl Transport {
         packets: impl Iterator<Item = (PeerId, Packet)>,
         longest: Duration,
     ) -> Vec<usize> {
+        let level = self.scheduler.router_level(now);
         let send = |(peer, packet): (PeerId, Packet)| {
             let (id, addr) = self.direct_session(peer).filter(|(id, _)| self.sessions[id].is_open())?;
             let datagram = self.session(id).datagram(now, true, &wire::encode(&Item::Packet(packet.head)), &[]);
             Some(self.emit(now, None, addr, datagram))
         };
         let sizes = packets.map(send).map(Option::unwrap_or_default).collect();
-        self.scheduler.forgive(now, longest);
+        self.scheduler.forgive(now, level + longest);
         sizes
     }
 
