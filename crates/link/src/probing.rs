@@ -17,7 +17,7 @@ use crate::table::Slot;
 use crate::transport::{Stamp, kbit};
 use crate::uplink::Sample;
 
-/// And twice the noise.
+/// Or three times the noise.
 const BURST: Duration = Duration::from_millis(36);
 const PADDING: [u8; Packet::MAX_PROBE - 1] = [0; _];
 const PACKETS: std::ops::RangeInclusive<u32> = 2..=100;
@@ -89,7 +89,7 @@ impl Links {
     }
 
     fn burst_time(&self) -> Duration {
-        BURST + 2 * self.uplink.noise()
+        BURST.max(3 * self.uplink.noise())
     }
 
     fn send_burst(&mut self, now: Time, asked: &[Slot]) {

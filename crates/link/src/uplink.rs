@@ -170,17 +170,16 @@ impl Uplink {
         }
     }
 
-    /// Takes a probe's reading, and returns whether the estimate now rests on three, of which the last two agree.
+    /// Takes a probe's reading, and returns whether the estimate now rests on three that agree.
     pub fn take_reading(&mut self, kbit: u32) -> bool {
         let kbit = kbit.clamp(*KBIT.start(), *KBIT.end()).min(self.cap_kbit);
-        let agrees = self.readings.last().is_some_and(|&last| last.abs_diff(kbit) <= last.max(kbit) / 4);
         self.readings.drain(..self.readings.len().saturating_sub(2));
         self.readings.push(kbit);
         let mut sorted = self.readings.clone();
         sorted.sort_unstable();
         self.kbit = if let [_, median, _] = sorted[..] { median } else { kbit };
         self.suspected_kbit = kbit;
-        agrees && self.readings.len() == 3
+        matches!(sorted[..], [least, _, most] if most - least <= most / 4)
     }
 
     /// Takes the excess of one exchange, when so many partners can be asked. Returns whether a queue has just ended that
