@@ -91,9 +91,10 @@ What the ported tests found, each mended in a commit of its own:
 - A datagram cut off after its header passed for a reset.
 - After a change of path QUIC kept the old round trip, and one loss cost up to 750 ms. Measuring afresh was not enough for a vote to
   arrive within 400 ms, so a forwarded vote is sent twice.
+- A probe on a busy line read 48% high, since it took the scheduler's level for a real queue, and votes then waited half a second.
 - A window of 72 KB held a copy to one peer to 6.5 Mbit/s.
 - Readings of the capacity were up to 23% high, because the least of five answers picks the partner whose floor is most wrong. At 2 ms
-  of jitter, over 60 runs: the least gave 96% to 123%, the second least 90% to 107%, their mean 97% to 110%, and that over three readings
+  of jitter, over 60 runs: the least gave 96% to 123%, the second least 90% to 107%, their mean 97% to 110%, and that over three readings (which must now also agree)
   97% to 109%. At 20 ms: 86 to 148, 61 to 133, 39 to 133, and 73 to 127. Longer bursts and a quicker estimate of the noise gained little.
 
 ## Still looser than the promises

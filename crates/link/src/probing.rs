@@ -41,7 +41,7 @@ pub struct Probing {
 struct Burst {
     packets: u32,
     bytes_each: usize,
-    /// When the router had sent what was there before.
+    /// The router is taken to be empty then. The scheduler's level is no guide: it stays high on a busy line that has no queue.
     began: Time,
     sink: PeerId,
     arrived: Option<u32>,
@@ -97,7 +97,7 @@ impl Links {
         let bytes = (self.burst_time().as_micros() as u64 * u64::from(aim) / 8000) as u32;
         let packets = (bytes / PADDING.len() as u32).clamp(*PACKETS.start(), *PACKETS.end());
         let awaited: Vec<_> = asked.iter().rev().map(|&slot| self.table[slot].id()).collect();
-        let (sink, began) = (self.table[asked[0]].id(), now + self.transport.scheduler.router_level(now));
+        let (sink, began) = (self.table[asked[0]].id(), now);
 
         let padding = Frame::Padding.carrying(Lane::Probe, &PADDING, Blob::default());
         let questions = awaited.iter().map(|&peer| (peer, Frame::Measure.alone(Lane::Probe)));
