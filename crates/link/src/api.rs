@@ -93,6 +93,11 @@ impl Vitals {
     /// Enough to follow a few busy cells, and to play.
     const STRAINED_KBIT: u32 = 400;
 
+    /// What it sends that cannot wait.
+    pub fn busy_kbit(&self) -> u32 {
+        (self.uplink_kbit / 10 * 9).saturating_sub(self.spare_kbit)
+    }
+
     /// Whether its line is in no state to carry others' traffic.
     pub fn is_strained(&self) -> bool {
         self.delay_ms >= Self::STRAINED_MS || self.uplink_kbit > 0 && self.spare_kbit < Self::STRAINED_KBIT

@@ -29,6 +29,7 @@ const WITNESSES: usize = 4;
 const SAMPLE_LIFE: Duration = Duration::from_secs(2);
 /// The scheduler's own bursts make a queue of up to this. An excess is late beyond it and twice the noise.
 const TOLERATED: Duration = Duration::from_millis(20);
+const NOISE_MS_A_SECOND: u32 = 4;
 /// How long a queue is watched before each verdict. The answers that a stall has held back come closer together.
 const ROUND: Duration = Duration::from_millis(250);
 /// Shares of the capacity up to which copies may fill it, in percent. The share is halved by a queue and regained slowly.
@@ -191,8 +192,9 @@ impl Uplink {
         self.samples.drain(..self.samples.len().saturating_sub(WITNESSES - 1));
         self.samples.push_back(sample);
         if self.queue == Queue::None {
-            // A step towards each sample, whose size does not depend on it, settles on their median.
-            let step = self.noise / 32 + Duration::from_micros(20);
+            // Equal steps towards each sample settle on their median. They go by the clock, or a queue that is only just
+            // building up would pass for noise before it was noticed.
+            let step = (now - last).min(ROUND) * NOISE_MS_A_SECOND / 1000;
             self.noise = if sample.excess > self.noise { self.noise + step } else { self.noise.saturating_sub(step) };
             self.share = (self.share + SHARE_A_SECOND * (now - last).min(ROUND).as_secs_f32()).min(*SHARE.end());
         }

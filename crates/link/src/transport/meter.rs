@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wire::Time;
 
-const STEP: Duration = Duration::from_millis(50);
+const STEP: Duration = Duration::from_millis(10);
 /// A second before a packet that waited in a very deep queue.
 const MEMORY: Duration = Duration::from_secs(3);
 
