@@ -33,9 +33,23 @@ fn a_handover_to_a_silent_voter_is_called_off() {
     let mut crew = Crew::of("ABC");
     crew.hold(|letter| letter.to == 'B');
     crew.hand_over('A', 'B');
-    assert_eq!(crew.propose('A', "too soon"), None);
+    assert!(crew.group('A').is_handing_over());
     crew.run_for(Duration::from_secs(1));
-    crew.save("A", "open again");
+    assert!(!crew.group('A').is_handing_over());
+    crew.save("A", "still open");
+}
+
+#[test]
+fn a_handover_to_a_voter_that_answers_and_falls_silent_is_called_off() {
+    let mut crew = Crew::of("ABC");
+    crew.hold(|letter| letter.to == 'B' && !letter.is("Heartbeat"));
+    crew.hand_over('A', 'B');
+    crew.run_for(Duration::from_millis(100));
+    assert_eq!(crew.propose('A', "too soon"), None);
+    crew.hold(|letter| letter.to == 'B');
+    crew.run_for(Duration::from_millis(900));
+    assert!(crew.propose('A', "open again").is_some());
+    crew.until("it is saved", |crew| crew.is_saved("open again"));
 }
 
 #[test]
@@ -89,6 +103,7 @@ fn a_handover_that_arrives_late_costs_no_entry() {
     let mut crew = Crew::of("ABC");
     crew.hold(|letter| letter.to == 'B' && !letter.is("Heartbeat"));
     crew.hand_over('A', 'B');
+    crew.until("the order is given", |crew| !crew.group('A').can_change());
     crew.save("A", "without B");
     // The heartbeat that chases it makes the order look new.
     crew.run_for(Duration::from_millis(500));
@@ -99,4 +114,38 @@ fn a_handover_that_arrives_late_costs_no_entry() {
     assert_ne!(crew.role('B'), Role::Coordinator);
     crew.run_for(Duration::from_secs(1));
     crew.assert_agreed("ABC");
+}
+
+#[test]
+fn proposals_are_taken_until_the_successor_answers_and_the_order_follows_the_last_of_them() {
+    let mut crew = Crew::of("ABC");
+    crew.rest();
+    crew.hold(|letter| letter.to == 'A');
+    crew.hand_over('A', 'B');
+    crew.run_for(Duration::from_millis(100));
+    assert!(crew.propose('A', "just in time").is_some());
+    let answers = crew.release();
+    // Nothing more reaches A, so it never learns that B has that entry.
+    crew.hold(|letter| letter.to == 'A');
+    answers.into_iter().for_each(|letter| crew.deliver(letter));
+    assert_eq!(crew.propose('A', "too late"), None);
+    crew.run_for(Duration::from_millis(300));
+    assert_eq!(crew.role('B'), Role::Coordinator);
+    assert!(crew.is_saved("just in time"));
+}
+
+#[test]
+fn an_order_that_arrives_ahead_of_the_last_entry_is_given_again() {
+    let mut crew = Crew::of("ABC");
+    crew.rest();
+    let epoch = crew.group('B').epoch();
+    crew.hold(|letter| letter.to == 'B' && letter.is("Append"));
+    crew.propose('A', "held up");
+    crew.hand_over('A', 'B');
+    crew.run_for(Duration::from_millis(250));
+    assert_eq!(crew.group('B').epoch(), epoch, "it does not stand with a short log");
+    crew.release().into_iter().for_each(|letter| crew.deliver(letter));
+    crew.run_for(Duration::from_millis(300));
+    assert_eq!(crew.role('B'), Role::Coordinator);
+    assert!(crew.is_saved("held up"));
 }
