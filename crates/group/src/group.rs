@@ -149,7 +149,9 @@ impl Group {
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
             Body::Canvass { trial: true, .. } if self.turns_down_trial(from, message.epoch, peers) => {}
-            Body::TakeOver { last } if (message.epoch, last) != (self.epoch(), self.tip().index) || !self.is_timely_order(now, from, peers) => {}
+            Body::TakeOver { last }
+                if (message.epoch, last) != (self.epoch(), self.tip().index)
+                    || !self.is_timely_order(now, from, peers) => {}
             _ => self.step_raft(now, message),
         }
     }

@@ -57,7 +57,8 @@ impl Group {
 
     pub(crate) fn on_heartbeat_reply(&mut self, now: Time, from: MemberId) {
         if let Phase::Coordinating(reign) = &mut self.phase
-            && let Some(handover) = reign.handover.as_mut().filter(|it| (it.successor, it.stage) == (from, Stage::Asked))
+            && let Some(handover) =
+                reign.handover.as_mut().filter(|it| (it.successor, it.stage) == (from, Stage::Asked))
         {
             (handover.stage, handover.since) = (Stage::Answered, now);
         }

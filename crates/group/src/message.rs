@@ -54,7 +54,9 @@ pub(crate) enum Body {
         granted: bool,
         committed: Tip,
     },
-    TakeOver { last: Index },
+    TakeOver {
+        last: Index,
+    },
     Install(Box<Image>),
 
     /// Do you coordinate? Answered by a heartbeat or by `NotCoordinating`.
@@ -96,8 +98,10 @@ impl Message {
 
     /// Whether it belongs to an election, and so should never wait behind entries.
     pub fn is_urgent(&self) -> bool {
-        !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::TakeOver { .. } | Body::Removed { .. })
-            && self.image().is_none()
+        !matches!(
+            self.body,
+            Body::Append { .. } | Body::Heartbeat { .. } | Body::TakeOver { .. } | Body::Removed { .. }
+        ) && self.image().is_none()
     }
 
     /// Whether it is the everyday business of replication, which a majority can finish without any one member.

@@ -27,10 +27,12 @@ pub enum Frame {
     Pong(Card),
     /// "This peer does not answer me. See for yourself."
     Alarm(PeerId),
-    /// The three parts of a bandwidth probe. See `probing`.
+    /// The four parts of a bandwidth probe. See `probing`.
+    Mark,
     Padding,
     Measure,
     Measured {
+        gap_us: u32,
         padding: u8,
     },
     Trial(Trial),

@@ -187,7 +187,8 @@ impl Links {
     /// The round trip by the present path: as it has been, or as the queues that either end knows of would make it.
     pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
         let link = self.table.get(peer)?;
-        let queues_ms = u64::from(self.line.vitals.delay_ms) + u64::from(link.card.map_or(0, |card| card.vitals.delay_ms));
+        let queues_ms =
+            u64::from(self.line.vitals.delay_ms) + u64::from(link.card.map_or(0, |card| card.vitals.delay_ms));
         link.timing.mean().max(link.timing.floor().map(|floor| floor + Duration::from_millis(queues_ms)))
     }
 

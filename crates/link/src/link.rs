@@ -50,8 +50,8 @@ pub struct Link {
     /// Present while the direct path is given up.
     pub retry: Option<Retry>,
     pub timing: Timing,
-    /// The packets of its bandwidth probe that have come.
-    pub padding: u8,
+    /// When its bandwidth probe began to arrive, and how many packets of padding have.
+    pub probed: Option<(Time, u8)>,
 }
 
 impl Link {
@@ -74,7 +74,7 @@ impl Link {
             path_at: Time::default(),
             retry: None,
             timing: Timing::default(),
-            padding: 0,
+            probed: None,
         }
     }
 

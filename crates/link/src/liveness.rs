@@ -109,17 +109,17 @@ impl Links {
         if std::mem::replace(&mut self.liveness.condition, condition) == condition {
             return;
         }
-        self.tell(now, Lane::Prompt, |link| link.is_partner() || link.card.is_some() && link.used_at.is_some());
+        self.tell(now, |link| link.is_partner() || link.card.is_some() && link.used_at.is_some());
     }
 
-    /// Tells our vitals to those who keep an eye on us. The next ping makes up for a notice that is lost.
+    /// Tells our vitals to those who keep an eye on us.
     pub(crate) fn tell_watchers(&mut self, now: Time) {
-        self.tell(now, Lane::Probe, |link| link.is_partner() || now < link.turn_at);
+        self.tell(now, |link| link.is_partner() || now < link.turn_at);
     }
 
-    pub(crate) fn tell(&mut self, now: Time, lane: Lane, is_concerned: impl Fn(&Link) -> bool) {
+    pub(crate) fn tell(&mut self, now: Time, is_concerned: impl Fn(&Link) -> bool) {
         self.liveness.edition += 1;
-        let notice = Frame::Notice(self.card(now)).alone(lane);
+        let notice = Frame::Notice(self.card(now)).alone(Lane::Prompt);
         for slot in self.table.select(|link| !link.is_cold(now) && is_concerned(link)) {
             self.transmit(now, slot, self.table[slot].ping_class(), notice.clone());
         }

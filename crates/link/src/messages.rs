@@ -107,9 +107,9 @@ impl Links {
             self.greet(now, slot, path, is_stranger);
         }
         let is_on_path = path == self.table[slot].path();
-        let sample = echo.filter(|_| is_on_path).and_then(|echo| self.take_echo(now, slot, echo));
         if is_on_path {
             self.hear(now, slot);
+            echo.and_then(|echo| self.take_echo(now, slot, echo));
         }
         let frames = packets.into_iter().filter_map(|mut packet| Some((frame::take(&mut packet.head)?, packet)));
         let mut frames: Vec<(Frame, Packet)> = frames.collect();
@@ -130,12 +130,12 @@ impl Links {
                 }
                 Frame::Pong(card) => self.take_pong(now, slot, path, card),
                 Frame::Alarm(suspect) => self.take_alarm(now, suspect),
-                Frame::Padding => self.table[slot].padding = self.table[slot].padding.saturating_add(1),
-                Frame::Measure => {
-                    let padding = std::mem::take(&mut self.table[slot].padding);
-                    self.transmit(now, slot, Class::Event, Frame::Measured { padding }.alone(Lane::Probe));
+                Frame::Mark => self.table[slot].probed = Some((now, 0)),
+                Frame::Padding => {
+                    self.table[slot].probed.iter_mut().for_each(|(_, count)| *count = count.saturating_add(1))
                 }
-                Frame::Measured { padding } => self.take_measurement(now, sample, from.id, padding),
+                Frame::Measure => self.answer_probe(now, slot),
+                Frame::Measured { gap_us, padding } => self.take_measurement(now, from.id, gap_us, padding),
                 Frame::Trial(trial) if matches!(path, Path::Direct(_)) => self.take_trial(now, slot, trial),
                 Frame::Trial(_) => {}
             }

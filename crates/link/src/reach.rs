@@ -129,7 +129,7 @@ impl Links {
         if let Some((before, after)) = before.zip(self.own_contact()).filter(|(before, after)| before != after) {
             self.outputs.push_back(Output::Moved(after));
             if before.via != after.via {
-                self.tell(now, Lane::Prompt, |link| link.used_at.is_some() || link.is_partner());
+                self.tell(now, |link| link.used_at.is_some() || link.is_partner());
             }
         }
     }

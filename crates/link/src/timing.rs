@@ -44,7 +44,7 @@ impl Floor {
 }
 
 impl Timing {
-    /// Takes one exchange, of which `lateness` may have been spent waiting for a processor. Once the floor is known, returns
+    /// Takes one exchange, of which `lateness` may have been spent waiting for a processor. Once the floor is trusted, returns
     /// how much longer than that the way out took. `clear_since` is when our uplink was last thought to have a queue.
     pub fn sample(&mut self, now: Time, echo: Echo, lateness: Duration, clear_since: Option<Time>) -> Option<Duration> {
         let seen = Floor { round_trip: echo.round_trip, outward: echo.outward };
@@ -67,10 +67,9 @@ impl Timing {
         let round_trip = (floor.round_trip + both_ways).min(2 * mean + MAX_SURPRISE);
         self.deviation = (3 * self.deviation + mean.abs_diff(round_trip)) / 4;
         self.mean = Some((3 * mean + round_trip) / 4);
-        let was_settled = self.is_settled();
         self.samples = self.samples.saturating_add(1);
         // Two clocks drift apart, but one way cannot have taken longer than both.
-        was_settled.then(|| seen.outward.since(floor.outward).min(both_ways))
+        self.is_trusted.then(|| seen.outward.since(floor.outward).min(both_ways))
     }
 
     pub fn mean(&self) -> Option<Duration> {

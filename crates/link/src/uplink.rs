@@ -7,11 +7,11 @@
 //! | ------------------------ | -------------------------------------------------------------------------------- |
 //! | jitter, or a far queue   | Only some partners are late. We go by the least late of several.                 |
 //! | a stall of the Wi-Fi     | All are late, but their answers come together and the next are on time.          |
-//! | our own traffic          | All stay late, and we have sent enough to explain it. Backing off drains it.     |
-//! | somebody else's upload   | All stay late, though we send less than any line can carry.                      |
+//! | our own traffic          | All stay late, and a probe shows a line no faster than we are sending.           |
+//! | somebody else's upload   | All stay late, and a probe shows a line much faster than that.                   |
 //!
-//! Copies stop at the first sign of a queue, since that costs little. All else waits for a verdict. The capacity itself
-//! comes from [`probing`](crate::probing), and is only ever *lowered* here. `journal/uplink.md` has the measurements.
+//! Copies stop at the first sign of a queue, since that costs little. The game is held back only once a probe has shown the
+//! line to be slower, or has found no room in the router. `journal/uplink.md` has the measurements.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use crate::transport::{Meter, Pace};
 
 /// Until the first reading.
 const ASSUMED_KBIT: u32 = 2_000;
-/// No line is taken to be slower, so a queue that outlasts sending less than this is not ours. No probe can tell faster ones apart.
+/// No line is taken to be slower, so a queue that sending less than this would not explain is not ours. No probe can tell faster ones apart.
 pub const KBIT: std::ops::RangeInclusive<u32> = 200..=100_000;
 /// So many partners must all be late. With exponential jitter, the least of four has a quarter of the noise.
 const WITNESSES: usize = 4;
@@ -30,13 +30,13 @@ const SAMPLE_LIFE: Duration = Duration::from_secs(2);
 /// The scheduler's own bursts make a queue of up to this. An excess is late beyond it and twice the noise.
 const TOLERATED: Duration = Duration::from_millis(20);
 const NOISE_MS_A_SECOND: u32 = 4;
-/// How long a queue is watched before each verdict. The answers that a stall has held back come closer together.
+/// How long a queue is watched before it is believed. The answers that a stall has held back come closer together.
 const ROUND: Duration = Duration::from_millis(250);
 /// Shares of the capacity up to which copies may fill it, in percent. The share is halved by a queue and regained slowly.
 const SHARE: std::ops::RangeInclusive<f32> = 10.0..=70.0;
 const SHARE_A_SECOND: f32 = 12.0;
-/// Beside somebody else's upload, copies trickle and pause by turns. If the verdict was wrong, a pause shows it.
-const TRICKLE_TURN: Duration = Duration::from_secs(2);
+/// The span over which our own sending is compared with the capacity.
+const LATELY: Duration = Duration::from_secs(1);
 /// A delay is owned up to at once and forgotten over this long, so that duties do not come back in every lull.
 const DELAY_MEMORY: Duration = Duration::from_secs(10);
 
@@ -75,15 +75,9 @@ enum Queue {
     Seen {
         at: Time,
     },
-    /// The estimate has been cut from `kbit_before`, and we send less than that. The queue was so deep at that time.
-    Draining {
-        since: Time,
-        depth: Duration,
-        kbit_before: u32,
-    },
-    Foreign {
-        since: Time,
-    },
+    /// It has lasted, and we may be its cause.
+    Ours,
+    Foreign,
 }
 
 impl Uplink {
@@ -141,7 +135,7 @@ impl Uplink {
 
     /// Whether somebody else in the home keeps the router's queue full.
     pub fn is_shared(&self) -> bool {
-        matches!(self.queue, Queue::Foreign { .. })
+        self.queue == Queue::Foreign
     }
 
     /// How long packets have lately had to wait, in the router or for the scheduler.
@@ -159,22 +153,21 @@ impl Uplink {
     pub fn pace(&self, now: Time) -> Pace {
         // An estimate that is 1% high would fill the router in the end.
         let kbit = self.kbit / 10 * 9;
-        match self.queue {
-            Queue::Draining { .. } if !self.is_clear(now) => {
-                Pace { kbit: self.kbit / 4 * 3, copying_kbit: 0 }
+        match if self.is_clear(now) { Queue::None } else { self.queue } {
+            Queue::Seen { .. } => Pace { kbit, copying_kbit: 0 },
+            Queue::Ours => Pace { kbit: self.kbit / 4 * 3, copying_kbit: 0 },
+            Queue::None | Queue::Foreign => {
+                Pace { kbit, copying_kbit: (self.cautious_kbit() as f32 * self.share / 100.0) as u32 }
             }
-            Queue::Seen { .. } if !self.is_clear(now) => Pace { kbit, copying_kbit: 0 },
-            Queue::Foreign { since } => {
-                Pace { kbit, copying_kbit: (now - since).div_duration_f32(TRICKLE_TURN) as u32 % 2 }
-            }
-            _ => Pace { kbit, copying_kbit: (self.cautious_kbit() as f32 * self.share / 100.0) as u32 },
         }
     }
 
     /// Takes a probe's reading, and returns whether the estimate now rests on three that agree.
-    pub fn take_reading(&mut self, kbit: u32) -> bool {
+    pub fn take_reading(&mut self, now: Time, kbit: u32) -> bool {
         let kbit = kbit.clamp(*KBIT.start(), *KBIT.end()).min(self.cap_kbit);
-        self.readings.drain(..self.readings.len().saturating_sub(2));
+        // A reading that explains a queue needs no other to bear it out.
+        let kept = if self.suspected_kbit.max(kbit) < self.kbit / 2 && !self.is_clear(now) { 0 } else { 2 };
+        self.readings.drain(..self.readings.len().saturating_sub(kept));
         self.readings.push(kbit);
         let mut sorted = self.readings.clone();
         sorted.sort_unstable();
@@ -183,8 +176,26 @@ impl Uplink {
         matches!(sorted[..], [least, _, most] if most - least <= most / 4)
     }
 
-    /// Takes the excess of one exchange, when so many partners can be asked. Returns whether a queue has just ended that
-    /// we may have made ourselves, which calls for a probe.
+    /// A probe was too short to time, which shows that the line carries at least this much.
+    pub fn take_lower_bound(&mut self, kbit: u32) {
+        let kbit = kbit.min(self.cap_kbit);
+        self.suspected_kbit = self.suspected_kbit.max(kbit);
+        // One reading may be a cut that was made blindly.
+        if self.readings.len() <= 1 {
+            self.kbit = self.kbit.max(kbit);
+        }
+    }
+
+    /// A probe did not get through. If that was for a queue which may be ours, the estimate is cut without it.
+    pub fn take_lost_probe(&mut self) {
+        if self.queue == Queue::Ours {
+            self.kbit = (self.kbit / 2).min(self.suspected_kbit.max(2 * KBIT.start())).max(*KBIT.start());
+            (self.readings, self.suspected_kbit) = (vec![self.kbit], self.kbit);
+        }
+    }
+
+    /// Takes the excess of one exchange, when so many partners can be asked. Returns whether a queue has just appeared
+    /// that we may have made ourselves, which calls for a probe.
     pub fn take_sample(&mut self, sample: Sample, partners: usize, meter: &Meter) -> bool {
         let now = sample.answered;
         let last = self.samples.back().map_or(now, |last| last.answered);
@@ -201,68 +212,32 @@ impl Uplink {
         let least = *self.samples.iter().min_by_key(|sample| sample.excess).expect("one was just added");
         if !self.is_late(least.excess) {
             self.clear_at = self.clear_at.max(least.sent);
-            let was = std::mem::replace(&mut self.queue, Queue::None);
-            return matches!(was, Queue::Seen { .. } | Queue::Draining { .. })
-                && self.suspected_kbit < self.kbit / 4 * 3
-                || matches!(was, Queue::Draining { .. });
+            self.queue = Queue::None;
+            return false;
         }
-        if self.samples.len() >= partners.min(WITNESSES) {
-            self.judge(now, least, meter);
-        }
-        false
+        self.samples.len() >= partners.min(WITNESSES) && self.judge(now, least, meter)
     }
 
     /// All witnesses are late, `least` the least so.
-    fn judge(&mut self, now: Time, least: Sample, meter: &Meter) {
-        let (floor, depth) = (*KBIT.start(), least.excess);
-        let explained = meter.kbit_that_explains(self.clear_at, least.sent, depth);
+    fn judge(&mut self, now: Time, least: Sample, meter: &Meter) -> bool {
         self.queued_at = now;
         match self.queue {
             Queue::None => {
-                self.queue = Queue::Seen { at: now };
-                self.share = (self.share / 2.0).max(*SHARE.start());
-                if explained >= floor {
-                    self.suspected_kbit = explained;
+                (self.queue, self.share) = (Queue::Seen { at: now }, (self.share / 2.0).max(*SHARE.start()));
+                let explained = meter.kbit_that_explains(self.clear_at, least.sent, least.excess);
+                let is_plausible = KBIT.contains(&explained);
+                if is_plausible {
+                    self.suspected_kbit = self.suspected_kbit.min(explained);
                 }
-                return;
+                return is_plausible;
             }
-            Queue::Seen { at } if now - at < ROUND => return,
-            // A queue that is too short to matter is not worth holding the game back for.
-            Queue::Seen { .. } if explained < floor || !self.is_late(depth.saturating_sub(TOLERATED / 2)) => {
-                self.yield_line(now)
+            Queue::Seen { at } if now - at < ROUND => return false,
+            _ if self.suspected_kbit < self.kbit / 2 || meter.kbit_over(now, LATELY) > self.kbit / 2 => {
+                self.queue = Queue::Ours
             }
-            // The first cut is gentle, since it is as likely that somebody has begun an upload.
-            Queue::Seen { .. } => {
-                self.queue = Queue::Draining { since: now, depth, kbit_before: self.kbit };
-                self.cut(explained.max(2 * floor));
-            }
-            // The queue went on growing until the cut took effect.
-            Queue::Draining { since, kbit_before, .. } if least.sent < since => {
-                self.queue = Queue::Draining { since, depth, kbit_before }
-            }
-            Queue::Draining { since, depth: before, kbit_before } if least.sent >= since + 3 * ROUND => {
-                self.queue = Queue::Draining { since: now, depth, kbit_before };
-                let sent_kbit = meter.kbit_since(since, now);
-                // If it is ours and the cut was right, it has shrunk by a quarter of that time.
-                if depth + ROUND / 4 < before {
-                } else if sent_kbit < floor {
-                    (self.kbit, self.readings) = (kbit_before, vec![kbit_before]);
-                    self.yield_line(now);
-                } else {
-                    self.cut(self.kbit / 2);
-                }
-            }
-            Queue::Draining { .. } | Queue::Foreign { .. } => {}
+            _ => (self.queue, self.share) = (Queue::Foreign, *SHARE.start()),
         }
-        self.note_delay(now, depth);
-    }
-
-    fn cut(&mut self, kbit: u32) {
-        self.kbit = self.kbit.min(kbit.max(*KBIT.start()));
-        (self.readings, self.suspected_kbit) = (vec![self.kbit], self.kbit);
-    }
-
-    fn yield_line(&mut self, now: Time) {
-        (self.queue, self.share, self.suspected_kbit) = (Queue::Foreign { since: now }, *SHARE.start(), u32::MAX);
+        self.note_delay(now, least.excess);
+        false
     }
 }

@@ -54,24 +54,25 @@ impl Line {
 }
 
 impl Links {
-    /// Learns from one exchange. Returns what it says of the uplink, if it can be trusted to.
-    pub(crate) fn take_echo(&mut self, now: Time, slot: Slot, echo: Echo) -> Option<Sample> {
+    /// Learns from one exchange.
+    pub(crate) fn take_echo(&mut self, now: Time, slot: Slot, echo: Echo) -> Option<()> {
         self.notice_lateness(now);
         // Stamps wrap, so one from before a pause means nothing.
         self.liveness.woke_at.is_none_or(|woke| echo.sent >= woke).then_some(())?;
         let (lateness, is_clear) = (self.allowance(now, slot), self.uplink.is_clear(now));
         let link = &mut self.table[slot];
-        let excess = link.timing.sample(now, echo, lateness, self.uplink.clear_since(now)).filter(|_| link.is_direct())?;
+        let excess =
+            link.timing.sample(now, echo, lateness, self.uplink.clear_since(now)).filter(|_| link.is_direct())?;
         let sample = Sample { peer: link.id(), sent: echo.sent, answered: now, excess };
-        if !link.timing.is_trusted() || self.probing.hides(echo.sent) {
-            return Some(sample);
+        if self.probing.hides(echo.sent) {
+            return None;
         }
         let is_late = self.uplink.is_late(excess);
         let can_witness = |slot: &Slot| self.table[*slot].is_at_hand(now) && self.table[*slot].timing.is_trusted();
         let witnesses: Vec<_> =
             self.liveness.partners.iter().copied().filter(|slot| is_late && can_witness(slot)).collect();
         if self.uplink.take_sample(sample, witnesses.len(), &self.transport.meter) {
-            self.probe_soon(now);
+            self.probe_now(now);
         }
         let gap = SECOND_OPINIONS * if self.uplink.is_shared() { 4 } else { 1 };
         if is_late && now - self.line.asked_at >= gap {
@@ -82,7 +83,7 @@ impl Links {
         if !is_clear {
             self.review_uplink(now);
         }
-        Some(sample)
+        Some(())
     }
 
     /// Notes what the scheduler has had to hold back, and brings the vitals up to date if it is time to.

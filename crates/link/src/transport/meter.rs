@@ -35,8 +35,9 @@ impl Meter {
         kbit(recent.map(|step| u64::from(step.prompt_bytes)).sum(), MEMORY)
     }
 
-    pub fn kbit_since(&self, since: Time, now: Time) -> u32 {
-        kbit(self.0.iter().filter(|step| step.began >= since).map(|step| u64::from(step.bytes)).sum(), now - since)
+    pub fn kbit_over(&self, now: Time, span: Duration) -> u32 {
+        let recent = self.0.iter().rev().take_while(|step| now - step.began <= span);
+        kbit(recent.map(|step| u64::from(step.bytes)).sum(), span)
     }
 
     /// The fastest line on which our own traffic since `since` would make a packet sent at `sent` wait so long.

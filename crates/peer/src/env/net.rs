@@ -247,7 +247,8 @@ impl Peers<'_> {
         let sending_ms = (GROUP_BITS + self.crowd as u32 * BITS_EACH) / uplink_kbit;
         // Small cells move away from a busy peer, so that none has more than a sagging line could carry. A larger cell
         // would take that very load along, and come back.
-        let crowding_ms = if self.crowd <= SMALL_CELL { (vitals.busy_kbit() / KBIT_A_MS).min(MAX_CROWDING_MS) } else { 0 };
+        let crowding_ms =
+            if self.crowd <= SMALL_CELL { (vitals.busy_kbit() / KBIT_A_MS).min(MAX_CROWDING_MS) } else { 0 };
         // An action passes its coordinator's uplink twice.
         u32::from(vitals.remoteness_ms).min(UNKNOWN.0) + 2 * u32::from(vitals.delay_ms) + sending_ms + crowding_ms
     }
