@@ -174,6 +174,10 @@ impl Group {
         } else if self.node.raft.raft_log.persisted < self.node.raft.raft_log.last_index() {
             // A sole voter wins at once, and Raft insists that a winner's log is on disk.
             adrift.next = now + TURN;
+        } else if peers.queue() > TURN / 2 {
+            // The voters would give up on a winner whose first entry is that late. Votes go before entries, so where many
+            // groups elect at once, more campaigns would only hold back the entries of those that have been won.
+            adrift.next = now + TURN + TURN * self.rng.u32(..400) / 100;
         } else {
             let patience = (CAMPAIGN * 2u32.pow(adrift.attempts.min(4))).min(MAX_CAMPAIGN);
             adrift.attempts += 1;

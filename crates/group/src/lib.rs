@@ -57,6 +57,10 @@ pub trait Liveness {
     fn lateness(&self, _peer: PeerId) -> std::time::Duration {
         std::time::Duration::ZERO
     }
+    /// How long an entry sent now would wait for this peer's own uplink.
+    fn queue(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
     /// As far as it is known.
     fn round_trip(&self, _peer: PeerId) -> std::time::Duration {
         std::time::Duration::ZERO

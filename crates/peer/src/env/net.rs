@@ -267,6 +267,10 @@ impl Liveness for Peers<'_> {
         self.net.links.lateness(self.net.now, peer)
     }
 
+    fn queue(&self) -> Duration {
+        self.net.links.wait(self.net.now, Class::Commit)
+    }
+
     fn cost(&self, peer: PeerId) -> u32 {
         self.cost_of(self.net.vitals(peer))
     }
