@@ -100,6 +100,8 @@ fn accepting_a_deposed_coordinator_is_caught() {
         sim.intercept(
             move |_, from, to, _| if (from, to) == (successor, deposed) { Verdict::Drop } else { Verdict::Pass },
         );
+        // The others have given up their sessions with it, and what it sent on those would be lost.
+        sim.run_for(seconds(2));
         sim.send(deposed, say("under the old rule"));
         restore(sim, deposed);
     });

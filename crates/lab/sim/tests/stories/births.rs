@@ -81,7 +81,9 @@ fn a_birth_record_makes_nothing_of_a_wiped_or_former_member() {
     assert!(is_saved(sim.say(PeerNo(0), "first!")));
 
     // One at a time, a majority of the founders leaves the group: some with their disks, and some by being away.
-    let founders = sim.majority_of(cell, &[PeerNo(0)]);
+    // The parent's coordinator stays one of its voters, or nobody would listen to its replay.
+    let parent = sim.coordinator(CellId(0)).unwrap();
+    let founders = sim.majority_of(cell, &[PeerNo(0), parent]);
     for (turn, founder) in founders.iter().enumerate() {
         sim.crash(*founder, [DiskFate::Empty, DiskFate::Kept][turn % 2]);
         sim.within(30, "it is replaced", |sim| sim.voters(cell).len() == 9 && !sim.voters(cell).contains(founder));

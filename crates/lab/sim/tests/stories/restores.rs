@@ -100,7 +100,7 @@ fn a_friend_who_is_out_of_reach_for_the_first_three_seconds_is_still_heard() {
 fn a_player_who_has_never_hosted_knows_better_too() {
     let (mut sim, founder) = (founded(1, 1), PeerNo(0));
     let guest = sim.join(founder);
-    sim.limit(guest, Limits { disk: Some(0), upload: false });
+    sim.limit(guest, Limits { disk: Some(0), upload_kbit: None });
     sim.gets_through(10, guest);
     sim.run_for(secs(5));
     sim.back_up(founder);
