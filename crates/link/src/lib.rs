@@ -42,7 +42,7 @@ use std::time::Duration;
 
 pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Usage, Vitals};
 pub use messages::Care;
-pub use transport::{MAX_DATAGRAM, hostile};
+pub use transport::{MAX_DATAGRAM, connection, hostile};
 use wire::{Contact, Identity, PeerId, Rng, RulesId, Time, World};
 
 use crate::bucket::Bucket;
@@ -108,6 +108,11 @@ impl Links {
     /// For the simulator: lets a [`Blob::StandIn`](wire::Blob::StandIn) arrive.
     pub fn allow_stand_ins(&mut self) {
         self.transport.stand_ins = true;
+    }
+
+    /// For the simulator: puts a model in QUIC's place. Call it before anything is sent.
+    pub fn set_endpoint(&mut self, endpoint: Box<dyn connection::Endpoint>) {
+        self.transport.endpoint = endpoint;
     }
 
     pub fn set_filter(&mut self, filter: Option<Filter>) {

@@ -5,12 +5,12 @@ use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quinn_proto::{DatagramEvent, Incoming};
 use wire::{Map, Time};
 
+use super::connection::{Caller, Failure};
 use super::datagram::{Datagram, SessionId};
 use super::session::{Handshake, Session};
-use super::{MAX_SESSIONS, Path, Source, Transport, Turn, quic};
+use super::{MAX_SESSIONS, Path, Source, Transport, Turn};
 use crate::Class;
 use crate::bucket::Bucket;
 
@@ -50,7 +50,7 @@ pub struct Call {
     id: SessionId,
     source: Source,
     since: Time,
-    incoming: Incoming,
+    caller: Box<dyn Caller>,
 }
 
 impl Transport {
@@ -60,35 +60,31 @@ impl Transport {
         if datagram.is_reset() || !self.credentials.knows(id) {
             return;
         }
-        let addr = quic::made_up_address(id, rustc_hash::FxBuildHasher.hash_one(source.path));
-        match self.endpoint.handle(quic::instant(now), addr, None, None, datagram.quic.into(), &mut Vec::new()) {
-            Some(DatagramEvent::NewConnection(incoming)) => self.screen(now, Call { id, source, since: now, incoming }),
-            _ => self.reply(now, source, id, &[]),
+        if self.callers.contains(&id) {
+            return self.reply(now, source, id, &[]);
+        }
+        match self.endpoint.receive(now, id, rustc_hash::FxBuildHasher.hash_one(source.path), datagram.quic) {
+            Some(caller) if caller.tag() != self.credentials.first_connection_id(id) => {}
+            Some(caller) => self.screen(now, Call { id, source, since: now, caller }),
+            None => self.reply(now, source, id, &[]),
         }
     }
 
     /// Lets a caller wait for an answer, asks it to prove its address, or ignores it.
     fn screen(&mut self, now: Time, call: Call) {
-        let is_full = self.callers >= MAX_WAITING || self.sessions.len() + self.callers >= MAX_TO_ANSWER;
-        if is_full || self.credentials.first_connection_id(call.id) != *call.incoming.orig_dst_cid() {
-            return self.endpoint.ignore(call.incoming);
+        if self.callers.len() >= MAX_WAITING || self.sessions.len() + self.callers.len() >= MAX_TO_ANSWER {
+            return;
         }
         let (payer, is_forwarded) = (self.payer(call.source.path), call.source.claimed.is_some());
         let homes = if is_forwarded { FORWARDER_HOMES } else { 1 };
-        let is_proven = is_forwarded || call.incoming.remote_address_validated();
+        let is_proven = is_forwarded || call.caller.is_proven();
         let is_housemate = |session: &Session| session.is_open() && self.payer(session.path) == payer;
         let has_room = self.sessions.values().filter(|it| is_housemate(it)).count() < MAX_PER_HOME * homes as usize;
         let is_welcome = self.accounts.admit(now, payer, is_proven, HANDSHAKE / homes) && has_room;
-        if is_welcome && (is_proven || self.callers < MAX_WAITING / 4) {
-            self.callers += 1;
-            return self.scheduler.push(now, Class::Lookup, Turn::Call(Box::new(call)), false);
-        }
-        let mut retry = Vec::new();
-        if is_proven {
-            self.endpoint.ignore(call.incoming);
-        } else if let Err(error) = self.endpoint.retry(call.incoming, &mut retry) {
-            self.endpoint.ignore(error.into_incoming());
-        } else {
+        if is_welcome && (is_proven || self.callers.len() < MAX_WAITING / 4) {
+            self.callers.insert(call.id);
+            self.scheduler.push(now, Class::Lookup, Turn::Call(Box::new(call)), false);
+        } else if !is_proven && let Some(retry) = call.caller.retry() {
             self.reply(now, call.source, call.id, &retry);
         }
     }
@@ -101,13 +97,13 @@ impl Transport {
     }
 
     /// The call's turn has come.
-    pub(super) fn answer(&mut self, now: Time, Call { id, source, since, incoming }: Call) {
-        self.callers -= 1;
+    pub(super) fn answer(&mut self, now: Time, Call { id, source, since, caller }: Call) {
+        self.callers.remove(&id);
         if now - since > CREDIT || self.sessions.contains_key(&id) || self.sessions.len() >= MAX_SESSIONS {
-            return self.endpoint.ignore(incoming);
+            return;
         }
         let mut refusal = Vec::new();
-        match self.endpoint.accept(incoming, quic::instant(now), &mut refusal, None) {
+        match caller.accept(now, &mut refusal) {
             Ok(connection) => {
                 // Answering a forwarded call directly too punches a hole, since the caller has opened its own router.
                 let paths =
@@ -118,17 +114,19 @@ impl Transport {
                 self.sessions.insert(id, session);
                 self.serve(now, id, Class::Lookup);
             }
-            Err(error) => {
-                self.explain(now, source.addr, &error.cause);
-                error.response.inspect(|_| self.reply(now, source, id, &refusal));
+            Err(why) => {
+                self.explain(now, source.addr, why);
+                if !refusal.is_empty() {
+                    self.reply(now, source, id, &refusal);
+                }
             }
         }
     }
 
-    pub(super) fn explain(&mut self, now: Time, addr: SocketAddr, why: &quinn_proto::ConnectionError) {
+    pub(super) fn explain(&mut self, now: Time, addr: SocketAddr, why: Failure) {
         /// A peer of another release keeps calling, and once in a while is enough to say so.
         const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
-        if !super::handshake::releases_differ(why) {
+        if let Failure::Other(why) = why {
             tracing::debug!(%addr, %why, "a connection ended");
         } else if self.complaints.admit(now, COMPLAIN_EVERY, Duration::ZERO) {
             tracing::warn!(

@@ -14,17 +14,17 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, PeerId, Time};
 
+use super::connection::{Connection, TAG};
 use crate::Class;
 
 const HAS_ECHO: u8 = 1;
 const HAS_ITEMS: u8 = 2;
 const HAS_QUIC: u8 = 4;
 /// The most that a header and the encryption of items add.
-pub const OVERHEAD: usize = 12 + 2 + 3 + MAX_TAG_LEN;
+pub const OVERHEAD: usize = 12 + 2 + 3 + TAG;
 /// All that RFC 9001 lets one key encrypt.
 const MAX_SERIAL: u32 = 1 << 23;
 
@@ -79,8 +79,8 @@ impl Header {
     }
 
     /// `items` are already encoded.
-    pub fn write(&self, items: Option<(&mut Cipher, &[u8])>, quic: &[u8]) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(OVERHEAD + items.as_ref().map_or(0, |(_, items)| items.len()) + quic.len());
+    pub fn write(&self, items: Option<(&mut Cipher, &dyn Connection, &[u8])>, quic: &[u8]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(OVERHEAD + items.as_ref().map_or(0, |(.., items)| items.len()) + quic.len());
         let flag = |flag, is_set: bool| flag * u8::from(is_set);
         bytes.push(
             flag(HAS_ECHO, self.echo.is_some()) | flag(HAS_ITEMS, items.is_some()) | flag(HAS_QUIC, !quic.is_empty()),
@@ -88,11 +88,11 @@ impl Header {
         bytes.extend(self.session.0);
         let stamps = [self.sent].into_iter().chain(self.echo.into_iter().flat_map(<[Stamp; 2]>::from));
         bytes.extend(stamps.flat_map(|stamp| stamp.0.to_be_bytes()));
-        if let Some((cipher, items)) = items {
+        if let Some((cipher, keys, items)) = items {
             if !quic.is_empty() {
-                bytes.extend(((3 + items.len() + MAX_TAG_LEN) as u16).to_be_bytes());
+                bytes.extend(((3 + items.len() + TAG) as u16).to_be_bytes());
             }
-            cipher.encrypt(&mut bytes, items);
+            cipher.encrypt(keys, &mut bytes, items);
         }
         bytes.extend_from_slice(quic);
         bytes
@@ -159,25 +159,17 @@ pub enum Item {
     Witness,
 }
 
-/// The keys for one session's items. Each direction has its own, and the serial is the nonce.
+/// Protects one session's items. The connection has a key for each direction, and the serial is the nonce.
 pub struct Cipher {
     /// The last serial that was used.
     serial: u32,
     /// The highest serial that was accepted, and a bit for it and for each of those just below.
     accepted: (u32, u128),
-    sending: LessSafeKey,
-    receiving: LessSafeKey,
 }
 
 impl Cipher {
-    /// `None` until the handshake is over.
-    pub fn beside(quic: &quinn_proto::Connection) -> Option<Self> {
-        let key_of = |sender: quinn_proto::Side| {
-            let (mut key, context) = ([0; 16], [u8::from(sender.is_client())]);
-            quic.crypto_session().export_keying_material(&mut key, b"EXPORTER-driftmoor-items", &context).ok()?;
-            Some(LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key).ok()?))
-        };
-        Some(Self { serial: 0, accepted: (0, 1), sending: key_of(quic.side())?, receiving: key_of(!quic.side())? })
+    pub fn new() -> Self {
+        Self { serial: 0, accepted: (0, 1) }
     }
 
     /// Whether the session must be replaced. What is still queued can be sent first.
@@ -186,19 +178,19 @@ impl Cipher {
     }
 
     /// Appends the items to the header, which is authenticated with them.
-    fn encrypt(&mut self, datagram: &mut Vec<u8>, items: &[u8]) {
+    fn encrypt(&mut self, keys: &dyn Connection, datagram: &mut Vec<u8>, items: &[u8]) {
         self.serial += 1;
         assert!(self.serial <= MAX_SERIAL, "a spent session was not replaced");
         let header = datagram.len();
         datagram.extend_from_slice(&self.serial.to_be_bytes()[1..]);
         datagram.extend_from_slice(items);
         let (header, rest) = datagram.split_at_mut(header);
-        let tag = self.sending.seal_in_place_separate_tag(nonce(self.serial), Aad::from(header), &mut rest[3..]);
-        datagram.extend_from_slice(tag.expect("a datagram is not too long to encrypt").as_ref());
+        let tag = keys.encrypt(self.serial, header, &mut rest[3..]);
+        datagram.extend_from_slice(&tag);
     }
 
     /// The items of a datagram, unless they are forged, repeated or very late. `buffer` is scratch space.
-    pub fn decrypt(&mut self, datagram: &Datagram, buffer: &mut Vec<u8>) -> Option<Vec<Item>> {
+    pub fn decrypt(&mut self, keys: &dyn Connection, datagram: &Datagram, buffer: &mut Vec<u8>) -> Option<Vec<Item>> {
         let (&[high, middle, low], encrypted) = datagram.items.split_first_chunk()?;
         let serial = u32::from_be_bytes([0, high, middle, low]);
         let highest = self.accepted.0.max(serial);
@@ -206,15 +198,9 @@ impl Cipher {
         let bit = 1u128.checked_shl(highest - serial).filter(|bit| recent & bit == 0)?;
         buffer.clear();
         buffer.extend_from_slice(encrypted);
-        let mut rest = &*self.receiving.open_in_place(nonce(serial), Aad::from(datagram.header_bytes), buffer).ok()?;
+        let mut rest = keys.decrypt(serial, datagram.header_bytes, buffer)?;
         self.accepted = (highest, recent | bit);
         let next = || postcard::take_from_bytes(rest).ok().map(|(item, after)| (rest = after, item).1);
         Some(std::iter::from_fn(next).collect())
     }
-}
-
-fn nonce(serial: u32) -> Nonce {
-    let mut nonce = [0; _];
-    nonce[..4].copy_from_slice(&serial.to_be_bytes());
-    Nonce::assume_unique_for_key(nonce)
 }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use data_encoding::BASE32_DNSSEC;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    ClientConfig, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, RandomConnectionIdGenerator,
-    ServerConfig, TransportErrorCode,
+    ClientConfig, Connection, ConnectionError, Endpoint, EndpointConfig, RandomConnectionIdGenerator, ServerConfig,
+    TransportErrorCode,
 };
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, ring as provider};
@@ -69,8 +69,9 @@ impl Credentials {
     }
 
     /// Only a peer of this world can make it. An eavesdropper can repeat one, and then fails at the signature.
-    pub fn first_connection_id(&self, session: SessionId) -> ConnectionId {
-        ConnectionId::new(&self.keyed(&session.0)[..8])
+    pub fn first_connection_id(&self, session: SessionId) -> [u8; 8] {
+        let keyed = self.keyed(&session.0);
+        std::array::from_fn(|n| keyed[n])
     }
 
     /// What answers calls, and how to dial.
@@ -100,6 +101,7 @@ impl Credentials {
             .with_cert_resolver(Arc::new(rustls::server::AlwaysResolvesServerRawPublicKeys::new(key)));
         answer.alpn_protocols = vec![release.into()];
         answer.send_tls13_tickets = 0;
+        answer.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
 
         let mut dial = ClientConfig::new(Arc::new(QuicClientConfig::try_from(dial)?));
         dial.transport_config(quic::config());

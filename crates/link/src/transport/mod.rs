@@ -14,11 +14,13 @@
 //! Nothing is ever closed politely. A session that has been forgotten is reset when the other side next uses it.
 
 mod callers;
+pub mod connection;
 mod datagram;
 mod handshake;
 pub mod hostile;
 mod meter;
 mod quic;
+mod quinn;
 mod scheduler;
 mod sending;
 mod session;
@@ -31,16 +33,18 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use callers::{Accounts, Call};
+use connection::{Endpoint, Event};
 use datagram::{Datagram, Item, SessionId};
 pub use datagram::{Echo, Stamp};
 use handshake::Credentials;
 pub use meter::{Meter, kbit};
-use quinn_proto::{ClientConfig, DatagramEvent, Dir, Endpoint, EndpointEvent, Event, StreamEvent};
+use quinn::QuinnEndpoint;
 pub use scheduler::{Pace, Scheduler};
 use sending::Parcel;
 use session::{Handshake, Load, Session, Stage};
+use smallvec::{SmallVec, smallvec};
 use wire::{
-    Admission, Blob, Contact, Identity, Lane, Malformed, Map, Packet, PeerId, RulesId, Time, WIRE_VERSION, World,
+    Admission, Blob, Contact, Identity, Lane, Malformed, Map, Packet, PeerId, RulesId, Set, Time, WIRE_VERSION, World,
 };
 
 use crate::bucket::Bucket;
@@ -97,6 +101,7 @@ pub struct Transport {
     pub meter: Meter,
     pub usage: Usage,
     pub stand_ins: bool,
+    pub endpoint: Box<dyn Endpoint>,
     pub arrivals: VecDeque<Arrival>,
     pub outgoing: Vec<(SocketAddr, Vec<u8>)>,
 
@@ -105,12 +110,10 @@ pub struct Transport {
     admission: Admission,
     /// What two peers must agree on in order to talk.
     release: String,
-    endpoint: Endpoint,
-    dial_config: ClientConfig,
 
     sessions: Map<SessionId, Box<Session>>,
     /// The sessions of each peer: one dial, or else a few open ones. The last is used for sending.
-    peers: Map<PeerId, Vec<SessionId>>,
+    peers: Map<PeerId, SmallVec<[SessionId; MAX_PER_PEER]>>,
     timers: BTreeSet<(Time, SessionId)>,
     sweep_at: Time,
     /// Second copies, and when each is due.
@@ -120,7 +123,7 @@ pub struct Transport {
 
     accounts: Accounts,
     /// Those who wait for an answer.
-    callers: usize,
+    callers: Set<SessionId>,
     forwarding: Bucket,
     complaints: Bucket,
 }
@@ -130,7 +133,7 @@ impl Transport {
     pub fn new(identity: &Identity, world: &World, rules: RulesId, entropy: u64, pace: Pace) -> Self {
         let release = format!("driftmoor/{WIRE_VERSION}/{rules}");
         let mut credentials = Credentials::new(identity, world, entropy);
-        let (endpoint, dial_config) = credentials.endpoint(&release).expect("our own TLS settings are sound");
+        let endpoint = Box::new(QuinnEndpoint::new(&mut credentials, &release));
         Self {
             scheduler: Scheduler::new(pace),
             meter: Meter::default(),
@@ -143,7 +146,6 @@ impl Transport {
             release,
             stand_ins: false,
             endpoint,
-            dial_config,
             sessions: Map::default(),
             peers: Map::default(),
             timers: BTreeSet::new(),
@@ -152,7 +154,7 @@ impl Transport {
             memory: 0,
             load: Load::default(),
             accounts: Accounts::default(),
-            callers: 0,
+            callers: Set::default(),
             forwarding: Bucket::default(),
             complaints: Bucket::default(),
         }
@@ -197,16 +199,13 @@ impl Transport {
         if to.id == self.me || self.sessions.len() >= MAX_SESSIONS || self.sessions.contains_key(&id) {
             return None;
         }
-        let (mut config, first) = (self.dial_config.clone(), self.credentials.first_connection_id(id));
-        config.initial_dst_cid_provider(std::sync::Arc::new(move || first));
-        let (addr, name) = (quic::made_up_address(id, 0), handshake::name_of(to.id));
-        let connection = self.endpoint.connect(quic::instant(now), config, addr, &name).ok()?;
+        let connection = self.endpoint.dial(now, id, self.credentials.first_connection_id(id), to.id)?;
         let paths = vec![Path::Direct(to.addr)];
         let how = Handshake { paths, is_hidden: to.via.is_some(), last_sent: Vec::new() };
         let mut session = Session::new(now, id, connection, to.addr, how);
         session.peer = Some(to.id);
         self.sessions.insert(id, session);
-        self.peers.insert(to.id, vec![id]);
+        self.peers.insert(to.id, smallvec![id]);
         self.usage.dials += 1;
         self.try_contact(now, id, to);
         self.settle(now, id);
@@ -244,7 +243,7 @@ impl Transport {
             let session = self.session(id);
             if session.is_open() && std::mem::replace(&mut session.path, path) != path {
                 session.unechoed = None;
-                session.quic.path_changed(quic::instant(now));
+                session.quic.path_changed(now);
             }
         }
         self.hurry(now, peer);
@@ -287,7 +286,7 @@ impl Transport {
             if session.deadline() <= now {
                 self.forget(id);
             } else {
-                session.quic.handle_timeout(quic::instant(now));
+                session.quic.tick(now);
                 session.stir_quic();
                 self.settle(now, id);
             }
@@ -323,7 +322,7 @@ impl Transport {
             // Only somebody on the path can forge this, who could as well drop all that we send.
             let is_believed = match &session.stage {
                 Stage::Open(_) => session.path == source.path,
-                _ => session.quic.side().is_server(),
+                _ => !session.quic.is_dialler(),
             };
             is_believed.then(|| self.forget(id));
             return;
@@ -353,15 +352,12 @@ impl Transport {
         datagram: &Datagram,
     ) -> Result<(Option<Arrival>, Vec<Item>), Malformed> {
         let (mut packets, was_open) = (Vec::new(), self.session(id).is_open());
-        if !datagram.quic.is_empty() {
-            self.feed_quic(now, id, source, datagram.quic, &mut packets)?;
-        }
+        let is_heard = !datagram.quic.is_empty() && self.feed_quic(now, id, source, datagram.quic, &mut packets)?;
         let session = self.sessions.get_mut(&id).ok_or(Malformed)?;
-        let is_heard = !datagram.quic.is_empty() && session.quic_has_heard();
         let (Stage::Open(cipher), Some(peer)) = (&mut session.stage, session.peer) else {
             return Ok((None, Vec::new()));
         };
-        let items = cipher.decrypt(datagram, &mut self.load.items);
+        let items = cipher.decrypt(&*session.quic, datagram, &mut self.load.items);
         if items.is_none() && !is_heard && was_open {
             return Ok((None, Vec::new()));
         }
@@ -389,6 +385,7 @@ impl Transport {
         Ok((Some(Arrival { from, path: source.path, is_first: !was_open, echo, packets }), others))
     }
 
+    /// Returns whether QUIC took the packet for the peer's.
     fn feed_quic(
         &mut self,
         now: Time,
@@ -396,52 +393,38 @@ impl Transport {
         source: Source,
         bytes: &[u8],
         packets: &mut Vec<Packet>,
-    ) -> Result<(), Malformed> {
-        let (addr, handle) = (self.session(id).quic.remote_address(), self.session(id).handle);
-        match self.endpoint.handle(quic::instant(now), addr, None, None, bytes.into(), &mut Vec::new()) {
-            Some(DatagramEvent::ConnectionEvent(to, event)) if to == handle => {
-                self.session(id).quic.handle_event(event)
-            }
-            Some(DatagramEvent::NewConnection(incoming)) => self.endpoint.ignore(incoming),
-            _ => {}
-        }
+    ) -> Result<bool, Malformed> {
+        let session = self.session(id);
+        let is_heard = session.quic.receive(now, bytes);
+        session.stir_quic();
         // The caller is trying several paths, and may hear us only on this one.
-        if self.session(id).quic.side().is_server() && source.claimed.is_some() && !self.session(id).is_open() {
-            self.session(id).peer = source.claimed;
+        if !session.is_open() && !session.quic.is_dialler() && source.claimed.is_some() {
+            session.peer = source.claimed;
             self.try_path(now, id, source.path, true);
         }
-        self.session(id).stir_quic();
-        while let Some(event) = self.session(id).quic.poll() {
-            let (stand_ins, session) = (self.stand_ins, self.session(id));
-            match event {
-                Event::Connected => self.opened(now, id, source.path).ok_or(Malformed)?,
-                Event::Stream(StreamEvent::Opened { .. }) => {
-                    while let Some(stream) = session.quic.streams().accept(Dir::Uni) {
-                        session.read(stream, stand_ins, packets)?;
-                    }
-                }
-                Event::Stream(StreamEvent::Readable { id }) => session.read(id, stand_ins, packets)?,
-                Event::Stream(StreamEvent::Writable { id }) => session.unblock(id),
-                Event::ConnectionLost { reason } => {
-                    let was_dialling = !session.is_open() && session.quic.side().is_client();
+        loop {
+            let (me, stand_ins, session) = (self.me, self.stand_ins, self.session(id));
+            match session.quic.poll() {
+                None => return Ok(is_heard),
+                Some(Event::Opened(peer)) if peer == me => return Err(Malformed),
+                Some(Event::Opened(peer)) => self.opened(now, id, peer, source.path),
+                Some(Event::Readable(class)) => session.read(class, stand_ins, packets)?,
+                Some(Event::Writable(class)) => session.unblock(class),
+                Some(Event::Failed(why)) => {
+                    let was_dialling = !session.is_open() && session.quic.is_dialler();
                     session.stage = Stage::Refused;
-                    self.explain(now, source.addr, &reason);
-                    return if was_dialling { Ok(()) } else { Err(Malformed) };
+                    self.explain(now, source.addr, why);
+                    return if was_dialling { Ok(false) } else { Err(Malformed) };
                 }
-                _ => {}
             }
         }
-        // They are about connection ids and stateless resets, of which we use neither.
-        while self.session(id).quic.poll_endpoint_events().is_some() {}
-        Ok(())
     }
 
-    fn opened(&mut self, now: Time, id: SessionId, path: Path) -> Option<()> {
-        let peer = handshake::peer_of(&self.session(id).quic).filter(|&peer| peer != self.me)?;
-        self.session(id).open(now, peer, path)?;
+    fn opened(&mut self, now: Time, id: SessionId, peer: PeerId, path: Path) {
+        self.session(id).open(now, peer, path);
         self.usage.handshakes += 1;
         let mut others = self.peers.remove(&peer).unwrap_or_default();
-        others.retain(|&other| other != id);
+        others.retain(|other| *other != id);
         while let Some(&oldest) =
             others.first().filter(|it| others.len() >= MAX_PER_PEER || !self.sessions[it].is_open())
         {
@@ -450,7 +433,6 @@ impl Transport {
         }
         others.push(id);
         self.peers.insert(peer, others);
-        Some(())
     }
 
     fn session(&mut self, id: SessionId) -> &mut Session {
@@ -474,7 +456,7 @@ impl Transport {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         session.enlist(now, &mut self.scheduler, &mut self.memory);
         let is_refused = matches!(session.stage, Stage::Refused);
-        let timer = session.quic.poll_timeout().filter(|_| !is_refused).map_or(Time::NEVER, quic::time);
+        let timer = if is_refused { Time::NEVER } else { session.quic.next_wake() };
         // One that has just fired must not fire again at this instant, and one that is due must not be put off.
         let timer = timer.max(Time(now.0 + 1).min(session.timer)).min(session.deadline());
         if timer != session.timer {
@@ -498,9 +480,8 @@ impl Transport {
         let session = self.sessions.remove(&id)?;
         session.withdraw(&mut self.scheduler, &mut self.memory);
         self.timers.remove(&(session.timer, id));
-        self.endpoint.handle_event(session.handle, EndpointEvent::drained());
         if let Some((peer, sessions)) = session.peer.and_then(|peer| Some((peer, self.peers.get_mut(&peer)?))) {
-            sessions.retain(|&other| other != id);
+            sessions.retain(|other| *other != id);
             if sessions.is_empty() {
                 self.peers.remove(&peer);
             }

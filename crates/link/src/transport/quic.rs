@@ -16,12 +16,12 @@ use crate::Class;
 /// notices the black hole and falls back to 1,200.
 pub const MTU: u16 = 1290;
 /// A slow round trip on one continent. The first packet of a dial is sent again after three of these.
-const INITIAL_RTT: Duration = Duration::from_millis(100);
+pub const INITIAL_RTT: Duration = Duration::from_millis(100);
 /// The only window there is: what may be on its way on one stream. A view or a page fits, so neither waits for a reply,
 /// and a copy to one peer 80 ms away can reach 10 Mbit/s.
-const STREAM_WINDOW: u32 = 128 << 10;
+pub const STREAM_WINDOW: u32 = 128 << 10;
 /// A recruit on a thin line copies from eight holders at once, and must not spend its uplink on acknowledging them.
-const PACKETS_PER_ACK: u32 = 8;
+pub const PACKETS_PER_ACK: u32 = 8;
 
 pub fn config() -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();

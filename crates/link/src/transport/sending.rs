@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use wire::{Contact, Packet, PeerId, Time};
 
 use super::datagram::{self, Header, Item, SessionId, Stamp};
@@ -79,7 +80,7 @@ impl Transport {
         self.copies.extend(load.copies.drain(..).map(|(class, copy)| (now + COPY_DELAY, id, class, copy)));
 
         let (to, path) = (session.peer, session.path);
-        let mut parcels = Vec::new();
+        let mut parcels = SmallVec::<[Parcel; 2]>::new();
         if let Stage::Handshake(handshake) = &mut session.stage {
             if !load.quic.is_empty() {
                 let is_first = std::mem::replace(&mut handshake.last_sent, load.quic.clone()).is_empty();
@@ -87,7 +88,7 @@ impl Transport {
                     session.heard = now;
                 }
                 // A hidden peer's router would drop the first packet. One byte opens our own router just as well.
-                let punches = is_first && handshake.is_hidden && session.quic.side().is_client();
+                let punches = is_first && handshake.is_hidden && session.quic.is_dialler();
                 let dial = Some(session.addr).filter(|_| !handshake.is_hidden);
                 for path in handshake.paths.clone() {
                     let is_punch = punches && matches!(path, Path::Direct(_));

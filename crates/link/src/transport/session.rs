@@ -8,13 +8,13 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use quinn_proto::{Connection, ConnectionHandle, Dir, ReadError, StreamId, WriteError};
 use wire::{Bytes, Malformed, Packet, PeerId, Time};
 
+use super::connection::Connection;
 use super::datagram::{Cipher, Header, Item, SessionId, Stamp};
 use super::scheduler::Scheduler;
 use super::stream::{self, Reader};
-use super::{Path, Turn, quic};
+use super::{Path, Turn};
 use crate::Class;
 
 const LANES: usize = Class::ALL.len();
@@ -34,8 +34,7 @@ const MAX_ECHO_AGE: Duration = Duration::from_millis(500);
 
 pub struct Session {
     pub id: SessionId,
-    pub quic: Connection,
-    pub handle: ConnectionHandle,
+    pub quic: Box<dyn Connection>,
     pub stage: Stage,
     /// Whom we dialled, or who a forwarder says is calling, until the handshake shows who it is.
     pub peer: Option<PeerId>,
@@ -55,14 +54,13 @@ pub struct Session {
     lanes: [Lane; LANES],
     /// Its memory, as the transport last counted it.
     counted: usize,
-    quic_frames: u64,
     /// The least urgent class of the datagrams that may still be on their way, and until when.
     in_flight: (Class, Time),
 }
 
 pub enum Stage {
     Handshake(Box<Handshake>),
-    Open(Box<Cipher>),
+    Open(Cipher),
     /// Somebody answered the dial and it failed. Nothing is dialled again until its time is up.
     Refused,
 }
@@ -129,17 +127,10 @@ pub struct Load {
 }
 
 impl Session {
-    pub fn new(
-        now: Time,
-        id: SessionId,
-        quic: (ConnectionHandle, Connection),
-        addr: SocketAddr,
-        how: Handshake,
-    ) -> Box<Self> {
+    pub fn new(now: Time, id: SessionId, quic: Box<dyn Connection>, addr: SocketAddr, how: Handshake) -> Box<Self> {
         Box::new(Self {
             id,
-            handle: quic.0,
-            quic: quic.1,
+            quic,
             peer: None,
             addr,
             path: how.paths[0],
@@ -151,7 +142,6 @@ impl Session {
             outbox: VecDeque::new(),
             lanes: Default::default(),
             counted: 0,
-            quic_frames: 0,
             in_flight: (Class::Vote, now),
         })
     }
@@ -169,29 +159,17 @@ impl Session {
         matches!(&self.stage, Stage::Handshake(handshake) if handshake.last_sent.is_empty())
     }
 
-    /// Ends the handshake. Each class gets a stream, in their order.
-    pub fn open(&mut self, now: Time, peer: PeerId, path: Path) -> Option<()> {
-        for class in Class::ALL {
-            let stream = self.quic.streams().open(Dir::Uni)?;
-            self.quic.send_stream(stream).set_priority(-(class as i32)).ok()?;
-        }
-        self.stage = Stage::Open(Box::new(Cipher::beside(&self.quic)?));
+    /// Ends the handshake.
+    pub fn open(&mut self, now: Time, peer: PeerId, path: Path) {
+        self.stage = Stage::Open(Cipher::new());
         // The last flight may still have to leave, and no item could be read before it.
         (self.peer, self.path, self.heard, self.quic_due) = (Some(peer), path, now, Some(Class::Vote));
-        Some(())
     }
 
     /// Sees to it that QUIC is asked for a packet.
     pub fn stir_quic(&mut self) {
         let class = if self.is_open() { Class::Event } else { Class::Lookup };
         self.quic_due = Some(self.quic_due.map_or(class, |due| due.min(class)));
-    }
-
-    /// Whether QUIC has accepted a packet since this was last asked.
-    pub fn quic_has_heard(&mut self) -> bool {
-        let frames = self.quic.stats().frame_rx;
-        let count = frames.acks + frames.stream + frames.ping;
-        std::mem::replace(&mut self.quic_frames, count) != count
     }
 
     /// These two return whether there was room.
@@ -222,8 +200,8 @@ impl Session {
         other.outbox.into_iter().filter(|outgoing| !outgoing.is_begun()).for_each(|outgoing| _ = self.queue(outgoing));
     }
 
-    pub fn unblock(&mut self, stream: StreamId) {
-        self.lanes.get_mut(stream.index() as usize).into_iter().for_each(|lane| lane.is_blocked = false);
+    pub fn unblock(&mut self, class: Class) {
+        self.lanes[class as usize].is_blocked = false;
     }
 
     /// Asks for a turn in each lane in which it has something to send, and brings the `memory` of all sessions up to date.
@@ -238,8 +216,8 @@ impl Session {
                 scheduler.push(now, class, Turn::Session(self.id), is_awaited || first.is_some_and(Outgoing::is_begun));
             }
         }
-        *memory = *memory + self.memory() - self.counted;
-        self.counted = self.memory();
+        let taken = self.memory();
+        *memory = *memory + taken - std::mem::replace(&mut self.counted, taken);
     }
 
     /// Undoes [`enlist`](Self::enlist). Its turns are skipped when they come.
@@ -260,7 +238,10 @@ impl Session {
         load.quic.clear();
         let is_due = self.quic_due.take_if(|due| classes.contains(due)).is_some();
         let has_written = self.is_open() && self.unload_outbox(now, classes, load)?;
-        if (is_due || has_written) && self.quic.poll_transmit(quic::instant(now), 1, &mut load.quic).is_some() {
+        if is_due || has_written {
+            self.quic.transmit(now, &mut load.quic);
+        }
+        if !load.quic.is_empty() {
             let is_handshake = load.quic[0] & 0x80 != 0;
             let carries = if is_handshake { Class::Lookup } else { class };
             if (is_handshake || has_written) && carries >= self.class_in_flight(now) {
@@ -283,7 +264,7 @@ impl Session {
 
     /// Returns whether anything was written to a stream.
     fn unload_outbox(&mut self, now: Time, classes: RangeInclusive<Class>, load: &mut Load) -> Result<bool, Malformed> {
-        let whole = usize::from(self.quic.current_mtu()) - QUIC_OVERHEAD;
+        let whole = self.quic.mtu() - QUIC_OVERHEAD;
         let (mut room, mut has_written) = (whole, false);
         let mut at = self.outbox.partition_point(|outgoing| outgoing.class < *classes.start());
         while let Some(outgoing) = self.outbox.get_mut(at).filter(|it| room > 0 && it.class <= *classes.end()) {
@@ -299,13 +280,8 @@ impl Session {
                 Unsent::Message { .. } if lane.is_blocked => 0,
                 Unsent::Message { rest, is_begun, copy } => {
                     let first = rest[0].len().min(room);
-                    let mut part = [rest[0].slice(..first), rest[1].slice(..rest[1].len().min(room - first))];
-                    let stream = StreamId::new(self.quic.side(), Dir::Uni, class as u64);
-                    let written = match self.quic.send_stream(stream).write_chunks(&mut part) {
-                        Ok(written) => written.bytes,
-                        Err(WriteError::Blocked) => 0,
-                        Err(_) => return Err(Malformed),
-                    };
+                    let parts = [rest[0].slice(..first), rest[1].slice(..rest[1].len().min(room - first))];
+                    let written = self.quic.write(class, parts)?;
                     *rest = [rest[0].slice(written.min(first)..), rest[1].slice(written.saturating_sub(first)..)];
                     (lane.is_blocked, *is_begun) = (written == 0, *is_begun || written > 0);
                     has_written |= written > 0;
@@ -326,6 +302,10 @@ impl Session {
                 _ => {}
             }
         }
+        if self.outbox.is_empty() {
+            // Most sessions are silent most of the time, and should not keep the memory of their last burst.
+            self.outbox = VecDeque::new();
+        }
         Ok(has_written)
     }
 
@@ -335,7 +315,7 @@ impl Session {
         let header =
             Header { session: self.id, sent: Stamp::of(now), echo: echo.map(|(sent, at)| (sent, Stamp::of(at))) };
         match &mut self.stage {
-            Stage::Open(cipher) if !items.is_empty() => header.write(Some((cipher, items)), quic),
+            Stage::Open(cipher) if !items.is_empty() => header.write(Some((cipher, &*self.quic, items)), quic),
             _ => header.write(None, quic),
         }
     }
@@ -345,16 +325,9 @@ impl Session {
     }
 
     /// Delivers every whole message that has arrived on a stream.
-    pub fn read(&mut self, stream: StreamId, stand_ins: bool, packets: &mut Vec<Packet>) -> Result<(), Malformed> {
-        let class = *Class::ALL.get(stream.index() as usize).ok_or(Malformed)?;
-        let (reader, mut stream) = (&mut self.lanes[class as usize].reader, self.quic.recv_stream(stream));
-        let mut chunks = stream.read(true).map_err(|_| Malformed)?;
-        loop {
-            match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => reader.partial.extend_from_slice(&chunk.bytes),
-                Err(ReadError::Blocked) => return reader.deliver(class, stand_ins, packets),
-                Ok(None) | Err(ReadError::Reset(_)) => return Err(Malformed),
-            }
-        }
+    pub fn read(&mut self, class: Class, stand_ins: bool, packets: &mut Vec<Packet>) -> Result<(), Malformed> {
+        let reader = &mut self.lanes[class as usize].reader;
+        self.quic.read(class, &mut reader.partial)?;
+        reader.deliver(class, stand_ins, packets)
     }
 }

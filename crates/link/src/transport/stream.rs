@@ -1,9 +1,14 @@
 //! Messages on a stream: a [`Prefix`], the head, and the body.
 
+use std::sync::LazyLock;
+
 use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, ChunkRef, Hash, Malformed, Packet};
 
-use crate::Class;
+use crate::{Class, MAX_MESSAGE};
+
+/// The body of every stand-in.
+static ZEROS: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; MAX_MESSAGE]);
 
 #[derive(Serialize, Deserialize)]
 pub struct Prefix {
@@ -24,7 +29,9 @@ pub fn encode(packet: Packet) -> [Bytes; 2] {
     let (body, contents) = match packet.body {
         Blob::Bytes(bytes) if bytes.is_empty() => (Body::None, bytes),
         Blob::Bytes(bytes) => (Body::Bytes(bytes.len() as u32), bytes),
-        Blob::StandIn(chunk) => (Body::StandIn(chunk.len, chunk.hash), vec![0; chunk.len as usize].into()),
+        Blob::StandIn(chunk) => {
+            (Body::StandIn(chunk.len, chunk.hash), Bytes::from_static(&ZEROS[..chunk.len as usize]))
+        }
     };
     [crate::frame::prefix(&Prefix { head: packet.head.len() as u32, body }, &packet.head).into(), contents]
 }
