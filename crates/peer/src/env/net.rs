@@ -240,17 +240,10 @@ impl Peers<'_> {
         const BITS_EACH: u32 = 500;
         /// What a message to each member costs whatever it says.
         const GROUP_BITS: u32 = 16_000;
-        const SMALL_CELL: usize = 3;
-        const KBIT_A_MS: u32 = 20;
-        const MAX_CROWDING_MS: u32 = 25;
         let uplink_kbit = if vitals.uplink_kbit == 0 { UNKNOWN.1 } else { vitals.uplink_kbit };
         let sending_ms = (GROUP_BITS + self.crowd as u32 * BITS_EACH) / uplink_kbit;
-        // Small cells move away from a busy peer, so that none has more than a sagging line could carry. A larger cell
-        // would take that very load along, and come back.
-        let crowding_ms =
-            if self.crowd <= SMALL_CELL { (vitals.busy_kbit() / KBIT_A_MS).min(MAX_CROWDING_MS) } else { 0 };
         // An action passes its coordinator's uplink twice.
-        u32::from(vitals.remoteness_ms).min(UNKNOWN.0) + 2 * u32::from(vitals.delay_ms) + sending_ms + crowding_ms
+        u32::from(vitals.remoteness_ms).min(UNKNOWN.0) + 2 * u32::from(vitals.delay_ms) + sending_ms
     }
 }
 

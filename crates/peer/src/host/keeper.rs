@@ -39,6 +39,12 @@ const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
 /// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
 /// and one more for every so many players who would have to find it.
 const WORTH_A_HANDOVER: (u32, u32) = (6, 50);
+/// A peer that sends this much is given no more small cells, and one that sends half as much again hands some on. So few
+/// have more than a sagging line could carry. A larger cell would take that very load along, and come back.
+const BUSY_KBIT: u32 = 300;
+const SMALL_CELL: usize = 3;
+/// What being that busy counts for, in milliseconds.
+const BUSY_COST: u32 = 25;
 /// A crowd gets a coordinator from its own ranks if that would save this much more than a handover must.
 const WORTH_A_SEAT: u32 = 4;
 /// A throng keeps this many strong voters, since the next may go before the last has been replaced.
@@ -312,7 +318,8 @@ impl Keeper {
         if watchers < THRONG || !dips.contains(&vitals.uplink_kbit) || now - measured >= DIP {
             self.best_kbit = (vitals.uplink_kbit, now);
         }
-        peers.cost_of(Vitals { uplink_kbit: self.best_kbit.0, ..vitals })
+        let is_busy = (1..=SMALL_CELL).contains(&watchers) && vitals.busy_kbit() > BUSY_KBIT * 3 / 2;
+        peers.cost_of(Vitals { uplink_kbit: self.best_kbit.0, ..vitals }) + BUSY_COST * u32::from(is_busy)
     }
 
     /// Whether a crowd is about to get a coordinator with several times our uplink.
@@ -339,8 +346,15 @@ impl Keeper {
             false => must_go.then_some(BEHIND_COST),
         };
         let fit = |voter: &&Member| voter.id != group.me() && net.standing(voter.contact.id) == Standing::Up;
+        let is_busy = |peer| crowd <= SMALL_CELL && net.vitals(peer).busy_kbit() > BUSY_KBIT;
         // One at its owner's limit would only hand it on again.
-        let cost = |peer| if self.strained.has(net.now, peer) { STRAINED_COST } else { peers.cost(peer) };
+        let cost = |peer| {
+            if self.strained.has(net.now, peer) {
+                STRAINED_COST
+            } else {
+                peers.cost(peer) + BUSY_COST * u32::from(is_busy(peer))
+            }
+        };
         let best = group
             .roster()
             .voters()
