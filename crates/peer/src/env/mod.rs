@@ -56,9 +56,9 @@ impl Net {
     pub fn of_a_lone_peer() -> Self {
         let (now, identity, rng) = (wire::Time(0), wire::Identity::from_secret([1; 32]), wire::Rng::with_seed(1));
         let me = wire::Contact::new(identity.id(), ([127, 0, 0, 1], 1).into());
+        let (world, (quests, signals, effects)) = (wire::World::new([0; 32], 1, 1), Default::default());
         let links = link::Links::new(&identity, &world, rules::id(), rng.clone(), now);
         let overlay = overlay::Overlay::new(me.id, Vec::new(), rng.clone(), now);
-        let (world, (quests, signals, effects)) = (wire::World::new([0; 32], 1, 1), Default::default());
         Self { now, booted: now, me, identity, world, rng, links, overlay, quests, signals, effects }
     }
 }
