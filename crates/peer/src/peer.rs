@@ -114,6 +114,7 @@ impl Peer {
             chunks: Chunks::new(&chunks),
             feeds: Feeds::new(game),
             alarms: Vec::new(),
+            empty_handover_at: now,
             secrets,
             planted,
         };

@@ -35,6 +35,8 @@ pub(crate) struct Env {
     pub chunks: Chunks,
     pub feeds: Feeds,
     pub alarms: Vec<protocol::Alarm>,
+    /// When the next cell without players may be handed to a better coordinator.
+    pub empty_handover_at: wire::Time,
     pub secrets: Secrets,
     pub planted: Planted,
 }

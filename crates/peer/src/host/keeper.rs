@@ -62,6 +62,8 @@ const REGAUGING: Duration = Duration::from_secs(4);
 const CROWD_ROUND: Duration = Duration::from_secs(1);
 /// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
 const SETTLE_IN: Duration = Duration::from_secs(3);
+/// Between one peer's handovers of cells without players. Hundreds at once would strain each successor, who would hand them on.
+const EMPTY_HANDOVER_GAP: Duration = Duration::from_millis(250);
 /// Among voters that are kept waiting this long, a handover would fail, and gain nothing if it did not.
 const TOO_LATE_TO_HAND_OVER: Duration = Duration::from_millis(300);
 
@@ -279,6 +281,7 @@ impl Keeper {
         let own_cost = self.own_cost(&Peers { net, crowd }, group, watchers);
         // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows.
         let is_strained = net.links.own_vitals().is_strained() && (watchers > 0 || !net.is_backed_up());
+        let mut wake = Time::NEVER;
         if group.can_change() && !group.is_handing_over() {
             match self.next_change(net, group, crowd) {
                 Some(Change::Remove(member)) if member == group.me() => self.hand_over(net, group, crowd, |_| true),
@@ -289,6 +292,9 @@ impl Keeper {
                     group.change(change);
                 }
                 Some(change) => _ = group.change(change),
+                None if (self.compare || is_strained) && watchers == 0 && net.now < env.empty_handover_at => {
+                    wake = env.empty_handover_at
+                }
                 None if (self.compare || is_strained)
                     && net.now >= self.handover_at
                     && group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER
@@ -299,6 +305,9 @@ impl Keeper {
                     let to_beat = awaited.map(|peer| Peers { net, crowd }.cost(peer)).fold(own_cost, u32::min);
                     self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
                     self.compare = false;
+                    if group.is_handing_over() && watchers == 0 {
+                        env.empty_handover_at = net.now + EMPTY_HANDOVER_GAP;
+                    }
                     if group.is_handing_over() && !is_strained {
                         self.handover_at = net.now + SETTLE_IN;
                     }
@@ -307,7 +316,7 @@ impl Keeper {
             }
         }
         let search = self.search(net, group);
-        search.min(self.tend_recruits(net, group, tick))
+        wake.min(search).min(self.tend_recruits(net, group, tick))
     }
 
     fn own_cost(&mut self, peers: &Peers, group: &Group, watchers: usize) -> u32 {
