@@ -82,6 +82,8 @@ pub struct Vitals {
     pub remoteness_ms: u16,
     /// What its own line has lately added to that: by a queue in the router or in the scheduler, or by loss.
     pub delay_ms: u16,
+    /// The part of that delay which its own traffic causes, and which would follow that traffic to a peer like it.
+    pub load_ms: u16,
     /// Zero while unknown.
     pub uplink_kbit: u32,
     /// The uplink less what the prompt classes use.
@@ -116,6 +118,7 @@ impl Default for Vitals {
             reach: Reach::Unknown,
             remoteness_ms: u16::MAX,
             delay_ms: 0,
+            load_ms: 0,
             uplink_kbit: 0,
             spare_kbit: 0,
         }

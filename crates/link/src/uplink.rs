@@ -57,7 +57,25 @@ pub struct Uplink {
     /// The median excess while there is no queue.
     noise: Duration,
     share: f32,
-    delay: (Duration, Time),
+    /// How long packets have lately had to wait behind our own, in the router or for the scheduler, and behind others'.
+    pub own_delay: Peak,
+    pub foreign_delay: Peak,
+}
+
+/// The worst of recent delays.
+#[derive(Default)]
+pub struct Peak(Duration, Time);
+
+impl Peak {
+    pub fn get(&self, now: Time) -> Duration {
+        self.0.mul_f32(DELAY_MEMORY.saturating_sub(now - self.1).div_duration_f32(DELAY_MEMORY))
+    }
+
+    pub fn note(&mut self, now: Time, delay: Duration) {
+        if delay >= self.get(now) {
+            *self = Self(delay, now);
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -93,7 +111,8 @@ impl Uplink {
             samples: VecDeque::new(),
             noise: Duration::ZERO,
             share: *SHARE.end(),
-            delay: (Duration::ZERO, Time(0)),
+            own_delay: Peak::default(),
+            foreign_delay: Peak::default(),
         }
     }
 
@@ -138,16 +157,8 @@ impl Uplink {
         self.queue == Queue::Foreign
     }
 
-    /// How long packets have lately had to wait, in the router or for the scheduler.
     pub fn delay(&self, now: Time) -> Duration {
-        let (peak, at) = self.delay;
-        peak.mul_f32(DELAY_MEMORY.saturating_sub(now - at).div_duration_f32(DELAY_MEMORY))
-    }
-
-    pub fn note_delay(&mut self, now: Time, delay: Duration) {
-        if delay >= self.delay(now) {
-            self.delay = (delay, now);
-        }
+        self.own_delay.get(now).max(self.foreign_delay.get(now))
     }
 
     pub fn pace(&self, now: Time) -> Pace {
@@ -237,7 +248,7 @@ impl Uplink {
             }
             _ => (self.queue, self.share) = (Queue::Foreign, *SHARE.start()),
         }
-        self.note_delay(now, least.excess);
+        if self.is_shared() { &mut self.foreign_delay } else { &mut self.own_delay }.note(now, least.excess);
         false
     }
 }

@@ -91,7 +91,7 @@ impl Links {
         let wait = self.transport.scheduler.wait(now, Class::Event);
         self.line.waiting_since = self.line.waiting_since.or(Some(now)).filter(|_| !wait.is_zero());
         if self.line.waiting_since.take_if(|since| now - *since >= STANDING).is_some() {
-            self.uplink.note_delay(now, wait);
+            self.uplink.own_delay.note(now, wait);
             self.review_uplink(now);
         }
         if now - self.line.reviewed >= REVIEW || self.line.round_trip_ms.is_none() {
@@ -116,11 +116,13 @@ impl Links {
     pub(crate) fn review_uplink(&mut self, now: Time) {
         self.transport.scheduler.pace = self.uplink.pace(now);
         let Self { line, uplink, .. } = self;
-        let delay_ms = millis(uplink.delay(now)).saturating_add(((line.loss - 3.0 * LOSSY) * RETRY_MS) as u16);
+        let (own_ms, foreign_ms) = (millis(uplink.own_delay.get(now)), millis(uplink.foreign_delay.get(now)));
+        let delay_ms = own_ms.max(foreign_ms).saturating_add(((line.loss - 3.0 * LOSSY) * RETRY_MS) as u16);
+        let load_ms = own_ms.saturating_sub(foreign_ms);
         let uplink_kbit = uplink.known_kbit();
         let usable = if uplink.is_shared() { uplink_kbit / 10 } else { uplink_kbit / 10 * 9 };
         let spare_kbit = usable.saturating_sub(self.transport.meter.prompt_kbit(now));
-        line.vitals = Vitals { delay_ms, uplink_kbit, spare_kbit, ..line.vitals };
+        line.vitals = Vitals { delay_ms, load_ms, uplink_kbit, spare_kbit, ..line.vitals };
 
         let Line { told, vitals, .. } = line;
         (told.delay_ms, told.uplink_kbit) = (told.delay_ms.min(delay_ms), told.uplink_kbit.max(uplink_kbit));

@@ -10,6 +10,7 @@ use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
 
 use crate::message::{Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
+use crate::sizes::CROWD;
 use crate::{ClientId, Effect, Note, Rare};
 
 /// A message longer than this would hold up others on a slow uplink, so it is paced.
@@ -242,8 +243,10 @@ impl Peers<'_> {
         const GROUP_BITS: u32 = 16_000;
         let uplink_kbit = if vitals.uplink_kbit == 0 { UNKNOWN.1 } else { vitals.uplink_kbit };
         let sending_ms = (GROUP_BITS + self.crowd as u32 * BITS_EACH) / uplink_kbit;
+        // A crowd is itself the load, so whoever has it would always look worse than its equals.
+        let delay_ms = vitals.delay_ms.saturating_sub(if self.crowd >= CROWD { vitals.load_ms } else { 0 });
         // An action passes its coordinator's uplink twice.
-        u32::from(vitals.remoteness_ms).min(UNKNOWN.0) + 2 * u32::from(vitals.delay_ms) + sending_ms
+        u32::from(vitals.remoteness_ms).min(UNKNOWN.0) + 2 * u32::from(delay_ms) + sending_ms
     }
 }
 

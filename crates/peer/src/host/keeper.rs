@@ -279,8 +279,10 @@ impl Keeper {
             return Time::NEVER;
         }
         let own_cost = self.own_cost(&Peers { net, crowd }, group, watchers);
-        // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows.
-        let is_strained = net.links.own_vitals().is_strained() && (watchers > 0 || !net.is_backed_up());
+        // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows. A crowd strains
+        // any line when it moves, and is reviewed every second anyway.
+        let is_strained =
+            net.links.own_vitals().is_strained() && crowd < CROWD && (watchers > 0 || !net.is_backed_up());
         let mut wake = Time::NEVER;
         if group.can_change() && !group.is_handing_over() {
             match self.next_change(net, group, crowd) {
