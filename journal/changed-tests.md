@@ -76,6 +76,12 @@ transport are now those of `link`'s. Whatever is not listed has its old seeds, t
 | Detours count against the upload limit (real process) | The guests pace themselves, since that can no longer be switched off. | Yes. They still offer many times the limit. |
 | Admission | The peers exchange real datagrams. | Yes. |
 | `tidy` | `link` may import QUIC and TLS, and one file may name `std`'s types of time. A new test allows one reading of the clock, the origin. | Looser by just that. |
+| A handover to a silent voter is called off | Proposals are now taken until the successor answers, so it checks that the handover ends. A twin, whose successor answers and then falls silent, checks that proposals wait and are taken again. | Yes, within the same second. |
+| A handover that arrives late costs no entry | It waits for the order to be given before it saves the entry that the successor lacks. | Yes. No assertion was changed. |
+| A birth record makes nothing of a wiped or former member | The parent's coordinator is not among the founders who leave. It happened to be one, so its replay was a stranger's and prepared no seat. | Yes. No assertion was changed. |
+| Accepting a deposed coordinator is caught | The deposed peer acts 2 s after it can be reached again, not at once. The others had given up their sessions with it, so its entry was lost and the planted bug never met. | Yes. Both runs are judged as before. |
+| The six floods | The flood follows the coordinator, since a small cell now moves off a busy peer. They demanded that the coordinator stay, and now that there be no election but by handover. | The same 300 ms for every line, which now include the handovers. **But a flooder can now make a cell of up to three players change hands,** as often as every 3 s. |
+| A missed line fails the gate only if it held | Its tiny worlds settle for 10 s, not 5. At 600 ms a round trip, a crossing was over after 2.2 s, but the audit came before the disks showed its last commit. | It tests the gate's verdicts, which are unchanged. |
 
 The example `transport_cost` is gone: it timed a transport that no longer exists apart from the links.
 
@@ -92,6 +98,9 @@ What the ported tests found, each mended in a commit of its own:
 - After a change of path QUIC kept the old round trip, and one loss cost up to 750 ms. Measuring afresh was not enough for a vote to
   arrive within 400 ms, so a forwarded vote is sent twice.
 - A probe on a busy line read 48% high, since it took the scheduler's level for a real queue, and votes then waited half a second.
+- Where 3,000 cells elected at once, votes filled each uplink and held back the winners' first entries, so the voters stood again, and the players never
+  came into play. A member now does not stand while its own entries would wait. That left 700 handovers a second, of cells without players, from
+  each strained peer to the next. A peer now hands over four of those a second at most, and all were in play after 14 s.
 - A window of 72 KB held a copy to one peer to 6.5 Mbit/s.
 - Readings of the capacity were up to 23% high, because the least of five answers picks the partner whose floor is most wrong. At 2 ms
   of jitter, over 60 runs: the least gave 96% to 123%, the second least 90% to 107%, their mean 97% to 110%, and that over three readings (which must now also agree)
