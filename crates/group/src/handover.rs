@@ -8,6 +8,9 @@
 //! A coordinator often hands over because its uplink has a long queue, in which each of these steps waits. So it takes
 //! proposals until the answer comes, and sends the order right behind its last entry, which the order names.
 //!
+//! The successor was chosen by what it last said of its line, and bad news is easily lost on a bad line. So no order is
+//! given if its cost has doubled by the time it answers.
+//!
 //! The heartbeat also tells a successor that has just been promoted that it is a voter.
 //!
 //! An unrelated heartbeat can still make an old order look new. That costs an election, and never an entry.
@@ -27,6 +30,8 @@ const PATIENCE: Duration = Duration::from_millis(600);
 #[derive(Clone, Copy)]
 pub(crate) struct Handover {
     successor: MemberId,
+    /// What it was thought to cost when it was asked.
+    cost: Option<u32>,
     stage: Stage,
     since: Time,
 }
@@ -46,7 +51,7 @@ impl Group {
         if let Phase::Coordinating(reign) = &mut self.phase
             && reign.handover.is_none()
         {
-            reign.handover = Some(Handover { successor: voter, stage: Stage::Asked, since: now });
+            reign.handover = Some(Handover { successor: voter, cost: None, stage: Stage::Asked, since: now });
             self.heartbeat_for(voter).into_iter().for_each(|heartbeat| self.tell_at_once(voter, heartbeat));
         }
     }
@@ -67,7 +72,10 @@ impl Group {
     /// Gives the order once the successor is ready, or calls it off. Returns when to look again.
     pub(crate) fn mind_handover(&mut self, now: Time, peers: &impl Liveness) -> Time {
         let Some(mut handover) = self.reign().and_then(|reign| reign.handover) else { return Time::NEVER };
-        let (successor, ends) = (handover.successor, handover.since + self.patience(handover.successor, peers));
+        let successor = handover.successor;
+        let cost = self.contact(successor).map_or(0, |contact| peers.cost(contact.id));
+        let is_worse = cost / 2 > *handover.cost.get_or_insert(cost) && handover.stage <= Stage::Answered;
+        let ends = if is_worse { now } else { handover.since + self.patience(successor, peers) };
         // One whose disk has stopped hears no answer, and will not go on without the successor either.
         let is_deaf = self.roster().get(self.me).is_some_and(|me| peers.standing(me.contact.id) == Standing::Down);
         if now >= ends {

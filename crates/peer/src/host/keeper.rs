@@ -349,7 +349,7 @@ impl Keeper {
         group.roster().on_peer(peer).is_none() && !self.has_recruit(peer)
     }
 
-    pub fn hand_over(&self, net: &Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
+    pub fn hand_over(&self, net: &mut Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
         let peers = Peers { net, crowd };
         let must_go = crowd >= THRONG && net.condition() != Condition::Well;
         let lag = |voter: &Member| match group.keeps_up(net.now, voter.id) {
@@ -370,9 +370,10 @@ impl Keeper {
             .roster()
             .voters()
             .filter(fit)
-            .filter_map(|it| Some((cost(it.contact.id).saturating_add(lag(it)?), it.id)))
-            .min();
-        if let Some((_, voter)) = best.filter(|&(cost, _)| good_enough(cost)) {
+            .filter_map(|it| Some((cost(it.contact.id).saturating_add(lag(it)?), it.id, it.contact)))
+            .min_by_key(|&(cost, voter, _)| (cost, voter));
+        if let Some((_, voter, contact)) = best.filter(|&(cost, ..)| good_enough(cost)) {
+            net.links.ask_vitals(net.now, contact.id);
             group.hand_over(net.now, voter);
         }
     }

@@ -114,7 +114,7 @@ impl Host {
         }
         let is_brimful = self.is_brimful(&env.chunks, 0);
         if is_brimful {
-            self.hand_over(&env.net, cell);
+            self.hand_over(&mut env.net, cell);
         }
         is_brimful
     }
@@ -126,7 +126,7 @@ impl Host {
         self.tell_room(env, |_| true);
         for cell in self.too_heavy(&env.chunks).into_iter().chain(self.too_busy()) {
             match self.replicas[&cell].group.coordinator() {
-                Some(coordinator) if coordinator.id == env.net.me.id => self.hand_over(&env.net, cell),
+                Some(coordinator) if coordinator.id == env.net.me.id => self.hand_over(&mut env.net, cell),
                 Some(coordinator) => env.net.send(&coordinator, Message::Offer(cell, OfferTalk::Retiring)),
                 None => {}
             }
@@ -172,7 +172,7 @@ impl Host {
         self.replicas.values().map(Box::as_ref).filter(|replica| replica.group.roster().members.len() >= GROUP_SIZE)
     }
 
-    fn hand_over(&mut self, net: &Net, cell: CellId) {
+    fn hand_over(&mut self, net: &mut Net, cell: CellId) {
         if net.now < self.allowance.hand_over_at {
             return;
         }
