@@ -250,7 +250,8 @@ impl Links {
                 }
             }
             Trial::Called { by_stranger } if self.outside.step == Step::Awaiting(from.id) => {
-                let is_stranger = self.table[slot].called_at.is_some_and(|called| now - called < STEP);
+                let is_stranger = self.table[slot].called_at.is_some_and(|called| now - called < STEP)
+                    && !self.transport.has_hole_for(now, from.id);
                 self.end_trial(now, i8::from(by_stranger && is_stranger));
             }
             Trial::Moved(to) if self.outside.is_telling(to) && Some(to) != self.outside.addr => self.doubt_reach(now),

@@ -55,6 +55,8 @@ pub const MAX_DATAGRAM: usize = 1440;
 /// A silent session is not used after this long. It is kept for a sweep or two more, in case the other side still does.
 /// Home routers forget a mapping after 30 s.
 pub const IDLE: Duration = Duration::from_secs(22);
+/// A dial, or an answer that came to nothing, has left a hole in our router for up to this long after it began.
+const HOLE: Duration = Duration::from_secs(35);
 const SWEEP: Duration = Duration::from_secs(5);
 /// Four times what the coordinator of the largest planned crowd has.
 const MAX_SESSIONS: usize = 4096;
@@ -116,6 +118,8 @@ pub struct Transport {
     peers: Map<PeerId, SmallVec<[SessionId; MAX_PER_PEER]>>,
     timers: BTreeSet<(Time, SessionId)>,
     sweep_at: Time,
+    /// When the last such handshake with each peer began.
+    holes: Map<PeerId, Time>,
     /// Second copies, and when each is due.
     copies: VecDeque<(Time, SessionId, Class, Item)>,
     memory: usize,
@@ -150,6 +154,7 @@ impl Transport {
             peers: Map::default(),
             timers: BTreeSet::new(),
             sweep_at: Time::NEVER,
+            holes: Map::default(),
             copies: VecDeque::new(),
             memory: 0,
             load: Load::default(),
@@ -207,6 +212,7 @@ impl Transport {
         self.sessions.insert(id, session);
         self.peers.insert(to.id, smallvec![id]);
         self.usage.dials += 1;
+        self.holes.insert(to.id, now);
         self.try_contact(now, id, to);
         self.settle(now, id);
         Some(id)
@@ -272,6 +278,11 @@ impl Transport {
         self.peers.get(&peer).is_some_and(|sessions| sessions.iter().all(|id| self.sessions[id].is_unsent()))
     }
 
+    /// Whether we may ourselves have opened our router to this peer, so that its getting in proves nothing.
+    pub fn has_hole_for(&self, now: Time, peer: PeerId) -> bool {
+        self.holes.get(&peer).is_some_and(|&began| now - began < HOLE)
+    }
+
     pub fn next_wake(&self) -> Time {
         let timer = self.timers.first().map_or(Time::NEVER, |&(at, _)| at);
         let copy = self.copies.front().map_or(Time::NEVER, |&(at, ..)| at);
@@ -303,6 +314,7 @@ impl Transport {
             let idle = self.sessions.values().filter(|it| now - it.heard >= IDLE + SWEEP || is_spent(it));
             idle.map(|session| session.id).collect::<Vec<_>>().into_iter().for_each(|id| _ = self.forget(id));
             self.accounts.forget_the_paid(now);
+            self.holes.retain(|_, began| now - *began < HOLE);
             self.sweep_at = if self.sessions.is_empty() { Time::NEVER } else { now + SWEEP };
         }
     }
@@ -479,6 +491,7 @@ impl Transport {
     fn forget(&mut self, id: SessionId) -> Option<Box<Session>> {
         let session = self.sessions.remove(&id)?;
         session.withdraw(&mut self.scheduler, &mut self.memory);
+        self.holes.extend(session.peer.filter(|_| !session.is_open()).map(|peer| (peer, session.heard)));
         self.timers.remove(&(session.timer, id));
         if let Some((peer, sessions)) = session.peer.and_then(|peer| Some((peer, self.peers.get_mut(&peer)?))) {
             sessions.retain(|other| *other != id);
