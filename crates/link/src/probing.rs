@@ -35,6 +35,10 @@ pub struct Probing {
     /// The capacity that the next burst is sized for, unless it is the estimate.
     aim_kbit: Option<u32>,
     burst: Option<Burst>,
+    /// How far apart the middle half of a probe's gaps have lately been. It shows jitter long before the noise does.
+    spread: Duration,
+    /// The last burst may have overflowed the router, so a longer one than the next need not be tried.
+    was_lost: bool,
     /// The last burst was in the router between these times, so what left then says nothing of other queues.
     blind: (Time, Time),
 }
@@ -52,7 +56,14 @@ struct Burst {
 
 impl Probing {
     pub fn new() -> Self {
-        Self { wake: Time::NEVER, aim_kbit: None, burst: None, blind: (Time(0), Time(0)) }
+        Self {
+            wake: Time::NEVER,
+            aim_kbit: None,
+            burst: None,
+            spread: Duration::ZERO,
+            was_lost: false,
+            blind: (Time(0), Time(0)),
+        }
     }
 
     pub fn hides(&self, sent: Time) -> bool {
@@ -96,7 +107,7 @@ impl Links {
     }
 
     fn burst_time(&self) -> Duration {
-        BURST.max(4 * self.uplink.noise())
+        (2 * self.probing.spread).clamp(BURST, 2 * BURST).max(4 * self.uplink.noise())
     }
 
     fn send_burst(&mut self, now: Time, asked: Vec<PeerId>) {
@@ -144,21 +155,25 @@ impl Links {
         let rate = |packets: u32, span| kbit(u64::from(packets) * bytes_each as u64 + other_bytes as u64, span);
         let aimed = rate(packets, self.burst_time());
         self.probing.wake = now + SOON;
-        let Some(arrived) = arrived.filter(|&arrived| arrived > 0) else {
+        let arrived = arrived.filter(|&arrived| arrived > 0);
+        let was_lost = std::mem::replace(&mut self.probing.was_lost, arrived.is_none());
+        let Some(arrived) = arrived else {
             self.probing.aim_kbit = Some(aimed / 2);
             return self.uplink.take_lost_probe();
         };
         gaps.sort_unstable();
         let took = (gaps[gaps.len() / 2] + gaps[(gaps.len() - 1) / 2]) / 2;
+        let spread = gaps[gaps.len() * 3 / 4] - gaps[gaps.len() / 4];
+        self.probing.spread = (self.probing.spread + spread) / 2;
         let could_be_longer = packets < *PACKETS.end() && aimed < self.uplink.cap_kbit() / 4 * 3;
         if took < self.burst_time() / 3 * 2
-            && (arrived > packets / 2 || took < self.burst_time() / 4)
+            && (arrived > packets / 2 && !was_lost || took < self.burst_time() / 4)
             && could_be_longer
         {
             let at_least = rate(arrived, took + self.burst_time() / 4);
             self.uplink.take_lower_bound(at_least);
             (self.probing.aim_kbit, self.probing.wake) = (Some(at_least.saturating_add(at_least / 2)), now);
-        } else if self.uplink.take_reading(now, rate(arrived, took)) {
+        } else if self.uplink.take_reading(now, rate(arrived, took), self.probing.spread > BURST / 3) {
             self.probing.wake = now + self.jittered((GAP_A_PACKET * packets).min(LONGEST_GAP));
         }
     }

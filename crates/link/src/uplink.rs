@@ -44,7 +44,7 @@ pub struct Uplink {
     /// What the owner allows.
     cap_kbit: u32,
     kbit: u32,
-    /// The last three, oldest first.
+    /// The last few, oldest first.
     readings: Vec<u32>,
     /// A queue or a reading has suggested this much, and copies keep to it until a probe says otherwise.
     suspected_kbit: u32,
@@ -173,18 +173,21 @@ impl Uplink {
         }
     }
 
-    /// Takes a probe's reading, and returns whether the estimate now rests on three that agree.
-    pub fn take_reading(&mut self, now: Time, kbit: u32) -> bool {
+    /// Takes a probe's reading, and returns whether the estimate now rests on three that agree. If it `is_noisy` they are the
+    /// middle three of five.
+    pub fn take_reading(&mut self, now: Time, kbit: u32, is_noisy: bool) -> bool {
         let kbit = kbit.clamp(*KBIT.start(), *KBIT.end()).min(self.cap_kbit);
+        let wanted = if is_noisy { 5 } else { 3 };
         // A reading that explains a queue needs no other to bear it out.
-        let kept = if self.suspected_kbit.max(kbit) < self.kbit / 2 && !self.is_clear(now) { 0 } else { 2 };
+        let kept = if self.suspected_kbit.max(kbit) < self.kbit / 2 && !self.is_clear(now) { 0 } else { wanted - 1 };
         self.readings.drain(..self.readings.len().saturating_sub(kept));
         self.readings.push(kbit);
         let mut sorted = self.readings.clone();
         sorted.sort_unstable();
-        self.kbit = if let [_, median, _] = sorted[..] { median } else { kbit };
+        let middle = &sorted[sorted.len().saturating_sub(3) / 2..][..sorted.len().min(3)];
+        self.kbit = if let [_, median, _] = *middle { median } else { kbit };
         self.suspected_kbit = kbit;
-        matches!(sorted[..], [least, _, most] if most - least <= most / 4)
+        sorted.len() == wanted && matches!(*middle, [least, _, most] if most - least <= most / 4)
     }
 
     /// A probe was too short to time, which shows that the line carries at least this much.
