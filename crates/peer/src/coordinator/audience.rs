@@ -52,7 +52,7 @@ pub(super) struct Audience {
     resumed: Time,
     /// Since the last review, and as a smoothed rate.
     streamed: usize,
-    stream_kbit: u32,
+    pub stream_kbit: u32,
     /// The number of watchers at the last review, and sixteen times its smoothed growth a review.
     growth: (usize, isize),
 }

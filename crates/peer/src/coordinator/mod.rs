@@ -143,6 +143,10 @@ impl Coordinator {
         self.audience.forecast()
     }
 
+    pub fn stream_kbit(&self) -> u32 {
+        self.audience.stream_kbit
+    }
+
     /// The watchers, any of whom might make a better coordinator.
     pub fn candidates(&self) -> impl Iterator<Item = (Contact, Vitals)> {
         self.audience.candidates()

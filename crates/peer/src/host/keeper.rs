@@ -43,6 +43,8 @@ const WORTH_A_HANDOVER: (u32, u32) = (6, 50);
 /// have more than a sagging line could carry. A larger cell would take that very load along, and come back.
 const BUSY_KBIT: u32 = 300;
 const SMALL_CELL: usize = 3;
+/// The events of so many at ordinary play. A livelier cell may be the load too, and more of its actions would meet the handover.
+const SMALL_KBIT: u32 = 5;
 /// What being that busy counts for, in milliseconds.
 const BUSY_COST: u32 = 25;
 /// A crowd gets a coordinator from its own ranks if that would save this much more than a handover must.
@@ -278,7 +280,9 @@ impl Keeper {
             self.hand_over(net, group, crowd, |_| true);
             return Time::NEVER;
         }
-        let own_cost = self.own_cost(&Peers { net, crowd }, group, watchers);
+        let is_small =
+            (1..=SMALL_CELL).contains(&watchers) && coordinator.is_some_and(|it| it.stream_kbit() <= SMALL_KBIT);
+        let own_cost = self.own_cost(&Peers { net, crowd }, group, watchers, is_small);
         // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows. A crowd strains
         // any line when it moves, and is reviewed every second anyway.
         let is_strained =
@@ -321,7 +325,7 @@ impl Keeper {
         wake.min(search).min(self.tend_recruits(net, group, tick))
     }
 
-    fn own_cost(&mut self, peers: &Peers, group: &Group, watchers: usize) -> u32 {
+    fn own_cost(&mut self, peers: &Peers, group: &Group, watchers: usize, is_small: bool) -> u32 {
         let (now, vitals) = (peers.net.now, peers.net.links.own_vitals());
         let ((best, measured), is_new) =
             (self.best_kbit, group.reigning_since().is_some_and(|since| now - since < DIP));
@@ -329,7 +333,7 @@ impl Keeper {
         if watchers < THRONG || !dips.contains(&vitals.uplink_kbit) || now - measured >= DIP {
             self.best_kbit = (vitals.uplink_kbit, now);
         }
-        let is_busy = (1..=SMALL_CELL).contains(&watchers) && vitals.busy_kbit() > BUSY_KBIT * 3 / 2;
+        let is_busy = is_small && vitals.busy_kbit() > BUSY_KBIT * 3 / 2;
         peers.cost_of(Vitals { uplink_kbit: self.best_kbit.0, ..vitals }) + BUSY_COST * u32::from(is_busy)
     }
 

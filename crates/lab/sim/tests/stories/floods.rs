@@ -28,22 +28,16 @@ fn waits_during_flood(a_second: u64, demand: impl Fn(u64, &api::Audit) -> Demand
     sim.run_for(secs(15));
     let (coordinator, audit) = (sim.coordinator(cell).unwrap(), sim.audit_of(speaker, cell));
     assert!(![speaker, listener, flooder].contains(&coordinator));
-    let mut victim = sim.contact(coordinator);
+    let victim = sim.contact(coordinator);
     sim.tamper(flooder, |peer| peer.demand(victim, cell, Demand::Knock(1)));
 
     let (mut count, mut waits) = (0, Vec::new());
-    let (began, end) = (sim.now(), sim.now() + secs(10));
+    let end = sim.now() + secs(10);
     while sim.now() < end {
         let (text, said) = (format!("line {}", waits.len()), sim.now());
         sim.send(speaker, Action::Say { text: text.clone() });
         let heard = |sim: &Sim| sim.sight(listener).unwrap().view.chat.iter().any(|line| line.text == text);
         while !heard(&sim) && sim.now() - said < secs(3) {
-            // A small cell moves away from a busy peer, and the flood follows it.
-            if let Some(coordinator) = sim.coordinator(cell).filter(|it| sim.id(*it) != victim.id) {
-                assert!(![speaker, listener, flooder].contains(&coordinator));
-                victim = sim.contact(coordinator);
-                sim.tamper(flooder, |peer| peer.demand(victim, cell, Demand::Knock(1)));
-            }
             for _ in 0..a_second / 100 {
                 count += 1;
                 sim.tamper(flooder, |peer| peer.demand(victim, cell, demand(count, &audit)));
@@ -52,7 +46,7 @@ fn waits_during_flood(a_second: u64, demand: impl Fn(u64, &api::Audit) -> Demand
         }
         waits.push(sim.now() - said);
     }
-    assert_eq!(sim.elections(cell, began), 0, "the flood deposed nobody");
+    assert_eq!(sim.coordinator(cell), Some(coordinator), "the flood had the right victim");
     waits
 }
 
