@@ -228,6 +228,8 @@ mod tests {
         let mut excused: Vec<_> = players(&sim).filter(|peer| sim.cell_of(*peer) == Some(lost)).collect();
         let is_idle = |peer: &PeerNo| cells(&sim).all(|cell| !sim.voters(cell).contains(peer));
         let elsewhere: Vec<_> = players(&sim).filter(|peer| !excused.contains(peer)).filter(is_idle).collect();
+        // Until it has resigned, a coordinator that was spared still says where an avatar went.
+        sim.run_for(5 * SECOND);
         // Both forget where they were, but only one has lost the home that would say.
         let [homeless, housed] = [true, false].map(|homeless| {
             *elsewhere.iter().find(|peer| (home(&sim, **peer) == lost) == homeless).expect("such a player")
