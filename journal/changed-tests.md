@@ -80,7 +80,7 @@ transport are now those of `link`'s. Whatever is not listed has its old seeds, t
 | A handover that arrives late costs no entry | It waits for the order to be given before it saves the entry that the successor lacks. | Yes. No assertion was changed. |
 | A birth record makes nothing of a wiped or former member | The parent's coordinator is not among the founders who leave. It happened to be one, so its replay was a stranger's and prepared no seat. | Yes. No assertion was changed. |
 | Accepting a deposed coordinator is caught | The deposed peer acts 2 s after it can be reached again, not at once. The others had given up their sessions with it, so its entry was lost and the planted bug never met. | Yes. Both runs are judged as before. |
-| The six floods | The flood follows the coordinator, since a small cell now moves off a busy peer. They demanded that the coordinator stay, and now that there be no election but by handover. | The same 300 ms for every line, which now include the handovers. **But a flooder can now make a cell of up to three players change hands,** as often as every 3 s. |
+| A lost cell excuses the players in it (the swarm's waiver) | The two players lose their disks 5 s after the cell is lost, not at once. Its coordinator had been spared, and told one of them where its avatar was before it resigned. | Yes. The same players must be excused. |
 | A missed line fails the gate only if it held | Its tiny worlds settle for 10 s, not 5. At 600 ms a round trip, a crossing was over after 2.2 s, but the audit came before the disks showed its last commit. | It tests the gate's verdicts, which are unchanged. |
 
 The example `transport_cost` is gone: it timed a transport that no longer exists apart from the links.
@@ -101,6 +101,10 @@ What the ported tests found, each mended in a commit of its own:
 - Where 3,000 cells elected at once, votes filled each uplink and held back the winners' first entries, so the voters stood again, and the players never
   came into play. A member now does not stand while its own entries would wait. That left 700 handovers a second, of cells without players, from
   each strained peer to the next. A peer now hands over four of those a second at most, and all were in play after 14 s.
+- A flood made a cell of three players change hands every 3 s, since small cells move off a busy peer, and some lines took 340 ms. A lively cell now stays.
+- A hidden peer took itself for open when it and the stranger who called it had dialled each other at once. A call from somebody whom we have lately dialled now proves nothing.
+- At 20 ms of jitter, 15 estimates of 108 were over a quarter low. Bursts that overflowed a short queue were lost and shorter ones were not believed, so only slow readings counted,
+  and all were over before the noise had been learned. Five readings for three changed nothing (16), and longer bursts with them made it worse (23). With those, and believing the burst after a lost one, it is 5.
 - A window of 72 KB held a copy to one peer to 6.5 Mbit/s.
 - Readings of the capacity were up to 23% high, because the least of five answers picks the partner whose floor is most wrong. At 2 ms
   of jitter, over 60 runs: the least gave 96% to 123%, the second least 90% to 107%, their mean 97% to 110%, and that over three readings (which must now also agree)
