@@ -105,6 +105,7 @@ What the ported tests found, each mended in a commit of its own:
 - A hidden peer took itself for open when it and the stranger who called it had dialled each other at once. A call from somebody whom we have lately dialled now proves nothing.
 - At 20 ms of jitter, 15 estimates of 108 were over a quarter low. Bursts that overflowed a short queue were lost and shorter ones were not believed, so only slow readings counted,
   and all were over before the noise had been learned. Five readings for three changed nothing (16), and longer bursts with them made it worse (23). With those, and believing the burst after a lost one, it is 5.
+- A crowd's new coordinator averaged the rate of events up from zero, so it took the children of an inherited relay for itself. And one quiet second moved a child to the root.
 - A window of 72 KB held a copy to one peer to 6.5 Mbit/s.
 - Readings of the capacity were up to 23% high, because the least of five answers picks the partner whose floor is most wrong. At 2 ms
   of jitter, over 60 runs: the least gave 96% to 123%, the second least 90% to 107%, their mean 97% to 110%, and that over three readings (which must now also agree)

@@ -247,7 +247,9 @@ impl Audience {
         lapsed.iter().for_each(|&peer| self.release(peer));
 
         let kbit = (self.streamed * 8 / span.as_millis() as usize) as u32;
-        self.stream_kbit = (self.stream_kbit * 3 + kbit).div_ceil(4);
+        // A mean that began at zero would make the relays that a new coordinator inherits look needless.
+        let mean = if self.reviews == 0 && self.has_relays() { kbit } else { self.stream_kbit };
+        self.stream_kbit = (mean * 3 + kbit).div_ceil(4);
         (self.reviewed, self.reviews, self.streamed) = (net.now, self.reviews + 1, 0);
         let (relays, complaints) = (self.tree.relays().len(), self.complaints.len());
         tracing::debug!(cell = self.cell.0, watchers = self.len(), direct = self.direct(), relays, complaints, kbit, usage = ?net.links.usage());
@@ -258,7 +260,8 @@ impl Audience {
         // Until the roll has been called, the relays look idle. And a cell that has been slowed down looks cheap.
         if self.roll.is_empty() {
             roster.members.iter().for_each(|member| self.tree.excuse(member.contact.id));
-            let stream_kbit = self.stream_kbit.max(least_stream_kbit(self.len()));
+            // One quiet second moves nobody.
+            let stream_kbit = self.stream_kbit.max(mean).max(least_stream_kbit(self.len()));
             self.tree.rebalance(net.now, net.links.own_vitals().uplink_kbit, stream_kbit);
         }
         if self.reviews.is_multiple_of(REMIND_RELAYS) {
