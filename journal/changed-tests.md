@@ -80,6 +80,7 @@ transport are now those of `link`'s. Whatever is not listed has its old seeds, t
 | A handover that arrives late costs no entry | It waits for the order to be given before it saves the entry that the successor lacks. | Yes. No assertion was changed. |
 | A birth record makes nothing of a wiped or former member | The parent's coordinator is not among the founders who leave. It happened to be one, so its replay was a stranger's and prepared no seat. | Yes. No assertion was changed. |
 | Accepting a deposed coordinator is caught | The deposed peer acts 2 s after it can be reached again, not at once. The others had given up their sessions with it, so its entry was lost and the planted bug never met. | Yes. Both runs are judged as before. |
+| Cells that are short of several voters are repaired ahead of the backlog | Ten must have been three short at once, and need not still be so 3 s after the last crash. There were ten, and one had been repaired by then. | Yes. Faults, timing and deadline are unchanged. |
 | A lost cell excuses the players in it (the swarm's waiver) | The two players lose their disks 5 s after the cell is lost, not at once. Its coordinator had been spared, and told one of them where its avatar was before it resigned. | Yes. The same players must be excused. |
 | A missed line fails the gate only if it held | Its tiny worlds settle for 10 s, not 5. At 600 ms a round trip, a crossing was over after 2.2 s, but the audit came before the disks showed its last commit. | It tests the gate's verdicts, which are unchanged. |
 

@@ -13,11 +13,15 @@ fn cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog() {
     let cells: Vec<_> = (0..sim.population().world().cells).map(CellId).collect();
     let at_most = |sim: &Sim, voters| cells.iter().filter(|cell| sim.voters(**cell).len() <= voters).count();
     sim.run_for(secs(25));
+    let mut most_at_once = 0;
     for peer in (0..3).map(PeerNo) {
         sim.crash(peer, DiskFate::Kept);
-        sim.run_for(secs(3));
+        for _ in 0..6 {
+            sim.run_for(secs(1) / 2);
+            most_at_once = most_at_once.max(at_most(&sim, 6));
+        }
     }
-    assert!(at_most(&sim, 6) >= 10);
+    assert!(most_at_once >= 10);
     sim.within(30, "no cell is three voters short", |sim| at_most(sim, 6) == 0);
     assert!(at_most(&sim, 8) > cells.len() / 2, "there was no backlog to get ahead of");
     sim.assert_promises_kept();
