@@ -151,6 +151,13 @@ impl<D: Dialect> Client<D> {
         Ok(*audit)
     }
 
+    /// A cell as it is now, encoded for a backup.
+    pub async fn snapshot(&self, cell: CellId) -> Result<Bytes, Error> {
+        let reply = self.question(|tag| Request::Snapshot { tag, cell }).await?;
+        let Reply::Read { data, .. } = reply else { return Err(amiss()) };
+        Ok(data.0)
+    }
+
     /// One of a cell's chunks.
     pub async fn read(&self, cell: CellId, hash: Hash) -> Result<Bytes, Error> {
         let reply = self.question(|tag| Request::Read { tag, cell, hash }).await?;

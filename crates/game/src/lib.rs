@@ -113,6 +113,11 @@ pub trait Cell: Send + Sync {
     /// The whole state. It may be rearranged meanwhile, but not changed: each replica saves at times of its own.
     fn save(&mut self) -> Saved;
 
+    /// The cell goes on in `world`, which is being made from backups, less what is lost. Nobody is present, so there are
+    /// no events. Things made from now on must not get the name of any that an earlier [`World::generation`] made, and
+    /// the same goes for [`Game::create`]: those may be in other cells, however little this copy knows of them.
+    fn salvage(&mut self, world: &World, loss: Loss);
+
     /// How much [`Intent::bulk`] the cell takes before it stores its next chunk. Until then the followers of a quiet
     /// cell need not apply its log.
     fn room(&self) -> usize {
@@ -158,6 +163,15 @@ pub struct Saved {
     pub state: Bytes,
     /// All that must be kept with it. They come back in this order, so `state` need not repeat their names.
     pub chunks: Vec<ChunkRef>,
+}
+
+/// What a cell from a backup must give up.
+#[derive(Clone, Copy, Debug)]
+pub struct Loss<'a> {
+    /// All that an avatar carries, or could carry away. It may be in a later copy of another cell too.
+    pub movables: bool,
+    /// These are in no backup.
+    pub chunks: &'a [ChunkRef],
 }
 
 /// An avatar that enters a cell.

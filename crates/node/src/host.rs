@@ -13,8 +13,10 @@ use peer::{Boot, Origin, Peer};
 use store::{CounterFile, Disk, Folder, MarkFile, Outside, Profile};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
-use wire::{Admission, Hash, Identity, Invite, Map, PeerId, Planted, RulesId, World};
+use wire::{Admission, Contact, Hash, Identity, Invite, Map, PeerId, Planted, RulesId, World};
 
+use crate::backup::copies::Keeping;
+use crate::backup::refound::Refounding;
 use crate::clock::Clock;
 use crate::event_loop::{self, EventLoop};
 use crate::mail::{self, Mail};
@@ -28,6 +30,7 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
     New { cells: u32, admission: Admission },
+    Refound(Box<Refounding>),
     Join(Box<Invite>),
     Run,
 }
@@ -54,7 +57,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     if identity.is_none() && remembered.is_some() {
         bail!("{} has lost its key. Restore it from a backup, or join afresh in another folder", dir.display());
     }
-    let (mut profile, origin) = choose_world(rules, dir, start, remembered)?;
+    let (mut profile, origin) = choose_world(rules, dir, &start, remembered)?;
 
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
     let (listener, http) = sockets::bind_http(options.http.unwrap_or(profile.http))?;
@@ -76,6 +79,11 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let (mail, mailbox) = mail::mailbox();
     let marks = options.marks.or_else(MarkFile::default_dir);
     once_there_is_room(|| folder.save_identity(&identity))?;
+    if let Start::Refound(refounding) = start {
+        let founder = Contact::new(identity.id(), addr);
+        let report = refounding.write(folder.path(), &identity, &profile, founder, marks.as_deref())?;
+        let _ = writeln!(std::io::stdout(), "{report}");
+    }
     let state = options.state.or_else(CounterFile::default_dir);
     let outside = open_outside(&folder, identity.id(), &profile.world, marks, state)?;
     let (disk, contents) = once_there_is_room(|| {
@@ -109,6 +117,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
 
     let out_of_time = tokio::spawn(event_loop::leave_on_signal(mail.clone())?);
     greet(app.name, dir, &identity, &profile.world, addr, &address);
+    let (world, copies) = (profile.world, disk.copies());
+    Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
     tokio::spawn(port_mapping::keep_mapped(options.map_port.unwrap_or_default(), udp.addr, mail.clone()));
     tokio::spawn(http::serve(app, listener, address.token, mail));
@@ -142,7 +152,7 @@ fn open_outside(
     Ok(Outside { mark: mark.transpose()?, counter })
 }
 
-fn choose_world(rules: RulesId, dir: &Path, start: Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {
+fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {
     let fresh = |world, invite| {
         let (listen, http) = (sockets::anywhere(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
         Profile { rules, world, invite, name: String::new(), listen, advertise: None, http }
@@ -151,22 +161,23 @@ fn choose_world(rules: RulesId, dir: &Path, start: Start, remembered: Option<Pro
     let profile = match (start, remembered) {
         (Start::Run, None) => bail!(no_world(dir)),
         (Start::Run, Some(profile)) => profile,
-        (Start::New { .. }, Some(_)) => {
+        (Start::New { .. } | Start::Refound(_), Some(_)) => {
             bail!("{shown} already holds a world. Come back to it with `driftmoor run`, or choose another --dir")
         }
-        (Start::New { .. } | Start::Join(_), None) if dir.join(store::LOG_FILE).exists() => {
+        (_, None) if dir.join(store::LOG_FILE).exists() => {
             bail!("{shown} holds a log but has lost its profile. Restore that from a backup, or choose another --dir")
         }
-        (Start::New { cells, admission }, None) => {
+        (&Start::New { cells, admission }, None) => {
             // A seed must survive JSON, whose numbers have 53 bits.
             let world = World { admission, ..World::new(random(), u64::from_le_bytes(random()) >> 11, cells) };
             return Ok((fresh(world, None), Origin::Found));
         }
+        (Start::Refound(refounding), None) => fresh(refounding.world(), None),
         (Start::Join(invite), Some(profile)) if profile.world != invite.world => {
             bail!("{shown} belongs to another world than this invite. Choose another --dir to join it")
         }
-        (Start::Join(invite), Some(profile)) => Profile { invite: Some(*invite), ..profile },
-        (Start::Join(invite), None) => fresh(invite.world, Some(*invite)),
+        (Start::Join(invite), Some(profile)) => Profile { invite: Some(Invite::clone(invite)), ..profile },
+        (Start::Join(invite), None) => fresh(invite.world, Some(Invite::clone(invite))),
     };
     let origin = profile.invite.clone().map_or(Origin::Return, Origin::Invited);
     Ok((profile, origin))

@@ -12,6 +12,7 @@
 //! It serves any game: a program is an [`App`] given to [`cli::main`]. Driftmoor's is in `src/bin`.
 
 mod app;
+mod backup;
 pub mod cli;
 mod clock;
 mod event_loop;

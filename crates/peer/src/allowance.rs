@@ -63,7 +63,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         | Message::Petition(_, Petition::Beget(_) | Petition::Starved(_) | Petition::Goodbye | Petition::Gauged(_)) => {
             20
         }
-        Message::Petition(_, Petition::Enter(_) | Petition::Audit(_)) => 50,
+        Message::Petition(_, Petition::Enter(_) | Petition::Audit(_) | Petition::Snapshot(_)) => 50,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Tap { .. }) => 250,
         // A look at every cell that it names.

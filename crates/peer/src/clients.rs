@@ -8,6 +8,7 @@ use protocol::{API_VERSION, Reply, Request, Restored, Status, Uplink, WorldInfo}
 use wire::{Invite, Reach};
 
 use crate::cell::tree;
+use crate::inquiries::Subject;
 use crate::{ClientId, Peer};
 
 /// Beside the inviter. With half of all peers gone every 45 minutes, one of them is likely still there two hours later.
@@ -26,8 +27,11 @@ impl Peer {
             Request::Subscribe { resume, seen } => self.player.subscribe(env.net.now, client, resume, seen),
             Request::Act { id, action, retry } => self.player.act(env, client, id, action, retry),
             Request::Look { tag } => self.player.look(env, client, tag),
-            Request::Audit { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, None),
-            Request::Read { tag, cell, hash } => self.inquiries.begin(&mut env.net, client, tag, cell, Some(hash)),
+            Request::Audit { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Audit),
+            Request::Snapshot { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Snapshot),
+            Request::Read { tag, cell, hash } => {
+                self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Chunk(hash))
+            }
             Request::Status { tag } => {
                 let status = Box::new(self.status());
                 self.env.net.reply(client, Reply::Status { tag, status });

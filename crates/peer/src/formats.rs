@@ -24,7 +24,7 @@ fn messages_change_only_with_their_version() {
 fn records_change_only_with_their_version() {
     let schema =
         Schema::default().with::<Stamp>().with::<Vec<Contact>>().with::<(Whereabouts, u32)>().with::<Prepared>();
-    let schema = schema.with::<FormerCells>();
+    let schema = schema.with::<FormerCells>().with::<crate::backup::Snapshot>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 
@@ -82,8 +82,8 @@ fn random_command(
         4 => Command::Depart { badge: badge?, id, action: sail },
         5 => Command::Abort { badge: badge?, id, action: sail, why: Refusal::DestinationFull },
         6..=8 => {
-            let (&number, (_, traveller)) = other.border.outbound.iter().find(|(_, (to, _))| *to == here.id())?;
-            Command::Arrive(other.id(), Box::new(Delivery { number, floor: number, traveller: traveller.clone() }))
+            let (&number, _) = other.border.outbound.iter().find(|(_, (to, _))| *to == here.id())?;
+            Command::Arrive(other.id(), Box::new(Delivery { floor: number, ..other.border.delivery(number)?.1 }))
         }
         9 => {
             let has_landed = |player| cells.iter().any(|cell| cell.passport(player).is_some());

@@ -6,7 +6,7 @@ use group::{Image, Roster};
 use wire::{Bytes, CellId, Contact, Hash, MemberId, PlayerId, Rng, Tick, World, encode};
 
 pub use crate::cell::tree::{home_of, parent};
-use crate::cell::{Instance, Login, NOWHERE, Passport, State, Whereabouts, tree};
+use crate::cell::{Instance, Login, MAX_TRACKED, NOWHERE, Passport, State, Whereabouts, tree};
 use crate::env::{Record, Stamp};
 pub use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD, SHED_FLOOR, THRONG};
 use crate::{Key, Mark};
@@ -34,6 +34,8 @@ impl SeededCell {
         residents.iter().for_each(|&player| state.issue_badge(player, Passport::new(Login::default(), NOWHERE)));
         state.homed = homed.iter().map(|&(player, cell)| (player, Whereabouts { cell, crossings: 0 })).collect();
         state.children = tree::children(world, state.id()).map(|child| (CellId(child), Vec::new())).collect();
+        // In a world that has been played in, every cell has heard of all others.
+        state.border.past.departures.take_if(|_| world.cells as usize > MAX_TRACKED);
         let roster = Roster::of_voters(voters);
         let (encoded, chunks) = state.checkpoint();
         let image = Image::first(roster.clone(), encoded, chunks);
@@ -50,6 +52,13 @@ impl SeededCell {
 /// The records of a peer that knows these others, and the mark that shows them to be current.
 pub fn peer_records(contacts: &[Contact]) -> (Vec<(Key, Bytes)>, Mark) {
     let contacts = encode(contacts);
-    let stamp = Stamp::first(&mut Rng::with_seed(Hash::of(&contacts).short()));
-    (vec![(Record::Stamp.key(), encode(&stamp)), (Record::Contacts.key(), contacts)], stamp.mark())
+    let (mut records, mark) = first_records(Hash::of(&contacts).short());
+    records.push((Record::Contacts.key(), contacts));
+    (records, mark)
+}
+
+/// The same for a peer that knows nobody. No other folder of that peer may have had this `seed`.
+pub fn first_records(seed: u64) -> (Vec<(Key, Bytes)>, Mark) {
+    let stamp = Stamp::first(&mut Rng::with_seed(seed));
+    (vec![(Record::Stamp.key(), encode(&stamp))], stamp.mark())
 }

@@ -74,8 +74,11 @@ impl Peer {
             Lie::Deliver { to, player } => {
                 let (avatar, passport) =
                     (self.env.game.avatar(player, "Impostor"), Passport::new(Login::default(), me.addr));
-                let traveller = Traveller { player, avatar, passport, beside: None };
-                word(to, Word::Deliver(Box::new(Delivery { number, floor: number, traveller })))
+                let traveller = Traveller { player, avatar, passport, beside: None, epoch: Epoch(1) };
+                word(
+                    to,
+                    Word::Deliver(Box::new(Delivery { number, floor: number, traveller, past: Default::default() })),
+                )
             }
             Lie::Delivered { to } => word(to, Word::Delivered(number)),
             Lie::Reserved { to, player, id } => word(to, Word::Reserved { player, id, room: true }),

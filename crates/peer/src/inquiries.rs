@@ -1,4 +1,4 @@
-//! A client's questions about any cell: its audit, and its chunks.
+//! A client's questions about any cell: its audit, a snapshot of it, and its chunks.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use protocol::{Audit, Reply, Tag};
 use wire::{Blob, CellId, Data, Hash, Time};
 
 use crate::ClientId;
+use crate::backup::Snapshot;
 use crate::env::{Env, Net};
 use crate::message::{ChunkTalk, Message, Petition};
 
@@ -26,14 +27,16 @@ struct Inquiry {
     tag: Tag,
     cell: CellId,
     subject: Subject,
+    serial: Tag,
     tries: usize,
     next: Time,
     deadline: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Subject {
-    Audit(Tag),
+pub(crate) enum Subject {
+    Audit,
+    Snapshot,
     Chunk(Hash),
 }
 
@@ -42,8 +45,7 @@ impl Inquiries {
         Self { serial: net.rng.u32(..), ..Self::default() }
     }
 
-    /// Asks for a chunk of `cell`, or without one for its audit.
-    pub fn begin(&mut self, net: &mut Net, client: ClientId, tag: Tag, cell: CellId, chunk: Option<Hash>) {
+    pub fn begin(&mut self, net: &mut Net, client: ClientId, tag: Tag, cell: CellId, subject: Subject) {
         if !net.world.contains(cell) {
             return fail(
                 net,
@@ -56,8 +58,8 @@ impl Inquiries {
             return fail(net, client, tag, "too many requests are waiting; try again".into());
         }
         self.serial = self.serial.wrapping_add(1);
-        let subject = chunk.map_or(Subject::Audit(self.serial), Subject::Chunk);
-        self.open.push(Inquiry { client, tag, cell, subject, tries: 0, next: net.now, deadline: net.now + DEADLINE });
+        let (serial, next, deadline) = (self.serial, net.now, net.now + DEADLINE);
+        self.open.push(Inquiry { client, tag, cell, subject, serial, tries: 0, next, deadline });
         self.wake = Some(net.now);
     }
 
@@ -67,12 +69,20 @@ impl Inquiries {
         }
     }
 
-    pub fn on_audit(&mut self, net: &mut Net, serial: Tag, audit: &Audit) {
-        for Inquiry { client, tag, .. } in
-            self.open.extract_if(.., |it| it.subject == Subject::Audit(serial) && it.cell == audit.cell)
-        {
-            net.reply(client, Reply::Audit { tag, audit: Box::new(audit.clone()) });
+    pub fn on_audit(&mut self, net: &mut Net, serial: Tag, audit: Box<Audit>) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(Subject::Audit, serial, audit.cell) {
+            net.reply(client, Reply::Audit { tag, audit });
         }
+    }
+
+    pub fn on_snapshot(&mut self, net: &mut Net, serial: Tag, snapshot: &Snapshot) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(Subject::Snapshot, serial, snapshot.cell) {
+            net.reply(client, Reply::Read { tag, data: Data(wire::encode(snapshot)) });
+        }
+    }
+
+    fn close(&mut self, subject: Subject, serial: Tag, cell: CellId) -> Option<Inquiry> {
+        self.open.extract_if(.., |it| (it.subject, it.serial, it.cell) == (subject, serial, cell)).next()
     }
 
     pub fn on_chunk(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
@@ -106,7 +116,8 @@ impl Inquiries {
             let voters = env.routes.hint(inquiry.cell).map_or(&[][..], |hint| &hint.voters);
             let unknown = voters.is_empty();
             match inquiry.subject {
-                Subject::Audit(serial) => _ = env.petition(inquiry.cell, Petition::Audit(serial)),
+                Subject::Audit => _ = env.petition(inquiry.cell, Petition::Audit(inquiry.serial)),
+                Subject::Snapshot => _ = env.petition(inquiry.cell, Petition::Snapshot(inquiry.serial)),
                 Subject::Chunk(hash) if env.chunks.has(hash) => {
                     let me = env.net.me;
                     env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { urgent: true }));

@@ -12,6 +12,7 @@ use wire::{
     Version,
 };
 
+use crate::backup::Snapshot;
 use crate::cell::{Delivery, Digest, Login, Start, TransferNumber, Whereabouts};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
@@ -150,6 +151,7 @@ pub(crate) enum Petition {
     },
     /// From a watcher in a crowd, whose uplink is no longer what it said.
     Gauged(Vitals),
+    Snapshot(Tag),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,6 +220,7 @@ pub(crate) enum Answer {
     Beside(Hint),
     /// What you have seen of this cell is not in my history of it.
     Forked,
+    Snapshot(Tag, Box<Snapshot>),
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.

@@ -498,7 +498,10 @@ impl Peer {
             Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),
             Message::Offer(cell, offer) => host.on_offer(env, from, cell, offer),
             Message::Answer(cell, Answer::Audit(serial, audit)) if audit.cell == cell => {
-                self.inquiries.on_audit(&mut env.net, serial, &audit)
+                self.inquiries.on_audit(&mut env.net, serial, audit)
+            }
+            Message::Answer(cell, Answer::Snapshot(serial, snapshot)) if snapshot.cell == cell => {
+                self.inquiries.on_snapshot(&mut env.net, serial, &snapshot)
             }
             Message::Answer(cell, answer) if env.net.world.contains(cell) => {
                 self.player.on_answer(env, from, cell, answer)

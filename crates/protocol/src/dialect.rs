@@ -95,6 +95,7 @@ impl<A: Serialize> Request<A> {
             Self::Subscribe { resume, seen } => Request::Subscribe { resume, seen },
             Self::Look { tag } => Request::Look { tag },
             Self::Audit { tag, cell } => Request::Audit { tag, cell },
+            Self::Snapshot { tag, cell } => Request::Snapshot { tag, cell },
             Self::Read { tag, cell, hash } => Request::Read { tag, cell, hash },
             Self::Status { tag } => Request::Status { tag },
             Self::Invite { tag } => Request::Invite { tag },

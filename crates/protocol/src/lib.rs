@@ -58,6 +58,11 @@ pub enum Request<A = Bytes> {
         tag: Tag,
         cell: CellId,
     },
+    /// Any cell as it is now, for a backup. It comes as a [`Reply::Read`], in a form that only this release can use.
+    Snapshot {
+        tag: Tag,
+        cell: CellId,
+    },
     /// A chunk of any cell.
     Read {
         tag: Tag,

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use game::Grid;
+use game::{Grid, Loss};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Data, PlayerId, Tick, World};
 
 use crate::decide::Turn;
 use crate::grid::mix;
 use crate::logbook::{self, OpenPage};
+use crate::view::first_serial;
 use crate::{
     Action, Avatar, Breach, BuildingId, Direction, Event, Inscription, Item, Ledger, Place, Satchel, Slot, Spot, View,
     Who,
@@ -64,6 +65,20 @@ impl Cell {
     pub fn furnish(&mut self, pages: Vec<ChunkRef>, mural: Option<ChunkRef>) {
         self.view.pages = pages;
         self.view.mural = mural;
+    }
+
+    /// See [`game::Cell::salvage`]. Buildings stay, since they never leave their island.
+    pub fn salvage(&mut self, world: &World, loss: Loss) {
+        self.view.serial = self.view.serial.max(first_serial(world));
+        self.view.pages.retain(|page| !loss.chunks.contains(page));
+        self.view.mural.take_if(|mural| loss.chunks.contains(mural));
+        if loss.movables {
+            self.view.ground.clear();
+            self.view.buildings.iter_mut().for_each(|building| building.items.clear());
+            for Resident { satchel, .. } in self.residents.values_mut() {
+                (satchel.items, satchel.crafts) = Default::default();
+            }
+        }
     }
 
     pub fn id(&self) -> CellId {

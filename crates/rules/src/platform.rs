@@ -137,6 +137,10 @@ impl game::Cell for Cell {
         Saved { state, chunks }
     }
 
+    fn salvage(&mut self, world: &World, loss: game::Loss) {
+        self.salvage(world, loss);
+    }
+
     fn room(&self) -> usize {
         self.page_room()
     }

@@ -103,6 +103,11 @@ pub struct Line {
     pub text: String,
 }
 
+/// Each generation has numbers of its own, and all of them fit JSON's 53 bits.
+pub(crate) fn first_serial(world: &World) -> u64 {
+    u64::from(world.generation) << 36
+}
+
 impl View {
     /// An island on which nobody has set foot.
     pub(crate) fn untouched(world: &World, cell: CellId) -> Self {
@@ -118,7 +123,7 @@ impl View {
             chat: Vec::new(),
             pages: Vec::new(),
             mural: None,
-            serial: 0,
+            serial: first_serial(world),
         }
     }
 

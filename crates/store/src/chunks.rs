@@ -55,7 +55,7 @@ impl Chunks {
         files::write(&self.path(hash), bytes).map(drop)
     }
 
-    pub(crate) fn create_dir(&self) -> io::Result<()> {
+    pub fn create_dir(&self) -> io::Result<()> {
         files::create_dir(&self.0)
     }
 

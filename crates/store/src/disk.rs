@@ -15,7 +15,7 @@ use wire::{Blob, Bytes, ChunkRef, Hash, Set};
 use crate::error::{At, Error};
 use crate::guard::{self, Witnesses};
 use crate::quota::{Quota, taken_by};
-use crate::{CHUNKS_DIR, Chunks, Folder, LOG_FILE, Log, Outside, log};
+use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, Folder, LOG_FILE, Log, Outside, log};
 
 /// Soon enough that a disk with room again is back before its seats are missed for long.
 const RETRY: Duration = Duration::from_millis(200);
@@ -34,6 +34,7 @@ pub struct Contents {
 pub struct Disk {
     batches: Sender<Vec<Batch>>,
     chunk_jobs: Sender<(Hash, Job)>,
+    copies: Copies,
 }
 
 enum Job {
@@ -60,17 +61,23 @@ impl Disk {
         let mut contents = Contents { records, chunks: stored, guard, room: None };
         let mut quota = Quota::default();
         if let Some(limit) = limit {
-            let [of_chunks, of_log] = [CHUNKS_DIR, LOG_FILE].map(|name| taken_by(&folder.join(name)));
-            let of_the_rest = taken_by(folder).saturating_sub(of_chunks + of_log);
-            quota = log.limit(limit, of_chunks + of_the_rest);
+            let [of_chunks, of_copies, of_log] =
+                [CHUNKS_DIR, COPIES_DIR, LOG_FILE].map(|it| taken_by(&folder.join(it)));
+            let of_the_rest = taken_by(folder).saturating_sub(of_chunks + of_copies + of_log);
+            quota = log.limit(limit, of_chunks + of_copies + of_the_rest);
             contents.room = Some(limit.saturating_sub(of_the_rest + log::OVERHEAD));
         }
         let ((batches, waiting), (chunk_jobs, jobs)) = (channel(), channel());
-        let written = done.clone();
+        let (written, copies) = (done.clone(), Copies::under(folder, quota.clone()));
         let named = |name: &str| thread::Builder::new().name(name.into());
         named("log").spawn(move || keep_log(log, witnesses, &waiting, written)).at(folder)?;
         named("chunks").spawn(move || keep_chunks(&chunks, &quota, &jobs, done)).at(folder)?;
-        Ok((Self { batches, chunk_jobs }, contents))
+        Ok((Self { batches, chunk_jobs, copies }, contents))
+    }
+
+    /// They count towards the limit, and give way to the replicas.
+    pub fn copies(&self) -> Copies {
+        self.copies.clone()
     }
 
     /// Batches that are handed over together are sure to share an fsync.

@@ -19,6 +19,12 @@ pub enum Error {
     OtherVersion { path: PathBuf, version: u16 },
     #[error("{} would tell another history here: {cause}. {USE_ITS_RELEASE}", path.display())]
     OtherRules { path: PathBuf, cause: OtherRules },
+    #[error("{} is damaged or cut short. Nothing was changed. Use another copy of it, or leave it out", .0.display())]
+    DamagedSource(PathBuf),
+    #[error("{} is neither a backup nor the data folder of a world. Nothing was changed", .0.display())]
+    NoBackup(PathBuf),
+    #[error("{} exists and is no backup, so it was not replaced. Choose another name", .0.display())]
+    WouldReplace(PathBuf),
     #[error("cannot use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
 }

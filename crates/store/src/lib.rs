@@ -6,15 +6,19 @@
 //! | `profile` | the world, the invite, the name and the addresses | the same |
 //! | `log` | every record ([`Log`]) | set aside as `log.damaged`; the peer starts with no records |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | removed when it is read, and fetched again |
+//! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
 //! | `anchor-NUMBER` | nothing; it shows that the folder is no copy | the folder counts as a copy |
 //! | `lock` | nothing; a running peer holds a lock on it | |
 //!
 //! The rest of the rollback guard lives [`Outside`] the folder.
 //!
 //! A peer uses the folder through [`Disk`], which does all writing on two threads of its own. Tools use it from
-//! outside: [`Seed`] writes a stopped peer's folder, and [`Tail`] reads a running one's.
+//! outside: [`Seed`] writes a stopped peer's folder, and [`Tail`] reads a running one's. A [`Source`] is a folder or a
+//! backup file from which a new world is made, and a [`Draft`] writes such a file.
 
+mod backup;
 mod chunks;
+mod copies;
 mod disk;
 mod error;
 mod files;
@@ -25,7 +29,9 @@ mod quota;
 mod records;
 mod seed;
 
+pub use backup::{Draft, Source};
 pub use chunks::Chunks;
+pub use copies::Copies;
 pub use disk::{Contents, Disk};
 pub use error::Error;
 pub use folder::{Folder, Profile, read_identity, read_profile};
@@ -39,3 +45,4 @@ pub const PROFILE_FILE: &str = "profile";
 pub const LOG_FILE: &str = "log";
 pub const DAMAGED_LOG_FILE: &str = "log.damaged";
 pub const CHUNKS_DIR: &str = "chunks";
+pub const COPIES_DIR: &str = "copies";

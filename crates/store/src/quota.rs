@@ -33,6 +33,14 @@ impl Quota {
         self.0.is_some()
     }
 
+    /// Whether something that the peer can do without may take this much: it leaves half of the limit for the rest.
+    pub fn has_slack_for(&self, more: u64) -> bool {
+        self.0.as_ref().is_none_or(|ledger| {
+            let ledger = ledger.lock().unwrap_or_else(PoisonError::into_inner);
+            ledger.used + more <= ledger.limit / 2
+        })
+    }
+
     /// Something that took `before` is to take `after`. Shrinking always works.
     pub fn resize(&self, before: u64, after: u64) -> io::Result<()> {
         let Some(ledger) = &self.0 else { return Ok(()) };

@@ -19,13 +19,21 @@ pub struct World {
     pub width: u32,
     pub cells: u32,
     pub admission: Admission,
+    /// How many worlds came before this one, each made from the backups of the last.
+    pub generation: u16,
 }
 
 impl World {
     /// A guarded world of `cells` cells, as near to square as it can be.
     pub fn new(secret: [u8; 32], seed: u64, cells: u32) -> Self {
         let root = cells.isqrt();
-        Self { secret, seed, width: root + u32::from(root * root < cells), cells, admission: Admission::Guarded }
+        let width = root + u32::from(root * root < cells);
+        Self { secret, seed, width, cells, admission: Admission::Guarded, generation: 0 }
+    }
+
+    /// Another world with the same map. Their peers cannot talk, since they know different secrets.
+    pub fn succeeded_by(self, secret: [u8; 32]) -> Self {
+        Self { secret, generation: self.generation.saturating_add(1), ..self }
     }
 
     /// A public name, from which the secret cannot be learned.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use game::{Arrival, Cell, Concern, Direction, Effects, Game, Grid, Intent, Saved, Way};
+use game::{Arrival, Cell, Concern, Direction, Effects, Game, Grid, Intent, Loss, Saved, Way};
 use protocol::{Audit, Committed, Dialect, Scene};
 use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World, decode, encode};
@@ -145,6 +145,14 @@ impl Cell for Yard {
     fn save(&mut self) -> Saved {
         Saved { state: encode(self), chunks: self.view.sign.into_iter().collect() }
     }
+
+    fn salvage(&mut self, _: &World, loss: Loss) {
+        self.view.sign.take_if(|sign| loss.chunks.contains(sign));
+        if loss.movables {
+            self.view.ground.clear();
+            self.pockets.values_mut().for_each(Pocket::clear);
+        }
+    }
 }
 
 impl game::View for View {
@@ -170,7 +178,9 @@ impl Game for Marbles {
     }
 
     fn create(&self, world: &World, id: CellId) -> Box<dyn Cell> {
-        let view = View { ground: (0..MARBLES_IN_A_YARD).map(|number| (id, number)).collect(), ..View::default() };
+        let first = u32::from(world.generation) * MARBLES_IN_A_YARD;
+        let view =
+            View { ground: (0..MARBLES_IN_A_YARD).map(|number| (id, first + number)).collect(), ..View::default() };
         Box::new(Yard { id, grid: Grid::of(world), tick: Tick(0), view, pockets: BTreeMap::new() })
     }
 

@@ -20,7 +20,7 @@ const LONGEST: u64 = 1 << 10;
 pub enum Command {
     /// Print your secret key. Whoever has it can play as you
     Export,
-    /// Put an exported key into a new data folder. Then `driftmoor join` its world, with any invite
+    /// Put an exported key into a new data folder. Then `driftmoor join` its world with any invite, or use `new --from`
     Import {
         /// The file that holds it [default: standard input]
         file: Option<PathBuf>,

@@ -16,11 +16,13 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 pub use self::plain::Plain;
 use crate::App;
+use crate::backup::refound::Refounding;
+use crate::backup::save::save;
 use crate::host::{Start, host};
 use crate::options::Options;
 
 /// For questions about the peer, which are the same in every game.
-type Client = client::Client<protocol::Opaque>;
+pub(crate) type Client = client::Client<protocol::Opaque>;
 
 /// A game's own subcommands. [`Plain`] will do for any.
 pub trait Play: Subcommand {
@@ -47,6 +49,9 @@ enum Command<P: Play> {
         /// For a world on one machine: keys cost no work, and any number of hosts may share an address
         #[arg(long)]
         local: bool,
+        /// Make it of the best copies in these backups or data folders, when their own world cannot go on
+        #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "cells")]
+        from: Vec<PathBuf>,
         #[command(flatten)]
         options: Options,
     },
@@ -80,6 +85,8 @@ enum Command<P: Play> {
         #[arg(long, conflicts_with = "not_a_copy")]
         accept_loss: bool,
     },
+    /// Save the whole world in one file, whether or not this peer is running. `new --from` makes a new world of it
+    Backup { file: PathBuf },
     /// Take your key, and with it your avatar, to another machine
     #[command(subcommand)]
     Key(key::Command),
@@ -109,7 +116,10 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
     let dir =
         dir.or_else(|| default_dir(app.name)).context("there is no home directory. Name a data folder with --dir")?;
     match command {
-        Command::New { cells, local, options } => {
+        Command::New { local, from, options, .. } if !from.is_empty() => {
+            host(app, &dir, Start::Refound(Box::new(Refounding::from(app.game, &from, local)?)), options).await?
+        }
+        Command::New { cells, local, options, .. } => {
             let admission = if local { wire::Admission::Relaxed } else { wire::Admission::Guarded };
             host(app, &dir, Start::New { cells, admission }, options).await?
         }
@@ -123,6 +133,7 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         Command::Play(command) => return command.run(&dir).await,
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game.id()).await),
         Command::Vouch { not_a_copy, accept_loss } => print(&vouch::vouch(&dir, not_a_copy, accept_loss).await?),
+        Command::Backup { file } => return save(app.game, &dir, &file).await,
         Command::Key(command) => print(&command.run(&dir)?),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -85,6 +85,11 @@ impl World {
         fs::read_to_string(self.folder(peer).with_extension("log")).unwrap_or_default()
     }
 
+    /// What it printed when it was last started.
+    pub fn output(&self, peer: usize) -> String {
+        fs::read_to_string(self.folder(peer).with_extension("out")).unwrap()
+    }
+
     /// It reconnects by itself when its peer restarts.
     pub fn client(&self, peer: usize) -> &Client {
         &self.peers[peer].client
@@ -108,7 +113,8 @@ impl World {
 
     pub fn spawn(&self, peer: usize, arguments: &[&str]) -> Child {
         let log = File::options().create(true).append(true).open(self.folder(peer).with_extension("log")).unwrap();
-        self.command(peer, arguments).args(["--log-format", "json"]).stdout(Stdio::null()).stderr(log).spawn().unwrap()
+        let output = File::create(self.folder(peer).with_extension("out")).unwrap();
+        self.command(peer, arguments).args(["--log-format", "json"]).stdout(output).stderr(log).spawn().unwrap()
     }
 
     /// Runs a command on a peer's folder to its end.

@@ -18,10 +18,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, PlayerId, Tick};
+use wire::{Bytes, CellId, Epoch, PlayerId, Tick};
 
 use super::lodging::MAX_PRESENT;
-use super::{Instance, Passport};
+use super::{Departure, Instance, Passport, Past};
 
 /// How long a place is held: well past the time after which a source gives up.
 const RESERVATION_TICKS: u64 = 10 * Tick::PER_SECOND;
@@ -51,6 +51,8 @@ pub(crate) struct Traveller {
     pub avatar: Bytes,
     pub passport: Passport,
     pub beside: Option<PlayerId>,
+    /// Of the entry in which it departed.
+    pub epoch: Epoch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +61,8 @@ pub(crate) struct Delivery {
     /// Every earlier transfer between these two cells is finished.
     pub floor: TransferNumber,
     pub traveller: Traveller,
+    /// The source's, at some time since the departure.
+    pub past: Past,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,6 +75,7 @@ pub(crate) struct Border {
     taken: BTreeMap<CellId, Taken>,
     /// Places held, and until when.
     reserved: BTreeMap<PlayerId, Tick>,
+    pub past: Past,
 }
 
 /// The numbers of one source that must never be taken again: all below `floor`, and those in `above`.
@@ -78,11 +83,13 @@ pub(crate) struct Border {
 struct Taken {
     floor: TransferNumber,
     above: BTreeSet<TransferNumber>,
+    last: Departure,
 }
 
 impl Border {
     pub(super) fn send(&mut self, to: CellId, traveller: Traveller) -> TransferNumber {
         self.next.0 = self.next.0.wrapping_add(1);
+        self.past.clock = self.past.clock.saturating_add(1);
         self.outbound.insert(self.next, (to, traveller));
         self.next
     }
@@ -91,7 +98,20 @@ impl Border {
     pub fn delivery(&self, number: TransferNumber) -> Option<(CellId, Delivery)> {
         let (to, traveller) = self.outbound.get(&number)?;
         let (&floor, _) = self.outbound.iter().find(|(_, (other, _))| other == to)?;
-        Some((*to, Delivery { number, floor, traveller: traveller.clone() }))
+        Some((*to, Delivery { number, floor, traveller: traveller.clone(), past: self.past.clone() }))
+    }
+
+    pub fn last_sent(&self) -> TransferNumber {
+        self.next
+    }
+
+    pub fn sent_since(&self, earlier: TransferNumber) -> impl Iterator<Item = TransferNumber> {
+        (earlier.0..self.next.0).map(|number| TransferNumber(number + 1))
+    }
+
+    /// From each cell that has sent any.
+    pub fn last_taken(&self) -> impl Iterator<Item = (CellId, Departure)> {
+        self.taken.iter().map(|(&from, taken)| (from, taken.last))
     }
 
     pub fn has_taken(&self, from: CellId, number: TransferNumber) -> bool {
@@ -99,10 +119,12 @@ impl Border {
     }
 
     /// Returns whether this is the first time.
-    pub(super) fn take(&mut self, from: CellId, number: TransferNumber, floor: TransferNumber) -> bool {
+    pub(super) fn take(&mut self, from: CellId, departure: Departure, floor: TransferNumber) -> bool {
+        let number = departure.number;
         let fresh = !self.has_taken(from, number);
         let taken = self.taken.entry(from).or_default();
         taken.floor = taken.floor.max(floor.min(number));
+        taken.last = taken.last.max(departure);
         taken.above.insert(number);
         taken.above = taken.above.split_off(&taken.floor);
         fresh
@@ -134,7 +156,8 @@ mod tests {
     #[test]
     fn a_number_is_taken_once_in_any_order_and_however_late_it_is_replayed() {
         let (mut border, from) = (Border::default(), CellId(3));
-        let mut take = |number, floor| border.take(from, TransferNumber(number), TransferNumber(floor));
+        let departure = |number| Departure { number: TransferNumber(number), epoch: Epoch(1) };
+        let mut take = |number, floor| border.take(from, departure(number), TransferNumber(floor));
         assert!(take(7, 5));
         assert!(take(5, 5));
         assert!(!take(7, 5));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use game::{Arrival, Breach, Cell, Effects, Game, Saved};
+use game::{Arrival, Breach, Cell, Effects, Game, Loss, Saved};
 use serde::{Serialize, Serializer};
 use wire::{Bytes, CellId, PlayerId, Tick, World};
 
@@ -70,7 +70,7 @@ impl Instance {
         self.rules.inspect(action).ok()?.way.map(|_| self.cell.destination(player, action))
     }
 
-    pub(super) fn save(&mut self) -> Saved {
+    pub fn save(&mut self) -> Saved {
         self.cell.save()
     }
 
@@ -85,17 +85,21 @@ impl Instance {
         self.cell.act(player, action, out)
     }
 
-    pub(super) fn depart(&mut self, player: PlayerId, to: CellId, out: &mut Effects) -> Bytes {
+    pub fn depart(&mut self, player: PlayerId, to: CellId, out: &mut Effects) -> Bytes {
         self.present.remove(&player);
         self.cell.depart(player, to, out)
     }
 
-    pub(super) fn arrive(&mut self, arrival: Arrival, out: &mut Effects) {
+    pub fn arrive(&mut self, arrival: Arrival, out: &mut Effects) {
         self.present.insert(arrival.player);
         self.cell.arrive(arrival, out);
     }
 
-    pub(super) fn set_present(&mut self, player: PlayerId, present: bool, out: &mut Effects) {
+    pub fn salvage(&mut self, world: &World, loss: Loss) {
+        self.cell.salvage(world, loss);
+    }
+
+    pub fn set_present(&mut self, player: PlayerId, present: bool, out: &mut Effects) {
         let changed = if present { self.present.insert(player) } else { self.present.remove(&player) };
         if changed {
             self.cell.set_present(player, present, out);

@@ -51,7 +51,10 @@ mod tests {
 
     fn obey(state: &mut State, command: Command) -> Vec<Fact> {
         let mut out = Applied::default();
-        state.obey(&mut Setting { world: &world(), planted: Planted::default(), out: &mut out }, command);
+        state.obey(
+            &mut Setting { world: &world(), planted: Planted::default(), epoch: Epoch(1), out: &mut out },
+            command,
+        );
         out.facts
     }
 
@@ -71,7 +74,7 @@ mod tests {
         }
         let items: Vec<_> = (0..MAX_CARRIED as u64).map(item).collect();
         let avatar = wire::encode(&("a".repeat(MAX_NAME), rules::Satchel { items, ..Default::default() }));
-        Traveller { player, avatar, passport, beside: None }
+        Traveller { player, avatar, passport, beside: None, epoch: Epoch(1) }
     }
 
     /// The avatar arrives, and its player goes offline.

@@ -10,6 +10,7 @@ mod digest;
 mod instance;
 mod lodging;
 mod passport;
+mod past;
 mod skim;
 pub(crate) mod tree;
 
@@ -24,12 +25,13 @@ use game::{Arrival, Effects, Game, Saved};
 pub(crate) use instance::Instance;
 use link::Vitals;
 pub(crate) use passport::{Badge, Login, Passport, RECORDED_ACTIONS, Recall, SIGNED_ACTION, signed_form};
+pub(crate) use past::{Departure, MAX_TRACKED, Past};
 use protocol::{Committed, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 pub(crate) use skim::Skim;
 use wire::{
-    ActionId, Bug, Bytes, CellId, ChunkRef, Contact, Malformed, MemberId, Planted, PlayerId, Signature, Tick, Version,
-    World, decode,
+    ActionId, Bug, Bytes, CellId, ChunkRef, Contact, Epoch, Malformed, MemberId, Planted, PlayerId, Signature, Tick,
+    Version, World, decode,
 };
 
 /// One entry of a cell's log.
@@ -205,6 +207,8 @@ pub(crate) struct State<G = Instance> {
 struct Setting<'a> {
     world: &'a World,
     planted: Planted,
+    /// Of the entry.
+    epoch: Epoch,
     out: &'a mut Applied,
 }
 
@@ -271,6 +275,20 @@ impl State {
         self.game.present().filter_map(|player| self.contact(player))
     }
 
+    /// The avatars in the cell, present or not.
+    pub fn residents(&self) -> impl Iterator<Item = (PlayerId, Whereabouts)> {
+        let here = |passport: &Passport| Whereabouts { cell: self.id(), crossings: passport.crossings };
+        self.passports.iter().map(move |(&player, (_, passport))| (player, here(passport)))
+    }
+
+    /// Those, and the ones that it holds for other cells.
+    pub fn bodies(&self) -> impl Iterator<Item = (PlayerId, Whereabouts)> {
+        let outbound = self.border.outbound.values();
+        let outbound =
+            outbound.map(|(to, it)| (it.player, Whereabouts { cell: *to, crossings: it.passport.crossings }));
+        self.residents().chain(outbound)
+    }
+
     /// Where to look next for an avatar that is not here.
     pub fn lead_to(&self, player: PlayerId) -> Option<Whereabouts> {
         let leads = [self.border.trails.get(&player), self.homed.get(&player)];
@@ -296,7 +314,7 @@ impl State {
         out: &mut Applied,
     ) -> Result<(), Malformed> {
         let Some(Proposal { tick, commands }) = Proposal::of(self.game.rules(), entry)? else { return Ok(()) };
-        let setting = &mut Setting { world, planted, out };
+        let setting = &mut Setting { world, planted, epoch: entry.epoch, out };
         self.play(setting, None, |game, effects| game.advance(tick, effects));
         self.border.expire_reservations(self.game.tick());
         for command in commands {
@@ -349,9 +367,11 @@ impl State {
                 setting.out.facts.push(Fact::Reserved { player, from, id, room });
             }
             Command::Arrive(from, delivery) => {
-                let Delivery { number, floor, traveller } = *delivery;
-                let fresh = self.border.take(from, number, floor);
+                let Delivery { number, floor, traveller, past } = *delivery;
+                let departure = Departure { number, epoch: traveller.epoch };
+                let fresh = self.border.take(from, departure, floor);
                 if fresh {
+                    self.border.past.merge(from, departure, past);
                     self.admit(setting, from, traveller);
                 }
                 setting.out.facts.push(Fact::Delivered { from, number, repeated: !fresh });
@@ -487,13 +507,13 @@ impl State {
         if !self.note_at_home(player, trail) {
             self.border.trails.insert(player, trail);
         }
-        let number = self.border.send(to, Traveller { player, avatar, passport, beside: None });
+        let number = self.border.send(to, Traveller { player, avatar, passport, beside: None, epoch: setting.epoch });
         setting.out.facts.push(Fact::Departed { player, number });
         Some(())
     }
 
     fn admit(&mut self, setting: &mut Setting, from: CellId, traveller: Traveller) {
-        let Traveller { player, avatar, passport, beside } = traveller;
+        let Traveller { player, avatar, passport, beside, .. } = traveller;
         self.border.end_journey(player);
         self.note_at_home(player, Whereabouts { cell: self.id(), crossings: passport.crossings });
         self.play(setting, None, |game, effects| {
@@ -535,7 +555,7 @@ impl State {
         self.homed.insert(player.id, Whereabouts { cell: start.cell, crossings: 0 });
         let avatar = self.game.rules().avatar(player.id, &start.name);
         let passport = Passport { via: player.via, ..Passport::new(login, player.addr) };
-        let traveller = Traveller { player: player.id, avatar, passport, beside: start.beside };
+        let traveller = Traveller { player: player.id, avatar, passport, beside: start.beside, epoch: setting.epoch };
         if start.cell == self.id() {
             self.admit(setting, start.cell, traveller);
         } else {

@@ -30,6 +30,7 @@ use self::budget::{ARRIVAL_BYTES, Budget, KNOCK_BYTES};
 use self::errands::{Errand, Errands};
 use self::transfers::Crossing;
 use crate::Rare;
+use crate::backup::Snapshot;
 use crate::cell::{
     Applied, Badge, Clock, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, State, TransferNumber,
     tree as family,
@@ -72,6 +73,7 @@ enum Repeatable {
 /// that was proposed after it has been applied.
 enum Question {
     Audit(Tag),
+    Snapshot(Tag),
     Knock { login: Login, asked: u32, roster: Index },
 }
 
@@ -192,11 +194,11 @@ impl Coordinator {
             // All the rest are repeated by those who need them.
             _ if self.queue.len() + self.questions.len() >= 2 * FULL_QUEUE => {}
             Petition::Enter(entrance) => self.on_enter(desk, from, *entrance),
-            Petition::Audit(tag) => {
-                if self.questions.iter().filter(|(_, it, _)| matches!(it, Question::Audit(_))).count() < MAX_AUDITS {
-                    self.ask(now, from, Question::Audit(tag));
-                }
-            }
+            Petition::Audit(_) | Petition::Snapshot(_)
+                if self.questions.iter().filter(|(_, it, _)| !matches!(it, Question::Knock { .. })).count()
+                    >= MAX_AUDITS => {}
+            Petition::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
+            Petition::Snapshot(tag) => self.ask(now, from, Question::Snapshot(tag)),
             Petition::Beget(child) => self.on_beget(desk, from, child),
             Petition::Word { from: cell, hint, word } if desk.env.net.world.contains(cell) => {
                 desk.env.routes.learn(&mut desk.env.net, cell, from, hint);
@@ -408,6 +410,10 @@ impl Coordinator {
             match question {
                 Question::Audit(tag) => {
                     desk.env.net.answer(&asker, self.cell, Answer::Audit(tag, Box::new(desk.state.audit())))
+                }
+                Question::Snapshot(tag) => {
+                    let snapshot = Box::new(Snapshot::of(self.cell, desk.group));
+                    desk.env.net.answer(&asker, self.cell, Answer::Snapshot(tag, snapshot))
                 }
                 Question::Knock { login, asked, roster } => self.welcome(desk, asker, login, asked, roster),
             }

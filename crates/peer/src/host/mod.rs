@@ -25,7 +25,8 @@ use self::images::Images;
 use self::limits::Allowance;
 pub(crate) use self::poll::FormerCells;
 use self::poll::Polling;
-use self::replica::{Fate, Replica, diverged_key};
+pub(crate) use self::replica::diverged_key;
+use self::replica::{Fate, Replica};
 #[cfg(test)]
 pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};

@@ -39,7 +39,7 @@ const HAIL_EVERY: Duration = Duration::from_secs(180);
 const VOTERS_TO_SPARE: usize = 7;
 
 /// The record, empty, by which a replica that has diverged stays halted after a restart.
-pub(super) fn diverged_key(cell: CellId) -> Key {
+pub(crate) fn diverged_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.start + 1 }
 }
 

@@ -124,7 +124,7 @@ fn fill(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<bool> {
 #[test]
 fn the_formats_of_files_change_only_with_their_version() {
     let schema = formats::Schema::default().with::<crate::Profile>().with::<Vec<peer::Edit>>();
-    let schema = schema.with::<crate::guard::Anchor>();
+    let schema = schema.with::<crate::guard::Anchor>().with::<crate::backup::Manifest>();
     let hex = |bytes: Vec<u8>| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
     let [header, frame, small] =
         [Salt(1).header(), Salt(1).frame(START, b"edits").unwrap(), crate::files::triplicate(&7u8)].map(hex);

@@ -27,6 +27,7 @@ use std::thread::{self, JoinHandle};
 use format::{HEAD, Header, START, Salt};
 use peer::{Edit, Key, Limits};
 use read::Cursor;
+pub(crate) use read::read_whole;
 pub use read::{News, Tail};
 use wire::Bytes;
 

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use peer::Edit;
 
 use super::format::{HEAD, Header, START, Salt, read_array};
-use crate::{LOG_FILE, files};
+use crate::error::{At, Error};
+use crate::{LOG_FILE, Records, files};
 
 /// A place between two frames.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +35,27 @@ impl Cursor {
         }
         Ok(())
     }
+}
+
+/// All records of a peer that may be running. Unlike a [`Tail`], it takes damage for an error.
+pub fn read_whole(folder: &Path) -> Result<Records, Error> {
+    let (path, mut records) = (folder.join(LOG_FILE), Records::default());
+    let Some(file) = files::if_found(File::open(&path)).at(&path)? else { return Ok(records) };
+    let mut cursor = match Header::read(&file).at(&path)? {
+        Header::Sound(salt) => Cursor::start(salt),
+        Header::OtherVersion(version) => return Err(Error::OtherVersion { path, version }),
+        Header::Damaged => return Err(Error::DamagedSource(path)),
+    };
+    cursor.read(&file, u64::MAX, &mut records).at(&path)?;
+    let end = cursor.next;
+    if end == START || cursor.salt.any_frame_after(&file, end).at(&path)? {
+        // Unless those frames have been written meanwhile, and so has the one in between.
+        cursor.read(&file, u64::MAX, &mut records).at(&path)?;
+        if cursor.next == end {
+            return Err(Error::DamagedSource(path));
+        }
+    }
+    Ok(records)
 }
 
 /// Follows the log of a peer that may be running. It never writes, and holds no file open between polls.

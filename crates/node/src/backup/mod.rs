@@ -1,0 +1,82 @@
+//! `driftmoor backup`, `driftmoor new --from`, and the copies that every peer of a small world keeps.
+//!
+//! [`peer::backup`] says which copies fit together. This gets them from a running peer, and moves the bytes.
+
+pub mod copies;
+pub mod refound;
+pub mod save;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use game::Game;
+use peer::backup::{Snapshot, Survey};
+use wire::{CellId, World};
+
+use crate::cli::Client;
+use crate::cli::text::list;
+
+/// Well within what a peer lets its clients ask at once.
+const ASKED_AT_ONCE: usize = 16;
+/// A round fails to be the last only if somebody crosses during it.
+const MAX_ROUNDS: usize = 200;
+const MAX_LISTED: usize = 12;
+
+/// Snapshots that are being brought up to date through a running peer.
+struct Gathering<'a> {
+    game: &'static dyn Game,
+    world: World,
+    client: &'a Client,
+    newest: BTreeMap<CellId, Snapshot>,
+    /// These are not asked for again.
+    passed_over: BTreeSet<CellId>,
+}
+
+impl Gathering<'_> {
+    fn survey(&self) -> Result<Survey> {
+        Ok(Survey::of(self.game, self.world, self.newest.values())?)
+    }
+
+    /// Gets these cells afresh, and then any that have fallen behind them. Returns the cells that are still behind.
+    async fn refresh(&mut self, mut wanted: BTreeSet<CellId>) -> Result<BTreeSet<CellId>> {
+        for _ in 0..MAX_ROUNDS {
+            let client = self.client;
+            let asked =
+                stream::iter(&wanted - &self.passed_over).map(|cell| async move { (cell, fetch(client, cell).await) });
+            for (cell, snapshot) in asked.buffer_unordered(ASKED_AT_ONCE).collect::<Vec<_>>().await {
+                match snapshot {
+                    Some(snapshot) => _ = self.newest.insert(cell, snapshot),
+                    None => _ = self.passed_over.insert(cell),
+                }
+            }
+            wanted = self.survey()?.behind();
+            if wanted.is_subset(&self.passed_over) {
+                break;
+            }
+        }
+        Ok(wanted)
+    }
+}
+
+/// It has all that was saved before it was asked for.
+async fn fetch(client: &Client, cell: CellId) -> Option<Snapshot> {
+    wire::decode(&client.snapshot(cell).await.ok()?).ok()
+}
+
+/// The newest of each cell.
+fn newest(snapshots: impl IntoIterator<Item = Snapshot>) -> BTreeMap<CellId, Snapshot> {
+    let mut newest = BTreeMap::new();
+    for snapshot in snapshots {
+        if newest.get(&snapshot.cell).is_none_or(|known| snapshot.is_newer_than(known)) {
+            newest.insert(snapshot.cell, snapshot);
+        }
+    }
+    newest
+}
+
+/// Such as "3, 4, 5, and 20 more".
+fn some_of<T: ToString>(all: impl ExactSizeIterator<Item = T>) -> String {
+    let more = (all.len() > MAX_LISTED).then(|| format!("and {} more", all.len() - MAX_LISTED));
+    list(all.take(MAX_LISTED).map(|it| it.to_string()).chain(more))
+}

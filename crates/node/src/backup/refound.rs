@@ -1,0 +1,119 @@
+//! `driftmoor new --from FILE...`.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use game::Game;
+use peer::backup::{Losses, NewWorld, Survey};
+use store::{Chunks, Profile, Seed, Source};
+use wire::{Admission, Bytes, Contact, Hash, Identity, Secrets, World};
+
+use super::some_of;
+use crate::cli::text::{Sheet, wrap};
+use crate::random;
+
+/// A new world, and where its chunks are.
+pub struct Refounding {
+    new: NewWorld,
+    sources: Vec<Source>,
+}
+
+impl Refounding {
+    /// Reads and checks everything, and writes nothing. The world admits keys as the old one did, unless it is `local`.
+    pub fn from(game: &'static dyn Game, paths: &[PathBuf], local: bool) -> Result<Self> {
+        let mut sources = Vec::<Source>::new();
+        for path in paths {
+            let source = Source::open(path, game.id())?;
+            let (path, first) = (path.display(), paths[0].display());
+            let is_alike = sources.first().is_none_or(|first| first.world == source.world);
+            ensure!(is_alike, "{path} is of another world than {first}, and worlds never mix. Nothing was changed");
+            Survey::of(game, source.world, &source.snapshots).with_context(|| format!("{path} is damaged"))?;
+            sources.push(source);
+        }
+        let snapshots: Vec<_> = sources.iter().flat_map(|source| &source.snapshots).collect();
+        ensure!(!snapshots.is_empty(), "these hold no copy of any cell. Add the backups or folders of other friends");
+        let mut at_hand = BTreeSet::new();
+        for chunk in BTreeSet::from_iter(snapshots.iter().flat_map(|snapshot| snapshot.chunks())) {
+            at_hand.extend(find(&sources, chunk.hash)?.map(|_| chunk.hash));
+        }
+        let old = sources[0].world;
+        let world =
+            World { admission: if local { Admission::Relaxed } else { old.admission }, ..old.succeeded_by(random()) };
+        let new = Survey::of(game, old, snapshots)?.refound(world, |hash| at_hand.contains(&hash));
+        Ok(Self { new, sources })
+    }
+
+    pub fn world(&self) -> World {
+        self.new.world
+    }
+
+    /// Durably gives the world to a folder that has none, and returns the report for its founder.
+    pub fn write(
+        mut self,
+        folder: &Path,
+        identity: &Identity,
+        profile: &Profile,
+        founder: Contact,
+        marks: Option<&Path>,
+    ) -> Result<String> {
+        let (mut records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&random::<32>()));
+        let unwritable =
+            || format!("cannot write the world into {}. Make room, and use another --dir", folder.display());
+        let (store, sync) = (Chunks::of(folder), || Ok::<_, std::io::Error>(rustix::fs::syncfs(File::open(folder)?)?));
+        store.create_dir().with_context(unwritable)?;
+        for chunk in chunks {
+            let contents =
+                self.new.chunk(chunk.hash).map_or_else(|| find(&self.sources, chunk.hash), |it| Ok(Some(it)))?;
+            let contents = contents.context("a copy has changed while it was read. Stop its peer, and try again")?;
+            store.seed(chunk.hash, &contents).with_context(unwritable)?;
+        }
+        sync().with_context(unwritable)?;
+        let (own, mark) = peer::genesis::first_records(u64::from_le_bytes(random()));
+        records.extend(own);
+        Seed { identity, profile, records, mark: marks.map(|marks| (marks, mark)) }.write(folder)?;
+        sync().with_context(unwritable)?;
+
+        let (mut sheet, new, old) = (Sheet::default(), &self.new, self.sources[0].world.id());
+        let size = format!("{} cells and {} avatars", new.cells(), new.avatars.len());
+        sheet.section("Founded", [format!("world {:.8} from the copies of world {old:.8}", new.world.id()), size]);
+        describe(&new.losses, &mut sheet);
+        sheet.section("Lost", (new.losses == Losses::default()).then(|| "nothing that the copies show".into()));
+        let own = match new.avatars.get(&identity.id()) {
+            Some(cell) => format!("Yours is in cell {cell}."),
+            None => "This folder's key has none, so it plays as a newcomer.".into(),
+        };
+        let advice = "Friends keep theirs by moving their keys to new folders before they join:";
+        let moving = "driftmoor key export --dir OLD | driftmoor key import --dir NEW".into();
+        sheet.section("Avatars", wrap(&format!("{own} {advice}")).into_iter().chain([moving]));
+        Ok(sheet.0)
+    }
+}
+
+fn find(sources: &[Source], hash: Hash) -> Result<Option<Bytes>> {
+    Ok(sources.iter().find_map(|source| source.chunk(hash).transpose()).transpose()?)
+}
+
+pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
+    let Losses { missing_cells, emptied_cells, emptied_avatars, missing_avatars, missing_chunks } = losses;
+    let players = |players: &BTreeSet<_>| some_of(players.iter().map(|player: &wire::PlayerId| format!("{player:.8}")));
+    let mut say =
+        |label, count: usize, words: String| sheet.section(label, wrap(&words).into_iter().filter(|_| count > 0));
+    say(
+        "Missing",
+        missing_cells.len(),
+        format!("Cells {} are in no copy, and begin again.", some_of(missing_cells.iter())),
+    );
+    say(
+        "Missing",
+        missing_avatars.len(),
+        format!("Avatars {} are in no copy, and begin again.", players(missing_avatars)),
+    );
+    let (count, cells) = (missing_chunks.values().sum(), some_of(missing_chunks.keys()));
+    say("Missing", count, format!("{count} chunks of cells {cells} are in no copy."));
+    let words = "are older than the others' copies. What could be carried away from them may be elsewhere by now, so it \
+                 is dropped. A newer backup or folder would keep it.";
+    say("Outdated", emptied_cells.len(), format!("The copies of cells {} {words}", some_of(emptied_cells.iter())));
+    say("Outdated", emptied_avatars.len(), format!("Avatars {} come back empty-handed.", players(emptied_avatars)));
+}

@@ -1,0 +1,82 @@
+//! `driftmoor backup FILE`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use game::Game;
+use peer::backup::Survey;
+use store::{Draft, Source};
+
+use super::{ASKED_AT_ONCE, Gathering, newest, some_of};
+use crate::cli::text::{Sheet, bytes, wrap};
+use crate::cli::{Client, print};
+
+/// Fails if a running world could not give all that it has saved, though the file is written with all that there is.
+pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
+    store::read_profile(dir, game.id())?.with_context(|| crate::host::no_world(dir))?;
+    let mut folder = Source::open(dir, game.id())?;
+    let (world, mut snapshots) = (folder.world, std::mem::take(&mut folder.snapshots));
+    let mut draft = Draft::create(file)?;
+    let client = match Client::in_folder(dir).await {
+        Err(client::Error::NoPeer(_) | client::Error::NotRunning(_) | client::Error::BadToken) => None,
+        connected => Some(connected?),
+    };
+
+    let mut silent = BTreeSet::new();
+    if let Some(client) = &client {
+        let hosted = client.status().await?.hosted;
+        let passed_over = hosted.iter().filter(|it| it.lacks_majority()).map(|it| it.cell).collect();
+        let mut gathering = Gathering { game, world, client, newest: newest(snapshots.clone()), passed_over };
+        silent = gathering.refresh(gathering.newest.keys().copied().collect()).await?;
+        silent.extend(gathering.passed_over);
+        // An avatar that is missing from the newest copies may be in an older one.
+        snapshots.retain(|older| !silent.is_empty() && gathering.newest[&older.cell] != *older);
+        snapshots.extend(gathering.newest.into_values());
+    }
+    ensure!(
+        !snapshots.is_empty(),
+        "{} holds no copy of any cell. Run the peer while a friend is online",
+        dir.display()
+    );
+
+    let chunks: BTreeMap<_, _> =
+        snapshots.iter().flat_map(|it| it.chunks().into_iter().map(|chunk| (chunk, it.cell))).collect();
+    let (mut saved, mut elsewhere) = (BTreeSet::new(), Vec::new());
+    for (chunk, cell) in chunks {
+        match folder.chunk(chunk.hash)? {
+            Some(contents) => draft.add(chunk, &contents).map(|()| _ = saved.insert(chunk.hash))?,
+            None => elsewhere.extend(client.iter().filter(|_| !silent.contains(&cell)).map(|it| (it, chunk, cell))),
+        }
+    }
+    let reads = stream::iter(elsewhere)
+        .map(|(client, chunk, cell)| async move { (chunk, client.read(cell, chunk.hash).await) });
+    let mut reads = reads.buffer_unordered(ASKED_AT_ONCE);
+    while let Some((chunk, contents)) = reads.next().await {
+        if let Ok(contents) = contents {
+            draft.add(chunk, &contents)?;
+            saved.insert(chunk.hash);
+        }
+    }
+
+    // What a world made of it would be.
+    let trial = Survey::of(game, world, &snapshots)?.refound(world.succeeded_by([0; 32]), |hash| saved.contains(&hash));
+    let len = draft.finish(game.id(), world, snapshots)?;
+    let mut sheet = Sheet::default();
+    let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
+    sheet.section("Saved", [format!("world {:.8} in {}", world.id(), file.display()), size]);
+    if client.is_none() {
+        sheet.section("Note", wrap("The peer is not running, so this is the world as it last saw it."));
+    }
+    if !silent.is_empty() {
+        let words = "did not answer, so the backup has only what this peer last saw of them. Try again when more \
+                     friends are online: `driftmoor status` says who is needed.";
+        sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(silent.iter()))));
+    }
+    super::refound::describe(&trial.losses, &mut sheet);
+    print(&sheet.0);
+    let is_whole = silent.is_empty() && trial.losses == Default::default();
+    Ok(if is_whole || client.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,89 @@
+//! Copies of cells, and a new world made of them when the old one cannot go on.
+//!
+//! The newest copy of each cell is used. But cells are copied at different times, and avatars cross in between:
+//!
+//! ```text
+//!   cell A  ---[copy]---- Ada takes a plank ---- departs
+//!                                                   \
+//!   cell B  ------------------------------------- arrives ---- builds a chest of it ---[copy]---
+//! ```
+//!
+//! These copies have Ada twice, and the plank beside the chest. Things leave a cell only in a transfer, so such a thing
+//! needs a departure that is *after* its cell's copy and *in the past of* another copy. A [`Survey`] finds the cells
+//! that may have had one, and calls them **outdated**:
+//!
+//! 1. A copy that has taken a transfer which the source's copy never sent is **ahead**. If none is, the copies are a
+//!    consistent cut, and nothing is outdated.
+//! 2. Every chain of transfers from beyond the copies back into them ends in a copy that is ahead. So its vector clock
+//!    names each outdated cell. If it has none (`cell/past.rs`), then every cell with a lower Lamport clock may be one.
+//!
+//! An outdated cell keeps what cannot travel, and forfeits what can. Of an avatar's bodies the one with most crossings
+//! stays. `journal/backups.md` has the alternatives.
+//!
+//! A log's last entries may have been committed without its knowing, so they are applied too, unless the cell is
+//! outdated. If they never were committed, they are a future that nothing else contradicts.
+
+mod refound;
+mod survey;
+#[cfg(test)]
+mod tests;
+
+use group::records::Stored;
+use group::{Checkpoint, Entry, Group, Image};
+pub use refound::{Losses, NewWorld};
+use serde::{Deserialize, Serialize};
+pub use survey::{Survey, UnreadableCell};
+use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
+
+use crate::Key;
+use crate::env::PEER_SHELF;
+
+/// One cell as one replica had it, without its group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub cell: CellId,
+    checkpoint: Checkpoint,
+    entries: Vec<Entry>,
+    /// How many of `entries` are known to be committed.
+    committed: usize,
+}
+
+impl Snapshot {
+    /// Every replica among a peer's records, which are in the order of their keys.
+    pub fn all_in(records: &[(Key, Bytes)]) -> impl Iterator<Item = Self> {
+        let shelves = records.chunk_by(|(a, _), (b, _)| a.shelf == b.shelf);
+        shelves.filter(|shelf| shelf[0].0.shelf != PEER_SHELF).filter_map(|shelf| {
+            let cell = CellId(shelf[0].0.shelf);
+            // One that was outvoted about its state is no copy of the cell.
+            shelf.iter().all(|(key, _)| *key != crate::host::diverged_key(cell)).then_some(())?;
+            let image = Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)))?.image;
+            let (committed, Image { checkpoint, entries, .. }) = (image.history().count(), image);
+            Some(Self { cell, checkpoint, entries, committed })
+        })
+    }
+
+    /// What a running replica knows to be committed.
+    pub(crate) fn of(cell: CellId, group: &Group) -> Self {
+        let entries: Vec<_> = group.history().cloned().collect();
+        Self { cell, checkpoint: group.checkpoint().clone(), committed: entries.len(), entries }
+    }
+
+    /// The chunks that must be kept with it. Its entries hold those that were stored later.
+    pub fn chunks(&self) -> Vec<ChunkRef> {
+        self.checkpoint.chunks.to_vec()
+    }
+
+    /// By Raft's rule for elections, so the newer has every committed entry of the older.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        self.age() > other.age()
+    }
+
+    fn age(&self) -> (Epoch, Index, Index) {
+        let epoch = self.entries.last().map_or(self.checkpoint.epoch, |entry| entry.epoch);
+        (epoch, self.index(self.entries.len()), self.index(self.committed))
+    }
+
+    fn index(&self, entries: usize) -> Index {
+        Index(self.checkpoint.index.0.saturating_add(entries as u64))
+    }
+}

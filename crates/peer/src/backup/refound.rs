@@ -1,0 +1,216 @@
+//! From a survey to the cells of a new world.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use game::{Arrival, Effects, Game, Loss};
+use group::records::Stored;
+use group::{Image, Roster};
+use wire::{Bytes, CellId, ChunkRef, Contact, Hash, MemberId, PlayerId, Secrets, World};
+
+use super::survey::{Newest, Survey, latest};
+use crate::Key;
+use crate::cell::{Instance, Login, NOWHERE, Passport, State, Traveller, Whereabouts, tree};
+
+/// A world that has yet to be given to its founder.
+pub struct NewWorld {
+    pub world: World,
+    /// Where each avatar is.
+    pub avatars: BTreeMap<PlayerId, CellId>,
+    pub losses: Losses,
+    pub(super) cells: BTreeMap<CellId, State>,
+    /// The chunks that need not be looked for, since the snapshots' entries had them.
+    stored: BTreeMap<Hash, Bytes>,
+}
+
+/// What the copies did not have, or had but could not be trusted with.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// In no copy, so they begin again.
+    pub missing_cells: BTreeSet<CellId>,
+    /// Their copies were outdated, so they have forfeited all that can be carried away.
+    pub emptied_cells: BTreeSet<CellId>,
+    /// In such a cell, or only in a copy that a newer one has replaced.
+    pub emptied_avatars: BTreeSet<PlayerId>,
+    /// Known to have existed, and in no copy. Their players begin again.
+    pub missing_avatars: BTreeSet<PlayerId>,
+    /// How many chunks of each cell are in no copy.
+    pub missing_chunks: BTreeMap<CellId, usize>,
+}
+
+/// The game's part of each cell, while avatars are put in their places.
+struct Cells {
+    rules: &'static dyn Game,
+    world: World,
+    games: BTreeMap<CellId, Instance>,
+    effects: Effects,
+}
+
+/// An avatar that is in no cell for the moment.
+struct Body {
+    player: PlayerId,
+    avatar: Bytes,
+    at: Whereabouts,
+}
+
+impl Body {
+    fn of(Traveller { player, avatar, passport, .. }: &Traveller, to: CellId) -> Self {
+        Self { player: *player, avatar: avatar.clone(), at: Whereabouts { cell: to, crossings: passport.crossings } }
+    }
+}
+
+impl Survey {
+    /// `world` is a [successor](World::succeeded_by) of the old one. `has` says which chunks can be had.
+    pub fn refound(self, world: World, has: impl Fn(Hash) -> bool) -> NewWorld {
+        let (outdated, missing_cells, known) = (self.outdated(), self.missing(), self.leads());
+        let Self { rules, cells: newest, mut older, mut stored, .. } = self;
+        let (copied, mut chosen) = (BTreeSet::from_iter(newest.keys().copied()), BTreeMap::new());
+        for (cell, Newest { committed, tail }) in newest {
+            let tail = tail.map(|(state, _)| state);
+            let (state, other) = match tail {
+                Some(tail) if !outdated.contains(&cell) => (tail, Some(committed)),
+                tail => (committed, tail),
+            };
+            chosen.insert(cell, state);
+            older.extend(other);
+        }
+
+        // Every avatar that the chosen copies have is taken out of all cells but one. Transfers are completed.
+        let mut places = latest(chosen.values().flat_map(|state| state.residents()));
+        let (mut travellers, mut strays) = (Vec::new(), Vec::new());
+        for state in chosen.values() {
+            for (&number, (to, traveller)) in &state.border.outbound {
+                let is_taken = chosen.get(to).is_some_and(|to| to.border.has_taken(state.id(), number));
+                (if is_taken { &mut strays } else { &mut travellers }).push(Body::of(traveller, *to));
+            }
+        }
+        let travellers = keep_later(&mut places, travellers);
+        let mut cells = Cells { rules, world, games: BTreeMap::new(), effects: Effects::default() };
+        for (cell, mut state) in chosen {
+            for (player, _) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
+                state.game.depart(player, cell, &mut cells.effects);
+            }
+            cells.games.insert(cell, state.game);
+        }
+        travellers.into_iter().for_each(|body| cells.put(body));
+
+        let mut losses = Losses { missing_cells, ..Losses::default() };
+        let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| outdated.contains(&at.cell);
+        losses.emptied_avatars.extend(places.iter().filter(doubtful).map(|(&player, _)| player));
+        losses.emptied_cells = &outdated & &copied;
+
+        // One that only an older copy has may since have parted with anything.
+        strays.extend(older.into_iter().flat_map(|state| cells.bodies_in(state)));
+        strays.retain(|body| !places.contains_key(&body.player));
+        for body in keep_later(&mut places, strays) {
+            losses.emptied_avatars.insert(body.player);
+            let body = cells.empty(body);
+            cells.put(body);
+        }
+        losses.missing_avatars.extend(known.into_keys().filter(|player| !places.contains_key(player)));
+
+        let homes = places.keys().map(|&player| tree::home_of(&world, player));
+        let needed: Vec<_> =
+            homes.chain(losses.missing_cells.iter().copied()).chain(cells.games.keys().copied()).collect();
+        for cell in needed.into_iter().flat_map(|cell| std::iter::successors(Some(cell), |&it| tree::parent(it))) {
+            cells.get(cell);
+        }
+        let Cells { mut games, mut effects, .. } = cells;
+        for (&cell, game) in &mut games {
+            game.present().collect::<Vec<_>>().into_iter().for_each(|it| game.set_present(it, false, &mut effects));
+            stored.extend(effects.chunks.drain(..).map(|(name, contents)| (name.hash, contents)));
+            let mut chunks = game.save().chunks;
+            chunks.retain(|chunk| !stored.contains_key(&chunk.hash) && !has(chunk.hash));
+            game.salvage(&world, Loss { movables: outdated.contains(&cell), chunks: &chunks });
+            losses.missing_chunks.extend(Some((cell, chunks.len())).filter(|_| !chunks.is_empty()));
+        }
+        let avatars = places.into_iter().map(|(player, at)| (player, at.cell)).collect();
+        NewWorld { world, cells: with_records(&world, games, &avatars), avatars, losses, stored }
+    }
+}
+
+/// The bodies that are later than any other of their avatar, with `places` brought up to date.
+fn keep_later(places: &mut BTreeMap<PlayerId, Whereabouts>, mut bodies: Vec<Body>) -> Vec<Body> {
+    bodies.sort_by_key(|body| std::cmp::Reverse(body.at.crossings));
+    bodies.retain(|body| {
+        let is_later = places.get(&body.player).is_none_or(|at| at.crossings < body.at.crossings);
+        places.extend(is_later.then_some((body.player, body.at)));
+        is_later
+    });
+    bodies
+}
+
+/// Gives each cell the platform's records afresh: no transfer is under way, and nobody has logged in.
+fn with_records(
+    world: &World,
+    games: BTreeMap<CellId, Instance>,
+    avatars: &BTreeMap<PlayerId, CellId>,
+) -> BTreeMap<CellId, State> {
+    let mut cells: BTreeMap<_, _> = games.into_iter().map(|(cell, game)| (cell, State::new(game))).collect();
+    for (&player, &cell) in avatars {
+        cells.entry(cell).and_modify(|it| it.issue_badge(player, Passport::new(Login::default(), NOWHERE)));
+        let home = cells.entry(tree::home_of(world, player));
+        home.and_modify(|home| _ = home.homed.insert(player, Whereabouts { cell, crossings: 0 }));
+    }
+    for (parent, child) in cells.keys().filter_map(|&it| Some((tree::parent(it)?, it))).collect::<Vec<_>>() {
+        cells.entry(parent).and_modify(|parent| _ = parent.children.insert(child, Vec::new()));
+    }
+    cells
+}
+
+impl Cells {
+    fn get(&mut self, cell: CellId) -> (&mut Instance, &mut Effects) {
+        let game = self.games.entry(cell).or_insert_with(|| Instance::create(self.rules, &self.world, cell));
+        (game, &mut self.effects)
+    }
+
+    fn put(&mut self, Body { player, avatar, at }: Body) {
+        let (game, effects) = self.get(at.cell);
+        game.arrive(Arrival { player, avatar: &avatar, from: at.cell, beside: None }, effects);
+    }
+
+    fn bodies_in(&mut self, mut state: State) -> Vec<Body> {
+        let mut bodies = Vec::new();
+        for (player, at) in state.residents().collect::<Vec<_>>() {
+            bodies.push(Body { player, avatar: state.game.depart(player, at.cell, &mut self.effects), at });
+        }
+        bodies.extend(state.border.outbound.values().map(|(to, traveller)| Body::of(traveller, *to)));
+        bodies
+    }
+
+    /// Takes all that it carries from an avatar, in a cell that is then thrown away.
+    fn empty(&mut self, Body { player, avatar, at }: Body) -> Body {
+        let mut game = Instance::create(self.rules, &self.world, at.cell);
+        game.arrive(Arrival { player, avatar: &avatar, from: at.cell, beside: None }, &mut self.effects);
+        game.set_present(player, false, &mut self.effects);
+        game.salvage(&self.world, Loss { movables: true, chunks: &[] });
+        Body { player, avatar: game.depart(player, at.cell, &mut self.effects), at }
+    }
+}
+
+impl NewWorld {
+    pub fn cells(&self) -> usize {
+        self.cells.len()
+    }
+
+    pub fn audit(&self, cell: CellId) -> Option<protocol::Audit> {
+        self.cells.get(&cell).map(State::audit)
+    }
+
+    /// The contents of a chunk, if it is one that the snapshots had in themselves.
+    pub fn chunk(&self, hash: Hash) -> Option<Bytes> {
+        self.stored.get(&hash).cloned()
+    }
+
+    /// The records of a founder who is the one voter of every cell, and the chunks that go with them.
+    pub fn records(&mut self, founder: Contact, secrets: &mut Secrets) -> (Vec<(Key, Bytes)>, BTreeSet<ChunkRef>) {
+        let (mut records, mut all_chunks) = (Vec::new(), BTreeSet::new());
+        for (cell, state) in &mut self.cells {
+            let (member, (state, chunks)) = (MemberId::draw(secrets), state.checkpoint());
+            all_chunks.extend(chunks.to_vec());
+            let image = Image::first(Roster::of_voters(&[(member, founder)]), state, chunks);
+            let slots = Stored::fresh(member, image).slots();
+            records.extend(slots.into_iter().map(|(slot, value)| (Key { shelf: cell.0, slot }, value)));
+        }
+        (records, all_chunks)
+    }
+}

@@ -1,0 +1,185 @@
+//! What some snapshots show of a world, and where they do not fit together.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use game::Game;
+use wire::{Bytes, CellId, Hash, Planted, PlayerId, World};
+
+use super::Snapshot;
+use crate::cell::{Applied, Departure, State, Whereabouts, tree};
+
+#[derive(Debug, thiserror::Error)]
+#[error("its copy of cell {0} cannot be read")]
+pub struct UnreadableCell(pub CellId);
+
+pub struct Survey {
+    pub(super) rules: &'static dyn Game,
+    pub(super) world: World,
+    pub(super) cells: BTreeMap<CellId, Newest>,
+    /// The copies that newer ones have replaced. An avatar may be in no other.
+    pub(super) older: Vec<State>,
+    /// The chunks that the snapshots' entries store.
+    pub(super) stored: BTreeMap<Hash, Bytes>,
+}
+
+pub(super) struct Newest {
+    pub committed: State,
+    /// The state at the end of the newest log, if that is further on, and the departures in its uncommitted part.
+    pub tail: Option<(State, Vec<Departure>)>,
+}
+
+impl Newest {
+    pub fn state(&self) -> &State {
+        self.tail.as_ref().map_or(&self.committed, |(state, _)| state)
+    }
+
+    fn has(&self, departure: Departure) -> bool {
+        departure.number <= self.committed.border.last_sent()
+            || self.tail.as_ref().is_some_and(|(_, departures)| departures.contains(&departure))
+    }
+}
+
+impl Survey {
+    pub fn of<'a>(
+        rules: &'static dyn Game,
+        world: World,
+        snapshots: impl IntoIterator<Item = &'a Snapshot>,
+    ) -> Result<Self, UnreadableCell> {
+        let mut survey = Self { rules, world, cells: BTreeMap::new(), older: Vec::new(), stored: BTreeMap::new() };
+        let mut snapshots = Vec::from_iter(snapshots);
+        snapshots.sort_by_key(|it| (it.cell, it.index(it.committed)));
+        for copies in snapshots.chunk_by(|a, b| a.cell == b.cell) {
+            survey.add(copies).ok_or(UnreadableCell(copies[0].cell))?;
+        }
+        Ok(survey)
+    }
+
+    /// All copies of one cell, in the order of how far they are committed.
+    fn add(&mut self, copies: &[&Snapshot]) -> Option<()> {
+        let (surest, others) = copies.split_last()?;
+        let committed = self.replay(surest, surest.committed)?.0;
+        for other in others {
+            let state = self.replay(other, other.committed)?.0;
+            self.older.push(state);
+        }
+        let longest = copies.iter().max_by_key(|it| it.age())?;
+        let is_further = longest.index(longest.entries.len()) > surest.index(surest.committed);
+        let tail = if is_further { Some(self.replay(longest, longest.entries.len())?) } else { None };
+        self.cells.insert(surest.cell, Newest { committed, tail });
+        Some(())
+    }
+
+    /// The state after so many entries, and the departures in those of them that are not committed.
+    fn replay(&mut self, snapshot: &Snapshot, entries: usize) -> Option<(State, Vec<Departure>)> {
+        let (world, planted, out) = (&self.world, Planted::default(), &mut Applied::default());
+        let (committed, tail) = snapshot.entries.get(..entries)?.split_at_checked(snapshot.committed)?;
+        let mut state = State::replay(self.rules, world, planted, &snapshot.checkpoint, committed.iter(), out)?;
+        let mut departures = Vec::new();
+        for entry in tail {
+            let before = state.border.last_sent();
+            state.apply(world, planted, entry, out).ok()?;
+            departures.extend(state.border.sent_since(before).map(|number| Departure { number, epoch: entry.epoch }));
+        }
+        self.stored.extend(out.sealed.drain(..).map(|(name, contents)| (name.hash, contents)));
+        (state.id() == snapshot.cell && world.contains(snapshot.cell)).then_some((state, departures))
+    }
+
+    pub(super) fn states(&self) -> impl Iterator<Item = &State> {
+        self.cells.values().map(Newest::state)
+    }
+
+    fn has(&self, cell: CellId, departure: Departure) -> bool {
+        self.cells.get(&cell).is_some_and(|newest| newest.has(departure))
+    }
+
+    /// The cells from which `state` has taken a transfer that their own copies never sent.
+    fn overtaken_by(&self, state: &State) -> impl Iterator<Item = CellId> {
+        state.border.last_taken().filter(|&(from, departure)| !self.has(from, departure)).map(|(from, _)| from)
+    }
+
+    /// The cells from which something may have gone, after their own copy was made, into another cell's copy.
+    pub(super) fn outdated(&self) -> BTreeSet<CellId> {
+        let (mut outdated, mut uncopied) = (BTreeSet::new(), self.missing());
+        uncopied.extend(self.awaited().into_iter().filter(|cell| !self.cells.contains_key(cell)));
+        for ahead in self.states().filter(|state| self.overtaken_by(state).next().is_some()) {
+            outdated.extend(self.overtaken_by(ahead));
+            let past = &ahead.border.past;
+            if let Some(departures) = &past.departures {
+                outdated.extend(departures.iter().filter(|&(&cell, &it)| !self.has(cell, it)).map(|(&cell, _)| cell));
+            } else {
+                let earlier = self.cells.iter().filter(|(_, it)| it.committed.border.past.clock < past.clock);
+                outdated.extend(earlier.map(|(&cell, _)| cell).filter(|&cell| cell != ahead.id()));
+                outdated.extend(&uncopied);
+            }
+        }
+        outdated
+    }
+
+    /// The cells that are known to have been born, and are in no snapshot.
+    pub fn missing(&self) -> BTreeSet<CellId> {
+        let mut born = BTreeSet::from([tree::ROOT]);
+        for state in self.states() {
+            born.extend(state.children.keys().copied().chain([state.id()]));
+            born.extend(state.border.last_taken().map(|(from, _)| from));
+            born.extend(state.border.past.departures.iter().flat_map(|departures| departures.keys()));
+            born.extend(state.residents().map(|(player, _)| tree::home_of(&self.world, player)));
+        }
+        let awaited = self.awaited();
+        born.extend(self.leads().values().map(|lead| lead.cell).filter(|cell| !awaited.contains(cell)));
+        let lineages = born.into_iter().flat_map(|cell| std::iter::successors(Some(cell), |&it| tree::parent(it)));
+        lineages.filter(|cell| self.world.contains(*cell) && !self.cells.contains_key(cell)).collect()
+    }
+
+    /// The cells to which avatars are on their way. They may have yet to be born.
+    fn awaited(&self) -> BTreeSet<CellId> {
+        self.states().flat_map(|state| state.border.outbound.values()).map(|&(to, _)| to).collect()
+    }
+
+    /// The latest that is known of where each avatar is.
+    pub(super) fn leads(&self) -> BTreeMap<PlayerId, Whereabouts> {
+        let pointers = |state: &'_ State| {
+            let pointers = state.homed.iter().chain(&state.border.trails).map(|(&player, &lead)| (player, lead));
+            pointers.chain(state.bodies()).collect::<Vec<_>>()
+        };
+        latest(self.states().flat_map(pointers))
+    }
+
+    /// The cells that hold an avatar, or are about to. No other can change until one of these has.
+    pub fn inhabited(&self) -> BTreeSet<CellId> {
+        let born = |cell: &CellId| self.cells.contains_key(cell);
+        let senders = self.states().filter(|state| !state.border.outbound.is_empty()).map(State::id);
+        self.leads().values().map(|lead| lead.cell).filter(born).chain(senders).collect()
+    }
+
+    /// How many avatars are known to exist.
+    pub fn avatars(&self) -> usize {
+        self.leads().len()
+    }
+
+    /// The cells of which a newer copy is wanted. If there are none, the copies are a state that the world could have
+    /// been in, and a new world made of them loses nothing.
+    pub fn behind(&self) -> BTreeSet<CellId> {
+        let mut behind = self.missing();
+        behind.extend(self.states().flat_map(|state| self.overtaken_by(state)));
+        // The source of a transfer may have been copied after it, and the destination before.
+        let bodies = latest(self.states().flat_map(State::bodies));
+        for (player, lead) in self.leads() {
+            if bodies.get(&player).is_none_or(|body| body.crossings < lead.crossings) {
+                behind.extend([lead.cell, tree::home_of(&self.world, player)]);
+            }
+        }
+        behind
+    }
+}
+
+/// For each player, the place with most crossings.
+pub(super) fn latest(places: impl Iterator<Item = (PlayerId, Whereabouts)>) -> BTreeMap<PlayerId, Whereabouts> {
+    let mut latest = BTreeMap::<_, Whereabouts>::new();
+    for (player, place) in places {
+        let known = latest.entry(player).or_insert(place);
+        if place.crossings > known.crossings {
+            *known = place;
+        }
+    }
+    latest
+}

@@ -1,0 +1,305 @@
+//! Random histories, copied at random times, and judged by the ledger that the checker uses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rules::{Action, Driftmoor, Event, ItemId, Ledger, LedgerEntry, Place, Who};
+use wire::{ActionId, Contact, Identity, Planted, PlayerId, Rng, Tick, World, decode, encode};
+
+use super::*;
+use crate::cell::{
+    Applied, Command, Instance, Login, NOWHERE, Proposal, SIGNED_ACTION, Start, State, signed_form, tree,
+};
+
+const CELLS: u32 = 6;
+const STEPS: u64 = 500;
+
+/// What each item or building was made of. Both are numbered by their island.
+type Recipes = BTreeMap<ItemId, Vec<ItemId>>;
+
+struct History {
+    world: World,
+    players: [Identity; 4],
+    cells: Vec<Log>,
+    recipes: Recipes,
+    /// Logs whose last entries were never committed, with the first number that those gave out, and what they made.
+    abandoned: Vec<(Snapshot, u64, Recipes)>,
+    step: u64,
+    rng: Rng,
+}
+
+struct Log {
+    state: State,
+    epoch: Epoch,
+    /// The cell after each step that changed it, as a follower that lags a little would have it.
+    copies: Vec<Snapshot>,
+    latest: Snapshot,
+}
+
+impl History {
+    fn new(seed: u64, vector_clocks: bool) -> Self {
+        let world = World::new([1; 32], seed, CELLS);
+        let log = |cell| {
+            let mut state = State::new(Instance::create(&Driftmoor, &world, CellId(cell)));
+            state.border.past.departures.take_if(|_| !vector_clocks);
+            state.children.extend(tree::children(&world, state.id()).map(|child| (CellId(child), Vec::new())));
+            let (bytes, chunks) = state.checkpoint();
+            let checkpoint = Image::first(group::Roster::of_voters(&[]), bytes, chunks).checkpoint;
+            let latest = Snapshot { cell: state.id(), checkpoint, entries: Vec::new(), committed: 0 };
+            Log { state, epoch: Epoch(1), copies: vec![latest.clone()], latest }
+        };
+        let (players, cells) = ([1, 2, 3, 4].map(|it| Identity::from_secret([it; 32])), (0..CELLS).map(log).collect());
+        let (recipes, abandoned) = Default::default();
+        Self { world, players, cells, recipes, abandoned, step: 0, rng: Rng::with_seed(seed) }
+    }
+
+    fn play(mut self, steps: u64) -> Self {
+        (0..steps).for_each(|_| self.take_a_step());
+        self
+    }
+
+    fn take_a_step(&mut self) {
+        let at = self.rng.usize(..self.cells.len());
+        if self.rng.u8(..40) == 0 {
+            return self.lose_a_coordinator(at);
+        }
+        let Some(entry) = (0..8).find_map(|_| self.propose(at, None)) else { return };
+        let Log { state, copies, latest, .. } = &mut self.cells[at];
+        apply(&self.world, state, &entry, &mut self.recipes);
+        latest.entries.push(entry);
+        latest.committed += 1;
+        copies.push(Snapshot { committed: latest.committed.saturating_sub(self.rng.usize(..4)), ..latest.clone() });
+        if latest.entries.len() == 8 {
+            let (epoch, index, _) = latest.age();
+            let (state, chunks) = state.checkpoint();
+            latest.checkpoint = Checkpoint { index, epoch, state, chunks, ..latest.checkpoint.clone() };
+            (latest.entries, latest.committed) = (Vec::new(), 0);
+        }
+    }
+
+    /// It has written entries that nobody else gets, and its successor goes on without them.
+    fn lose_a_coordinator(&mut self, at: usize) {
+        let mut copy = self.cells[at].latest.clone();
+        let mut state = Survey::of(&Driftmoor, self.world, [&copy]).unwrap().cells.pop_first().unwrap().1.committed;
+        let (first, mut recipes) = (view(&state).serial, Recipes::new());
+        for _ in 0..30 {
+            let Some(entry) = self.propose(at, Some(&state)) else { continue };
+            apply(&self.world, &mut state, &entry, &mut recipes);
+            copy.entries.push(entry);
+        }
+        self.abandoned.push((copy, first, recipes));
+        self.cells[at].epoch = self.cells[at].epoch.next();
+    }
+
+    fn propose(&mut self, at: usize, instead: Option<&State>) -> Option<Entry> {
+        self.step += 1;
+        let Self { world, players, cells, step, rng, .. } = self;
+        let (here, other) = (instead.unwrap_or(&cells[at].state), &cells[rng.usize(..cells.len())].state);
+        let (who, id) = (&players[rng.usize(..players.len())], ActionId(*step));
+        let badge = here.passport(who.id()).map(|(badge, _)| badge);
+        let command = match rng.u8(..12) {
+            0 if !here.homed.contains_key(&who.id()) && tree::home_of(world, who.id()) == here.id() => {
+                let start = Start { name: "Ada".into(), cell: other.id(), beside: None };
+                Command::Register { player: Contact::new(who.id(), NOWHERE), login: Login::default(), start }
+            }
+            1 => Command::Depart { badge: badge?, id, action: encode(&Action::Sail { cell: other.id() }) },
+            2..=5 => {
+                let (&number, _) = rng.choice(&other.border.outbound).filter(|(_, (to, _))| *to == here.id())?;
+                Command::Arrive(other.id(), Box::new(other.border.delivery(number)?.1))
+            }
+            6 => {
+                let (&number, (to, _)) = rng.choice(&here.border.outbound)?;
+                cells[to.0 as usize].state.border.has_taken(here.id(), number).then_some(Command::Forget(number))?
+            }
+            _ => {
+                let (badge, action) = (badge?, encode(&some_action(here, rng)?));
+                let signature = Some(who.sign(SIGNED_ACTION, &signed_form(world, id, &action)));
+                Command::Act { badge, id, action, signature }
+            }
+        };
+        let data = encode(&Proposal { tick: Tick(*step * 10), commands: vec![command] });
+        Some(Entry { epoch: cells[at].epoch, payload: group::Payload::Data(data) })
+    }
+
+    /// None, one or two of each cell, of any age.
+    fn some_copies(&mut self) -> Vec<Snapshot> {
+        let (mut copies, rng) = (Vec::new(), &mut self.rng);
+        let age = [3, 20, usize::MAX][rng.usize(..3)];
+        for Log { copies: all, .. } in &self.cells {
+            let count = [0, 1, 1, 1, 1, 1, 2, 2][rng.usize(..8)];
+            copies.extend(rng.choose_multiple(&all[all.len().saturating_sub(age)..], count).into_iter().cloned());
+        }
+        copies.extend(rng.choose_multiple(&self.abandoned, 2).into_iter().map(|(copy, ..)| copy.clone()));
+        copies
+    }
+
+    fn refound(&self, copies: &[Snapshot]) -> NewWorld {
+        Survey::of(&Driftmoor, self.world, copies).unwrap().refound(self.world.succeeded_by([2; 32]), |_| true)
+    }
+
+    /// The recipes of the history that a new world continues, which has any abandoned entries that it took.
+    fn recipes_in(&self, new: &NewWorld, copies: &[Snapshot]) -> Recipes {
+        let mut recipes = self.recipes.clone();
+        for (copy, first, made) in &self.abandoned {
+            let newest = copies.iter().filter(|it| it.cell == copy.cell).max_by_key(|it| it.age());
+            if newest == Some(copy) && !new.losses.emptied_cells.contains(&copy.cell) {
+                recipes.retain(|id, _| id.cell != copy.cell || id.serial < *first);
+                recipes.extend(made.clone());
+            }
+        }
+        recipes
+    }
+}
+
+fn some_action(here: &State, rng: &mut Rng) -> Option<Action> {
+    let item = rng.choice(ledger(here).items).map(|(item, _)| item.id);
+    let chest = view(here).chests().next().map(|chest| chest.id);
+    let design = ["cairn", "chest"][rng.usize(..2)].parse().unwrap();
+    Some(match rng.u8(..16) {
+        0..=5 => Action::Gather { node: Some(rules::NodeId(rng.u8(..4))) },
+        6..=8 => Action::Craft { kind: ["plank", "brick"][rng.usize(..2)].parse().unwrap() },
+        9 => Action::Build { design, at: None, inscription: Default::default() },
+        10 | 11 => Action::Drop { item: item? },
+        12 | 13 => Action::PickUp { item: item? },
+        14 => Action::Put { chest: chest?, item: item? },
+        _ => Action::Take { chest: chest?, item: item? },
+    })
+}
+
+fn apply(world: &World, state: &mut State, entry: &Entry, recipes: &mut Recipes) {
+    let mut applied = Applied::default();
+    state.apply(world, Planted::default(), entry, &mut applied).unwrap();
+    for event in applied.events.iter().map(|committed| decode::<Event>(&committed.event).unwrap()) {
+        let made = match &event {
+            Event::CraftBegun { item, .. } => item.id,
+            Event::Built { building, .. } => ItemId { cell: state.id(), serial: building.0 },
+            _ => continue,
+        };
+        let used =
+            event.ledger().filter_map(|it| if let LedgerEntry::UsedUp { item, .. } = it { Some(item) } else { None });
+        recipes.insert(made, used.collect());
+    }
+}
+
+fn ledger(state: &State) -> Ledger {
+    decode(&state.audit().ledger).unwrap()
+}
+
+fn view(state: &State) -> rules::View {
+    decode(&state.audit().view).unwrap()
+}
+
+/// Items and buildings, with who carries them.
+fn things<'a>(cells: impl Iterator<Item = &'a State>) -> Vec<(ItemId, Option<PlayerId>)> {
+    let mut things = Vec::new();
+    for state in cells {
+        let carrier = |place| if let Place::Avatar(Who::Player(player)) = place { Some(player) } else { None };
+        things.extend(ledger(state).items.into_iter().map(|(item, place)| (item.id, carrier(place))));
+        things.extend(view(state).buildings.iter().map(|it| (ItemId { cell: state.id(), serial: it.id.0 }, None)));
+    }
+    things.sort();
+    things
+}
+
+/// Returns how many things the new world has.
+fn judge(history: &History, copies: &[Snapshot], new: &NewWorld) -> Result<usize, String> {
+    let mut avatars: Vec<_> = new.cells.values().flat_map(|state| ledger(state).avatars).collect();
+    avatars.sort();
+    if !avatars.iter().eq(new.avatars.keys()) {
+        return Err(format!("{avatars:?} exist, and {:?} should", new.avatars));
+    }
+    for copy in copies {
+        let survey = Survey::of(&Driftmoor, history.world, [copy]).unwrap();
+        let mut bodies = survey.cells[&copy.cell].committed.bodies();
+        if let Some((lost, _)) = bodies.find(|(player, _)| !avatars.contains(player)) {
+            return Err(format!("{lost:?} is in a copy of cell {}, and not in the world", copy.cell));
+        }
+    }
+    for (&player, &cell) in &new.avatars {
+        let lead = new.cells[&tree::home_of(&new.world, player)].lead_to(player).map(|lead| lead.cell);
+        if lead != Some(cell) || new.cells[&cell].passport(player).is_none() {
+            return Err(format!("{player:?} cannot be found in cell {cell}"));
+        }
+    }
+    // Each thing counts with all that went into it.
+    let (things, recipes, mut counted) = (things(new.cells.values()), history.recipes_in(new, copies), BTreeSet::new());
+    let mut uncounted: Vec<_> = things.iter().map(|(id, _)| *id).collect();
+    while let Some(id) = uncounted.pop() {
+        if !counted.insert(id) {
+            return Err(format!("{id} exists twice, or beside what it was made into"));
+        }
+        uncounted.extend(recipes.get(&id).into_iter().flatten());
+    }
+    let next = new.cells.values().map(|state| view(state).serial).min();
+    match counted.iter().find(|id| Some(id.serial) >= next) {
+        Some(id) => Err(format!("{id} may be made again")),
+        None => Ok(things.len()),
+    }
+}
+
+#[test]
+fn copies_of_any_ages_give_each_avatar_once_and_no_item_twice_or_beside_what_it_became() {
+    for vector_clocks in [true, false] {
+        let (mut kept, mut copied, mut lossless, mut lossy) = (0, 0, 0, 0);
+        for seed in 0..200 {
+            let mut history = History::new(seed, vector_clocks).play(STEPS);
+            for round in 0..15 {
+                let copies = history.some_copies();
+                let (survey, new) = (Survey::of(&Driftmoor, history.world, &copies).unwrap(), history.refound(&copies));
+                kept +=
+                    judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}, round {round}: {why}"));
+                copied += things(survey.states()).len();
+                *(if new.losses.emptied_cells.is_empty() { &mut lossless } else { &mut lossy }) += 1;
+                assert!(!survey.behind().is_empty() || new.losses == Losses::default(), "seed {seed}, round {round}");
+            }
+        }
+        let figures = format!("kept {kept} of {copied} things; {lossless} worlds emptied no cell, and {lossy} some");
+        assert!(lossless > 100 && lossy > 1000 && kept > copied / 3, "{figures}");
+    }
+}
+
+#[test]
+fn asking_again_for_the_cells_that_are_behind_gives_a_whole_world_while_play_goes_on() {
+    for seed in 0..200 {
+        let mut history = History::new(seed, seed % 2 == 0).play(STEPS);
+        let before = history.refound(&Vec::from_iter(history.cells.iter().map(|log| log.latest.clone())));
+        assert_eq!(before.losses, Losses::default());
+
+        let mut copies = BTreeMap::new();
+        while let behind = Survey::of(&Driftmoor, history.world, copies.values()).unwrap().behind()
+            && !behind.is_empty()
+        {
+            for cell in behind {
+                history = history.play(6);
+                copies.insert(cell, history.cells[cell.0 as usize].latest.clone());
+            }
+        }
+        let copies = Vec::from_iter(copies.into_values());
+        let new = history.refound(&copies);
+        judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        assert_eq!(new.losses, Losses::default(), "seed {seed}");
+        assert!(before.avatars.keys().all(|player| new.avatars.contains_key(player)), "seed {seed}");
+
+        // Whatever there was is still there, unless the rules have done away with it since.
+        let after = history.refound(&Vec::from_iter(history.cells.iter().map(|log| log.latest.clone())));
+        let [before, new, after] =
+            [before, new, after].map(|it| BTreeSet::from_iter(things(it.cells.values()).into_iter().map(|it| it.0)));
+        assert!((&before & &after).is_subset(&new), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_chunk_that_is_in_no_copy_is_reported_and_no_longer_named() {
+    let history = History::new(1, true);
+    let page = wire::Blob::Bytes("a page".into()).name();
+    let mut island = rules::Cell::new(&history.world, CellId(0));
+    island.furnish(vec![page], Some(wire::Blob::Bytes("a mural".into()).name()));
+    let game = Instance::resume(&Driftmoor, CellId(0), Box::new(island), Tick(0), []);
+    let mut copy = history.cells[0].latest.clone();
+    (copy.checkpoint.state, copy.checkpoint.chunks) = State::new(game).checkpoint();
+
+    let survey = Survey::of(&Driftmoor, history.world, [&copy]).unwrap();
+    let mut new = survey.refound(history.world.succeeded_by([2; 32]), |hash| hash == page.hash);
+    assert_eq!(new.losses.missing_chunks, [(CellId(0), 1)].into());
+    let founder = Contact::new(history.players[0].id(), NOWHERE);
+    assert_eq!(new.records(founder, &mut wire::Secrets::from_seed(&[])).1, [page].into());
+}

@@ -1,0 +1,192 @@
+//! A backup file. Numbers are little-endian.
+//!
+//! ```text
+//! "driftbak" | version u16 | chunk... | manifest, in postcard | its length u64 | hash of the first two and the manifest
+//! ```
+//!
+//! The manifest lists the chunks in order, and each is checked against its name, so no byte goes unchecked. It has the
+//! world's secret, as an invite does, and nobody's key.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use peer::backup::Snapshot;
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, ChunkRef, DISK_VERSION, Hash, RulesId, World};
+
+use crate::error::{At, Error};
+use crate::{Chunks, Copies, files, log, read_profile};
+
+const MAGIC: [u8; 8] = *b"driftbak";
+const HEADER: usize = MAGIC.len() + 2;
+const TRAILER: usize = 8 + 32;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    rules: RulesId,
+    world: World,
+    snapshots: Vec<Snapshot>,
+    chunks: Vec<ChunkRef>,
+}
+
+/// Copies of one world's cells: a backup file, or a data folder whose peer may be running. It is only read.
+pub struct Source {
+    pub world: World,
+    pub snapshots: Vec<Snapshot>,
+    path: PathBuf,
+    chunks: Shelf,
+}
+
+enum Shelf {
+    /// Where each chunk begins, and its length.
+    File(File, BTreeMap<Hash, (u64, u32)>),
+    Folder([Chunks; 2]),
+}
+
+impl Source {
+    /// All of a file is checked at once. A folder's damaged chunks count as missing.
+    pub fn open(path: &Path, rules: RulesId) -> Result<Self, Error> {
+        if !path.metadata().at(path)?.is_dir() {
+            return Self::open_file(path, rules);
+        }
+        let world = read_profile(path, rules)?.ok_or_else(|| Error::NoBackup(path.to_owned()))?.world;
+        let records = Vec::from_iter(log::read_whole(path)?.0);
+        let copies = Copies::of(path);
+        let snapshots = Snapshot::all_in(&records).chain(copies.snapshots().at(path)?).collect();
+        Ok(Self { world, snapshots, path: path.to_owned(), chunks: Shelf::Folder([Chunks::of(path), copies.chunks()]) })
+    }
+
+    fn open_file(path: &Path, rules: RulesId) -> Result<Self, Error> {
+        let file = File::open(path).at(path)?;
+        let (len, damaged) = (file.metadata().at(path)?.len(), || Error::DamagedSource(path.to_owned()));
+        let header = read_at(&file, 0, len.min(HEADER as u64)).at(path)?;
+        if !header.starts_with(&MAGIC) {
+            return Err(Error::NoBackup(path.to_owned()));
+        }
+        let end = len.checked_sub(TRAILER as u64).filter(|&end| end >= HEADER as u64).ok_or_else(damaged)?;
+        let trailer = read_at(&file, end, TRAILER as u64).at(path)?;
+        let (length, hash) = trailer.split_first_chunk().ok_or_else(damaged)?;
+        let start = end.checked_sub(u64::from_le_bytes(*length)).ok_or_else(damaged)?;
+        let manifest = read_at(&file, start, end - start).at(path)?;
+        if Hash::of_both(&header, &manifest).0 != hash {
+            return Err(damaged());
+        }
+        let version = u16::from_le_bytes([header[MAGIC.len()], header[MAGIC.len() + 1]]);
+        if version != DISK_VERSION {
+            return Err(Error::OtherVersion { path: path.to_owned(), version });
+        }
+        let Manifest { rules: found, world, snapshots, chunks } = wire::decode(&manifest).map_err(|_| damaged())?;
+        rules.check(found).map_err(|cause| Error::OtherRules { path: path.to_owned(), cause })?;
+        let (mut places, mut offset) = (BTreeMap::new(), HEADER as u64);
+        for ChunkRef { hash, len } in chunks {
+            if offset + u64::from(len) > start || Hash::of(&read_at(&file, offset, len.into()).at(path)?) != hash {
+                return Err(damaged());
+            }
+            places.insert(hash, (offset, len));
+            offset += u64::from(len);
+        }
+        if offset != start || world.width == 0 || world.cells == 0 {
+            return Err(damaged());
+        }
+        Ok(Self { world, snapshots, path: path.to_owned(), chunks: Shelf::File(file, places) })
+    }
+
+    /// `None` unless it has a sound one.
+    pub fn chunk(&self, hash: Hash) -> Result<Option<Bytes>, Error> {
+        let found = match &self.chunks {
+            Shelf::File(file, places) => {
+                let contents = places.get(&hash).map(|&(offset, len)| read_at(file, offset, len.into()));
+                contents.transpose().map(|contents| contents.filter(|it| Hash::of(it) == hash).map(Bytes::from))
+            }
+            Shelf::Folder(both) => both.iter().find_map(|chunks| chunks.read(hash).transpose()).transpose(),
+        };
+        found.at(&self.path)
+    }
+}
+
+fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; len as usize];
+    file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+}
+
+/// A backup that is being written. It gets its name only when it is whole and durable.
+pub struct Draft {
+    file: File,
+    path: PathBuf,
+    draft: PathBuf,
+    chunks: Vec<ChunkRef>,
+}
+
+impl Draft {
+    /// It may replace an earlier backup, and no other file.
+    pub fn create(path: &Path) -> Result<Self, Error> {
+        if let Some(old) = files::if_found(File::open(path)).at(path)?
+            && read_at(&old, 0, MAGIC.len() as u64).ok().is_none_or(|magic| magic != MAGIC)
+            && old.metadata().at(path)?.len() > 0
+        {
+            return Err(Error::WouldReplace(path.to_owned()));
+        }
+        let draft = path.with_added_extension(format!("{}.{}", std::process::id(), files::DRAFT));
+        let file = files::write(&draft, &header()).at(path)?;
+        Ok(Self { file, path: path.to_owned(), draft, chunks: Vec::new() })
+    }
+
+    pub fn add(&mut self, chunk: ChunkRef, contents: &[u8]) -> Result<(), Error> {
+        self.chunks.push(chunk);
+        self.file.write_all(contents).at(&self.path)
+    }
+
+    /// Returns the file's length.
+    pub fn finish(mut self, rules: RulesId, world: World, snapshots: Vec<Snapshot>) -> Result<u64, Error> {
+        let manifest = wire::encode(&Manifest { rules, world, snapshots, chunks: std::mem::take(&mut self.chunks) });
+        let (length, hash) = ((manifest.len() as u64).to_le_bytes(), Hash::of_both(&header(), &manifest));
+        let mut finish = || {
+            self.file.write_all(&[&manifest[..], &length, &hash.0].concat())?;
+            self.file.sync_all()?;
+            fs::rename(&self.draft, &self.path)?;
+            files::sync_dir(std::path::absolute(&self.path)?.parent().unwrap_or(Path::new("/")))?;
+            Ok(self.file.metadata()?.len())
+        };
+        finish().at(&self.path)
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.draft);
+    }
+}
+
+fn header() -> Vec<u8> {
+    [&MAGIC[..], &DISK_VERSION.to_le_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_with_any_byte_changed_added_or_cut_off_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, contents) = (dir.path().join("backup"), Bytes::from("a page"));
+        let (chunk, mut draft) = (wire::Blob::Bytes(contents.clone()).name(), Draft::create(&path).unwrap());
+        draft.add(chunk, &contents).unwrap();
+        draft.finish(rules::id(), World::new([1; 32], 2, 3), Vec::new()).unwrap();
+        assert_eq!(Source::open(&path, rules::id()).unwrap().chunk(chunk.hash).unwrap(), Some(contents));
+
+        let sound = fs::read(&path).unwrap();
+        for at in 0..sound.len() {
+            let (before, after) = sound.split_at(at);
+            for damaged in
+                [[before, &[after[0] ^ 1], &after[1..]].concat(), [before, &[7], after].concat(), before.into()]
+            {
+                fs::write(&path, damaged).unwrap();
+                let refusal = Source::open(&path, rules::id()).err();
+                assert!(matches!(refusal, Some(Error::DamagedSource(_) | Error::NoBackup(_))), "at {at}: {refusal:?}");
+            }
+        }
+    }
+}
