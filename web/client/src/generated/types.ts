@@ -285,7 +285,7 @@ id: ActionId, action: Action,
 /**
  * Whether this id was sent before, perhaps to an earlier run of the peer.
  */
-retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, } | { "type": "vouch", tag: number,
+retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, } | { "type": "vouch", tag: number,
 /**
  * Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
  */
