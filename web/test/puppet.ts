@@ -25,6 +25,7 @@ const WORLD: WorldInfo = { id: "0".repeat(64), seed: 7, width: 5, cells: 23 };
 export class Puppet {
   readonly requests: Request[] = [];
   readonly alarms: Alarm[] = [];
+  readonly waiting: Status["waiting"] = [];
   private readonly sight = new Sight();
   private readonly sockets: WebSocketServer;
 
@@ -55,7 +56,7 @@ export class Puppet {
       socket.on("message", (json) => {
         const request: Request = JSON.parse(String(json));
         // The page asks this by itself, at any moment, and reads nothing else of the answer.
-        if (request.type === "status") return this.say({ ...request, status: { alarms: this.alarms } as Status });
+        if (request.type === "status") return this.say({ ...request, status: { alarms: this.alarms, waiting: this.waiting } as Status });
         this.requests.push(request);
         if (request.type === "subscribe") this.say({ type: "view", scene: this.scene });
       });

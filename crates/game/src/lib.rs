@@ -134,6 +134,11 @@ pub trait View: Send + Sync {
     /// How many players are present.
     fn population(&self) -> usize;
 
+    /// What a present player is called, if the game has names. Others are told it when they must wait for that player.
+    fn name(&self, _player: PlayerId) -> Option<String> {
+        None
+    }
+
     /// The one chunk that is sent to watchers unasked, because they need it at first sight.
     fn attachment(&self) -> Option<ChunkRef> {
         None

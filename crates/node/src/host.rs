@@ -5,7 +5,7 @@
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail};
 use client::{Address, URL_FILE};
@@ -110,6 +110,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         planted: Planted::default(),
     };
     let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
+    peer.set_wall_clock(clock.at(now), SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()));
     peer.set_limits(peer::Limits {
         disk: contents.room,
         upload_kbit: options.max_upload.map(|upload| upload.kbit().get()),

@@ -68,6 +68,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Tap { .. }) => 250,
         // A look at every cell that it names.
         Message::Poll(_, PollTalk::Ask(_)) => 250,
+        // A few kilobytes, and a write.
+        Message::Friends { .. } => 250,
         _ => return None,
     };
     Some(Duration::from_millis(millis))

@@ -101,6 +101,7 @@ impl Peer {
             copying,
             feeding: self.env.feeds.children() as u32,
             alarms: self.env.alarms.clone(),
+            waiting: self.waiting(),
         }
     }
 }

@@ -28,6 +28,7 @@ mod coordinator;
 mod env;
 #[cfg(test)]
 mod formats;
+mod friends;
 pub mod genesis;
 mod host;
 pub mod hostile;
@@ -38,8 +39,10 @@ mod peer;
 mod player;
 mod sizes;
 pub mod stored;
+mod waiting;
 
 pub use io::{Batch, Boot, ClientId, Counter, Edit, Effect, Guard, Input, Key, Limits, Mark, Note, Origin, Rare};
 pub use link::{MAX_DATAGRAM, Usage};
 pub use message::respell;
 pub use peer::{Peer, Unreadable};
+pub use sizes::SMALL_WORLD;

@@ -32,6 +32,11 @@ pub(crate) enum Message {
     Compare(CellId, Comparison),
     /// With the poll's nonce.
     Poll(u64, PollTalk),
+    /// Whom I know, myself included. With `answer`, tell me the same.
+    Friends {
+        known: Vec<protocol::Friend>,
+        answer: bool,
+    },
 }
 
 /// Reads a message and writes it again, for tests of the format from outside.
@@ -50,7 +55,7 @@ impl Message {
             | Self::Seat(cell, SeatTalk::Invite { .. })
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
             Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
-            Self::Poll(..) => None,
+            Self::Poll(..) | Self::Friends { .. } => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }

@@ -10,10 +10,12 @@ use wire::{Blob, Bug, CellId, Contact, Secrets, Time, decode, encode};
 
 use crate::allowance::Allowances;
 use crate::env::{Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
+use crate::friends::Friends;
 use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::message::{Answer, ChunkTalk, FeedTalk, Message, PollTalk, RouteTalk};
 use crate::player::Player;
+use crate::sizes::SMALL_WORLD;
 use crate::{Batch, Boot, Effect, Input, Key, Origin};
 
 /// The one periodic timer of an idle peer.
@@ -43,6 +45,7 @@ pub struct Peer {
     pub(crate) host: Host,
     pub(crate) player: Player,
     pub(crate) inquiries: Inquiries,
+    pub(crate) friends: Friends,
     allowances: Allowances,
     listening: SocketAddr,
     pub(crate) mapped: Option<SocketAddr>,
@@ -126,7 +129,11 @@ impl Peer {
         // Every replica's doubt of its disk must be in the first batch, whose mark will vouch for the disk.
         host.drive(&mut env);
         let remembered = record(Record::Whereabouts).and_then(|whereabouts| decode(whereabouts).ok());
-        let player = Player::new(&mut env, name, invite, remembered);
+        let friends = Friends::load(record(Record::Friends), me.id, &name);
+        let mut player = Player::new(&mut env, name, invite, remembered);
+        // What a folder saw before it was restored may be older than what its player has seen since.
+        let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
+        player.recall(last_seen.and_then(|last_seen| decode(last_seen).ok()));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;
         Ok(Self {
@@ -134,6 +141,7 @@ impl Peer {
             host,
             player,
             inquiries,
+            friends,
             allowances: Allowances::default(),
             listening: addr,
             mapped: None,
@@ -145,6 +153,11 @@ impl Peer {
             course: Course::Running,
             unsynced: Vec::new(),
         })
+    }
+
+    /// Only for telling people when a friend was last seen.
+    pub fn set_wall_clock(&mut self, now: Time, unix_seconds: u64) {
+        self.friends.set_wall_clock(now, unix_seconds);
     }
 
     pub fn set_limits(&mut self, limits: crate::Limits) {
@@ -200,6 +213,7 @@ impl Peer {
             Input::Leave if self.course == Course::Running => {
                 self.course = Course::Leaving { since: now };
                 net.links.set_condition(now, Condition::Leaving);
+                self.remember(true);
                 self.player.say_goodbye(&mut self.env);
                 self.save_contacts();
                 self.host.stir_all(false);
@@ -320,10 +334,20 @@ impl Peer {
         } else if self.rounds.is_multiple_of(5) {
             disk.hurry();
         }
+        self.remember((self.rounds + 1).is_multiple_of(5));
+        let name = self.player.name(&self.env);
+        self.friends.tend(&mut self.env, name);
         self.host.do_chores(&mut self.env);
     }
 
+    fn remember(&mut self, thorough: bool) {
+        if self.env.net.overlay.len() < SMALL_WORLD {
+            self.player.remember(&mut self.env, thorough);
+        }
+    }
+
     fn save_contacts(&mut self) {
+        self.friends.save(&mut self.env);
         let Env { net: Net { overlay, .. }, disk, .. } = &mut self.env;
         (self.saved_contacts, self.saved_addresses) = (overlay.len(), overlay.address_book().len());
         disk.put_casually(Record::Contacts, encode(&overlay.contacts()));
@@ -447,7 +471,10 @@ impl Peer {
                     }
                     self.host.on_peer(peer, condition == Condition::Well);
                 }
-                link::Output::Restarted(peer) => self.host.on_peer(peer, true),
+                link::Output::Restarted(peer) => {
+                    self.friends.on_restart(peer);
+                    self.host.on_peer(peer, true)
+                }
                 link::Output::Moved(contact) if contact.id == net.me.id => {
                     tracing::debug!(?contact, reach = ?net.links.own_vitals().reach, "moved");
                     net.me = contact;
@@ -532,6 +559,7 @@ impl Peer {
                 env.net.send(&from, Message::Poll(nonce, PollTalk::Answer(answer)));
             }
             Message::Poll(nonce, PollTalk::Answer(known)) => host.on_poll_answer(env, from.id, nonce, &known),
+            Message::Friends { known, answer } => self.friends.on_told(&mut env.net, from, known, answer),
             Message::Chunk(hash, talk) => {
                 if matches!(talk, ChunkTalk::Have) {
                     self.inquiries.on_chunk(&mut env.net, hash, &body);

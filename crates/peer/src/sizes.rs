@@ -9,6 +9,9 @@ pub const SHED_FLOOR: usize = 5;
 pub(crate) const ENDANGERED: usize = GROUP_SIZE - 2;
 /// Members are drawn from this many peers closest to the cell's key, the least loaded first.
 pub const NEIGHBOURHOOD: usize = 16;
+/// A peer that knows fewer others than this is among friends: thirty of them, and their spare machines. It learns their
+/// names, and keeps a copy of the whole world.
+pub const SMALL_WORLD: usize = 40;
 
 // What changes as the players in one cell grow in number.
 

@@ -33,6 +33,11 @@ pub fn whereabouts(value: &[u8]) -> Option<CellId> {
     wire::decode::<(Whereabouts, u32)>(value).ok().map(|(whereabouts, _login)| whereabouts.cell)
 }
 
+/// The record of other peers' names.
+pub fn friends_key() -> Key {
+    Record::Friends.key()
+}
+
 /// A record that the peer leaves to its shell, to tie the log to the files around it.
 pub fn anchor_key() -> Key {
     Record::Anchor.key()

@@ -44,6 +44,30 @@ pub struct Status {
     pub feeding: u32,
     /// All since this peer started, oldest first. In a sound world there are none.
     pub alarms: Vec<Alarm>,
+    /// For whom the player's cell waits, and those that this peer hosts.
+    pub waiting: Vec<Waiting>,
+}
+
+/// Cells that save nothing until more of their voters are online, as far as this peer knows who those are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Waiting {
+    pub cells: Vec<CellId>,
+    /// One of them is the cell that the player is in, or must get into.
+    pub stops_play: bool,
+    /// So many of `absent` must come, any of them.
+    pub needed: u32,
+    /// The last to have been seen comes first.
+    pub absent: Vec<Friend>,
+}
+
+/// Another peer. Only in a small world is more than its key known.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Friend {
+    pub peer: PeerId,
+    pub name: Option<String>,
+    /// In seconds since 1970.
+    #[ts(type = "number | null")]
+    pub last_seen: Option<u64>,
 }
 
 /// A sign that a cell's replicas are not all the same.

@@ -161,6 +161,10 @@ impl game::View for View {
         self.present as usize
     }
 
+    fn name(&self, player: PlayerId) -> Option<String> {
+        Some(self.figure(self.slot_of(player)?)?.name.clone())
+    }
+
     fn attachment(&self) -> Option<ChunkRef> {
         self.mural
     }

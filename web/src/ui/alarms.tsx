@@ -1,9 +1,6 @@
 /** What the peer has found wrong with the world's replicas. It is rare and grave, so it stays on the page. */
 
-import { type Alarm, type Client, troubles } from "@driftmoor/client";
-import { useEffect, useState } from "preact/hooks";
-
-const ASK_EVERY_MS = 5000;
+import { type Alarm, troubles } from "@driftmoor/client";
 
 export const alarmTitle = ({ trouble }: Alarm) => (trouble === "forked" ? "Two histories" : "A faulty copy");
 
@@ -16,17 +13,8 @@ export function gravest(alarms: Alarm[]): Alarm | undefined {
   return alarms.find(({ trouble }) => trouble === "forked") ?? alarms[0];
 }
 
-export function AlarmNotice({ client }: { client: Client }) {
-  const [alarm, setAlarm] = useState<Alarm>();
-  useEffect(() => {
-    const ask = () =>
-      client.status().then(
-        ({ alarms }) => setAlarm(gravest(alarms)),
-        () => {},
-      );
-    const timer = setInterval(ask, ASK_EVERY_MS);
-    return () => clearInterval(timer);
-  }, [client]);
+export function AlarmNotice({ alarms }: { alarms: Alarm[] }) {
+  const alarm = gravest(alarms);
   return alarm ? (
     <p class="glass warning alarm">
       <strong>{alarmTitle(alarm)}</strong> {alarmWords(alarm)}

@@ -5,6 +5,7 @@ import type { Game } from "../game/game";
 import { designInfo, islandName, sentence } from "../game/names";
 import { AlarmNotice } from "./alarms";
 import type { Props } from "./parts";
+import { awaited, useStatus } from "./status";
 
 const NO_PEER = "Your own peer is not answering. This page carries on by itself once the peer is running again.";
 
@@ -18,12 +19,13 @@ function waitingFor(why: Wait): string {
 
 /** Until there is a first scene. */
 export function Splash({ client }: { client: Client | null }) {
+  const friends = awaited(useStatus(client));
   const words = !client
     ? "Open the address that your peer printed when it started. It ends in #token=…"
     : client.trouble
       ? sentence(client.trouble)
       : client.connected
-        ? waitingFor(client.sight.waiting ?? "joining")
+        ? (friends ?? waitingFor(client.sight.waiting ?? "joining"))
         : "Calling your peer… If this lasts, start it, and open the address that it prints.";
   return (
     <main class="splash">
@@ -33,11 +35,13 @@ export function Splash({ client }: { client: Client | null }) {
   );
 }
 
-function notice({ client, scene, siting, world }: Game): { tone: string; title: string; words: string } | undefined {
+function notice({ client, scene, siting, world }: Game, friends?: string): { tone: string; title: string; words: string } | undefined {
   const { waiting } = client.sight;
   if (client.trouble)
     return { tone: "warning", title: "Stopped", words: `${sentence(client.trouble)} Reload the page.` };
   if (!client.connected) return { tone: "warning", title: "Stale", words: NO_PEER };
+  if (friends && (scene.stale || waiting))
+    return { tone: "warning", title: "Stale", words: `This is the island as it was last seen. ${friends}` };
   if (typeof waiting === "string") return { tone: "warning", title: "Not in play", words: waitingFor(waiting) };
   if (waiting)
     return { tone: "", title: `Bound for ${islandName(world, waiting.in_transit.to)}`, words: waitingFor(waiting) };
@@ -58,7 +62,8 @@ function notice({ client, scene, siting, world }: Game): { tone: string; title: 
 }
 
 export function Banner({ game }: Props) {
-  const shown = notice(game);
+  const status = useStatus(game.client);
+  const shown = notice(game, awaited(status));
   return (
     <div class="banner" role="status">
       {shown && (
@@ -66,7 +71,7 @@ export function Banner({ game }: Props) {
           <strong>{shown.title}</strong> {shown.words}
         </p>
       )}
-      <AlarmNotice client={game.client} />
+      <AlarmNotice alarms={status?.alarms ?? []} />
     </div>
   );
 }

@@ -20,9 +20,7 @@ use crate::cli::Client;
 
 /// Between rounds, and so about the most by which a copy is behind.
 const ROUND: Duration = Duration::from_secs(10);
-/// Thirty friends and their spare machines. In a larger world each peer keeps only its share.
-const MAX_PEERS: usize = 40;
-/// A world that has had more avatars or cells than this is not small either, however few are online.
+/// A world that has had more avatars or cells than this is not small, however few are online.
 const MAX_AVATARS: usize = 200;
 const MAX_CELLS: usize = 10_000;
 /// Chunks are fetched no faster than this, which is a fifth of a slow uplink.
@@ -59,7 +57,7 @@ impl Keeping {
         copies.tidy()?;
         let client = &Client::at(self.address.clone()).await?;
         let status = client.status().await?;
-        if status.contacts as usize >= MAX_PEERS {
+        if status.contacts as usize >= peer::SMALL_WORLD {
             return Ok(());
         }
         let (kept, newest) = (newest(copies.snapshots()?), newest(Source::open(&self.dir, game.id())?.snapshots));

@@ -6,6 +6,7 @@ mod plain;
 mod status;
 pub mod text;
 mod vouch;
+pub mod waiting;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};

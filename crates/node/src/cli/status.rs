@@ -15,6 +15,7 @@ pub fn describe(status: &Status) -> String {
     sheet.section("ALARM", alarms(status).flat_map(|alarm| wrap(&alarm)));
     sheet.section("Reach", reach(status));
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
+    sheet.section("Waiting", super::waiting::rows(status));
 
     let Status { contacts, partners, partners_down, .. } = status;
     let round_trip = status.round_trip_ms.map(|ms| format!(", {ms} ms away")).unwrap_or_default();

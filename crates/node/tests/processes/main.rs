@@ -13,6 +13,7 @@ mod releases;
 mod restores;
 mod scribe;
 mod survival;
+mod waiting;
 mod world;
 
 type Client = client::Client<api::Driftmoor>;

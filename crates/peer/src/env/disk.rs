@@ -29,6 +29,8 @@ pub(crate) enum Record {
     FormerCells,
     /// The shell's own.
     Anchor,
+    Friends,
+    LastSeen,
 }
 
 impl Record {

@@ -222,6 +222,7 @@ fn class_of(message: &Message) -> Class {
         Message::Overlay(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,
+        Message::Friends { .. } => Class::Lookup,
         Message::Chunk(..) | Message::Poll(..) => Class::Event,
     }
 }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use group::records::Stored;
-use group::{Doubt, Group, Image, OwnersWord, Roster, Standing};
+use group::{Doubt, Group, Image, OwnersWord, Role, Roster, Standing};
 use link::Condition;
 use overlay::LookupId;
 use protocol::Trouble;
@@ -31,15 +31,18 @@ use self::replica::{Fate, Replica};
 pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, Instance, State, tree};
-use crate::env::{Env, Net, Quest, Reader, Waiter};
+use crate::env::{Env, Net, Peers, Quest, Reader, Waiter};
 use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
 use crate::sizes::GROUP_SIZE;
+use crate::waiting::Stalled;
 use crate::{Key, Unreadable};
 
 /// Every replica is looked in on once in this many rounds of chores.
 const ROUNDS_A_TOUR: usize = 10;
 /// A member that has had no coordinator for this long looks whether the group has moved on without it.
 const ORPHANED: Duration = Duration::from_secs(30);
+/// Longer than any election takes in a group that has the voters for it.
+const OVERDUE: Duration = Duration::from_secs(5);
 /// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
 const COPYING_WEIGHT: u32 = 5;
 /// A candidate that already holds the chunks wins over any that does not.
@@ -159,6 +162,19 @@ impl Host {
 
     pub fn status(&self, env: &Env) -> (Vec<protocol::Hosted>, Vec<CellId>) {
         (self.replicas.values().map(|replica| replica.status(env)).collect(), self.seats.copying().collect())
+    }
+
+    /// The groups that cannot commit, as far as this member can tell.
+    pub fn stalled(&self, net: &Net) -> impl Iterator<Item = Stalled> {
+        self.replicas.values().filter_map(|replica| {
+            let (group, adrift) = (&replica.group, replica.group.adrift_since());
+            (adrift.is_some() || !group.has_majority_up(&Peers { net, crowd: 0 })).then(|| Stalled {
+                cell: replica.cell,
+                voters: group.roster().voters().map(|voter| voter.contact.id).collect(),
+                is_confirmed: group.role() != Role::Unconfirmed,
+                is_overdue: adrift.is_some_and(|since| net.now - since >= OVERDUE),
+            })
+        })
     }
 
     /// The other members of all groups that include `with`.

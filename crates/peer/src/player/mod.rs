@@ -4,6 +4,7 @@
 //! its *welcome* is sent only once it has been committed. The player knocks whenever it is unsure of anything.
 
 mod actions;
+mod memory;
 mod proof;
 mod seen;
 mod viewers;
@@ -12,9 +13,10 @@ mod visit;
 use std::time::Duration;
 
 use protocol::{Position, Refusal, Scene, Staleness, Tag, Trouble, Wait};
-use wire::{ActionId, Bug, Bytes, CellId, Contact, Index, Invite, Time, encode};
+use wire::{ActionId, Bug, Bytes, CellId, Contact, Index, Invite, PeerId, Time, encode};
 
 use self::actions::Actions;
+pub(crate) use self::memory::LastSeen;
 use self::proof::Proof;
 use self::seen::Seen;
 use self::viewers::{History, Showing, Viewers};
@@ -55,6 +57,7 @@ pub(crate) struct Player {
     /// Welcomed, and waiting for the mirror to get that far.
     welcome: Option<(CellId, Box<Welcome>, Time)>,
     seen: Seen,
+    last_seen: Option<Box<LastSeen>>,
     /// Numbers the knocks. The next may be the same, unless somebody has since asked for a view.
     asked: u32,
     asked_at: Time,
@@ -100,6 +103,7 @@ impl Player {
             place: Place::Seeking { landed: false, glimpse: None },
             welcome: None,
             seen: Seen::default(),
+            last_seen: None,
             asked: 1,
             asked_at: now,
             proof: Proof::new(now),
@@ -270,19 +274,32 @@ impl Player {
                 self.login.number = login.number.saturating_add(1);
                 self.knock_at(now);
             }
-            // A member that lags may still have the avatar as it was on an earlier stay.
-            Answer::Glimpse { crossings, scene }
-                if scene.cell == cell
-                    && self.lead.is_some_and(|lead| lead.cell == cell && crossings >= lead.crossings) =>
-            {
-                if let Place::Seeking { glimpse, .. } = &mut self.place
-                    && glimpse.as_ref().is_none_or(|best| best.version < scene.version)
-                {
-                    *glimpse = Some(Box::new(Scene { stale: scene.stale.or(Some(Staleness::OutOfTouch)), ..*scene }));
-                }
-            }
+            Answer::Glimpse { crossings, scene } if scene.cell == cell => self.on_glimpse(crossings, *scene),
             _ => {}
         }
+    }
+
+    fn on_glimpse(&mut self, crossings: u64, scene: Scene) {
+        // A member that lags may still have the avatar as it was on an earlier stay.
+        if self.lead.is_some_and(|lead| lead.cell == scene.cell && crossings >= lead.crossings)
+            && let Place::Seeking { glimpse, .. } = &mut self.place
+            && glimpse.as_ref().is_none_or(|best| best.version < scene.version)
+        {
+            *glimpse = Some(Box::new(Scene { stale: scene.stale.or(Some(Staleness::OutOfTouch)), ..scene }));
+        }
+    }
+
+    /// The cell that keeps the player from playing, if one does, and its voters when it was last seen.
+    pub fn awaited(&self, env: &Env) -> Option<(CellId, Option<&[PeerId]>)> {
+        let is_unanswered = self.knock.as_ref().is_some_and(|knock| knock.unanswered > 1);
+        let is_stuck = match &self.place {
+            Place::Seeking { landed, .. } => !landed && !self.logged_in || is_unanswered,
+            Place::In(visit) => visit.stale.is_some() || is_unanswered,
+            Place::Out(..) => false,
+        };
+        let cell = self.cell().unwrap_or(self.home(env));
+        let last = self.last_seen.as_ref().map(|last| &last.scene).filter(|scene| scene.cell == cell);
+        is_stuck.then(|| (cell, last.map(|scene| &scene.voters[..])))
     }
 
     /// Playing on would show the clients one history as if it followed from the other.
@@ -479,6 +496,9 @@ impl Player {
         if matches!(self.place, Place::Seeking { .. }) && self.lead.is_some() && self.viewers.would_settle(now) {
             for voter in env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default() {
                 env.net.send(&voter, Message::Route(cell, RouteTalk::Peek));
+            }
+            if let Some(LastSeen { crossings, scene }) = self.last_seen.as_deref().filter(|_| !self.logged_in) {
+                self.on_glimpse(*crossings, Scene { coordinator: None, ..scene.clone() });
             }
         }
         again

@@ -152,6 +152,15 @@ export type Figure = { player: PeerId, name: string, walk: Walk,
 offer: Offer | null, };
 
 /**
+ * Another peer. Only in a small world is more than its key known.
+ */
+export type Friend = { peer: PeerId, name: string | null,
+/**
+ * In seconds since 1970.
+ */
+last_seen: number | null, };
+
+/**
  * A BLAKE3 hash.
  */
 export type Hash = string;
@@ -397,7 +406,11 @@ feeding: number,
 /**
  * All since this peer started, oldest first. In a sound world there are none.
  */
-alarms: Array<Alarm>, };
+alarms: Array<Alarm>,
+/**
+ * For whom the player's cell waits, and those that this peer hosts.
+ */
+waiting: Array<Waiting>, };
 
 /**
  * A cell's own time, in tenths of a second.
@@ -444,6 +457,23 @@ pages: Array<ChunkRef>, mural: ChunkRef | null,
 serial: number, };
 
 export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories";
+
+/**
+ * Cells that save nothing until more of their voters are online, as far as this peer knows who those are.
+ */
+export type Waiting = { cells: Array<CellId>,
+/**
+ * One of them is the cell that the player is in, or must get into.
+ */
+stops_play: boolean,
+/**
+ * So many of `absent` must come, any of them.
+ */
+needed: number,
+/**
+ * The last to have been seen comes first.
+ */
+absent: Array<Friend>, };
 
 /**
  * A straight walk at a steady pace. An avatar that stands still has finished one.

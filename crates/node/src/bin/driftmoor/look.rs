@@ -1,17 +1,43 @@
 //! `driftmoor look`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use api::Scene;
+use anyhow::{Result, anyhow};
+use api::{Scene, Status};
 use driftmoor::cli::text::{Sheet, list};
+use driftmoor::cli::waiting;
 use rules::{Item, Kind, Spot};
 use serde_json::{Value, json};
 use wire::{PlayerId, Tick};
 
+use crate::Client;
+
+/// Longer than the peer takes to settle for a stale view, if it has one.
+const NOTHING_TO_SHOW: Duration = Duration::from_secs(5);
 /// Rows of chat, of people and of offers. `--json` has them all.
 const MAX_ROWS: usize = 12;
 
-pub fn json(scene: &Scene, player: PlayerId) -> Value {
+/// Returns what to print.
+pub async fn look(client: &Client, as_json: bool) -> Result<String> {
+    let awaited = async || {
+        let mut status = client.status().await.ok()?;
+        status.waiting.retain(|waiting| waiting.stops_play);
+        Some(status).filter(|status| !status.waiting.is_empty())
+    };
+    let waiting = async {
+        tokio::time::sleep(NOTHING_TO_SHOW).await;
+        awaited().await
+    };
+    let scene = tokio::select! {
+        scene = client.look() => scene?,
+        Some(status) = waiting => return Err(anyhow!(String::from_iter(waiting::sentences(&status)))),
+    };
+    let (player, status) = (client.player(), if scene.stale.is_some() { awaited().await } else { None });
+    Ok(if as_json { json(&scene, player, status).to_string() } else { describe(&scene, player, status) })
+}
+
+fn json(scene: &Scene, player: PlayerId, status: Option<Status>) -> Value {
     json!({
         "player": player,
         "cell": scene.cell,
@@ -20,6 +46,7 @@ pub fn json(scene: &Scene, player: PlayerId) -> Value {
         "tick": scene.tick,
         "stale": scene.stale.is_some(),
         "why_stale": scene.stale,
+        "waiting": status.map(|status| status.waiting).unwrap_or_default(),
         "coordinator": scene.coordinator,
         "voters": scene.voters,
         "inventory": scene.satchel.items,
@@ -29,11 +56,14 @@ pub fn json(scene: &Scene, player: PlayerId) -> Value {
     })
 }
 
-pub fn describe(scene: &Scene, player: PlayerId) -> String {
+fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
     let Scene { cell, epoch, version, tick, view, satchel, .. } = scene;
     let mut sheet = Sheet::default();
     sheet.line(&format!("{}, cell {cell}", view.biome.info().name));
-    if let Some(why) = scene.stale {
+    if let Some(status) = status {
+        sheet.line("STALE: this is the island as it was last seen.");
+        waiting::rows(&status).iter().for_each(|row| sheet.line(row));
+    } else if let Some(why) = scene.stale {
         sheet.line(&format!("STALE: {why}."));
     }
     sheet.line("");

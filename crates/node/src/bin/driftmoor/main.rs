@@ -47,9 +47,7 @@ impl Play for Command {
     async fn run(self, dir: &Path) -> anyhow::Result<ExitCode> {
         match self {
             Self::Look { json } => {
-                let client = Client::in_folder(dir).await?;
-                let (scene, player) = (client.look().await?, client.player());
-                print(&if json { look::json(&scene, player).to_string() } else { look::describe(&scene, player) });
+                print(&look::look(&Client::in_folder(dir).await?, json).await?);
                 Ok(ExitCode::SUCCESS)
             }
             Self::Act { json, verb } => Ok(act::act(dir, verb, json).await),

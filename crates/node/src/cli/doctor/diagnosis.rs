@@ -110,7 +110,11 @@ pub fn reach(status: &Status, others: &[IpAddr], port: u16, invited: bool) -> Fi
          this machine and restart with --advertise ROUTER_ADDRESS:{port}."
     );
     let deserted = if partners == 0 { invited && contacts == 0 } else { partners_down == partners };
-    let said = if deserted {
+    let said = if deserted && !status.waiting.is_empty() {
+        let words = "None of your friends answers, most likely because none is online. If one says that they are, \
+                     compare their `driftmoor doctor` with this, and run `driftmoor join` with a new invite from them.";
+        (Notable, words.into())
+    } else if deserted {
         let words = "No other peer answers. Check that you are online, that no firewall stops UDP, and that your \
                      friends' `driftmoor doctor` shows the same release. If all those \
                      whom this peer knew have left, run `driftmoor join` again with a new invite.";
@@ -205,6 +209,7 @@ mod tests {
             copying: Vec::new(),
             feeding: 0,
             alarms: Vec::new(),
+            waiting: Vec::new(),
         }
     }
 

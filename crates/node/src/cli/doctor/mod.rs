@@ -16,9 +16,9 @@ use protocol::Status;
 use wire::Invite;
 use wire::RulesId;
 
-use super::print;
 use super::status::alarms;
 use super::text::{Sheet, wrap};
+use super::{print, waiting};
 use crate::options::Options;
 
 /// Enough for a median that one hiccup does not decide.
@@ -65,6 +65,7 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
             findings.push(diagnosis::reach(&status, &others, profile.listen.port(), profile.invite.is_some()));
             findings.push(diagnosis::uplink(&status));
             findings.push(diagnosis::hosting(&status));
+            findings.extend(waiting::sentences(&status).map(|words| Finding::problem("Waiting", words)));
             findings.extend(alarms(&status).map(|alarm| Finding::problem("History", alarm)));
         }
         Err(error) => findings.push(Finding::problem("Peer", format!("{error}."))),

@@ -1,0 +1,140 @@
+//! The other peers of a small world: their names, and when each was last seen. It is only for telling people for whom
+//! a cell waits, so nothing else depends on it, and nobody's word is checked.
+//!
+//! Peers that meet swap what they know, since a voter may be somebody whom this peer has never met.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use group::Standing;
+use protocol::Friend;
+use wire::{Bytes, Contact, PeerId, Time, decode, encode};
+
+use crate::env::{Env, Net, Record};
+use crate::message::Message;
+use crate::sizes::SMALL_WORLD;
+
+/// Those who have been away longest make room.
+const MAX_FRIENDS: usize = 2 * SMALL_WORLD;
+/// In characters.
+const MAX_NAME: usize = 40;
+
+#[derive(Default)]
+pub(crate) struct Friends {
+    /// This peer too.
+    known: BTreeMap<PeerId, Friend>,
+    /// Those who were online at the last round, and have been told all that we knew when they came.
+    online: BTreeSet<PeerId>,
+    /// The Unix time of the peer's own time zero, if the shell has said.
+    epoch: Option<u64>,
+    is_unsaved: bool,
+}
+
+/// Unlike its standing alone, this is false of a peer that has yet to be tried.
+pub(crate) fn is_online(net: &Net, peer: PeerId) -> bool {
+    peer == net.me.id || net.links.heard(peer) && net.standing(peer) != Standing::Down
+}
+
+impl Friends {
+    /// `name` is this peer's, until its avatar has been seen to have one.
+    pub fn load(record: Option<&Bytes>, me: PeerId, name: &str) -> Self {
+        let known: Vec<Friend> = record.and_then(|record| decode(record).ok()).unwrap_or_default();
+        let mut friends = Self { known: known.into_iter().map(|it| (it.peer, it)).collect(), ..Self::default() };
+        if friends.get(me).name.is_none() {
+            friends.rename(me, name);
+        }
+        friends
+    }
+
+    pub fn save(&mut self, env: &mut Env) {
+        env.disk.put_casually(Record::Friends, encode(&Vec::from_iter(self.known.values())));
+        self.is_unsaved = false;
+    }
+
+    pub fn set_wall_clock(&mut self, now: Time, unix_seconds: u64) {
+        self.epoch = Some(unix_seconds.saturating_sub((now - Time(0)).as_secs()));
+    }
+
+    fn wall_time(&self, now: Time) -> Option<u64> {
+        self.epoch.map(|epoch| epoch + (now - Time(0)).as_secs())
+    }
+
+    pub fn get(&self, peer: PeerId) -> Friend {
+        self.known.get(&peer).cloned().unwrap_or(Friend { peer, name: None, last_seen: None })
+    }
+
+    fn entry(&mut self, peer: PeerId) -> &mut Friend {
+        self.known.entry(peer).or_insert(Friend { peer, name: None, last_seen: None })
+    }
+
+    /// Returns whether that is news.
+    fn rename(&mut self, peer: PeerId, name: &str) -> bool {
+        let name = Some(name.chars().take(MAX_NAME).collect()).filter(|name: &String| !name.is_empty());
+        let is_news = name.is_some() && self.get(peer).name != name;
+        if is_news {
+            (self.entry(peer).name, self.is_unsaved) = (name, true);
+        }
+        is_news
+    }
+
+    /// A round of chores. `name` is that of this peer's avatar, if it is in sight.
+    pub fn tend(&mut self, env: &mut Env, name: Option<String>) {
+        let net = &mut env.net;
+        if net.overlay.len() >= SMALL_WORLD {
+            return;
+        }
+        let is_renamed = name.is_some_and(|name| self.rename(net.me.id, &name));
+        let mut online = net.overlay.contacts();
+        online.retain(|contact| is_online(net, contact.id));
+        let before = std::mem::replace(&mut self.online, online.iter().map(|contact| contact.id).collect());
+        let wall_time = self.wall_time(net.now);
+        for contact in online.iter().chain([&net.me]) {
+            self.entry(contact.id).last_seen = wall_time;
+        }
+        self.make_room(net.me.id);
+        for contact in online {
+            let (is_new, is_nameless) = (!before.contains(&contact.id), self.get(contact.id).name.is_none());
+            if is_new || is_renamed {
+                self.tell(net, contact, is_new && is_nameless);
+            }
+        }
+        // Otherwise the times are saved with the contacts, every two minutes.
+        if self.is_unsaved || before != self.online {
+            self.save(env);
+        }
+    }
+
+    /// It has restarted, and may have lost what it was told.
+    pub fn on_restart(&mut self, peer: PeerId) {
+        self.online.remove(&peer);
+    }
+
+    fn tell(&self, net: &mut Net, to: Contact, answer: bool) {
+        net.send(&to, Message::Friends { known: self.known.values().cloned().collect(), answer });
+    }
+
+    pub fn on_told(&mut self, net: &mut Net, from: Contact, theirs: Vec<Friend>, answer: bool) {
+        let (me, wall_time) = (net.me.id, self.wall_time(net.now));
+        for Friend { peer, name, last_seen } in theirs.into_iter().take(MAX_FRIENDS).filter(|it| it.peer != me) {
+            // Their clock may be ahead of ours.
+            let (known, last_seen) = (self.get(peer), last_seen.min(wall_time));
+            if peer == from.id || known.name.is_none() || last_seen > known.last_seen && !self.online.contains(&peer) {
+                self.rename(peer, &name.unwrap_or_default());
+            }
+            if last_seen > known.last_seen {
+                (self.entry(peer).last_seen, self.is_unsaved) = (last_seen, true);
+            }
+        }
+        self.make_room(me);
+        if answer {
+            self.tell(net, from, false);
+        }
+    }
+
+    fn make_room(&mut self, me: PeerId) {
+        while self.known.len() > MAX_FRIENDS {
+            let others = self.known.values().filter(|friend| friend.peer != me);
+            let longest_away = others.min_by_key(|friend| friend.last_seen).map(|friend| friend.peer);
+            longest_away.inspect(|peer| _ = self.known.remove(peer));
+        }
+    }
+}
