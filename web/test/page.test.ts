@@ -48,7 +48,11 @@ test("two histories of a cell are told of, with what to do", async () => {
 });
 
 test("a stale island says who must come online, until they have", async () => {
-  const friend = (name: string | null, ago: number) => ({ peer: "ab".repeat(32), name, last_seen: Date.now() / 1000 - ago });
+  const friend = (name: string | null, ago: number) => ({
+    peer: "ab".repeat(32),
+    name,
+    last_seen: Date.now() / 1000 - ago,
+  });
   peer.waiting.push({ cells: [6], stops_play: true, needed: 1, absent: [friend("<b>Bo", 600), friend(null, 3e5)] });
   peer.say({ type: "stale", cell: peer.scene.cell, why: "no_majority" });
   const hasText = "when <b>Bo (last seen 10 minutes ago) or peer abababab (last seen 3 days ago) comes online";

@@ -56,7 +56,8 @@ export class Puppet {
       socket.on("message", (json) => {
         const request: Request = JSON.parse(String(json));
         // The page asks this by itself, at any moment, and reads nothing else of the answer.
-        if (request.type === "status") return this.say({ ...request, status: { alarms: this.alarms, waiting: this.waiting } as Status });
+        if (request.type === "status")
+          return this.say({ ...request, status: { alarms: this.alarms, waiting: this.waiting } as Status });
         this.requests.push(request);
         if (request.type === "subscribe") this.say({ type: "view", scene: this.scene });
       });

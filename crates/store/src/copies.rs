@@ -113,3 +113,20 @@ impl Copies {
         files.take_while(|_| !self.quota.has_slack_for(0)).try_for_each(|file| self.remove(&file))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_stop_at_half_of_the_limit_and_give_back_what_they_took() {
+        let (dir, quota) = (tempfile::tempdir().unwrap(), Quota::new(1_000_000, 0));
+        let copies = Copies::under(dir.path(), quota.clone());
+        let keep = |byte| copies.keep_chunk(Hash::of(&[byte; 100_000]), &[byte; 100_000]).is_ok();
+        assert_eq!([1, 2, 3, 4, 5].map(keep), [true, true, true, true, false]);
+        assert!(quota.resize(0, 600_000).is_err());
+
+        copies.tidy().unwrap();
+        assert!(copies.chunks().list().unwrap().is_empty() && quota.resize(0, 1_000_000).is_ok());
+    }
+}

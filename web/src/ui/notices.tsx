@@ -35,7 +35,10 @@ export function Splash({ client }: { client: Client | null }) {
   );
 }
 
-function notice({ client, scene, siting, world }: Game, friends?: string): { tone: string; title: string; words: string } | undefined {
+function notice(
+  { client, scene, siting, world }: Game,
+  friends?: string,
+): { tone: string; title: string; words: string } | undefined {
   const { waiting } = client.sight;
   if (client.trouble)
     return { tone: "warning", title: "Stopped", words: `${sentence(client.trouble)} Reload the page.` };

@@ -3,16 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use game::Game;
 use peer::backup::Survey;
 use store::{Draft, Source};
+use wire::CellId;
 
 use super::{ASKED_AT_ONCE, Gathering, newest, some_of};
 use crate::cli::text::{Sheet, bytes, wrap};
 use crate::cli::{Client, print};
+
+/// Long enough for a peer that has just started to hear from those who are online.
+const SECOND_LOOK: Duration = Duration::from_secs(3);
 
 /// Fails if a running world could not give all that it has saved, though the file is written with all that there is.
 pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
@@ -27,8 +32,7 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
 
     let mut silent = BTreeSet::new();
     if let Some(client) = &client {
-        let hosted = client.status().await?.hosted;
-        let passed_over = hosted.iter().filter(|it| it.lacks_majority()).map(|it| it.cell).collect();
+        let passed_over = waiting_cells(client).await?;
         let mut gathering = Gathering { game, world, client, newest: newest(snapshots.clone()), passed_over };
         silent = gathering.refresh(gathering.newest.keys().copied().collect()).await?;
         silent.extend(gathering.passed_over);
@@ -79,4 +83,19 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
     print(&sheet.0);
     let is_whole = silent.is_empty() && trial.losses == Default::default();
     Ok(if is_whole || client.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// To ask these would only be to wait for each question to time out.
+async fn waiting_cells(client: &Client) -> Result<BTreeSet<CellId>> {
+    let look = async || {
+        let status = client.status().await?;
+        let frozen = status.hosted.iter().filter(|hosted| hosted.lacks_majority()).map(|hosted| hosted.cell);
+        Ok(BTreeSet::from_iter(status.waiting.into_iter().flat_map(|waiting| waiting.cells).chain(frozen)))
+    };
+    let first: Result<_> = look().await;
+    if first?.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    tokio::time::sleep(SECOND_LOOK).await;
+    look().await
 }

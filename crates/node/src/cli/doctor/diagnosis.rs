@@ -111,7 +111,7 @@ pub fn reach(status: &Status, others: &[IpAddr], port: u16, invited: bool) -> Fi
     );
     let deserted = if partners == 0 { invited && contacts == 0 } else { partners_down == partners };
     let said = if deserted && !status.waiting.is_empty() {
-        let words = "None of your friends answers, most likely because none is online. If one says that they are, \
+        let words = "No other peer answers, most likely because none is online. If a friend says that they are, \
                      compare their `driftmoor doctor` with this, and run `driftmoor join` with a new invite from them.";
         (Notable, words.into())
     } else if deserted {
