@@ -26,6 +26,18 @@ const MAX_CELLS: usize = 10_000;
 /// Chunks are fetched no faster than this, which is a fifth of a slow uplink.
 const BYTES_A_SECOND: u32 = 25_000;
 
+enum Size {
+    Small,
+    /// For now.
+    Crowded,
+    /// For good, since no avatar or cell is ever deleted.
+    Large,
+}
+
+fn is_small(survey: &Survey) -> bool {
+    survey.avatars() <= MAX_AVATARS && survey.born() <= MAX_CELLS
+}
+
 pub struct Keeping {
     pub game: &'static dyn Game,
     pub world: World,
@@ -43,27 +55,30 @@ impl Keeping {
 
     async fn run(self) {
         let mut fetched = BTreeSet::new();
+        sleep(ROUND / 2).await;
         loop {
-            sleep(ROUND).await;
-            if let Err(error) = self.round(&mut fetched).await {
-                tracing::debug!(%error, "the copies of the world are behind");
+            match self.round(&mut fetched).await {
+                Ok(Size::Large) => return,
+                Ok(Size::Small | Size::Crowded) => {}
+                Err(error) => tracing::debug!(%error, "the copies of the world are behind"),
             }
+            sleep(ROUND).await;
         }
     }
 
     /// `fetched` are the cells that have been brought up to date since the start.
-    async fn round(&self, fetched: &mut BTreeSet<CellId>) -> Result<()> {
+    async fn round(&self, fetched: &mut BTreeSet<CellId>) -> Result<Size> {
         let Self { game, world, ref copies, .. } = *self;
         copies.tidy()?;
         let client = &Client::at(self.address.clone()).await?;
         let status = client.status().await?;
         if status.contacts as usize >= peer::SMALL_WORLD {
-            return Ok(());
+            return Ok(Size::Crowded);
         }
         let (kept, newest) = (newest(copies.snapshots()?), newest(Source::open(&self.dir, game.id())?.snapshots));
         let survey = Survey::of(game, world, newest.values())?;
-        if survey.avatars() > MAX_AVATARS || newest.len() + survey.missing().len() > MAX_CELLS {
-            return Ok(());
+        if !is_small(&survey) {
+            return Ok(Size::Large);
         }
 
         let hosted: BTreeSet<_> = status.hosted.iter().map(|hosted| hosted.cell).collect();
@@ -72,10 +87,13 @@ impl Keeping {
         wanted = &wanted - &hosted;
         let mut gathering = Gathering { game, world, client, newest, passed_over: BTreeSet::new() };
         if !wanted.is_empty() && status.contacts > 0 {
-            gathering.refresh(wanted.clone()).await?;
+            gathering.refresh(wanted.clone(), is_small).await?;
+            if !is_small(&gathering.survey()?) {
+                return Ok(Size::Large);
+            }
             fetched.extend(&wanted - &gathering.passed_over);
         }
-        self.keep(client, &kept, &gathering.newest).await
+        self.keep(client, &kept, &gathering.newest).await.map(|()| Size::Small)
     }
 
     async fn keep(

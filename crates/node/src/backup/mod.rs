@@ -39,7 +39,8 @@ impl Gathering<'_> {
     }
 
     /// Gets these cells afresh, and then any that have fallen behind them. Returns the cells that are still behind.
-    async fn refresh(&mut self, mut wanted: BTreeSet<CellId>) -> Result<BTreeSet<CellId>> {
+    /// It gives up once the survey shows that the world no longer `fits`.
+    async fn refresh(&mut self, mut wanted: BTreeSet<CellId>, fits: fn(&Survey) -> bool) -> Result<BTreeSet<CellId>> {
         for _ in 0..MAX_ROUNDS {
             let client = self.client;
             let asked =
@@ -50,8 +51,9 @@ impl Gathering<'_> {
                     None => _ = self.passed_over.insert(cell),
                 }
             }
-            wanted = self.survey()?.behind();
-            if wanted.is_subset(&self.passed_over) {
+            let survey = self.survey()?;
+            wanted = survey.behind();
+            if wanted.is_subset(&self.passed_over) || !fits(&survey) {
                 break;
             }
         }

@@ -34,7 +34,7 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
     if let Some(client) = &client {
         let passed_over = waiting_cells(client).await?;
         let mut gathering = Gathering { game, world, client, newest: newest(snapshots.clone()), passed_over };
-        silent = gathering.refresh(gathering.newest.keys().copied().collect()).await?;
+        silent = gathering.refresh(gathering.newest.keys().copied().collect(), |_| true).await?;
         silent.extend(gathering.passed_over);
         // An avatar that is missing from the newest copies may be in an older one.
         snapshots.retain(|older| !silent.is_empty() && gathering.newest[&older.cell] != *older);

@@ -151,6 +151,11 @@ impl Survey {
         self.leads().values().map(|lead| lead.cell).filter(born).chain(senders).collect()
     }
 
+    /// How many cells are known to have been born.
+    pub fn born(&self) -> usize {
+        self.cells.len() + self.missing().len()
+    }
+
     /// How many avatars are known to exist.
     pub fn avatars(&self) -> usize {
         self.leads().len()
