@@ -95,8 +95,9 @@ pub trait Cell: Send + Sync {
     /// It cannot be refused: a full cell also sends offline players home.
     fn depart(&mut self, player: PlayerId, to: CellId, out: &mut Effects) -> Bytes;
 
-    /// Takes an avatar in, with its player online. It cannot be refused: the avatar is in no other cell.
-    fn arrive(&mut self, arrival: Arrival, out: &mut Effects);
+    /// Takes an avatar in, with its player online. No rule may refuse it, for it has already left its cell.
+    /// Bytes that are no avatar change nothing, and the cell that sent them keeps its copy.
+    fn arrive(&mut self, arrival: Arrival, out: &mut Effects) -> Result<(), Malformed>;
 
     /// The player has come online, or gone offline. The avatar stays in the cell either way.
     fn set_present(&mut self, player: PlayerId, present: bool, out: &mut Effects);

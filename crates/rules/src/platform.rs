@@ -106,9 +106,10 @@ impl game::Cell for Cell {
         step(out, |out| self.depart(player, to, out)).map(|avatar| avatar.pack()).unwrap_or_default()
     }
 
-    fn arrive(&mut self, Arrival { player, avatar, from, beside }: Arrival, out: &mut game::Effects) {
-        let avatar = Avatar::unpack(player, avatar).unwrap_or_else(|_| Avatar::new(player, ""));
-        step(out, |out| self.arrive(avatar, from, beside, true, out));
+    fn arrive(&mut self, arrival: Arrival, out: &mut game::Effects) -> Result<(), Malformed> {
+        let avatar = Avatar::unpack(arrival.player, arrival.avatar)?;
+        step(out, |out| self.arrive(avatar, arrival.from, arrival.beside, true, out));
+        Ok(())
     }
 
     fn set_present(&mut self, player: PlayerId, present: bool, out: &mut game::Effects) {

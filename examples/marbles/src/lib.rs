@@ -125,9 +125,10 @@ impl Cell for Yard {
         encode(&self.pockets.remove(&player).unwrap_or_default())
     }
 
-    fn arrive(&mut self, Arrival { player, avatar, .. }: Arrival, out: &mut Effects) {
-        self.pockets.insert(player, decode(avatar).unwrap_or_default());
+    fn arrive(&mut self, Arrival { player, avatar, .. }: Arrival, out: &mut Effects) -> Result<(), Malformed> {
+        self.pockets.insert(player, decode(avatar)?);
         self.emit(player, Deed::Present(true), out);
+        Ok(())
     }
 
     fn view(&self) -> Bytes {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use game::{Arrival, Effects, Game, Loss};
 use group::records::Stored;
 use group::{Image, Roster};
-use wire::{Bytes, CellId, ChunkRef, Contact, Hash, MemberId, PlayerId, Secrets, World};
+use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, PlayerId, Secrets, World};
 
 use super::survey::{Newest, Survey, latest};
 use crate::Key;
@@ -56,6 +56,10 @@ impl Body {
     fn of(Traveller { player, avatar, passport, .. }: &Traveller, to: CellId) -> Self {
         Self { player: *player, avatar: avatar.clone(), at: Whereabouts { cell: to, crossings: passport.crossings } }
     }
+
+    fn enter(&self, game: &mut Instance, effects: &mut Effects) -> Result<(), Malformed> {
+        game.arrive(Arrival { player: self.player, avatar: &self.avatar, from: self.at.cell, beside: None }, effects)
+    }
 }
 
 impl Survey {
@@ -83,6 +87,11 @@ impl Survey {
                 (if is_taken { &mut strays } else { &mut travellers }).push(Body::of(traveller, *to));
             }
         }
+        // One that cannot be read counts as missing.
+        let is_readable = |body: &Body| {
+            body.enter(&mut Instance::create(rules, &world, body.at.cell), &mut Effects::default()).is_ok()
+        };
+        travellers.retain(is_readable);
         let travellers = keep_later(&mut places, travellers);
         let mut cells = Cells { rules, world, games: BTreeMap::new(), effects: Effects::default() };
         for (cell, mut state) in chosen {
@@ -100,7 +109,7 @@ impl Survey {
 
         // One that only an older copy has may since have parted with anything.
         strays.extend(older.into_iter().flat_map(|state| cells.bodies_in(state)));
-        strays.retain(|body| !places.contains_key(&body.player));
+        strays.retain(|body| !places.contains_key(&body.player) && is_readable(body));
         for body in keep_later(&mut places, strays) {
             losses.emptied_avatars.insert(body.player);
             let body = cells.empty(body);
@@ -163,9 +172,9 @@ impl Cells {
         (game, &mut self.effects)
     }
 
-    fn put(&mut self, Body { player, avatar, at }: Body) {
-        let (game, effects) = self.get(at.cell);
-        game.arrive(Arrival { player, avatar: &avatar, from: at.cell, beside: None }, effects);
+    fn put(&mut self, body: Body) {
+        let (game, effects) = self.get(body.at.cell);
+        body.enter(game, effects).expect("it has been read before");
     }
 
     fn bodies_in(&mut self, mut state: State) -> Vec<Body> {
@@ -178,9 +187,9 @@ impl Cells {
     }
 
     /// Takes all that it carries from an avatar, in a cell that is then thrown away.
-    fn empty(&mut self, Body { player, avatar, at }: Body) -> Body {
+    fn empty(&mut self, body @ Body { player, at, .. }: Body) -> Body {
         let mut game = Instance::create(self.rules, &self.world, at.cell);
-        game.arrive(Arrival { player, avatar: &avatar, from: at.cell, beside: None }, &mut self.effects);
+        body.enter(&mut game, &mut self.effects).expect("it has been read before");
         game.set_present(player, false, &mut self.effects);
         game.salvage(&self.world, Loss { movables: true, chunks: &[] });
         Body { player, avatar: game.depart(player, at.cell, &mut self.effects), at }

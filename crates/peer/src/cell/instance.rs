@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use game::{Arrival, Breach, Cell, Effects, Game, Loss, Saved};
 use serde::{Serialize, Serializer};
-use wire::{Bytes, CellId, PlayerId, Tick, World};
+use wire::{Bytes, CellId, Malformed, PlayerId, Tick, World};
 
 pub(crate) struct Instance {
     rules: &'static dyn Game,
@@ -90,9 +90,10 @@ impl Instance {
         self.cell.depart(player, to, out)
     }
 
-    pub fn arrive(&mut self, arrival: Arrival, out: &mut Effects) {
+    pub fn arrive(&mut self, arrival: Arrival, out: &mut Effects) -> Result<(), Malformed> {
+        self.cell.arrive(arrival, out)?;
         self.present.insert(arrival.player);
-        self.cell.arrive(arrival, out);
+        Ok(())
     }
 
     pub fn salvage(&mut self, world: &World, loss: Loss) {

@@ -109,6 +109,23 @@ mod tests {
     }
 
     #[test]
+    fn an_avatar_that_cannot_be_read_is_not_taken_so_its_source_keeps_it() {
+        let (mut state, mut elsewhere) =
+            (State::new(Instance::create(&rules::Driftmoor, &world(), HERE)), Border::default());
+        let (player, from) = (players(false).next().unwrap(), CellId(1));
+        let number = elsewhere.send(HERE, laden(player));
+        let (_, sound) = elsewhere.delivery(number).unwrap();
+        let (mut damaged, before) = (sound.clone(), state.checkpoint().0);
+        damaged.traveller.avatar.truncate(40);
+        let facts = obey(&mut state, Command::Arrive(from, Box::new(damaged)));
+        assert!(!facts.iter().any(|fact| matches!(fact, Fact::Delivered { .. })) && state.checkpoint().0 == before);
+
+        obey(&mut state, Command::Arrive(from, Box::new(sound)));
+        let private: rules::Private = wire::decode(&state.game.cell().private(player)).unwrap();
+        assert_eq!(private.satchel.items.len(), MAX_CARRIED);
+    }
+
+    #[test]
     fn a_crowded_cell_turns_travellers_away_and_still_takes_whoever_arrives() {
         let mut state = State::new(Instance::create(&rules::Driftmoor, &world(), HERE));
         let mut travellers = players(false);

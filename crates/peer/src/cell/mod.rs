@@ -166,6 +166,11 @@ pub(crate) enum Fact {
         number: TransferNumber,
         repeated: bool,
     },
+    /// The game cannot read the avatar. The transfer stays open, so nothing is lost.
+    Undeliverable {
+        from: CellId,
+        number: TransferNumber,
+    },
     Noted {
         player: PlayerId,
         crossings: u64,
@@ -369,19 +374,22 @@ impl State {
             Command::Arrive(from, delivery) => {
                 let Delivery { number, floor, traveller, past } = *delivery;
                 let departure = Departure { number, epoch: traveller.epoch };
-                let fresh = self.border.take(from, departure, floor);
-                if fresh {
-                    self.border.past.merge(from, departure, past);
-                    self.admit(setting, from, traveller);
+                let repeated = self.border.has_taken(from, number);
+                if !repeated && self.admit(setting, from, traveller).is_err() {
+                    return setting.out.facts.push(Fact::Undeliverable { from, number });
                 }
-                setting.out.facts.push(Fact::Delivered { from, number, repeated: !fresh });
+                if self.border.take(from, departure, floor) {
+                    self.border.past.merge(from, departure, past);
+                    self.make_room(setting);
+                }
+                setting.out.facts.push(Fact::Delivered { from, number, repeated });
             }
             Command::Forget(number) => {
                 if let Some((to, traveller)) = self.border.outbound.remove(&number)
                     && setting.planted.has(Bug::AbortAfterDeparture)
                     && number.is_multiple_of(8)
                 {
-                    self.admit(setting, to, traveller);
+                    _ = self.admit(setting, to, traveller);
                 }
             }
             Command::Moved { player, to, teller } => {
@@ -512,16 +520,16 @@ impl State {
         Some(())
     }
 
-    fn admit(&mut self, setting: &mut Setting, from: CellId, traveller: Traveller) {
+    fn admit(&mut self, setting: &mut Setting, from: CellId, traveller: Traveller) -> Result<(), Malformed> {
         let Traveller { player, avatar, passport, beside, .. } = traveller;
-        self.border.end_journey(player);
-        self.note_at_home(player, Whereabouts { cell: self.id(), crossings: passport.crossings });
         self.play(setting, None, |game, effects| {
             game.arrive(Arrival { player, avatar: &avatar, from, beside }, effects)
-        });
+        })?;
+        self.border.end_journey(player);
+        self.note_at_home(player, Whereabouts { cell: self.id(), crossings: passport.crossings });
         self.issue_badge(player, passport);
         setting.out.facts.push(Fact::Arrived(player));
-        self.make_room(setting);
+        Ok(())
     }
 
     /// Gives an avatar a badge that no command has named yet. Commands that name its old one no longer count.
@@ -557,7 +565,8 @@ impl State {
         let passport = Passport { via: player.via, ..Passport::new(login, player.addr) };
         let traveller = Traveller { player: player.id, avatar, passport, beside: start.beside, epoch: setting.epoch };
         if start.cell == self.id() {
-            self.admit(setting, start.cell, traveller);
+            self.admit(setting, start.cell, traveller).expect("a game reads the avatars that it makes");
+            self.make_room(setting);
         } else {
             let number = self.border.send(start.cell, traveller);
             setting.out.facts.push(Fact::Departed { player: player.id, number });

@@ -465,6 +465,14 @@ impl Coordinator {
                 self.under_way.remove(&Repeatable::Arrival(from, number));
                 self.confirm_delivery(desk, from, number, repeated);
             }
+            Fact::Undeliverable { from, number } => {
+                self.under_way.remove(&Repeatable::Arrival(from, number));
+                tracing::warn!(
+                    cell = self.cell.0,
+                    from = from.0,
+                    "an arriving avatar cannot be read, and stays on its way"
+                );
+            }
             Fact::Noted { player, crossings, teller } => {
                 self.send_word(desk, teller, Word::Noted(player, crossings));
             }
