@@ -127,7 +127,7 @@ impl<'a> Census<'a> {
             }
             audit.outbound.iter().for_each(|(who, to)| everybody.entry(*who).or_default().sent.push((audit, *to)));
         }
-        let (mut still, mut routes) = (true, Vec::new());
+        let (mut still, mut in_transit) = (true, Map::default());
         for Claim { who, last_acted, mut trace, recent } in claims {
             let found = everybody.remove(&who).unwrap_or_default();
             if last_acted + QUIET > began {
@@ -137,16 +137,17 @@ impl<'a> Census<'a> {
             let late = self.missed_by_audits(&recent);
             // The avatar's own player compares its things with an older audit, in full.
             trace.iter_mut().for_each(|trace| trace.luggage = trace.luggage.filter(|_| late.is_empty()));
-            let mut route: Vec<_> = late.iter().filter(|it| it.crossed).map(|it| it.position.cell).collect();
+            let crossings = || late.iter().filter_map(|it| Some((it.position.cell, it.crossed_with.as_ref()?)));
+            let mut route: Vec<_> = crossings().map(|(cell, _)| cell).collect();
             route.extend(trace.filter(|_| !route.is_empty()).map(|trace| trace.cell));
             self.check_places(who, &found, &route, tally);
             trace.into_iter().for_each(|trace| self.check_trace(who, trace, &found, &route, began, tally));
-            routes.extend((!route.is_empty()).then_some(route));
+            in_transit.extend(crossings().flat_map(|(_, items)| items).map(|item| (*item, route.clone())));
         }
         // Nobody speaks for the rest: their machines were lost.
         everybody.iter().for_each(|(who, found)| self.check_places(*who, found, &[], tally));
         if still {
-            self.check_items(&routes, tally);
+            self.check_items(&in_transit, tally);
         }
     }
 
@@ -198,7 +199,8 @@ impl<'a> Census<'a> {
         tally.violated(Violation::new(kind, trace.cell, what).given(trace.at, last).given(at, fact));
     }
 
-    fn check_items(&self, routes: &[Vec<CellId>], tally: &mut Tally) {
+    /// `in_transit` has the items that were carried across during the audit, each with its carrier's route.
+    fn check_items(&self, in_transit: &Map<ItemId, Vec<CellId>>, tally: &mut Tally) {
         let audits = self.audits.iter().zip(0u32..);
         let mut all: Vec<_> =
             audits.flat_map(|(audit, index)| audit.items.iter().map(move |id| (*id, index))).collect();
@@ -206,7 +208,7 @@ impl<'a> Census<'a> {
         for pair in all.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
             let (item, [first, second]) = (pair[0].0, [0, 1].map(|n| self.audits[pair[n].1 as usize]));
             let carried = |route: &Vec<_>| route.contains(&first.cell()) && route.contains(&second.cell());
-            if first.cell() != second.cell() && routes.iter().any(carried) {
+            if first.cell() != second.cell() && in_transit.get(&item).is_some_and(carried) {
                 continue;
             }
             let fact = |audit: &Holdings| format!("the audit of cell {} has item {item}", audit.cell());

@@ -88,7 +88,8 @@ pub(crate) struct Change {
     pub position: Position,
     gained: Vec<ItemId>,
     lost: Vec<ItemId>,
-    pub crossed: bool,
+    /// If it crossed, all that it may have carried.
+    pub crossed_with: Option<Vec<ItemId>>,
 }
 
 impl Change {
@@ -148,7 +149,7 @@ impl Avatar {
         for change in &self.recent[first..] {
             leeway.may_gain.extend(&change.lost);
             leeway.may_lose.extend(&change.gained);
-            leeway.crossings += usize::from(change.crossed);
+            leeway.crossings += usize::from(change.crossed_with.is_some());
         }
         self.compare(at, position, &items, leeway);
     }
@@ -164,7 +165,8 @@ impl Avatar {
 
     fn note(&mut self, at: At, position: Position, gained: Vec<ItemId>, lost: Vec<ItemId>, crossed: bool) {
         if gained.len() + lost.len() > 0 || crossed {
-            self.recent.push(Change { at, position, gained, lost, crossed });
+            let crossed_with = crossed.then(|| [&self.items[..], &gained].concat());
+            self.recent.push(Change { at, position, gained, lost, crossed_with });
         }
     }
 

@@ -205,26 +205,46 @@ fn an_audit_may_differ_from_a_newer_satchel_only_in_what_has_moved_since() {
     });
 }
 
+/// The same with a crossing, after the audit of one of its ends.
+fn sail_across_the_audit(lab: &mut Lab, first: CellId) -> Avatar {
+    let (id, mut avatar) = (lab.send(ADA, &Action::Sail { cell: THERE }), None);
+    lab.wait(5000);
+    lab.audit_cell(first);
+    lab.wait(1000);
+    let events = lab.change(HERE, Some(id), |game, out| avatar = game.depart(key(ADA), THERE, out));
+    lab.broadcast(HERE, &events);
+    lab.acknowledge(ADA, id, HERE);
+    lab.watching.remove(&ADA);
+    lab.arrive(avatar.as_ref().unwrap(), HERE, THERE);
+    lab.view(ADA, THERE);
+    avatar.unwrap()
+}
+
 #[test]
 fn an_avatar_that_crosses_between_two_audits_may_be_in_both_or_neither_but_in_no_third() {
     for first in [HERE, THERE] {
         twins(&[Duplicated], |lab, wrong| {
             gather(lab, ADA);
-            let (id, mut avatar) = (lab.send(ADA, &Action::Sail { cell: THERE }), None);
-            lab.wait(5000);
-            lab.audit_cell(first);
-            lab.wait(1000);
-            let events = lab.change(HERE, Some(id), |game, out| avatar = game.depart(key(ADA), THERE, out));
-            lab.broadcast(HERE, &events);
-            lab.acknowledge(ADA, id, HERE);
-            lab.watching.remove(&ADA);
-            lab.arrive(avatar.as_ref().unwrap(), HERE, THERE);
-            lab.view(ADA, THERE);
+            let avatar = sail_across_the_audit(lab, first);
             if wrong {
-                lab.arrive(avatar.as_ref().unwrap(), HERE, CellId(3));
+                lab.arrive(&avatar, HERE, CellId(3));
             }
         });
     }
+}
+
+#[test]
+fn a_crossing_between_two_audits_excuses_only_the_items_that_it_carried() {
+    twins(&[Duplicated], |lab, wrong| {
+        let (_, item) = (gather(lab, ADA), gather(lab, BOB));
+        let copy = lab.cell(HERE).game.clone().depart(key(BOB), THERE, &mut Effects::default()).unwrap();
+        if wrong {
+            lab.arrive(&copy, HERE, THERE);
+            lab.commit(BOB, THERE, ActionId(0), &Action::Drop { item });
+            lab.change(THERE, None, |game, out| _ = game.depart(key(BOB), HERE, out));
+        }
+        sail_across_the_audit(lab, HERE);
+    });
 }
 
 #[test]
