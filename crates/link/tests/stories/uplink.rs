@@ -63,9 +63,7 @@ fn the_longest_message_arrives_and_a_longer_one_is_dropped() {
 fn an_idle_peer_learns_its_capacity_within_ten_seconds() {
     for (kbit, count) in [2000, 3000, 10_000, 17_000].into_iter().flat_map(|kbit| [(kbit, 2), (kbit, 9)]) {
         let learned = with_uplink(kbit, count).nodes[0].links.own_vitals().uplink_kbit;
-        // A lone partner's question is held up by the jitter of the padding before it.
-        let percent = if count == 2 { 25 } else { 15 };
-        assert!(kbit.abs_diff(learned.into()) < kbit * percent / 100, "{learned} of {kbit}");
+        assert!(kbit.abs_diff(learned.into()) < kbit * 15 / 100, "{learned} of {kbit}");
     }
 }
 
@@ -76,7 +74,7 @@ fn copying_takes_over_half_the_uplink_and_leaves_the_router_nearly_empty() {
         start_copying(&mut net, 1);
         net.run(ms(10_000));
         let (share, wait) = (net.nodes[0].share(ms(10_000)), net.nodes[0].router_wait(0.99));
-        assert!((0.5..0.8).contains(&share) && wait < ms(10), "{share} of {kbit}, {wait:?}");
+        assert!((0.5..0.75).contains(&share) && wait < ms(10), "{share} of {kbit}, {wait:?}");
     }
 }
 
@@ -89,7 +87,7 @@ fn copying_slows_down_when_the_uplink_does_and_recovers_with_it() {
     net.run(ms(4000));
     net.forget();
     net.run(ms(10_000));
-    assert!((0.3..0.8).contains(&net.nodes[0].share(ms(10_000))) && net.nodes[0].router_wait(0.95) < ms(10));
+    assert!((0.3..0.75).contains(&net.nodes[0].share(ms(10_000))) && net.nodes[0].router_wait(0.95) < ms(10));
 
     net.nodes[0].kbit = 10_000;
     net.run(ms(70_000));
