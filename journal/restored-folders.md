@@ -43,6 +43,9 @@ It takes the place of the empty entry that had to come between two changes anywa
 `--not-a-copy` is refused once a later copy is known. That alone would make a backup useless just when it is needed, after the real disk has died. So there
 is `--accept-loss`, which says what it does. Founding a new world from the copy would be cleaner, and should replace it.
 
+At first that word overruled every answer to the poll, even a friend's who was hosting the later history at that moment. On real processes, with the
+friends paused for the two seconds in which it was given, it forked nine cells. Such an answer now voids it, and the folder catches up.
+
 ## What it costs, and what is left
 
 - A rebooted lone voter opens after five to six seconds if a remembered friend is offline, and after one round trip if all answer.

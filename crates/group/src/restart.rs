@@ -152,6 +152,13 @@ impl Group {
         is_useful
     }
 
+    /// The word was given in error: what it gave up for lost has been found.
+    pub fn void_owners_word(&mut self) {
+        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+            confirmation.word = None;
+        }
+    }
+
     /// Takes evidence against the disk. It stands until the member is confirmed.
     pub fn doubt_disk(&mut self, doubt: Doubt) {
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {

@@ -26,6 +26,9 @@ pub async fn vouch(dir: &Path, not_a_copy: bool, accept_loss: bool) -> Result<St
             "{took} Each resumes once a majority of its voters is up, and the owners of any others that have rebooted \
              have vouched too."
         ),
-        (false, true) => format!("{took} They go on from this copy in a few seconds. Never run a later one again."),
+        (false, true) => format!(
+            "{took} They go on from this copy in a few seconds, unless a friend turns out to host a later one. Never \
+             run a later copy of this folder again."
+        ),
     })
 }

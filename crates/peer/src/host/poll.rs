@@ -144,10 +144,12 @@ impl Host {
                 continue;
             }
             self.doubt_disk(Doubt::Outdated);
-            // If the group no longer counts this replica, a lookup will show that, and it will be given up.
-            let is_sought = env.net.quests.values().any(|quest| matches!(quest, Quest::Kin(it) if *it == cell));
-            if matches!(known, Known::Hosted(_)) && !is_sought {
-                env.net.look_up(Quest::Kin(cell));
+            if matches!(known, Known::Hosted(_)) {
+                self.touch_where(|it| it.group.needs_poll(), |it| it.group.void_owners_word());
+                // If the group no longer counts this replica, a lookup will show that, and it will be given up.
+                if !env.net.quests.values().any(|quest| matches!(quest, Quest::Kin(it) if *it == cell)) {
+                    env.net.look_up(Quest::Kin(cell));
+                }
             }
         }
         if is_complete {

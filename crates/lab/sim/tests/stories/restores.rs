@@ -134,6 +134,23 @@ fn an_old_copy_catches_up_with_friends_however_they_parted() {
 }
 
 #[test]
+fn a_loss_is_not_accepted_if_friends_turn_out_to_host_what_would_be_lost() {
+    let mut sim = played_after_a_backup();
+    sim.leave(LAST);
+    let cut = sim.partition(&[LAST], Direction::Both);
+    restore(&mut sim, LAST, ONLY_THE_COUNTER);
+    sim.run_for(secs(1));
+    let reply = sim.ask(LAST, |tag| Request::Vouch { tag, accept_loss: true });
+    assert!(matches!(reply, Reply::Vouched { cells, .. } if !cells.is_empty()));
+    sim.mend(cut);
+    sim.run_for(secs(20));
+    sim.peers().for_each(|peer| assert_eq!(sim.status(peer).alarms, []));
+    until_every_group_has(&mut sim, 3);
+    sim.peers().for_each(|peer| sim.gets_through(20, peer));
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn an_old_copy_that_has_been_waiting_catches_up_when_friends_come_online() {
     let mut sim = played_after_a_backup();
     [LAST, FRIENDS[0], FRIENDS[1]].into_iter().for_each(|peer| sim.leave(peer));
