@@ -120,6 +120,22 @@ async fn a_power_cut_that_tears_the_tail_of_every_log_loses_nothing_saved() {
 
 /// The story under Restarts in the design. The old backup and the four who missed everything are five of nine.
 #[tokio::test]
+async fn the_owner_of_a_damaged_log_that_may_be_the_only_copy_is_told_to_keep_it() {
+    let mut world = World::of(1).await;
+    world.settled(0).await;
+    world.stop(0, Signal::TERM).await;
+    let log = world.folder(0).join(store::LOG_FILE);
+    let mut bytes = fs::read(&log).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&log, bytes).unwrap();
+    world.start(0, &["run"]);
+    eventually("the peer to start", async || world.client(0).status().await.ok()).await;
+    let doctor = world.cli(0, &["doctor"]).await;
+    let words = doctor.out.split_whitespace().collect::<Vec<_>>().join(" ");
+    assert!(doctor.code == 1 && words.contains("the only copy") && !words.contains("delete"), "{doctor:?}");
+}
+
+#[tokio::test]
 async fn an_old_backup_does_not_help_a_minority_to_a_second_history() {
     let (mut world, mut belongings, cell) = small_world(9).await;
     let (restored, backup) = (4, world.folder(4).with_extension("backup"));

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use protocol::{Role, Status};
@@ -56,7 +56,6 @@ pub struct Storage {
     pub sync: io::Result<Duration>,
     /// The key's file, if other users may read it.
     pub exposed_key: Option<PathBuf>,
-    pub damaged_log: Option<PathBuf>,
 }
 
 /// For friends to compare. A folder of another release never gets this far.
@@ -79,14 +78,22 @@ pub fn disk(storage: &Storage) -> Vec<Finding> {
         ),
         Ok(sync) => (Fine, format!("{free} free, and a write is safe in {sync:.1?}.")),
     };
-    let damage = storage.damaged_log.as_ref().map(|log| {
-        let log = log.display();
-        (Notable, format!("It once damaged the log, and other peers made up for that. Check it, and delete {log}."))
-    });
     let key = storage.exposed_key.as_ref().map(|key| {
         Finding::problem("Key", format!("Other users of this machine may read it. Run: chmod 600 {}", key.display()))
     });
-    [disk].into_iter().chain(damage).map(|said| Finding::about("Disk", said)).chain(key).collect()
+    [Finding::about("Disk", disk)].into_iter().chain(key).collect()
+}
+
+/// A log that was set aside. Others have made up for it only if the player has been found again.
+pub fn damage(log: &Path, is_in_play: bool) -> Finding {
+    let log = log.display();
+    let said = if is_in_play {
+        (Notable, format!("It once damaged the log, and other peers made up for that. Check it, and delete {log}."))
+    } else {
+        let words = "Ask your friends to come online. If this peer was the last to leave, restore its newest backup";
+        (Problem, format!("It has damaged the log. {words}. Keep {log}: it may be the only copy of the world."))
+    };
+    Finding::about("Disk", said)
 }
 
 /// `set_back` is how far the clock is behind the last write to the folder.
@@ -243,10 +250,7 @@ mod tests {
         let far = Status { round_trip_ms: Some(600), ..well.clone() };
         assert_eq!([well, narrow, far].map(|status| uplink(&status).gravity), [Fine, Notable, Notable]);
 
-        let on = |free, ms| {
-            disk(&Storage { free, sync: Ok(Duration::from_millis(ms)), exposed_key: None, damaged_log: None })[0]
-                .gravity
-        };
+        let on = |free, ms| disk(&Storage { free, sync: Ok(Duration::from_millis(ms)), exposed_key: None })[0].gravity;
         assert_eq!(
             [on(1 << 40, 2), on(1 << 40, 200), on(1 << 29, 2), on(1 << 20, 2)],
             [Fine, Notable, Notable, Problem]

@@ -51,15 +51,17 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
         free: room.f_bavail.saturating_mul(room.f_frsize),
         sync: time_syncs(dir),
         exposed_key: (key.metadata()?.permissions().mode() & 0o077 != 0).then_some(key),
-        damaged_log: Some(dir.join(store::DAMAGED_LOG_FILE)).filter(|log| log.exists()),
     };
     let written = dir.join(store::LOG_FILE).metadata().and_then(|log| log.modified());
     let set_back = written.ok().and_then(|written| written.duration_since(SystemTime::now()).ok());
 
     let mut findings = vec![diagnosis::release(rules)];
     findings.extend(diagnosis::disk(&storage));
+    let (answer, damaged_log) = (ask(dir).await, dir.join(store::DAMAGED_LOG_FILE));
+    let is_in_play = answer.as_ref().is_ok_and(|(status, _)| status.cell.is_some());
+    findings.extend(damaged_log.exists().then(|| diagnosis::damage(&damaged_log, is_in_play)));
     findings.push(diagnosis::clock(set_back.unwrap_or_default()));
-    match ask(dir).await {
+    match answer {
         Ok((status, invite)) => {
             let others: Vec<_> = invite.contacts.iter().skip(1).map(|contact| contact.addr.ip()).collect();
             findings.push(diagnosis::reach(&status, &others, profile.listen.port(), profile.invite.is_some()));
