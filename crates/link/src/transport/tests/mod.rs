@@ -375,6 +375,20 @@ fn items_open_once_in_any_order_and_never_when_damaged_or_turned_back() {
 }
 
 #[test]
+fn an_item_opens_once_however_many_have_followed_it() {
+    let (mut network, mut sent) = (Network::connected(), Vec::new());
+    for number in 0..=u8::MAX {
+        network.probe(0, 1, number);
+        sent.extend(flush(&mut network.peers[0], network.now));
+        for (_, datagram) in &sent {
+            network.peers[1].receive(network.now, contact(0).addr, datagram);
+        }
+    }
+    network.run(SECOND);
+    assert_eq!(network.numbers(1), Vec::from_iter(0..=u8::MAX));
+}
+
+#[test]
 fn one_probe_finds_out_that_a_peer_has_restarted() {
     let mut network = Network::connected();
     network.restart(1);
