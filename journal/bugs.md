@@ -244,6 +244,14 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
 | A group that a goodbye had brought to four kept a dead voter. | The same. | Swarm seed 200006; `a_group_of_four_sheds_a_dead_voter_…`. | It sheds to three. |
 | An invite named hidden peers that were up ahead of open ones that were down. | A newcomer who could never call anybody. | Swarm seeds 344 and 1287; `an_invite_that_was_made_while_the_open_peers_were_down_…`. | Open peers come first. |
 
+## Found by trying it as its owners would
+
+| what was wrong | what it caused | what found it | the fix |
+| --- | --- | --- | --- |
+| An arriving avatar that did not decode was replaced by a new one. | All its things lost, in silence. | Reading; `an_avatar_that_cannot_be_read_…`. | It is not taken, so its source keeps it. |
+| `vouch --accept-loss` overruled friends who answered that they host the later history. | Two histories of nine cells. | Real processes; `a_loss_is_not_accepted_…`. | Such an answer voids the word. |
+| `doctor` said of any damaged log that others had made up for it, and to delete it. | A lone voter's owner was told to delete the only copy of the world. | Real processes; `the_owner_of_a_damaged_log_…`. | Until the player is in play it is a problem, and says to keep the log. |
+
 ## Open
 
 - **A failed relay's children have too little slack under their second.** With 30 orphans on 2 Mbit/s lines most wait 0.8 s, of which 0.4 s is noticing, and in one draw the last waited

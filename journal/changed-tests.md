@@ -40,11 +40,14 @@ who did not make the change checks it against the promises. These are those chec
 | The simulated disk goes on after an erase (8f4c2da). | It idled, and the real one does not. | Yes. | **Sound.** A waiting write now also begins before the peer has heard of the last, as in the store. That shifts latencies, so the simulated figures were measured again. |
 | `festival-failover` and `succession` are judged by `crowd_back_ms` and `recovered_seen_ms`, not by `final_seen_ms` (50cb0a6). | In both, churn killed one more coordinator within the last minute. | Yes. It gave no five seconds to that death. Seed, workload and timing are unchanged. | **Sound.** Without such a death `recovered_seen_ms` is the old figure, and `crowd_back_ms` is stricter: five seconds are no longer diluted in sixty. Only silent deaths earn grace, and not elections or goodbyes. Deaths are pooled, so with two, 2% of one's window may be late. On many machines it would have missed refusals, so **there it is now empty, and fails.** |
 | `a_handover_that_arrives_late_costs_no_entry` lets heartbeats through to the successor. | No order is given any more until one has been answered. | No, but it could no longer reach its case. | **Weaker, and tightened as the checker prescribed:** the order was now ignored, so nobody stood with a short log. It is now made to look new, and the successor's epoch must rise. |
-| `the_two_histories_of_a_rolled_back_disk_…` also loses the rollback counter, and waits until a peer's disk shows any chat before it compares that. | The counter now stops the fork that the test needs. Then it read an empty chat: friends now meet before the next entry has recorded the commit. | Yes. A whole disk takes its counter with it, and the test already waited so for the friends' disks. | Not checked yet. |
-| `processes/restores.rs` waits for its client to reconnect before it demands a refusal. | Two tests got `unknown` under load, as they were being written. | Yes. An action sent on the dead connection is a retry, which can never be refused. | Not checked yet. |
-| In `nobody_is_fed_by_a_coordinator_or_a_relay_…`, only peers outside the crowd tap the relay. | It failed as it was being written. | Yes. The relay's own children asked for views, starved each other, and were rightly moved to the root. | Not checked yet. |
-| The swarm's waiver covers only a lost cell and the players who depend on it. Half of its seeds gain NATs, and every fiftieth a crowd of over 200, for which its faults come 20 s later and its players act at most once a second. | One lost cell excused every player. | Yes, too lenient. | **Not checked yet.** Seeds, limits and faults are otherwise as they were. |
-| The invite that the lab writes for an inviter who is down names only open peers beside it, and for a hidden inviter also those that are down. | Swarm seeds 1, 31, 584, 838 and 1992, once NATs were drawn. | Yes. It could name a single peer behind a NAT, without a go-between, where a real invite names the open peers that its maker remembers. | **Not checked yet.** Worlds without NATs get the same invites as before. Counting such newcomers as marooned would have passed too, but would have hidden seeds 344 and 1287. |
+| `the_two_histories_of_a_rolled_back_disk_…` also loses the rollback counter, and waits until a peer's disk shows any chat before it compares that. | The counter now stops the fork that the test needs. Then it read an empty chat: friends now meet before the next entry has recorded the commit. | Yes. A whole disk takes its counter with it, and the test already waited so for the friends' disks. | **Sound.** The counter has tests of its own. The first chat that a disk shows must still be exactly its own history, after the alarm. |
+| `processes/restores.rs` waits for its client to reconnect before it demands a refusal. | Two tests got `unknown` under load, as they were being written. | Yes. An action sent on the dead connection is a retry, which can never be refused. | **Sound.** Both actions must still be refused, and `unknown` fails. |
+| In `nobody_is_fed_by_a_coordinator_or_a_relay_…`, only peers outside the crowd tap the relay. | It failed as it was being written. | Yes. The relay's own children asked for views, starved each other, and were rightly moved to the root. | **Sound, with a gap.** Nothing tries a member of the crowd at a relay that is not its own, or an old pass. By reading, a pass names the relay and the child, and lasts for three coordinators. |
+| The swarm's waiver covers only a lost cell and the players who depend on it. Half of its seeds gain NATs, and every fiftieth a crowd of over 200, for which its faults come 20 s later and its players act at most once a second. | One lost cell excused every player. | Yes, too lenient. | **Stricter.** The waiver is read from disks, the time to recover and the limit of 15 waivers are the same, and a twin shows that a player elsewhere is not excused. The new dice leave each seed its faults, but half of the 300 no longer run without NATs, and six have a lighter load on each player. |
+| The invite that the lab writes for an inviter who is down names only open peers beside it, and for a hidden inviter also those that are down. | Swarm seeds 1, 31, 584, 838 and 1992, once NATs were drawn. | Yes. It could name a single peer behind a NAT, without a go-between, where a real invite names the open peers that its maker remembers. | **Sound.** The old invite was one that no real peer writes, and the real one was mended too (3857613). Like the old, it may name open peers that its maker never met, so it cannot show a real invite to be poor. An inviter that is up writes its own. |
+| An audit may differ from a satchel that is newer than it (094bfdb). | A starved live run reported a duplicate that was none. | Yes. An action can be saved after its cell's audit. | **Too lenient, tightened.** One late crossing excused *every* item that was in the audits of both its ends, and a planted duplicate passed. Now it excuses only what that avatar carried. |
+| The planted bug `AcceptDeposedCoordinator` answers without naming its place in the hash chain. | The chain would otherwise refuse the false answer. | No, but the bug could no longer do harm. | **Sound.** Only the planted branch changed, and the checker must still convict it from clients' records. |
+| The folders, invites and messages of the first release need no longer work, and the model's `an_old_disk_is_not_survived_as_three_become_two` is gone. | Formats changed, and the rollback guard came. | They tested what is no longer so. | **Sound.** The same folder and invite must now be refused, untouched, and the key must still work. The model must fail without each of the two new guards. |
 
 What the second check asked for was done in `1fa1bc3`: the waiver for a pair wants the promotion in both logs, a new invite goes
 only to a peer that has never been in play, the checker believes one late removal and no more, and `day` has its first limit back.
@@ -55,34 +58,38 @@ still ends with member 0 two changes behind, and `AdoptCommit` must still be nee
 ## The move to one network layer
 
 The stories of `link` ran over a model of QUIC, and now run over the real one, datagram by datagram. The tests of the node's
-transport are now those of `link`'s. Whatever is not listed has its old seeds, timings and assertions. These rows have not yet been checked by a second person.
+transport are now those of `link`'s. Whatever is not listed has its old seeds, timings and assertions.
 
-| the test | the change | as strict? |
-| --- | --- | --- |
-| A forwarder can neither read nor replay | It sees only a session's datagrams. Those are replayed as they came, and also wrapped anew in the forwarder's own session. | Yes, at the same three moments. |
-| A prompt message leaves at once with one byte added | It now counts the whole datagram: at most 44 bytes are added. | Yes. QUIC's bytes were not counted before. |
-| Copying takes over half the uplink; copying slows down with the uplink | The greatest share is 0.8, not 0.65. | **Looser, by design:** copies may now fill 70% of the estimate. The bounds on the router's queue and the least shares are unchanged. |
-| An idle peer learns its capacity within ten seconds | With a single partner, within 25%, not 15. With eight, 15 as before. | **Looser, a real loss.** One path's jitter makes the reading low: 79% to 100% of the truth over 60 runs. |
-| A stranger is probed only on request and is forgotten | The two have partners of their own, and the count begins after the handshake. Having no timer at all is checked 70 s later, with nothing sent meanwhile. | **Narrower, by design:** a peer with fewer than five partners measures its uplink against strangers. |
-| No bytes, and no damage to real packets, can panic a receiver | Packets are recorded by a filter and injected. A third test forges a session's items. | Yes. Bandwidth probes pass no filter, so only the random bytes reach their frames. |
-| Senders that one forwarder makes up | They make real handshakes. The bound is a quarter of the sessions, not of the links. | Stricter, and some must get in. |
-| Hoarders of unfinished messages | Ten of them overfill the memory over real streams, which must stay in bounds, and the whole message is 8 MB, not 60 KB. | Stricter. |
-| Packets of every lane leave one round trip after a dial | Their order across lanes is not compared. | The time and the sender are as before. Order between lanes has its own test. |
-| Simultaneous diallers settle on one session | They talk for four thirds of the time for which a silent session is kept, which is now 27 s. | Yes, as before. |
-| Nothing is kept for a peer that stops | No second dial is expected: 4.5 MB no longer overflow a session. Memory and backlog must be zero too. | Yes. The limit on memory has the hoarders' test. |
-| Probes alone keep a session open | None is acknowledged, where a tenth might be. | Stricter. |
-| A few unanswered probes find a restart | One does. | Stricter. |
-| Postcards open once; a stray packet gets no answer | Items for postcards. Strays are also tried under our header. | Yes. |
-| Detours count against the upload limit (real process) | The guests pace themselves, since that can no longer be switched off. | Yes. They still offer many times the limit. |
-| Admission | The peers exchange real datagrams. | Yes. |
-| `tidy` | `link` may import QUIC and TLS, and one file may name `std`'s types of time. A new test allows one reading of the clock, the origin. | Looser by just that. |
-| A handover to a silent voter is called off | Proposals are now taken until the successor answers, so it checks that the handover ends. A twin, whose successor answers and then falls silent, checks that proposals wait and are taken again. | Yes, within the same second. |
-| A handover that arrives late costs no entry | It waits for the order to be given before it saves the entry that the successor lacks. | Yes. No assertion was changed. |
-| A birth record makes nothing of a wiped or former member | The parent's coordinator is not among the founders who leave. It happened to be one, so its replay was a stranger's and prepared no seat. | Yes. No assertion was changed. |
-| Accepting a deposed coordinator is caught | The deposed peer acts 2 s after it can be reached again, not at once. The others had given up their sessions with it, so its entry was lost and the planted bug never met. | Yes. Both runs are judged as before. |
-| Cells that are short of several voters are repaired ahead of the backlog | Ten must have been three short at once, and need not still be so 3 s after the last crash. There were ten, and one had been repaired by then. | Yes. Faults, timing and deadline are unchanged. |
-| A lost cell excuses the players in it (the swarm's waiver) | The two players lose their disks 5 s after the cell is lost, not at once. Its coordinator had been spared, and told one of them where its avatar was before it resigned. | Yes. The same players must be excused. |
-| A missed line fails the gate only if it held | Its tiny worlds settle for 10 s, not 5. At 600 ms a round trip, a crossing was over after 2.2 s, but the audit came before the disks showed its last commit. | It tests the gate's verdicts, which are unchanged. |
+| the test | the change | as strict? | verdict |
+| --- | --- | --- | --- |
+| A forwarder can neither read nor replay | It sees only a session's datagrams. Those are replayed as they came, and also wrapped anew in the forwarder's own session. | Yes, at the same three moments. | **Sound.** The forged item does have the tag of `Forwarded`. |
+| A prompt message leaves at once with one byte added | It now counts the whole datagram: at most 44 bytes are added. | Yes. QUIC's bytes were not counted before. | **Sound.** |
+| Copying takes over half the uplink; copying slows down with the uplink | The greatest share is 0.8, not 0.65. | **Looser, by design:** copies may now fill 70% of the estimate. The bounds on the router's queue and the least shares are unchanged. | **Wider than the design, tightened** to 0.75, which passes. |
+| An idle peer learns its capacity within ten seconds | With a single partner, within 25%, not 15. With eight, 15 as before. | **Looser, a real loss.** One path's jitter makes the reading low: 79% to 100% of the truth over 60 runs. | **The old test was right, and is restored:** 15% with one partner too. It passes on its old seeds. The 60 runs were not repeated. |
+| A stranger is probed only on request and is forgotten | The two have partners of their own, and the count begins after the handshake. Having no timer at all is checked 70 s later, with nothing sent meanwhile. | **Narrower, by design:** a peer with fewer than five partners measures its uplink against strangers. | **Accepted.** That an idle stranger is left alone is still checked where it is still meant. |
+| No bytes, and no damage to real packets, can panic a receiver | Packets are recorded by a filter and injected. A third test forges a session's items. | Yes. Bandwidth probes pass no filter, so only the random bytes reach their frames. | **Sound.** |
+| Senders that one forwarder makes up | They make real handshakes. The bound is a quarter of the sessions, not of the links. | Stricter, and some must get in. | **Sound.** |
+| Hoarders of unfinished messages | Ten of them overfill the memory over real streams, which must stay in bounds, and the whole message is 8 MB, not 60 KB. | Stricter. | **Sound.** |
+| Packets of every lane leave one round trip after a dial | Their order across lanes is not compared. | The time and the sender are as before. Order between lanes has its own test. | **Sound.** |
+| Simultaneous diallers settle on one session | They talk for four thirds of the time for which a silent session is kept, which is now 27 s. | Yes, as before. | **Sound.** |
+| Nothing is kept for a peer that stops | No second dial is expected: 4.5 MB no longer overflow a session. Memory and backlog must be zero too. | Yes. The limit on memory has the hoarders' test. | **Sound.** |
+| Probes alone keep a session open | None is acknowledged, where a tenth might be. | Stricter. | **Sound.** |
+| A few unanswered probes find a restart | One does. | Stricter. | **Sound.** |
+| Postcards open once; a stray packet gets no answer | Items for postcards. Strays are also tried under our header. | Yes. | **Sound.** |
+| Detours count against the upload limit (real process) | The guests pace themselves, since that can no longer be switched off. | Yes. They still offer many times the limit. | **Sound.** The same bytes must get through, under the same limit. |
+| Admission | The peers exchange real datagrams. | Yes. | **Sound.** |
+| `tidy` | `link` may import QUIC and TLS, and one file may name `std`'s types of time. A new test allows one reading of the clock, the origin. | Looser by just that. | **Accepted.** It is no fault test, and the exception is held to one file and one line. |
+| A handover to a silent voter is called off | Proposals are now taken until the successor answers, so it checks that the handover ends. A twin, whose successor answers and then falls silent, checks that proposals wait and are taken again. | Yes, within the same second. | **Sound.** The twin has the old assertions. |
+| A handover that arrives late costs no entry | It waits for the order to be given before it saves the entry that the successor lacks. | Yes. No assertion was changed. | **Sound.** |
+| A birth record makes nothing of a wiped or former member | The parent's coordinator is not among the founders who leave. It happened to be one, so its replay was a stranger's and prepared no seat. | Yes. No assertion was changed. | **Sound.** It still checks that the replay prepared seats. |
+| Accepting a deposed coordinator is caught | The deposed peer acts 2 s after it can be reached again, not at once. The others had given up their sessions with it, so its entry was lost and the planted bug never met. | Yes. Both runs are judged as before. | **Sound.** The guilty run shows that the entry still reaches the others. |
+| Cells that are short of several voters are repaired ahead of the backlog | Ten must have been three short at once, and need not still be so 3 s after the last crash. There were ten, and one had been repaired by then. | Yes. Faults, timing and deadline are unchanged. | **Sound.** Only the check that the story reaches its case has changed. |
+| A lost cell excuses the players in it (the swarm's waiver) | The two players lose their disks 5 s after the cell is lost, not at once. Its coordinator had been spared, and told one of them where its avatar was before it resigned. | Yes. The same players must be excused. | **Sound.** A player who is told the way rightly needs no excuse. |
+| A missed line fails the gate only if it held | Its tiny worlds settle for 10 s, not 5. At 600 ms a round trip, a crossing was over after 2.2 s, but the audit came before the disks showed its last commit. | It tests the gate's verdicts, which are unchanged. | **Accepted.** It is no fault test. It does show that the checker needs a longer settling on very slow lines. |
+
+The check found three changes that were not listed. The callers who fill the table of sessions come 10 µs apart, not all at one instant, with the same assertions.
+The throttle's own test went with the throttle: `pace.rs` holds every second to the cap, but no longer floods after a long silence. And the test of the
+window against replays went with the seals: the new window was tried with only five datagrams, so a test now replays 256, past its width.
 
 The example `transport_cost` is gone: it timed a transport that no longer exists apart from the links.
 
