@@ -65,7 +65,7 @@ has yet to find out reports no handicap, though, and one such was made a relay f
 
 `crab_nat` (NAT-PMP) and `igd-next` (UPnP). `portmapper` does both, but brings a network monitor and 20 other direct
 dependencies. By default the router is asked only once a peer on the internet has found us hidden, so no test and no local world
-ever speaks to one. A founder has nobody to find that out, and needs `--map-port always`. It has been tested against
+ever speaks to one. A founder has nobody to find that out, so its router is asked at once ([finding-a-world.md](finding-a-world.md)). It has been tested against
 imitations on loopback, and never against a real router.
 
 ## Wrong guesses

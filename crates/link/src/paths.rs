@@ -51,6 +51,15 @@ impl Links {
         }
     }
 
+    /// Tries at once to reach a peer in this way. A message alone would go where the peer was first said to be.
+    pub fn try_contact(&mut self, now: Time, contact: &Contact) {
+        if let Some(slot) = self.link_to(now, contact) {
+            self.note_hearsay(slot, contact);
+            self.transport.dial(now, contact);
+            self.ping_by(now, slot, Path::Direct(contact.addr));
+        }
+    }
+
     /// A frame has come by another path than ours. Decides whether that is the better one.
     pub(crate) fn consider_path(&mut self, now: Time, slot: Slot, came: Path, frame: &Frame) {
         let link = &self.table[slot];

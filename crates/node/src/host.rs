@@ -19,10 +19,12 @@ use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
 use crate::clock::Clock;
 use crate::event_loop::{self, EventLoop};
+use crate::founder::WayIn;
 use crate::mail::{self, Mail};
-use crate::options::Options;
+use crate::options::{Advertised, Options, Switch};
+use crate::port_mapping::MapPort;
 use crate::sockets::{self, Udp};
-use crate::{App, http, port_mapping, random};
+use crate::{App, discovery, http, port_mapping, random};
 
 /// Time for a first dial to fail.
 const LONELY_AFTER: Duration = Duration::from_secs(4);
@@ -61,12 +63,19 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
 
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
     let (listener, http) = sockets::bind_http(options.http.unwrap_or(profile.http))?;
-    profile.advertise = options.advertise.or(profile.advertise.filter(|_| udp.addr == profile.listen));
+    (profile.advertise, profile.discovery.host_name) = match options.advertise {
+        Some(Advertised::Addr(addr)) => (Some(addr), None),
+        Some(Advertised::Name(name)) => (None, Some(name)),
+        None if udp.addr == profile.listen => (profile.advertise, profile.discovery.host_name),
+        None => (None, None),
+    };
+    profile.discovery.dht = options.dht.map_or(profile.discovery.dht, |which| which.0);
+    profile.discovery.lan = options.lan.map_or(profile.discovery.lan, |lan| lan == Switch::On);
     profile.name = options.name.unwrap_or(profile.name);
     (profile.listen, profile.http) = (udp.addr, http);
     let invited_by = profile.invite.iter().flat_map(|invite| &invite.contacts).map(|contact| contact.addr);
     let invited_by: Vec<_> = invited_by.collect();
-    let addr = profile.advertise.unwrap_or_else(|| udp.reachable_at(&invited_by));
+    let addr = advertised(&profile).await.unwrap_or_else(|| udp.reachable_at(&invited_by));
     let admission = profile.world.admission;
     let identity = identity.unwrap_or_else(|| admission.find_identity(random));
     if !admission.admits(identity.id()) {
@@ -101,7 +110,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         identity: identity.clone(),
         world: profile.world,
         addr,
-        name: profile.name,
+        name: profile.name.clone(),
         origin,
         entropy: u128::from_le_bytes(random()),
         records: contents.records,
@@ -111,6 +120,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     };
     let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
     peer.set_wall_clock(clock.at(now), SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()));
+    peer.set_host_name(profile.discovery.host_name.clone());
     peer.set_limits(peer::Limits {
         disk: contents.room,
         upload_kbit: options.max_upload.map(|upload| upload.kbit().get()),
@@ -121,7 +131,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
-    tokio::spawn(port_mapping::keep_mapped(options.map_port.unwrap_or_default(), udp.addr, mail.clone()));
+    open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), mail.clone());
+    discovery::start(&profile, &mail);
     tokio::spawn(http::serve(app, listener, address.token, mail));
     let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log };
     let ended = tokio::select! {
@@ -131,6 +142,38 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     // The disk's threads may still be writing, so the folder stays locked until the process is gone.
     std::mem::forget(folder);
     ended
+}
+
+/// A name that is out of date or cannot be resolved does no lasting harm, since other peers say where they see this one.
+async fn advertised(profile: &Profile) -> Option<SocketAddr> {
+    let Some(name) = &profile.discovery.host_name else { return profile.advertise };
+    let addr = discovery::names::resolve(profile.listen, name).await.first().copied();
+    if addr.is_none() {
+        tracing::warn!(
+            "{name} has no address just now, so friends cannot find this peer by that name. Check --advertise"
+        );
+    }
+    addr
+}
+
+/// Has the router forward the port when that is needed, and tells a founder whether friends can get in.
+fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, mail: mpsc::Sender<Mail>) {
+    let port = profile.listen.port();
+    let tell = move |way: WayIn| _ = writeln!(std::io::stdout(), "{}", way.verdict(addr, port));
+    let mut awaits_verdict = false;
+    if profile.invite.is_none() && profile.world.admission == Admission::Guarded {
+        match WayIn::of(profile, addr) {
+            WayIn::Router(_) if when != MapPort::Never => (when, awaits_verdict) = (MapPort::Always, true),
+            way => tell(way),
+        }
+    }
+    tokio::spawn(port_mapping::keep_mapped(when, profile.listen, mail, move |mapping| {
+        if std::mem::take(&mut awaits_verdict) {
+            tell(WayIn::Router(Some(mapping)))
+        } else {
+            port_mapping::log(mapping)
+        }
+    }));
 }
 
 fn open_outside(
@@ -156,7 +199,16 @@ fn open_outside(
 fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {
     let fresh = |world, invite| {
         let (listen, http) = (sockets::anywhere(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
-        Profile { rules, world, invite, name: String::new(), listen, advertise: None, http }
+        Profile {
+            rules,
+            world,
+            invite,
+            name: String::new(),
+            listen,
+            advertise: None,
+            discovery: Default::default(),
+            http,
+        }
     };
     let shown = dir.display();
     let profile = match (start, remembered) {

@@ -4,7 +4,7 @@ use std::io::{IsTerminal, Write, stderr};
 
 use peer::Note;
 use tracing::Level;
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Deserialize)]
@@ -20,6 +20,8 @@ pub enum LogFormat {
 impl LogFormat {
     pub fn install(self) {
         let usual = Targets::new().with_default(Level::ERROR).with_target("driftmoor", Level::INFO);
+        // It reports an error many times a second while the machine is offline. We say so once.
+        let usual = usual.with_target("mainline", LevelFilter::OFF);
         let targets = std::env::var("RUST_LOG").ok().and_then(|targets| targets.parse().ok()).unwrap_or(usual);
         let lines = tracing_subscriber::fmt::layer().with_writer(stderr).log_internal_errors(false);
         let lines = match self {

@@ -20,6 +20,7 @@ pub enum Mail {
     Input(Input),
     ClientCame(ClientId, Outbox),
     Counters(oneshot::Sender<peer::Usage>),
+    Outlook(oneshot::Sender<peer::Outlook>),
     Reach(oneshot::Sender<(Reach, SocketAddr)>),
 }
 

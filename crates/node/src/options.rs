@@ -8,6 +8,8 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Deserializer};
+use store::Dht;
+use wire::{BadHostName, HostName};
 
 use crate::logging::LogFormat;
 use crate::port_mapping::MapPort;
@@ -18,7 +20,7 @@ const LEAST_UPLOAD_KBIT: f64 = 400.0;
 /// The log alone may take 5 MB, and a peer should have room for a few cells.
 const LEAST_DISK_MB: f64 = 16.0;
 
-/// Addresses and the name are remembered, and need be given only to change them.
+/// Addresses, the ways to be found and the name are remembered, and need be given only to change them.
 #[derive(Default, clap::Args, Deserialize)]
 #[command(after_help = "Any of these can be kept in config.toml in the data folder, as in: listen = \"0.0.0.0:7470\"")]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
@@ -26,9 +28,15 @@ pub struct Options {
     /// Where to listen for other peers (UDP). Port 0 picks a free one [default: as last time, or [::]:0, which takes IPv4 too]
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<SocketAddr>,
-    /// The address that other peers are told, such as a port forwarded by your router [default: where they see this peer]
+    /// The address or host name that other peers are told, with a port that your router forwards, such as home.example.org:7470 [default: where they see this peer]
     #[arg(long, value_name = "ADDR")]
-    pub advertise: Option<SocketAddr>,
+    pub advertise: Option<Advertised>,
+    /// Whether to find the world through an encrypted record in BitTorrent's DHT: on, off, or nodes of another DHT, as in a:6881,b:6881 [default: as last time, or on]
+    #[arg(long, value_name = "WHICH", env = "DRIFTMOOR_DHT")]
+    pub dht: Option<WhichDht>,
+    /// Whether to find the world by encrypted broadcasts on the local network [default: as last time, or on]
+    #[arg(long, value_name = "WHETHER")]
+    pub lan: Option<Switch>,
     /// When to ask your router to forward the port, by NAT-PMP or UPnP [default: if-hidden]
     #[arg(long, value_name = "WHEN")]
     pub map_port: Option<MapPort>,
@@ -79,6 +87,8 @@ impl Options {
         Self {
             listen: self.listen.or(others.listen),
             advertise: self.advertise.or(others.advertise),
+            dht: self.dht.or(others.dht),
+            lan: self.lan.or(others.lan),
             map_port: self.map_port.or(others.map_port),
             http: self.http.or(others.http),
             name: self.name.or(others.name),
@@ -88,6 +98,61 @@ impl Options {
             state: self.state.or(others.state),
             log_format: self.log_format.or(others.log_format),
         }
+    }
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(try_from = "String")]
+pub enum Advertised {
+    Addr(SocketAddr),
+    Name(HostName),
+}
+
+impl FromStr for Advertised {
+    type Err = BadHostName;
+
+    fn from_str(text: &str) -> Result<Self, BadHostName> {
+        text.parse().map(Self::Addr).or_else(|_| text.parse().map(Self::Name))
+    }
+}
+
+impl TryFrom<String> for Advertised {
+    type Error = BadHostName;
+
+    fn try_from(text: String) -> Result<Self, BadHostName> {
+        text.parse()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Switch {
+    On,
+    Off,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(try_from = "String")]
+pub struct WhichDht(pub Dht);
+
+impl FromStr for WhichDht {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let nodes = || text.split(',').map(str::parse).collect::<Result<_, _>>();
+        Ok(Self(match text {
+            "on" => Dht::Public,
+            "off" => Dht::Off,
+            _ => Dht::Through(nodes().map_err(|_| "say on or off, or list nodes, as in dht.example.org:6881")?),
+        }))
+    }
+}
+
+impl TryFrom<String> for WhichDht {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
     }
 }
 

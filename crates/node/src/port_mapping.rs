@@ -3,8 +3,8 @@
 //! A peer plays without it. But the world needs open peers as coordinators and go-betweens, and a founder must be open
 //! for anybody to join. Whether the mapping works is for other peers to say, as ever.
 //!
-//! By default the router is left alone until a peer on the internet has found this one hidden. So a world that is all
-//! on one machine or in one house never speaks to it.
+//! By default the router is left alone until a peer on the internet has found this one hidden. Nobody can find that of
+//! a founder, whose router is therefore asked at once.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZeroU16;
@@ -30,17 +30,37 @@ const GLANCE: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum MapPort {
-    /// Once peers on the internet have found that they cannot call this one
+    /// Once peers on the internet have found that they cannot call this one, or at once for a founder behind a router
     #[default]
     IfHidden,
-    /// From the start, as the founder of a world must
+    /// From the start
     Always,
     Never,
 }
 
-/// Keeps the port of the socket at `listen` mapped, and tells the peer. Ends when the peer does.
-pub async fn keep_mapped(when: MapPort, listen: SocketAddr, mail: mpsc::Sender<Mail>) -> Option<()> {
-    keep_mapped_by(|| Router::of_default_route(listen), when, listen, mail).await
+/// The outside address, or why there is none.
+pub type Mapping = Result<SocketAddr>;
+
+/// The router has no address on the internet itself, but this one.
+#[derive(Debug, thiserror::Error)]
+#[error("is at {0}, behind another router")]
+pub struct SecondRouter(pub IpAddr);
+
+/// Keeps the port of the socket at `listen` mapped. Tells the peer of each change, and then `report`. Ends when the peer does.
+pub async fn keep_mapped(
+    when: MapPort,
+    listen: SocketAddr,
+    mail: mpsc::Sender<Mail>,
+    report: impl FnMut(Mapping),
+) -> Option<()> {
+    keep_mapped_by(|| Router::of_default_route(listen), when, listen, mail, report).await
+}
+
+pub fn log(mapping: Mapping) {
+    match mapping {
+        Ok(outside) => tracing::info!("the router forwards {outside} to this peer"),
+        Err(error) => tracing::info!("the router opens no port ({error:#}). See `driftmoor doctor`"),
+    }
 }
 
 /// The router is looked for each time, since a laptop moves from house to house.
@@ -49,6 +69,7 @@ async fn keep_mapped_by(
     when: MapPort,
     listen: SocketAddr,
     mail: mpsc::Sender<Mail>,
+    mut report: impl FnMut(Mapping),
 ) -> Option<()> {
     if when == MapPort::Never || listen.ip().is_loopback() {
         return None;
@@ -60,14 +81,12 @@ async fn keep_mapped_by(
     loop {
         let mapped = async { router()?.map().await }.await;
         let outside = mapped.as_ref().ok().map(|(outside, _)| *outside);
+        let lease = mapped.as_ref().map_or(LEASE, |(_, lease)| *lease);
         if told.replace(outside) != Some(outside) {
-            match &mapped {
-                Ok((outside, _)) => tracing::info!("the router forwards {outside} to this peer"),
-                Err(error) => tracing::info!("the router opens no port ({error:#}). See `driftmoor doctor`"),
-            }
             mail.send(Mail::Input(Input::Mapped(outside))).await.ok()?;
+            report(mapped.map(|(outside, _)| outside));
         }
-        sleep(mapped.map_or(LEASE, |(_, lease)| lease.clamp(GLANCE, LEASE)) / 2).await;
+        sleep(lease.clamp(GLANCE, LEASE) / 2).await;
     }
 }
 
@@ -109,7 +128,7 @@ impl Router {
             }
         };
         if is_local(outside.ip()) || outside.ip().is_unspecified() {
-            bail!("it is at {}, behind another router", outside.ip());
+            bail!(SecondRouter(outside.ip()));
         }
         Ok((outside, lease))
     }
@@ -264,7 +283,7 @@ mod tests {
     async fn a_mapping_is_renewed_without_a_word_and_the_peer_hears_when_it_changes_or_lapses() {
         let ((router, _ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
         let state = speak_nat_pmp(router, [203, 0, 113, 7], 2);
-        tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::Always, ANYWHERE, mail));
+        tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::Always, ANYWHERE, mail, log));
         assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 7], 7471).into()));
 
         let renewed_twice = async {
@@ -284,7 +303,7 @@ mod tests {
     async fn by_default_the_router_is_left_alone_until_the_internet_finds_the_peer_hidden() {
         let ((router, _ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
         let state = speak_nat_pmp(router, [203, 0, 113, 7], 60);
-        tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::default(), ANYWHERE, mail));
+        tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::default(), ANYWHERE, mail, log));
         let (internet, house) = ([203, 0, 113, 7], [192, 168, 1, 2]);
         for (reach, ip) in [(Reach::Open, internet), (Reach::Cone, house), (Reach::Cone, internet)] {
             let Mail::Reach(asker) = next(&mut mailbox).await else { panic!("it did not wait to be hidden") };

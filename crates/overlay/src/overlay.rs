@@ -156,6 +156,11 @@ impl<V: Serialize> Overlay<V> {
         self.table.closest(key, count).map(|(_, contact)| contact).collect()
     }
 
+    /// Whether this peer knows fewer than `count` others that are closer to `key`.
+    pub fn is_among_closest(&self, key: Key, count: usize) -> bool {
+        self.table.closest(key, count).filter(|(distance, _)| *distance < self.table.key.distance(key)).count() < count
+    }
+
     /// How far this peer's 32 nearest neighbours reach. About as many peers lie that close to any key.
     pub fn radius(&self) -> Option<Distance> {
         self.table.radius()

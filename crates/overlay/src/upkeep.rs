@@ -25,6 +25,8 @@ const NEIGHBOUR_URGENCY: u32 = 3;
 const RETURNS_TO_REJOIN: u32 = 2;
 /// Upkeep's queries in flight, which bounds its bursts.
 const MAX_IN_FLIGHT: usize = 16;
+/// Retries in flight, with those of addresses that were found by other means.
+const MAX_RETRIES: usize = 4 * MAX_IN_FLIGHT;
 /// The peers to meet from one answer. Each of their answers names more.
 const MAX_MET: usize = 3;
 
@@ -91,6 +93,24 @@ impl<V: Serialize> Overlay<V> {
             self.upkeep.standing = Standing::Joining;
             self.join(now);
         }
+    }
+
+    /// Asks a contact that was found by other means, and says whether it did. Nothing is remembered unless it answers.
+    pub fn introduce(&mut self, now: Time, contact: Contact) -> bool {
+        // Upkeep may have used up its own queries on the dead addresses that this one replaces.
+        let open = self.queries.open();
+        let has_room = open.iter().filter(|query| query.purpose == Purpose::Retry).count() < MAX_RETRIES;
+        let is_new = contact.id != self.table.me && !self.is_in_touch(contact.id);
+        let asks = is_new && has_room && open.iter().all(|query| query.to != contact);
+        if asks {
+            self.ask(now, contact, self.table.key, None, Purpose::Retry);
+        }
+        asks
+    }
+
+    /// Whether the peer is believed to be alive, on more than the word of the last run.
+    pub fn is_in_touch(&self, peer: PeerId) -> bool {
+        self.upkeep.has_joined() && self.table.get(peer).is_some()
     }
 
     /// A query has failed.

@@ -244,3 +244,30 @@ fn a_liar_fills_only_the_spare_room_of_the_address_book_and_is_then_asked_no_mor
     assert_eq!((peer.address_book().len(), peer.address_book()[0], peer.contacts().len()), (256, contact(2), 2));
     assert_eq!(made_up.next(), Some(contact(1260)));
 }
+
+#[test]
+fn an_introduction_counts_only_once_it_is_answered_and_a_flood_of_them_is_bounded() {
+    let mut peer = knowing([]);
+    assert_eq!([0, 1, 1].map(|number| peer.introduce(Time(0), contact(number))), [false, true, false]);
+    let [(to, query)] = &sent(&mut peer)[..] else { panic!("it is asked once") };
+    assert_eq!((*to, peer.contacts()), (contact(1), vec![]));
+    peer.receive(Time(0), *to, answer(query, Vec::new(), None), |_| None);
+    assert_eq!(peer.contacts(), [contact(1)]);
+
+    sent(&mut peer);
+    (2..1000).for_each(|number| _ = peer.introduce(Time(0), contact(number)));
+    assert_eq!(sent(&mut peer).len(), 64);
+}
+
+#[test]
+fn just_three_peers_take_themselves_for_the_three_closest_to_a_key_in_a_world_of_any_size() {
+    for size in [3, 30, 1000] {
+        let everyone: Vec<_> = (0..size).map(contact).collect();
+        let (directory, mut rng) = (Directory::new(&everyone), Rng::with_seed(1));
+        let peer = |me: &Contact| Peer::new(me.id, ideal_table(me.id, &directory, &mut rng), rng.fork(), Time(0));
+        let peers: Vec<_> = everyone.iter().map(peer).collect();
+        for key in (5000..5020).map(key) {
+            assert_eq!(peers.iter().filter(|peer| peer.is_among_closest(key, 3)).count(), 3);
+        }
+    }
+}

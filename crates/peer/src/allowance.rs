@@ -70,6 +70,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Poll(_, PollTalk::Ask(_)) => 250,
         // A few kilobytes, and a write.
         Message::Friends { .. } => 250,
+        // A write to the disk.
+        Message::HostName(_) => 1000,
         _ => return None,
     };
     Some(Duration::from_millis(millis))

@@ -13,6 +13,8 @@ use crate::{ClientId, Peer};
 
 /// Beside the inviter. With half of all peers gone every 45 minutes, one of them is likely still there two hours later.
 const INVITE_CONTACTS: usize = 5;
+/// Each makes an invite some ninety letters longer.
+const INVITE_NAMES: usize = 2;
 
 impl Peer {
     pub(crate) fn greet(&mut self, client: ClientId) {
@@ -60,7 +62,8 @@ impl Peer {
         let others = known.into_iter().map(|(_, contact)| contact).take(INVITE_CONTACTS);
         let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
         let contacts = [net.me].into_iter().chain(others).collect();
-        Invite { world: net.world, rules: self.env.game.id(), inviter: net.me.id, cell, contacts }
+        let names = self.host_names.all(net.me.id).take(INVITE_NAMES).collect();
+        Invite { world: net.world, rules: self.env.game.id(), inviter: net.me.id, cell, contacts, names }
     }
 
     /// Whether strangers can call this peer, and where others see it.

@@ -97,6 +97,8 @@ pub enum Input {
     ClientLeft(ClientId),
     /// The router now forwards this address to us, or none.
     Mapped(Option<SocketAddr>),
+    /// Peers of this world may be at these addresses. See [`Outlook`](crate::Outlook).
+    Discovered(Vec<Contact>),
     /// Say goodbye. [`Effect::Exit`] follows within two seconds.
     Leave,
 }

@@ -25,6 +25,7 @@ pub mod backup;
 mod cell;
 mod clients;
 mod coordinator;
+mod discovery;
 mod env;
 #[cfg(test)]
 mod formats;
@@ -41,6 +42,7 @@ mod sizes;
 pub mod stored;
 mod waiting;
 
+pub use discovery::Outlook;
 pub use io::{Batch, Boot, ClientId, Counter, Edit, Effect, Guard, Input, Key, Limits, Mark, Note, Origin, Rare};
 pub use link::{MAX_DATAGRAM, Usage};
 pub use message::respell;

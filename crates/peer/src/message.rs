@@ -37,6 +37,8 @@ pub(crate) enum Message {
         known: Vec<protocol::Friend>,
         answer: bool,
     },
+    /// The sender's own.
+    HostName(wire::HostName),
 }
 
 /// Reads a message and writes it again, for tests of the format from outside.
@@ -55,7 +57,7 @@ impl Message {
             | Self::Seat(cell, SeatTalk::Invite { .. })
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
             Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
-            Self::Poll(..) | Self::Friends { .. } => None,
+            Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }

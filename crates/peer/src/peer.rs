@@ -6,9 +6,10 @@ use std::time::Duration;
 use group::Doubt;
 use link::{Condition, Health, Links};
 use overlay::Overlay;
-use wire::{Blob, Bug, CellId, Contact, Secrets, Time, decode, encode};
+use wire::{Blob, Bug, CellId, Contact, NamedPeer, Secrets, Time, decode, encode};
 
 use crate::allowance::Allowances;
+use crate::discovery::{self, HostNames};
 use crate::env::{Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
 use crate::friends::Friends;
 use crate::host::Host;
@@ -46,6 +47,7 @@ pub struct Peer {
     pub(crate) player: Player,
     pub(crate) inquiries: Inquiries,
     pub(crate) friends: Friends,
+    pub(crate) host_names: HostNames,
     allowances: Allowances,
     listening: SocketAddr,
     pub(crate) mapped: Option<SocketAddr>,
@@ -86,6 +88,10 @@ impl Peer {
                 .map(|member| member.contact)
                 .take(if known.len() < FEW_CONTACTS { FEW_CONTACTS } else { 0 }),
         );
+
+        let names = record(Record::HostNames).and_then(|names| decode::<Vec<NamedPeer>>(names).ok());
+        let names = names.into_iter().flatten().chain(invite.iter().flat_map(|invite| invite.names.clone()));
+        let host_names = HostNames::new(me.id, names);
 
         let mut net = Net {
             now,
@@ -142,6 +148,7 @@ impl Peer {
             player,
             inquiries,
             friends,
+            host_names,
             allowances: Allowances::default(),
             listening: addr,
             mapped: None,
@@ -210,6 +217,7 @@ impl Peer {
                     net.links.listen_at(now, outside.unwrap_or(self.listening));
                 }
             }
+            Input::Discovered(contacts) => contacts.into_iter().for_each(|contact| discovery::dial(net, contact)),
             Input::Leave if self.course == Course::Running => {
                 self.course = Course::Leaving { since: now };
                 net.links.set_condition(now, Condition::Leaving);
@@ -325,6 +333,9 @@ impl Peer {
         net.effects.shrink_to(QUEUE_ROOM);
         net.links.shrink_to(QUEUE_ROOM);
         self.rounds += 1;
+        if self.rounds.is_multiple_of(ROUNDS_A_SAVE) {
+            self.host_names.forget_who_was_told();
+        }
         let contacts = net.overlay.len();
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE)
             || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
@@ -518,7 +529,9 @@ impl Peer {
             Message::Overlay(message) => {
                 let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
                 env.net.overlay.receive(env.net.now, from, message, |_| hint);
+                self.host_names.tell(&mut env.net, &from);
             }
+            Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Group(cell, message) => host.on_group(env, from, cell, message),
             Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),
             Message::Petition(cell, petition) => host.on_petition(env, from, cell, petition),

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use wire::{Identity, Invite, RulesId, World};
+use wire::{HostName, Identity, Invite, RulesId, World};
 
 use crate::error::{At, Error};
 use crate::{KEY_FILE, PROFILE_FILE, files, guard};
@@ -22,7 +22,32 @@ pub struct Profile {
     pub listen: SocketAddr,
     /// What others are told, if not the address listened on.
     pub advertise: Option<SocketAddr>,
+    pub discovery: Discovery,
     pub http: SocketAddr,
+}
+
+/// The ways in which the owner lets a peer find its world and be found, beside the addresses that it remembers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Discovery {
+    /// It stands in place of [`Profile::advertise`].
+    pub host_name: Option<HostName>,
+    pub lan: bool,
+    pub dht: Dht,
+}
+
+impl Default for Discovery {
+    fn default() -> Self {
+        Self { host_name: None, lan: true, dht: Dht::Public }
+    }
+}
+
+/// Which BitTorrent DHT to meet in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Dht {
+    Public,
+    /// The one that these nodes are in.
+    Through(Vec<HostName>),
+    Off,
 }
 
 /// A data folder that this process alone is using, until this is dropped or the process ends.

@@ -34,7 +34,7 @@ pub use chunks::Chunks;
 pub use copies::Copies;
 pub use disk::{Contents, Disk};
 pub use error::Error;
-pub use folder::{Folder, Profile, read_identity, read_profile};
+pub use folder::{Dht, Discovery, Folder, Profile, read_identity, read_profile};
 pub use guard::{CounterFile, MarkFile, Outside};
 pub use log::{Log, News, Tail};
 pub use records::Records;

@@ -22,6 +22,7 @@ fn seed(dir: &Path, marks: &Path) {
         name: "Ada".into(),
         listen: addr,
         advertise: None,
+        discovery: Default::default(),
         http: addr,
     };
     let records = vec![(KEY, "seeded".into())];

@@ -7,6 +7,7 @@ mod admission;
 mod blob;
 mod codec;
 mod contact;
+mod host_name;
 mod ids;
 mod keys;
 mod packed;
@@ -26,6 +27,7 @@ pub use codec::{Malformed, decode, encode, encoded_len};
 pub use contact::{Contact, GoBetween, Reach, is_local};
 /// A seeded generator, for all that need not be kept from others. For the rest there is [`Secrets`].
 pub use fastrand::Rng;
+pub use host_name::{BadHostName, HostName, NamedPeer};
 pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};
 pub use keys::{Identity, PeerId, PlayerId, Signature};
 pub use packed::{PackedMap, Spread};

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use data_encoding::BASE32_DNSSEC;
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, CellId, Contact, Hash, PlayerId, RulesId, WIRE_VERSION, decode, encode};
+use crate::{Admission, CellId, Contact, Hash, NamedPeer, PlayerId, RulesId, WIRE_VERSION, decode, encode};
 
 /// Fixed when a world is founded.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +62,8 @@ pub struct Invite {
     pub cell: CellId,
     /// The inviter first, then others in case the inviter has left.
     pub contacts: Vec<Contact>,
+    /// For when all those addresses have changed.
+    pub names: Vec<NamedPeer>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -100,7 +102,11 @@ impl FromStr for Invite {
             WIRE_VERSION => {}
             other => return Err(BadInvite::OtherVersion(other)),
         }
-        let sound = |invite: &Self| invite.world.width > 0 && invite.world.contains(invite.cell);
+        let sound = |invite: &Self| {
+            invite.world.width > 0
+                && invite.world.contains(invite.cell)
+                && invite.names.iter().all(|named| named.host.is_valid())
+        };
         decode(body).ok().filter(sound).ok_or(BadInvite::Damaged)
     }
 }
@@ -113,7 +119,8 @@ mod tests {
     fn invite() -> Invite {
         let inviter = Contact::new(PeerId([7; 32]), "127.0.0.1:4000".parse().unwrap());
         let (world, rules) = (World::new([1; 32], 2, 200_000), RulesId { version: 3, fingerprint: [4; 6] });
-        Invite { world, rules, inviter: inviter.id, cell: CellId(9), contacts: vec![inviter] }
+        let names = vec![NamedPeer { id: inviter.id, host: "home.example.org:4000".parse().unwrap() }];
+        Invite { world, rules, inviter: inviter.id, cell: CellId(9), contacts: vec![inviter], names }
     }
 
     #[test]

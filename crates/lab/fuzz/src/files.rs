@@ -56,6 +56,7 @@ pub fn small_seeds() -> Vec<Vec<u8>> {
         name: "Ada".into(),
         listen: addr,
         advertise: Some(addr),
+        discovery: Default::default(),
         http: addr,
     };
     let values = [wire::encode(&profile), wire::encode(&IDENTITIES[0].secret()), vec![9; 14].into()];

@@ -25,7 +25,14 @@ pub fn world() -> World {
 }
 
 pub fn invite() -> Invite {
-    Invite { world: world(), rules: rules::id(), inviter: contact(0).id, cell: CellId(0), contacts: vec![contact(0)] }
+    Invite {
+        world: world(),
+        rules: rules::id(),
+        inviter: contact(0).id,
+        cell: CellId(0),
+        contacts: vec![contact(0)],
+        names: Vec::new(),
+    }
 }
 
 #[derive(Clone, Default)]

@@ -209,6 +209,7 @@ impl<'a> Conductor<'a> {
                 inviter: id,
                 cell: population.haunt(chosen),
                 contacts,
+                names: Vec::new(),
             }
         })
     }

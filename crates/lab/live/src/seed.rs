@@ -85,6 +85,7 @@ pub fn profile(population: &Population, plan: &Plan, peer: PeerNo, invite: Optio
         name: population.name(peer),
         listen,
         advertise,
+        discovery: Default::default(),
         http: listen,
     }
 }

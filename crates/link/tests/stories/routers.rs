@@ -105,3 +105,15 @@ fn a_peer_learns_its_new_address_at_whichever_moment_of_a_trial_it_moves() {
         assert_eq!(net.nodes[0].links.own_contact(), Some(net.nodes[0].contact), "after {moment}0 ms");
     }
 }
+
+#[test]
+fn a_peer_that_is_being_dialled_at_an_old_address_is_reached_once_the_new_one_is_tried() {
+    let mut net = two_streets(1);
+    let new = net.nodes[1].contact;
+    call(&mut net, Contact { addr: ([203, 0, 113, 99], 9).into(), ..new }, Class::Lookup, "hello");
+    net.run(ms(1000));
+    assert_eq!(net.inbox(1).len(), 0);
+    net.with(CALLER, |links, now| links.try_contact(now, &new));
+    net.run(ms(1000));
+    assert_eq!(net.inbox(1).len(), 1);
+}

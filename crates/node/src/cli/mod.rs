@@ -126,7 +126,11 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         }
         Command::Join { invite, options } => host(app, &dir, Start::Join(Box::new(invite.parse()?)), options).await?,
         Command::Run(options) => host(app, &dir, Start::Run, options).await?,
-        Command::Invite => print(&Client::in_folder(dir).await?.invite().await?),
+        Command::Invite => {
+            let invite = Client::in_folder(dir).await?.invite().await?;
+            print(&invite);
+            crate::founder::caveat(&invite.parse()?).inspect(|note| _ = writeln!(std::io::stderr(), "{note}"));
+        }
         Command::Status { json } => {
             let status = Client::in_folder(dir).await?.status().await?;
             print(&if json { serde_json::to_string(&status)? } else { status::describe(&status) });

@@ -86,6 +86,7 @@ impl EventLoop {
                 self.clients.insert(client, outbox);
                 Input::ClientCame(client)
             }
+            Mail::Outlook(asker) => return asker.send(self.peer.outlook()).unwrap_or(()),
             Mail::Reach(asker) => return asker.send(self.peer.reach()).unwrap_or(()),
             Mail::Counters(asker) => return asker.send(self.peer.usage()).unwrap_or(()),
         };

@@ -77,7 +77,7 @@ proptest! {
         let (dir, (records, invite)) = (tempfile::tempdir().unwrap(), LIVED_IN.clone());
         let (dir, identity, addr) = (dir.path(), lone_peer::identity(), invite.contacts[0].addr);
         let profile =
-            Profile { rules: rules::id(), world: *WORLD, invite: Some(invite), name: "Ada".into(), listen: addr, advertise: None, http: addr };
+            Profile { rules: rules::id(), world: *WORLD, invite: Some(invite), name: "Ada".into(), listen: addr, advertise: None, discovery: Default::default(), http: addr };
         let seed = Seed { identity: &identity, profile: &profile, records: Vec::from_iter(records.0.clone()), mark: None };
         seed.write(dir).unwrap();
         fs::write(dir.join(name), damaged(&fs::read(dir.join(name)).unwrap(), &damages)).unwrap();

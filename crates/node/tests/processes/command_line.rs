@@ -21,7 +21,15 @@ pub fn assert_fails(ran: Ran, code: i32, saying: &str) {
 fn invite_to_nowhere(socket: &UdpSocket) -> String {
     let inviter = Contact::new(PeerId([7; 32]), socket.local_addr().unwrap());
     let world = wire::World::new([1; 32], 2, 100);
-    Invite { world, rules: rules::id(), inviter: inviter.id, cell: CellId(0), contacts: vec![inviter] }.to_string()
+    Invite {
+        world,
+        rules: rules::id(),
+        inviter: inviter.id,
+        cell: CellId(0),
+        contacts: vec![inviter],
+        names: Vec::new(),
+    }
+    .to_string()
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ mod backups;
 mod belongings;
 mod client_api;
 mod command_line;
+mod discovery;
 mod disks;
 mod divergence;
 mod forwarding;

@@ -19,13 +19,22 @@ pub const UPLINK_MBIT: f64 = 3.0;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Line {
     Open,
+    /// The backbone is its local network.
+    Private,
     OnlyV6,
     BothFamilies,
     PortRestricted,
     Symmetric,
 }
 
-struct Process(Child);
+pub struct Process(Child);
+
+impl Process {
+    /// Its input stays open until this is dropped.
+    pub fn quiet(mut command: Command) -> Self {
+        Self(command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap())
+    }
+}
 
 impl Drop for Process {
     fn drop(&mut self) {
@@ -112,7 +121,8 @@ impl Internet {
         ));
         edge.run(&format!("ip link set dev wan up; {}", shape()));
         if line != Line::OnlyV6 {
-            edge.run(&format!("ip addr add 203.0.113.{}/24 dev wan; ip route add default dev wan", house + 1));
+            let network = if line == Line::Private { "10.0.0" } else { "203.0.113" };
+            edge.run(&format!("ip addr add {network}.{}/24 dev wan; ip route add default dev wan", house + 1));
         }
         if matches!(line, Line::OnlyV6 | Line::BothFamilies) {
             edge.run(&format!("ip addr add 2001:db8::{}/64 dev wan nodad", house + 1));
@@ -128,11 +138,25 @@ impl Internet {
             machine.run("ip route add default via 192.168.1.1");
         }
         self.houses.push(House { peer: None, machine, router });
-        let log = File::create(self.folder(house).with_extension("log")).unwrap();
-        let peer = self.driftmoor(house, arguments).stdout(Stdio::null()).stderr(log).spawn().unwrap();
-        self.houses[house].peer = Some(Process(peer));
+        self.start(house, arguments);
         eventually(&format!("peer {house} to be in play"), || self.status(house)?.cell.and(self.cli(house, &["look"])));
         house
+    }
+
+    pub fn start(&mut self, house: usize, arguments: &[&str]) {
+        let log = File::options().create(true).append(true).open(self.folder(house).with_extension("log")).unwrap();
+        let peer = self.driftmoor(house, arguments).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+        self.houses[house].peer = Some(Process(peer));
+    }
+
+    /// All that a house's peer has printed.
+    pub fn log(&self, house: usize) -> String {
+        fs::read_to_string(self.folder(house).with_extension("log")).unwrap_or_default()
+    }
+
+    /// Stands in for DNS, as the `/etc/hosts` of every peer that starts after the first call.
+    pub fn set_hosts(&self, hosts: &str) {
+        fs::write(self.root.path().join("hosts"), format!("{hosts}\n")).unwrap();
     }
 
     pub fn join(&mut self, line: Line, inviter: usize) -> usize {
@@ -159,7 +183,12 @@ impl Internet {
     }
 
     fn driftmoor(&self, house: usize, arguments: &[&str]) -> Command {
-        let mut command = self.houses[house].machine.command(env!("CARGO_BIN_EXE_driftmoor"));
+        let (machine, hosts) = (&self.houses[house].machine, self.root.path().join("hosts"));
+        let mut command = machine.command(if hosts.exists() { "unshare" } else { "env" });
+        if hosts.exists() {
+            command.args(["--mount", "sh", "-ec", r#"mount --bind "$0" /etc/hosts; exec "$@""#]).arg(hosts);
+        }
+        command.arg(env!("CARGO_BIN_EXE_driftmoor")).env("DRIFTMOOR_DHT", "off");
         command.args(arguments).env("DRIFTMOOR_DIR", self.folder(house)).stdin(Stdio::null());
         command.env("DRIFTMOOR_STATE", self.root.path().join("state"));
         command.env("DRIFTMOOR_MARKS", self.root.path().join("marks"));
@@ -184,7 +213,7 @@ impl Internet {
 impl Drop for Internet {
     fn drop(&mut self) {
         for house in (0..self.houses.len()).filter(|_| std::thread::panicking()) {
-            let log = fs::read_to_string(self.folder(house).with_extension("log")).unwrap_or_default();
+            let log = self.log(house);
             eprintln!("--- peer {house}\n{}{log}", self.cli(house, &["status"]).unwrap_or_default());
         }
     }

@@ -31,6 +31,7 @@ pub(crate) enum Record {
     Anchor,
     Friends,
     LastSeen,
+    HostNames,
 }
 
 impl Record {

@@ -204,6 +204,7 @@ impl Sim {
             inviter: self.id(inviter),
             cell: self.cell_of(inviter).unwrap_or(CellId(0)),
             contacts: [inviter].into_iter().chain(others.take(SPARE_CONTACTS)).map(|peer| self.contact(peer)).collect(),
+            names: Vec::new(),
         })
     }
 }

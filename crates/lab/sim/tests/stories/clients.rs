@@ -211,6 +211,7 @@ fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
             inviter: friend.id,
             cell: wire::CellId(0),
             contacts: vec![friend],
+            names: Vec::new(),
         }),
         entropy: 2,
         records: Vec::new(),

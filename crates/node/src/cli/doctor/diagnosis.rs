@@ -123,8 +123,9 @@ pub fn reach(status: &Status, others: &[IpAddr], port: u16, invited: bool) -> Fi
         (Notable, words.into())
     } else if deserted {
         let words = "No other peer answers. Check that you are online, that no firewall stops UDP, and that your \
-                     friends' `driftmoor doctor` shows the same release. If all those \
-                     whom this peer knew have left, run `driftmoor join` again with a new invite.";
+                     friends' `driftmoor doctor` shows the same release. A friend who is \
+                     online at a new address is found within a minute or two, unless one of you has --dht off or cannot \
+                     reach the DHT. Failing that, run `driftmoor join` again with a new invite.";
         (Problem, words.into())
     } else if addr.ip().is_loopback() {
         (Notable, format!("Only this machine can reach {addr}. To let others in, restart with --listen [::]:0."))

@@ -1,0 +1,247 @@
+//! Rendezvous through BitTorrent's DHT.
+//!
+//! A world keeps a [record](super::record) there as a mutable item (BEP 44), under a key that only the invited can
+//! derive. In each round an announcer reads it, dials whoever it names, and writes it back with itself in front.
+//!
+//! - **Several writers** need no lock. Two who write at once leave two versions, or one that lacks the other. A reader
+//!   merges all that it is given, and whoever finds itself missing writes again in its next round.
+//! - **The key changes daily,** so that nobody can follow a world for long. A peer uses today's and tomorrow's, so two
+//!   clocks that are less than a day apart always share one.
+//! - **A DHT node lives for one round.** It never serves strangers, and costs nothing in between.
+
+use std::cmp::Reverse;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::{Duration, SystemTime};
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use mainline::MutableItem;
+use mainline::async_dht::AsyncDht;
+use tokio::time::{Instant, sleep, timeout};
+use wire::{Contact, HostName, is_local};
+
+use super::record::Keys;
+use super::{PeerHandle, Schedule, is_loopback, names};
+
+/// DHT nodes drop an item after two hours, and come and go sooner.
+const REFRESH: Duration = Duration::from_secs(15 * 60);
+/// Nodes that lie could lead a lookup on for ever.
+const LONGEST_ROUND: Duration = Duration::from_secs(60);
+/// Less than a router remembers a packet that went out. So when two hidden peers dial each other, one gets through.
+const REDIAL: Duration = Duration::from_secs(10);
+/// Nodes that are kept from one round to enter by in the next, which spares the well-known ones.
+const KEPT_NODES: usize = 8;
+/// A lookup asks about twenty nodes for the item.
+const MAX_VERSIONS: usize = 64;
+
+pub(super) async fn search(listen: SocketAddr, entry: Vec<HostName>, keys: Keys, peer: PeerHandle) -> Option<()> {
+    let mut rendezvous = Rendezvous::new(listen, entry, keys);
+    let (mut schedule, mut named, mut worked) = (Schedule::new(), Vec::new(), true);
+    loop {
+        let outlook = tokio::select! {
+            outlook = schedule.next(&peer, |outlook| outlook.is_announcer) => outlook?,
+            () = sleep(REDIAL), if !named.is_empty() => {
+                if peer.outlook().await?.is_alone { peer.dial(named.clone()).await? } else { named.clear() }
+                continue;
+            }
+        };
+        let round = rendezvous.round(today(), &outlook.contacts, &peer);
+        let found = timeout(LONGEST_ROUND, round).await.ok().flatten();
+        if std::mem::replace(&mut worked, found.is_some()) && found.is_none() {
+            tracing::info!("the DHT does not answer, so friends cannot find this peer through it. Still trying");
+        }
+        named = found.unwrap_or(named);
+    }
+}
+
+fn today() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / (24 * 60 * 60)
+}
+
+struct Rendezvous {
+    listen: SocketAddr,
+    entry: Vec<HostName>,
+    keys: Keys,
+    kept_nodes: Vec<SocketAddr>,
+    refresh_at: Instant,
+}
+
+impl Rendezvous {
+    fn new(listen: SocketAddr, entry: Vec<HostName>, keys: Keys) -> Self {
+        Self { listen, entry, keys, kept_nodes: Vec::new(), refresh_at: Instant::now() }
+    }
+
+    /// `contacts` begin with this peer's own. Returns the others that the records name, if the DHT answers.
+    async fn round(&mut self, day: u64, contacts: &[Contact], peer: &PeerHandle) -> Option<Vec<Contact>> {
+        let is_stale = Instant::now() >= self.refresh_at;
+        if is_stale {
+            // They may all be liars who name only each other.
+            self.kept_nodes.clear();
+        }
+        let node = self.enter().await?;
+        let visits = join_all([day, day + 1].map(|day| self.visit(&node, day, contacts, is_stale, peer))).await;
+        let named = visits.into_iter().flatten().reduce(|one, other| merge([one, other]))?;
+        if is_stale {
+            self.refresh_at = Instant::now() + REFRESH;
+        }
+        let nodes = node.to_bootstrap().await;
+        self.kept_nodes = nodes.iter().filter_map(|node| node.parse().ok()).take(KEPT_NODES).collect();
+        Some(named)
+    }
+
+    async fn enter(&mut self) -> Option<AsyncDht> {
+        // The DHT has only IPv4. From loopback the kernel sends nowhere else, whatever nodes we are told of.
+        let ip = match self.listen.ip().to_canonical() {
+            IpAddr::V4(ip) => ip,
+            IpAddr::V6(_) if is_loopback(self.listen) => Ipv4Addr::LOCALHOST,
+            IpAddr::V6(_) => Ipv4Addr::UNSPECIFIED,
+        };
+        let mut nodes = std::mem::take(&mut self.kept_nodes);
+        if nodes.is_empty() {
+            nodes = join_all(self.entry.iter().map(|node| names::resolve((ip, 0).into(), node))).await.concat();
+        }
+        Some(mainline::Dht::builder().bootstrap(&nodes).bind_address(ip).port(0).build().ok()?.as_async())
+    }
+
+    /// Reads one day's record, and writes it if it is stale or does not say where this peer is.
+    async fn visit(
+        &self,
+        node: &AsyncDht,
+        day: u64,
+        contacts: &[Contact],
+        is_stale: bool,
+        peer: &PeerHandle,
+    ) -> Option<Vec<Contact>> {
+        let (signer, me) = (self.keys.signer(day), contacts[0]);
+        let lookup = node.get_mutable_detailed(signer.verifying_key().as_bytes(), None, None);
+        let (mut items, mut versions) = (lookup.items.take(MAX_VERSIONS), Vec::new());
+        while let Some(item) = items.next().await {
+            let version = (item.seq(), self.keys.decrypt(item.value()));
+            // A lookup ends only when its slowest node has timed out, and the player need not wait for that.
+            if !versions.contains(&version) {
+                peer.dial(version.1.clone()).await?;
+                versions.push(version);
+            }
+        }
+        if lookup.outcome.recv().await.valid_responses() == 0 {
+            return None;
+        }
+        versions.sort_by_key(|(seq, _)| Reverse(*seq));
+        let own = self.own_contacts(me, node.info().await.public_address().map(|seen| *seen.ip()));
+        let (seq, newest) = versions.first().cloned().unwrap_or_default();
+        let named = merge(versions.into_iter().map(|(_, contacts)| contacts));
+        if is_stale || !own.iter().all(|contact| newest.contains(contact)) {
+            // What others say of themselves is better than what we remember of them.
+            let record = self.keys.encrypt(&merge([own, named.clone(), contacts.to_vec()]));
+            let _ = node.put_mutable(MutableItem::new(signer, &record, seq.saturating_add(1), None), None).await;
+        }
+        Some(named.into_iter().filter(|contact| contact.id != me.id).collect())
+    }
+
+    /// A peer that is alone behind a router has nobody to tell it its outside address, but the DHT has `seen` that. The
+    /// port is a guess: most routers keep it, and so does a port that was forwarded by hand.
+    fn own_contacts(&self, me: Contact, seen: Option<Ipv4Addr>) -> Vec<Contact> {
+        let outside = seen.map(IpAddr::V4).filter(|ip| !is_local(*ip) && *ip != me.addr.ip());
+        let port = if is_local(me.addr.ip()) { self.listen.port() } else { me.addr.port() };
+        outside.map(|ip| Contact { addr: (ip, port).into(), ..me }).into_iter().chain([me]).collect()
+    }
+}
+
+/// Each peer's contacts are taken from the first list that names it.
+fn merge(lists: impl IntoIterator<Item = Vec<Contact>>) -> Vec<Contact> {
+    lists.into_iter().fold(Vec::new(), |mut merged, mut list| {
+        list.retain(|contact| merged.iter().all(|known: &Contact| known.id != contact.id));
+        merged.append(&mut list);
+        merged
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use mainline::Testnet;
+    use wire::{PeerId, World};
+
+    use super::*;
+
+    const DAY: u64 = 20_000;
+
+    /// A DHT of its own, on loopback.
+    fn testnet() -> Testnet {
+        Testnet::builder(5).bind_address(Ipv4Addr::LOCALHOST).build().unwrap()
+    }
+
+    fn contact(number: u8, port: u16) -> Contact {
+        Contact::new(PeerId([number; 32]), (Ipv4Addr::LOCALHOST, port).into())
+    }
+
+    /// One round by a peer that has just started.
+    async fn round(net: &Testnet, world: u8, day: u64, me: Contact) -> Vec<Contact> {
+        let entry = net.bootstrap.iter().map(|node| node.parse().unwrap()).collect();
+        let mut rendezvous = Rendezvous::new(me.addr, entry, Keys::of(&World::new([world; 32], 0, 1)));
+        let (mail, _mailbox) = crate::mail::mailbox();
+        rendezvous.round(day, &[me], &PeerHandle(mail)).await.expect("the test network answers")
+    }
+
+    #[tokio::test]
+    async fn a_new_address_replaces_the_old_and_another_world_sees_neither() {
+        let net = testnet();
+        round(&net, 1, DAY, contact(1, 1000)).await;
+        assert_eq!(round(&net, 1, DAY, contact(1, 2000)).await, []);
+        assert_eq!(round(&net, 1, DAY, contact(2, 3000)).await, [contact(1, 2000)]);
+        assert_eq!(round(&net, 2, DAY, contact(3, 4000)).await, []);
+    }
+
+    /// The crate's parser reads what any stranger sends, and in a release build its panic would end the peer.
+    #[tokio::test]
+    async fn mangled_packets_do_not_stop_a_dht_node() {
+        let pad = |len| format!("{len}:{}", "a".repeat(len));
+        let (id, key, nodes, sig) = (pad(20), pad(32), pad(52), pad(64));
+        let samples = [
+            format!(
+                "d2:ip6:abcdef1:rd2:id{id}1:k{key}5:nodes{nodes}3:seqi1e3:sig{sig}5:token1:a1:v1:ae1:t4:abcd1:y1:re"
+            ),
+            format!("d1:ad2:id{id}1:k{key}3:seqi1e3:sig{sig}6:target{id}5:token1:a1:v1:ae1:q3:put1:t4:abcd1:y1:qe"),
+            "d1:eli301e3:bade1:t4:abcd1:y1:ee".into(),
+            format!("d1:x{}", "l".repeat(2000)),
+            format!("d1:x{}", "d0:".repeat(660)),
+            "d1:t99999999999999:a1:y1:re".into(),
+            "d1:t18446744073709551615:a1:y1:re".into(),
+        ];
+        let (listen, mut rng) = (contact(1, 0).addr, wire::Rng::with_seed(1));
+        let node = Rendezvous::new(listen, Vec::new(), Keys::of(&World::new([1; 32], 0, 1))).enter().await.unwrap();
+        let (stranger, to) = (std::net::UdpSocket::bind(listen).unwrap(), node.info().await.local_addr());
+        for count in 0..20_000 {
+            let mut packet = samples[count % samples.len()].clone().into_bytes();
+            for _ in 0..rng.u8(..3) {
+                let place = rng.usize(..packet.len());
+                packet
+                    .splice(place..place + rng.usize(..2), rng.choice(*b"0123456789deil:-\xff").filter(|_| rng.bool()));
+            }
+            stranger.send_to(&packet, to).unwrap();
+            if count % 400 == 0 {
+                node.info().await;
+            }
+        }
+        node.info().await;
+    }
+
+    #[tokio::test]
+    async fn friends_meet_across_midnight_but_a_record_does_not_stay_in_one_place() {
+        let net = testnet();
+        round(&net, 1, DAY, contact(1, 1000)).await;
+        assert_eq!(round(&net, 1, DAY + 2, contact(2, 2000)).await, []);
+        assert_eq!(round(&net, 1, DAY - 1, contact(3, 3000)).await, [contact(1, 1000)]);
+    }
+
+    #[tokio::test]
+    async fn of_friends_who_write_at_once_nobody_is_lost_once_each_has_had_another_round() {
+        let (net, friends) = (testnet(), [1, 2, 3, 4, 5].map(|number| contact(number, 1000)));
+        join_all(friends.map(|friend| round(&net, 1, DAY, friend))).await;
+        for friend in friends {
+            round(&net, 1, DAY, friend).await;
+        }
+        let mut named = round(&net, 1, DAY, contact(9, 1000)).await;
+        named.sort_by_key(|contact| contact.id);
+        assert_eq!(named, friends);
+    }
+}
