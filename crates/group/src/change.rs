@@ -32,10 +32,10 @@ impl Group {
         is_clear && self.is_open() && !self.node.raft.has_pending_conf() && self.is_established()
     }
 
-    /// Proposes a change, at once or after one more commit. A coordinator does not remove itself: it hands over, and its
-    /// successor does.
+    /// Proposes a change, at once or after one more commit. A coordinator does not remove or demote itself: it hands
+    /// over, and its successor does.
     pub fn change(&mut self, change: Change) -> bool {
-        let allowed = self.can_change() && change != Change::Remove(self.me);
+        let allowed = self.can_change() && !change.unseats(self.me);
         let Some(next) = self.roster().after(Index(0), change).filter(|_| allowed) else { return false };
         let (applied, tip, same_voters) = (self.applied(), self.tip().index, next.has_voters_of(self.roster()));
         let Phase::Coordinating(reign) = &mut self.phase else { return false };
@@ -137,7 +137,7 @@ impl Group {
             Change::Admit(member, _) if coordinating => self.send_image(now, member),
             // A coordinator can inherit its own removal, and Raft would go on leading without a seat. The replica is
             // kept until others say `Removed`: before that, it may be the only one that knows.
-            Change::Remove(member) if member == self.me => self.step_down(),
+            _ if change.unseats(self.me) => self.step_down(),
             Change::Remove(member) => {
                 self.lives.forget(|id| id == member);
                 self.on_disclaimer(member, self.epoch());
@@ -147,6 +147,8 @@ impl Group {
                     self.outbox.push((removed.contact, self.envelope(member, self.epoch(), dismissal)));
                 }
             }
+            // It may have coordinated, and has stepped down if it knows.
+            Change::Demote(member) => self.on_disclaimer(member, self.epoch()),
             _ => {}
         }
     }

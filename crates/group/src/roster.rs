@@ -29,10 +29,19 @@ pub enum Change {
     /// As a learner.
     Admit(MemberId, Contact),
     Promote(MemberId),
+    /// To a learner.
+    Demote(MemberId),
     Remove(MemberId),
     Readdress(MemberId, SocketAddr),
     /// Changes no member: see [`Roster::unsettled`].
     Settle,
+}
+
+impl Change {
+    /// Whether `member` has no vote afterwards.
+    pub fn unseats(self, member: MemberId) -> bool {
+        self == Self::Remove(member) || self == Self::Demote(member)
+    }
 }
 
 impl Roster {
@@ -83,6 +92,7 @@ impl Roster {
         match change {
             Change::Admit(id, contact) => members.push(Member { id, contact, voter: false }),
             Change::Promote(id) => members[place(id)?].voter = true,
+            Change::Demote(id) => members[place(id)?].voter = false,
             Change::Remove(id) => _ = members.remove(place(id)?),
             Change::Readdress(id, addr) => members[place(id)?].contact.addr = addr,
             Change::Settle => {}

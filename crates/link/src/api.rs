@@ -88,6 +88,14 @@ pub struct Vitals {
     pub uplink_kbit: u32,
     /// The uplink less what the prompt classes use.
     pub spare_kbit: u32,
+    pub stay: Stay,
+}
+
+/// How long a peer expects to run. It is fixed for the run, so that all who compare two peers agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stay {
+    Minutes(u16),
+    AlwaysOn,
 }
 
 impl Vitals {
@@ -121,6 +129,7 @@ impl Default for Vitals {
             load_ms: 0,
             uplink_kbit: 0,
             spare_kbit: 0,
+            stay: Stay::Minutes(0),
         }
     }
 }

@@ -40,7 +40,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Usage, Vitals};
+pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals};
 pub use messages::Care;
 pub use transport::{MAX_DATAGRAM, connection, hostile};
 use wire::{Contact, Identity, PeerId, Rng, RulesId, Time, World};
@@ -181,7 +181,11 @@ impl Links {
 
     /// Whether it has been heard at all since we began to keep track of it.
     pub fn heard(&self, peer: PeerId) -> bool {
-        self.table.get(peer).is_some_and(|link| link.heard_at.is_some())
+        self.heard_at(peer).is_some()
+    }
+
+    pub fn heard_at(&self, peer: PeerId) -> Option<Time> {
+        self.table.get(peer)?.heard_at
     }
 
     /// Whether a message to it would need no handshake.

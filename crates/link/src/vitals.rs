@@ -7,7 +7,7 @@ use wire::{Reach, Time};
 use crate::table::Slot;
 use crate::transport::Echo;
 use crate::uplink::Sample;
-use crate::{Class, Links, Output, Vitals};
+use crate::{Class, Links, Output, Stay, Vitals};
 
 const REVIEW: Duration = Duration::from_secs(1);
 /// Coordinators are chosen by remoteness, so it ignores changes up to this.
@@ -148,6 +148,11 @@ impl Links {
         let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), line.handicap_ms];
         let remoteness_ms = parts.into_iter().fold(0, u16::saturating_add);
         Vitals { condition: self.liveness.condition, reach, remoteness_ms, ..line.vitals }
+    }
+
+    /// Must come before anything is sent.
+    pub fn set_stay(&mut self, stay: Stay) {
+        self.line.vitals.stay = stay;
     }
 
     /// Makes this peer seem so much more remote than it is, for a slowness that round trips do not show.

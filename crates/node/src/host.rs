@@ -121,6 +121,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
     peer.set_wall_clock(clock.at(now), SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()));
     peer.set_host_name(profile.discovery.host_name.clone());
+    if options.always_on {
+        peer.set_always_on();
+    }
     peer.set_limits(peer::Limits {
         disk: contents.room,
         upload_kbit: options.max_upload.map(|upload| upload.kbit().get()),

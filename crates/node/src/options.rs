@@ -47,6 +47,9 @@ pub struct Options {
     /// What others see you as. It is fixed when your avatar is born
     #[arg(long)]
     pub name: Option<String>,
+    /// This machine stays on, and so keeps a small world open. It needs no player
+    #[arg(long)]
+    pub always_on: bool,
     /// The most to send, headers included, such as 2mbit or 800kbit (a second) [default: what the line allows]
     #[arg(long, value_name = "RATE")]
     pub max_upload: Option<Upload>,
@@ -92,6 +95,7 @@ impl Options {
             map_port: self.map_port.or(others.map_port),
             http: self.http.or(others.http),
             name: self.name.or(others.name),
+            always_on: self.always_on || others.always_on,
             max_upload: self.max_upload.or(others.max_upload),
             max_disk: self.max_disk.or(others.max_disk),
             marks: self.marks.or(others.marks),

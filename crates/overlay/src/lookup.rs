@@ -122,9 +122,11 @@ impl Lookup {
 
     fn width(&self, radius: Option<Distance>) -> usize {
         let is_near = |candidate: &Candidate| radius.is_some_and(|radius| candidate.distance <= radius);
-        let Some(best) = self.candidates.iter().find(|candidate| candidate.progress.has_answered()) else {
-            // Remembered peers may be mostly dead: double the width for as long as all are silent.
-            return WIDTH + self.count(|progress| matches!(progress, Progress::Slow | Progress::Failed));
+        let silent = self.count(|progress| matches!(progress, Progress::Slow | Progress::Failed));
+        let best = self.candidates.iter().find(|candidate| candidate.progress.has_answered());
+        let Some(best) = best.filter(|_| radius.is_some() || silent <= self.answers()) else {
+            // Remembered peers may be mostly dead: double the width for as long as all are silent, or in a small world most.
+            return WIDTH + silent;
         };
         let is_converging = self.candidates.iter().take(WIDTH).any(|candidate| candidate.progress.has_answered());
         match self.goal {

@@ -31,6 +31,7 @@ mod env;
 mod formats;
 mod friends;
 pub mod genesis;
+mod habit;
 mod host;
 pub mod hostile;
 mod inquiries;

@@ -12,6 +12,7 @@ use crate::allowance::Allowances;
 use crate::discovery::{self, HostNames};
 use crate::env::{Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
 use crate::friends::Friends;
+use crate::habit::Habit;
 use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::message::{Answer, ChunkTalk, FeedTalk, Message, PollTalk, RouteTalk};
@@ -52,6 +53,7 @@ pub struct Peer {
     listening: SocketAddr,
     pub(crate) mapped: Option<SocketAddr>,
     go_betweens: GoBetweens,
+    habit: Habit,
     chores_at: Time,
     rounds: u32,
     saved_contacts: usize,
@@ -108,6 +110,8 @@ impl Peer {
             signals: Default::default(),
             effects: Vec::new(),
         };
+        let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
+        net.links.set_stay(habit.stay());
         net.links.listen_at(now, addr);
         let stamp = match stamp {
             Some(proven) if doubt.is_none() => proven,
@@ -153,6 +157,7 @@ impl Peer {
             listening: addr,
             mapped: None,
             go_betweens: GoBetweens::default(),
+            habit,
             chores_at,
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
@@ -165,6 +170,12 @@ impl Peer {
     /// Only for telling people when a friend was last seen.
     pub fn set_wall_clock(&mut self, now: Time, unix_seconds: u64) {
         self.friends.set_wall_clock(now, unix_seconds);
+    }
+
+    /// Before the first input: this peer means to stay for good, and has no player until a client asks for one.
+    pub fn set_always_on(&mut self) {
+        self.env.net.links.set_stay(link::Stay::AlwaysOn);
+        self.player.stand_by();
     }
 
     pub fn set_limits(&mut self, limits: crate::Limits) {
@@ -336,6 +347,7 @@ impl Peer {
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE) {
             self.host_names.forget_who_was_told();
         }
+        self.habit.count_round();
         let contacts = net.overlay.len();
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE)
             || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
@@ -362,6 +374,7 @@ impl Peer {
         let Env { net: Net { overlay, .. }, disk, .. } = &mut self.env;
         (self.saved_contacts, self.saved_addresses) = (overlay.len(), overlay.address_book().len());
         disk.put_casually(Record::Contacts, encode(&overlay.contacts()));
+        disk.put_casually(Record::Habit, encode(&self.habit));
         disk.put_casually(Record::AddressBook, encode(overlay.address_book()));
         disk.hurry();
     }

@@ -11,16 +11,24 @@ use crate::fact::{ClientFact, HostFact, Life, Replica, Tape, Usage};
 
 /// Records one key's client, process and disk, across all its restarts. Calls must come in the order of their times.
 #[derive(Debug)]
-pub struct Recorder(Tape);
+pub struct Recorder {
+    tape: Tape,
+    has_player: bool,
+}
 
 impl Recorder {
     pub fn new(peer: PeerId) -> Self {
-        Self(Tape { peer, client: Vec::new(), host: Vec::new() })
+        Self { tape: Tape { peer, client: Vec::new(), host: Vec::new() }, has_player: true }
+    }
+
+    /// For a peer at which nobody plays, so that no player is waited for when it starts.
+    pub fn without_player(peer: PeerId) -> Self {
+        Self { has_player: false, ..Self::new(peer) }
     }
 
     /// The facts since the last call, if there are any.
     pub fn take(&mut self) -> Option<Tape> {
-        let Tape { peer, client, host } = &mut self.0;
+        let Tape { peer, client, host } = &mut self.tape;
         (client.len() + host.len() > 0).then(|| Tape { peer: *peer, client: take(client), host: take(host) })
     }
 
@@ -56,7 +64,9 @@ impl Recorder {
     }
 
     pub fn life(&mut self, now: Time, life: Life) {
-        self.client(now, ClientFact::Life(life));
+        if self.has_player {
+            self.client(now, ClientFact::Life(life));
+        }
         self.host(now, HostFact::Life(life));
     }
 
@@ -108,11 +118,11 @@ impl Recorder {
     }
 
     fn client(&mut self, now: Time, fact: ClientFact) {
-        self.0.client.push((now.into(), fact));
+        self.tape.client.push((now.into(), fact));
     }
 
     fn host(&mut self, now: Time, fact: HostFact) {
-        self.0.host.push((now.into(), fact));
+        self.tape.host.push((now.into(), fact));
     }
 }
 

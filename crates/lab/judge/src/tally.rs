@@ -134,6 +134,10 @@ pub(crate) enum Count {
     Elections,
     CopiedBytes,
     LostBytes,
+    Visits,
+    VisitsPlayed,
+    VisitsPrompt,
+    VisitsKeptWaiting,
 }
 
 /// A level, of which the timeline keeps the highest in each step.

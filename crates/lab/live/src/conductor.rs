@@ -146,7 +146,7 @@ impl<'a> Conductor<'a> {
                 self.cuts.mend(id);
                 venue.network.set_cuts(&self.cuts);
             }
-            Order::Began { .. } | Order::Dispersed(_) => {}
+            Order::Move(_) | Order::Began { .. } | Order::Dispersed(_) => {}
             Order::Settle => {
                 venue.all_seats().iter().for_each(|seat| seat.desk.play(|player, now, _| player.settle(now)))
             }

@@ -105,7 +105,8 @@ fn open_venue(
             places.back_up().with_context(|| format!("cannot keep a copy of {peer}'s folder"))?;
         }
         let mut computer = Computer::new(places, &Conditions::sound(&population.traits(peer)))?;
-        let output = launch(&mut computer, &options.binary, None, gate.try_clone()?.into())?;
+        let output =
+            launch(&mut computer, &options.binary, None, population.is_always_on(peer), gate.try_clone()?.into())?;
         held.push((peer, computer, output));
     }
     let launched = Instant::now();

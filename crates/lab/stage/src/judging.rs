@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use api::Dialect;
-use judge::{CutKind, Expect, Happening, Judge, Mode, Setup};
+use judge::{CutKind, Expect, Happening, Judge, Mode, Recorder, Setup};
 use wire::{CellId, Map, PeerId, Time};
 
 use crate::scenario::{Direction, Kind};
-use crate::{BadScenario, Group, Groups, Order, PeerNo, Scenario, Shape, StartingWorld};
+use crate::{BadScenario, Group, Groups, Order, PeerNo, Population, Scenario, Shape, StartingWorld};
 
 /// Refuses an `[expect]` line on a figure that no report has.
 pub(crate) fn check_figures(scenario: &Scenario) -> Result<(), BadScenario> {
@@ -35,6 +35,10 @@ pub fn setup(scenario: &Scenario, name: &str, mode: Mode, replay: String) -> Set
         expect: expect.collect(),
         share: None,
     }
+}
+
+pub fn recorder(population: &Population, peer: PeerNo, id: PeerId) -> Recorder {
+    if population.is_always_on(peer) { Recorder::without_player(id) } else { Recorder::new(id) }
 }
 
 pub fn seeded(world: &StartingWorld) -> impl Iterator<Item = Happening> {

@@ -83,6 +83,10 @@ impl Population {
         (0..self.scenario.peers.online).map(PeerNo)
     }
 
+    pub fn is_always_on(&self, peer: PeerNo) -> bool {
+        peer.0 < self.scenario.peers.always_on
+    }
+
     /// A generator for one purpose of one peer's.
     pub fn rng(&self, purpose: &str, peer: PeerNo) -> Rng {
         dice::rng(self.scenario.seed, purpose, &[peer.0.into()])

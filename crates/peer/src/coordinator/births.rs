@@ -69,6 +69,11 @@ impl Coordinator {
         closest.extend(Some(net.me).filter(|_| room || closest.is_empty()));
         closest.sort_by_cached_key(|contact| key.distance(Key::of_peer(contact.id)));
         closest.truncate(GROUP_SIZE);
+        // Of two, the one who stays longer votes alone. The other is recruited.
+        if let [one, other] = closest[..] {
+            let longest = net.vitals(one.id).stay.max(net.vitals(other.id).stay);
+            closest.retain(|founder| net.vitals(founder.id).stay == longest);
+        }
         for contact in &closest {
             net.send(contact, Message::Seat(child, SeatTalk::Prepare { parent: self.cell }));
         }

@@ -32,6 +32,7 @@ pub(crate) enum Record {
     Friends,
     LastSeen,
     HostNames,
+    Habit,
 }
 
 impl Record {

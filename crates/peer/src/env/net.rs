@@ -11,6 +11,7 @@ use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time,
 
 use crate::message::{Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
 use crate::sizes::CROWD;
+use crate::sizes::GROUP_SIZE;
 use crate::{ClientId, Effect, Note, Rare};
 
 /// A message longer than this would hold up others on a slow uplink, so it is paced.
@@ -161,6 +162,11 @@ impl Net {
     /// asker will repeat is then better not answered: the repeats would soon leave room for nothing else.
     pub fn is_backed_up(&self) -> bool {
         self.wait() > BACKED_UP
+    }
+
+    /// Whether too few peers are running to fill a group, as far as this one knows. Then it knows them all.
+    pub fn is_small_world(&self) -> bool {
+        self.overlay.len() + 1 < GROUP_SIZE
     }
 
     pub fn condition(&self) -> Condition {

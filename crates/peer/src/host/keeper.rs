@@ -12,13 +12,12 @@ use overlay::{Key, LookupId};
 use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
 use super::strained::{STRAINED_COST, Strained};
+use super::votes::{self, loss};
 use crate::coordinator::Coordinator;
 use crate::env::{Env, Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
-use crate::sizes::{CROWD, ENDANGERED, GROUP_SIZE, NEEDS_AN_HEIR, NEIGHBOURHOOD, SHED_FLOOR, THRONG};
+use crate::sizes::{CROWD, ENDANGERED, GROUP_SIZE, NEEDS_AN_HEIR, NEIGHBOURHOOD, THRONG};
 
-/// After a start, how long a member that has not been heard yet is waited for. The whole world may be starting.
-const STARTING_UP: Duration = Duration::from_secs(20);
 /// The candidates have just answered a lookup, so their connections are open.
 const CANVASS: Duration = Duration::from_millis(400);
 /// After a search that found nobody. It doubles, up to the limit.
@@ -144,6 +143,7 @@ impl Keeper {
         if let Search::NotBefore(time) = &mut self.search {
             *time = now;
         }
+        self.fruitless = self.fruitless.min(1);
     }
 
     pub fn compare_now(&mut self) {
@@ -184,7 +184,7 @@ impl Keeper {
         let peers = Peers { net, crowd: coordinator.forecast() };
         let voters = group.roster().voters().map(|voter| voter.contact.id);
         let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
-        let mut rivals: Vec<_> = trusted.chain(self.coming(group)).map(|peer| peers.cost(peer)).collect();
+        let mut rivals: Vec<_> = trusted.chain(self.coming(net, group)).map(|peer| peers.cost(peer)).collect();
         rivals.sort_unstable();
         // Finding an heir is for whoever will stay.
         let stays = rivals.first().is_some_and(|best| peers.cost(net.me.id) <= best + margin(coordinator.crowd()));
@@ -229,10 +229,12 @@ impl Keeper {
     }
 
     pub fn on_found(&mut self, env: &mut Env, group: &Group, lookup: LookupId, closest: &[Contact]) {
-        let net = &mut env.net;
-        if !matches!(self.search, Search::Looking(ours) if ours == lookup) {
-            return;
+        if matches!(self.search, Search::Looking(ours) if ours == lookup) {
+            self.canvass(&mut env.net, group, closest);
         }
+    }
+
+    fn canvass(&mut self, net: &mut Net, group: &Group, closest: &[Contact]) {
         self.drifted = self.has_drifted(net, group, closest);
         self.search = Search::NotBefore(net.now);
         if self.vacancies(net, group) == 0 {
@@ -277,6 +279,9 @@ impl Keeper {
         let (watchers, crowd) = coordinator.map_or((0, 0), |it| (it.crowd(), it.forecast()));
         let net = &mut env.net;
         if net.condition() != Condition::Well {
+            if group.roster().voters().count() == 1 {
+                votes::share_out(net, group).into_iter().for_each(|successor| _ = group.change(successor));
+            }
             self.hand_over(net, group, crowd, |_| true);
             return Time::NEVER;
         }
@@ -290,10 +295,9 @@ impl Keeper {
         let mut wake = Time::NEVER;
         if group.can_change() && !group.is_handing_over() {
             match self.next_change(net, group, crowd) {
-                Some(Change::Remove(member)) if member == group.me() => self.hand_over(net, group, crowd, |_| true),
+                Some(change) if change.unseats(group.me()) => self.hand_over(net, group, crowd, |_| true),
                 Some(change @ Change::Remove(_)) => {
                     // Peers that had no room for us may have some for a group in more danger.
-                    self.fruitless = self.fruitless.min(1);
                     self.hurry(net.now);
                     group.change(change);
                 }
@@ -304,10 +308,10 @@ impl Keeper {
                 None if (self.compare || is_strained)
                     && net.now >= self.handover_at
                     && group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER
-                    && (crowd >= CROWD || is_strained || self.coming(group).next().is_none()) =>
+                    && (crowd >= CROWD || is_strained || self.coming(net, group).next().is_none()) =>
                 {
                     // A handover would only put off the coming of a recruit that is better still. But a throng cannot wait.
-                    let awaited = self.coming(group).filter(|_| watchers < THRONG && !is_strained);
+                    let awaited = self.coming(net, group).filter(|_| watchers < THRONG && !is_strained);
                     let to_beat = awaited.map(|peer| Peers { net, crowd }.cost(peer)).fold(own_cost, u32::min);
                     self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
                     self.compare = false;
@@ -340,12 +344,13 @@ impl Keeper {
     /// Whether a crowd is about to get a coordinator with several times our uplink.
     pub fn expects_relief(&self, net: &Net, group: &Group) -> bool {
         let uplink = |peer| net.vitals(peer).uplink_kbit;
-        self.coming(group).any(|peer| uplink(peer) / MUCH_STRONGER >= uplink(net.me.id).max(1))
+        self.coming(net, group).any(|peer| uplink(peer) / MUCH_STRONGER >= uplink(net.me.id).max(1))
     }
 
     /// Those on their way to a vote.
-    fn coming(&self, group: &Group) -> impl Iterator<Item = PeerId> {
+    fn coming(&self, net: &Net, group: &Group) -> impl Iterator<Item = PeerId> {
         let learners = group.roster().members.iter().filter(|member| !member.voter).map(|member| member.contact.id);
+        let learners = learners.filter(|learner| net.standing(*learner) != Standing::Down);
         self.recruits.iter().map(|recruit| recruit.contact.id).chain(learners)
     }
 
@@ -386,21 +391,14 @@ impl Keeper {
         let roster = group.roster();
         let voters = roster.voters().count();
         let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
-        let shed = roster.members.iter().find_map(|member| match loss(net, group, member)? {
-            _ if !member.voter => Some(member),
-            Loss::Certain => (serving > (voters - 1) / 2 || voters > SHED_FLOOR).then_some(member),
-            // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
-            Loss::Suspected => (voters > SHED_FLOOR || voters == 4).then(|| never_heard(net, group).unwrap_or(member)),
-        });
-        if let Some(member) = shed {
-            return Some(Change::Remove(member.id));
+        if let Some(change) = votes::shed(net, group) {
+            return Some(change);
         }
-        if let Some(learner) = roster.members.iter().find(|member| !member.voter && group.keeps_up(net.now, member.id))
-        {
+        if let Some(change) = votes::share_out(net, group) {
             if crowd >= CROWD {
                 (self.compare, self.handover_at) = (true, net.now);
             }
-            return Some(Change::Promote(learner.id));
+            return Some(change);
         }
         if let Some(at) = self.recruits.iter().position(|recruit| recruit.seat.is_some()) {
             let recruit = self.recruits.remove(at);
@@ -457,7 +455,13 @@ impl Keeper {
                 // In a world no bigger than the group there is nobody to look for, until somebody joins.
                 let known =
                     net.overlay.closest(net.key(self.cell), group.roster().members.len() + self.recruits.len() + 1);
-                if known.iter().any(|contact| self.is_outsider(group, contact.id)) {
+                let has_outsider = known.iter().any(|contact| self.is_outsider(group, contact.id));
+                // A lookup would find nobody else, and would wait for all who have left.
+                if has_outsider && net.is_small_world() {
+                    self.canvass(net, group, &net.overlay.closest(net.key(self.cell), GROUP_SIZE));
+                    return net.now + CANVASS;
+                }
+                if has_outsider {
                     self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
                     return Time::NEVER;
                 }
@@ -522,32 +526,6 @@ fn may_look(net: &Net, group: &Group) -> bool {
     let under_way = net.quests.values().filter(|quest| matches!(quest, Quest::Recruits(_))).count();
     let endangered = group.voters_up(&Peers { net, crowd: 0 }) <= ENDANGERED;
     under_way == 0 || under_way < if endangered { LOOKUPS_AT_ONCE.1 } else { LOOKUPS_AT_ONCE.0 } && !net.is_backed_up()
-}
-
-enum Loss {
-    /// It may yet come back, so it is not shed from a small group until it has been replaced.
-    Suspected,
-    /// It has said so itself.
-    Certain,
-}
-
-fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
-    let peer = member.contact.id;
-    if peer == net.me.id {
-        return None;
-    }
-    if group.is_vacant(member.id) || net.links.state(peer).1 == Condition::Leaving {
-        return Some(Loss::Certain);
-    }
-    let down = net.standing(peer) == Standing::Down && (net.now - net.booted >= STARTING_UP || net.links.heard(peer));
-    (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
-}
-
-/// A voter that has been down ever since we started. It is waited for only until another is suspected: that one has been
-/// heard since, and is the likelier to come back.
-fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
-    let is_unheard = |peer| peer != net.me.id && net.standing(peer) == Standing::Down && !net.links.heard(peer);
-    group.roster().voters().find(|voter| is_unheard(voter.contact.id))
 }
 
 /// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its heirs'.

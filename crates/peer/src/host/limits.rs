@@ -169,7 +169,7 @@ impl Host {
 
     /// A group that is short has found nobody to recruit, or has better things to do.
     fn replaceable(&self) -> impl Iterator<Item = &Replica> {
-        self.replicas.values().map(Box::as_ref).filter(|replica| replica.group.roster().members.len() >= GROUP_SIZE)
+        self.replicas.values().map(Box::as_ref).filter(|replica| replica.group.roster().voters().count() >= GROUP_SIZE)
     }
 
     fn hand_over(&mut self, net: &mut Net, cell: CellId) {

@@ -9,6 +9,7 @@ mod poll;
 mod replica;
 mod seats;
 mod strained;
+mod votes;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -312,6 +313,9 @@ impl Host {
                 // If we have a replica, the group seems not to count it. Or it is another group.
                 if let Some(replica) = self.touch(cell) {
                     replica.group.hail();
+                    if env.net.is_small_world() && replica.group.adrift_since().is_some() {
+                        env.net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
+                    }
                     env.net.send(&from, Message::Compare(cell, Comparison::History(replica.group.position())));
                 }
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
@@ -399,8 +403,11 @@ impl Host {
         let hint = env.routes.vouched(env.net.now, cell)?;
         let left_behind = |replica: &Replica| {
             let voter = replica.group.roster().get(replica.group.me()).is_some_and(|me| me.voter);
-            let orphaned = replica.group.adrift_since().is_some_and(|since| env.net.now - since >= ORPHANED)
-                || replica.group.needs_poll() && replica.group.doubt() == Some(Doubt::Outdated);
+            // In a small world the group needs this peer back at once, and it keeps those whom it may still count on.
+            let is_wanted = env.net.is_small_world() && hint.coordinator.is_some();
+            let orphaned =
+                replica.group.adrift_since().is_some_and(|since| is_wanted || env.net.now - since >= ORPHANED)
+                    || replica.group.needs_poll() && replica.group.doubt() == Some(Doubt::Outdated);
             // A learner is in no hint. It gives up its seat only to a group that works without it.
             orphaned && hint.roster > replica.group.roster().index && (voter || hint.coordinator.is_some())
         };
@@ -491,7 +498,7 @@ impl Host {
         }
         if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
             let short =
-                |replica: &Replica| replica.keeper.is_some() && replica.group.roster().members.len() < GROUP_SIZE;
+                |replica: &Replica| replica.keeper.is_some() && replica.group.roster().voters().count() < GROUP_SIZE;
             self.touch_where(short, |replica| replica.keeper.iter_mut().for_each(|keeper| keeper.hurry(now)));
         }
         for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {

@@ -45,6 +45,8 @@ const KNOCKS_A_HOME: u32 = 4;
 const MAX_NAME_SENT: usize = 256;
 
 pub(crate) struct Player {
+    /// On an always-on peer, nobody plays until a client asks to.
+    is_wanted: bool,
     login: Login,
     /// Until it has been welcomed once, this run takes over from any other. Afterwards it yields.
     logged_in: bool,
@@ -92,6 +94,7 @@ impl Player {
         let inviter = invite.and_then(|invite| invite.contacts.first().copied()).filter(|_| remembered.is_none());
         inviter.inspect(|inviter| env.net.send(inviter, Message::Route(cell, RouteTalk::WhereAreYou)));
         let mut player = Self {
+            is_wanted: true,
             login: Login {
                 number: remembered.map_or(0, |(_, login)| login).saturating_add(1),
                 nonce: env.net.rng.u64(..).to_le_bytes(),
@@ -120,6 +123,10 @@ impl Player {
         player
     }
 
+    pub fn stand_by(&mut self) {
+        self.is_wanted = false;
+    }
+
     pub fn cell(&self) -> Option<CellId> {
         self.lead.map(|lead| lead.cell)
     }
@@ -131,7 +138,7 @@ impl Player {
 
     /// Whether a cell that we do not know of may be about to receive the avatar.
     pub fn is_on_the_move(&self) -> bool {
-        !matches!(self.place, Place::In(_)) || self.actions.is_crossing()
+        self.is_wanted && !matches!(self.place, Place::In(_)) || self.actions.is_crossing()
     }
 
     fn home(&self, env: &Env) -> CellId {
@@ -139,6 +146,9 @@ impl Player {
     }
 
     pub fn act(&mut self, env: &mut Env, client: ClientId, id: ActionId, action: Bytes, retry: bool) {
+        if !self.is_wanted {
+            self.ask(env.net.now);
+        }
         self.actions.take(env, client, id, action, retry);
         self.wake = env.net.now;
     }
@@ -166,7 +176,7 @@ impl Player {
 
     /// Knocks anew, so that the welcome is later than anything saved so far.
     fn ask(&mut self, now: Time) -> u32 {
-        (self.asked, self.asked_at) = (self.asked + 1, now);
+        (self.is_wanted, self.asked, self.asked_at) = (true, self.asked + 1, now);
         self.knock_at(now);
         self.asked
     }
@@ -469,6 +479,9 @@ impl Player {
 
     fn tend_knock(&mut self, env: &mut Env) -> Time {
         let now = env.net.now;
+        if !self.is_wanted {
+            return Time::NEVER;
+        }
         if let Some((_, until)) = self.inviter.filter(|&(_, until)| now < until) {
             return until;
         }

@@ -107,9 +107,10 @@ impl Group {
         self.alive().checked_sub(self.majority())
     }
 
-    /// Whether it has all the voters that a world of `peers` can give it, each staying and with every byte.
+    /// Whether it has all the voters that a world of `peers` can give it, each staying and with every byte. Of two
+    /// peers, one may vote alone.
     pub fn is_whole(&self, peers: usize) -> bool {
-        self.sound() >= GROUP_SIZE.min(peers).max(self.majority())
+        self.sound() >= GROUP_SIZE.min(if peers == 2 { 1 } else { peers }).max(self.majority())
     }
 
     /// Whether a majority ran during `span`, which lies within an outage, though never all at once. Some write an

@@ -41,6 +41,16 @@ impl Hosts {
         self.lack_around(ack, true).is_some()
     }
 
+    /// Whether a majority of the cell's voters ran for `least` without a break, at some time `within` this span.
+    pub fn had_majority_for(&self, cell: CellId, least: Duration, within: Range<At>) -> bool {
+        let Some(Group { outages, .. }) = self.groups.get(&cell) else { return false };
+        let starts = [At(0)].into_iter().chain(outages.iter().map(|outage| outage.end));
+        let ends = outages.iter().map(|outage| outage.start).chain([At::NEVER]);
+        starts.zip(ends).any(|(start, end)| {
+            end.min(within.end).0.saturating_sub(start.max(within.start).0) >= least.as_micros() as u64
+        })
+    }
+
     pub fn suspect(&mut self, acks: impl IntoIterator<Item = Ack>) {
         self.suspects.extend(acks);
     }

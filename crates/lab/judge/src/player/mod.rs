@@ -8,6 +8,7 @@ mod actions;
 mod avatar;
 mod excuses;
 mod stream;
+mod visits;
 mod waits;
 
 use std::ops::Range;
@@ -19,6 +20,7 @@ pub(crate) use avatar::{Change, Luggage, Trace};
 pub(crate) use excuses::{BYSTANDER_SPAN, Excuse, Excuses, STALL};
 use rules::ItemId;
 use stream::Stream;
+use visits::Arrival;
 use waits::Waits;
 use wire::{ActionId, CellId, Map, PlayerId};
 
@@ -26,7 +28,7 @@ use crate::at::{At, Who};
 use crate::fact::{ClientFact, Life, Tape};
 use crate::hosts::{Ack, Hosts};
 use crate::post::{CellNews, Post, Saved, ToCell, ToPlayer, shard_of};
-use crate::tally::Tally;
+use crate::tally::{Count, Tally};
 
 /// What a player's shard may read and write while it judges.
 pub(crate) struct Desk<'a> {
@@ -44,12 +46,13 @@ pub(crate) struct Player {
     actions: Actions,
     avatar: Avatar,
     waits: Waits,
+    arrival: Option<Arrival>,
 }
 
 impl Player {
     fn new(key: PlayerId) -> Self {
         let (excuses, stream, actions, avatar, waits) = Default::default();
-        Self { key, who: key.into(), excuses, stream, actions, avatar, waits }
+        Self { key, who: key.into(), excuses, stream, actions, avatar, waits, arrival: None }
     }
 
     pub fn seed(&mut self, cell: CellId, items: Vec<ItemId>) {
@@ -92,6 +95,7 @@ impl Player {
                 self.excuses.end(at, Excuse::Paused);
                 self.excuses.begin(at, Excuse::Joining);
                 self.waits.joining = Some(at);
+                self.arrival = Some(Arrival { at, cell: self.stream.cell() });
             }
             Life::Paused => self.excuses.begin(at, Excuse::Paused),
             Life::Resumed => self.excuses.end(at, Excuse::Paused),
@@ -99,6 +103,7 @@ impl Player {
             Life::Stopped => {
                 self.excuses.begin(at, Excuse::Away);
                 self.time_join(At::NEVER, desk.tally);
+                self.count_visit(at, false, desk);
                 self.actions.abandon();
                 self.end_visit(at, CellNews::Stops, desk);
             }
@@ -164,6 +169,7 @@ impl Player {
         let untraced: Vec<_> = self.actions.iter().filter(|deed| deed.is_untraced()).collect();
         self.avatar.explain(self.who, &untraced, tally);
         self.time_the_rest(now, tally);
+        self.arrival.take().inspect(|arrival| tally.count(arrival.at, Count::Visits, 1));
     }
 }
 

@@ -208,6 +208,7 @@ impl Player {
             self.stream.visit = Some(Visit { entered: position, departed: None });
             desk.post.tell(position.cell, self.who, at, CellNews::Enters(position.version));
             self.time_landing(at, position.cell, desk.tally);
+            self.count_visit(at, true, desk);
         }
     }
 

@@ -96,6 +96,13 @@ pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
     all["crowd_back_ms"] = whole.seen(|it| it.crowd == Some(Phase::JustAfterGrace));
     all["recovered_seen_ms"] = whole.seen(|it| it.last_minute && it.crowd != Some(Phase::Grace));
     all["frozen"] = json!({ "cells_ever": frozen_ever.len(), "cells_at_end": frozen_at_end.len() });
+    let visits = whole.count(Count::Visits);
+    all["visits"] = json!({
+        "count": visits,
+        "played": ratio(whole.count(Count::VisitsPlayed), visits),
+        "within_5s": ratio(whole.count(Count::VisitsPrompt), visits),
+        "kept_waiting": whole.count(Count::VisitsKeptWaiting),
+    });
     all["exposure"] = exposure(&tally.exposure);
     let of_kind = |kind: Kind| (name_of(&kind), violations.iter().filter(|found| found.kind == kind).count());
     all["violations"] = Kind::ALL.map(of_kind).into_iter().chain([("total".to_owned(), violations.len())]).collect();

@@ -52,7 +52,7 @@ impl Desk {
         let (population, clock) = (&venue.population, venue.clock);
         let id = population.identity(peer).id();
         let hearsay = (venue.network.plan().machines() > 1).then(Hearsay::default);
-        let (player, recorder) = (Player::new(population, peer, id), Recorder::new(id));
+        let (player, recorder) = (Player::new(population, peer, id), stage::judging::recorder(population, peer, id));
         let state = State { id, player, recorder, hearsay, run: Run(0), line: None, alarm: Time::NEVER };
         Self { clock, state: Mutex::new(state), bell: Notify::new() }
     }

@@ -97,7 +97,8 @@ impl Seat {
 
     pub fn start(&self, venue: &Arc<Venue>, invite: Option<&Invite>) -> Result<()> {
         self.strike(Life::Stopped);
-        let output = launch(&mut self.process.lock().computer, &venue.binary, invite, Stdio::null())?;
+        let always_on = venue.population.is_always_on(self.no);
+        let output = launch(&mut self.process.lock().computer, &venue.binary, invite, always_on, Stdio::null())?;
         self.welcome(venue, output)
     }
 
@@ -109,8 +110,10 @@ impl Seat {
         venue.network.take_sent(self.no);
         venue.network.take_household(self.no);
         let run = self.desk.process_started();
-        self.desk.play(|player, now, _| player.start(now));
-        venue.runtime.spawn(self.desk.clone().attend(run, self.places.folder.clone()));
+        if !venue.population.is_always_on(self.no) {
+            self.desk.play(|player, now, _| player.start(now));
+            venue.runtime.spawn(self.desk.clone().attend(run, self.places.folder.clone()));
+        }
         output::follow(output, self.no, self.desk.clone(), venue)
     }
 
@@ -235,7 +238,13 @@ impl Drop for Seat {
 
 /// Starts `driftmoor` on a computer whose folder is ready, and returns its log. It waits for the end of
 /// `gate` before it begins.
-pub fn launch(computer: &mut Computer, binary: &Path, invite: Option<&Invite>, gate: Stdio) -> Result<PipeReader> {
+pub fn launch(
+    computer: &mut Computer,
+    binary: &Path,
+    invite: Option<&Invite>,
+    always_on: bool,
+    gate: Stdio,
+) -> Result<PipeReader> {
     let (output, input) = std::io::pipe()?;
     let mut command = Command::new(binary);
     match invite {
@@ -246,6 +255,7 @@ pub fn launch(computer: &mut Computer, binary: &Path, invite: Option<&Invite>, g
     command.args(["--log-format", "json", "--dir"]).arg(folder).arg("--marks").arg(marks);
     // In a scenario nothing outside the folder outlives a reboot, so the counter goes with the mark.
     command.arg("--state").arg(marks);
+    command.args(always_on.then_some("--always-on"));
     command.stdin(gate).stdout(Stdio::null()).stderr(input);
     computer.start(command).with_context(|| format!("cannot start {}", binary.display()))?;
     Ok(output)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use judge::{Life, Stock, Usage};
 use peer::{Boot, Input, Origin, Peer};
 use stage::scenario::DiskFate;
-use stage::{Conditions, Population};
+use stage::{Conditions, Endpoint, Population};
 use wire::{Planted, Time};
 
 use super::{CLIENT, Context, Host, Process};
@@ -24,7 +24,7 @@ impl Host {
             game: self.guest.as_ref().map_or(&rules::Driftmoor, |guest| guest.game),
             identity: population.identity(no),
             world: *population.world(),
-            addr: address::main(no),
+            addr: address::of(Endpoint { peer: no, port: self.line.router.port() }),
             name: population.name(no),
             origin,
             entropy: self.rng.u64(..).into(),
@@ -36,13 +36,18 @@ impl Host {
         let clock = Clock::new(now, self.line.link.conditions().clock_rate);
         let mut peer = Peer::boot(clock.read(now), boot).expect("a peer can read what it wrote");
         peer.allow_stand_ins();
+        if population.is_always_on(no) {
+            peer.set_always_on();
+        }
         self.process = Some(Box::new(Process { peer, clock, wake: now, lab_time: None }));
         self.install_intercept(context.network);
         self.recorder.life(now, Life::Started);
-        if self.guest.is_none() {
-            self.player.start(now);
+        if !population.is_always_on(no) {
+            if self.guest.is_none() {
+                self.player.start(now);
+            }
+            self.inputs.push(Input::ClientCame(CLIENT));
         }
-        self.inputs.push(Input::ClientCame(CLIENT));
         self.react(context);
     }
 
@@ -65,6 +70,10 @@ impl Host {
         self.socket = None;
         let Self { disk, shelves, recorder, rng, .. } = self;
         disk.crash(fate, rng, &mut |change, contents| shelves.note(now, change, contents, recorder));
+    }
+
+    pub fn renumber(&mut self) {
+        self.line.router.renumber();
     }
 
     pub fn pause(&mut self, now: Time) {

@@ -106,7 +106,7 @@ impl Host {
             disk: Disk::default(),
             shelves: Shelves::default(),
             player: Player::new(population, no, id),
-            recorder: Recorder::new(id),
+            recorder: stage::judging::recorder(population, no, id),
             transcript: None,
             guest: None,
             invite: None,

@@ -28,6 +28,7 @@ impl Sim {
                 self.probe_cells_of(peer);
                 self.engine.with(peer, |host, _| host.kill(now, disk));
             }
+            Order::Move(peer) => self.engine.with(peer, |host, _| host.renumber()),
             Order::Pause(peer) => {
                 self.probe_cells_of(peer);
                 self.engine.with(peer, |host, _| host.pause(now));

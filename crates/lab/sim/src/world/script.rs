@@ -48,7 +48,7 @@ impl Sim {
         let setup = judging::setup(&scenario, "story", judge::Mode::Sim, String::new());
         let options = Options { planted, scripted: true, ..Options::default() };
         let mut sim = Self::new(&scenario, setup, options).expect("nothing is recorded");
-        let joined = sim.run_until(scenario.warmup.0 + PATIENCE, |sim| sim.peers().all(|peer| sim.is_in_play(peer)));
+        let joined = sim.run_until(scenario.warmup.0 + PATIENCE, |sim| sim.players().all(|peer| sim.is_in_play(peer)));
         assert!(joined, "not every player came into play");
         sim
     }
@@ -258,6 +258,11 @@ impl Sim {
     /// All that there have been, running or not.
     pub fn peers(&self) -> impl Iterator<Item = PeerNo> + use<> {
         (0..self.engine.len() as u32).map(PeerNo)
+    }
+
+    /// The same, but for those that are always on.
+    pub fn players(&self) -> impl Iterator<Item = PeerNo> + use<> {
+        self.peers().skip(self.population.scenario().peers.always_on as usize)
     }
 
     pub fn id(&self, peer: PeerNo) -> PeerId {

@@ -1,5 +1,6 @@
 //! Short stories of whole worlds, in virtual time. Each ends with the judge's audit of every promise.
 
+mod always_on;
 mod births;
 mod clients;
 mod connectivity;
@@ -18,3 +19,4 @@ mod small_worlds;
 mod strangers;
 mod telling;
 mod transfers;
+mod weeks;

@@ -18,6 +18,7 @@ impl Director {
         let scenario = population.scenario();
         for _ in population.first() {
             let peer = self.roster.enrol();
+            self.roster[peer].always_on = population.is_always_on(peer);
             match scenario.world.start {
                 Start::Seeded => self.seat_in_mid_session(peer),
                 Start::Founded if peer == PeerNo(0) => {
@@ -49,7 +50,8 @@ impl Director {
     }
 
     fn plan_end_of_session(&mut self, peer: PeerNo, after_s: Option<f64>) {
-        if let Some(after_s) = after_s {
+        let is_churned = !self.population.is_always_on(peer) && self.population.scenario().week.is_none();
+        if let Some(after_s) = after_s.filter(|_| is_churned) {
             let session = self.roster[peer].session;
             self.plan_unless_settled(self.now + dice::seconds(after_s), Task::EndSession { peer, session });
         }
@@ -104,7 +106,7 @@ impl Director {
     pub(super) fn log_off(&mut self, chosen: Option<PeerNo>, silent: f64) {
         let rng = &mut dice::rng(self.seed(), "logoff", &[self.now.0, self.roster.members().len() as u64]);
         let chosen = chosen.filter(|peer| self.roster[*peer].is_member());
-        if let Some(peer) = chosen.or_else(|| self.roster.draw(rng, |_| true)) {
+        if let Some(peer) = chosen.or_else(|| self.roster.draw(rng, |life| !life.always_on)) {
             self.leave(peer, silent);
         }
     }

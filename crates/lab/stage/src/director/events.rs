@@ -27,6 +27,7 @@ impl Director {
         match event.kind {
             Kind::Logoff { over, silent, .. } => {
                 let silent = silent.unwrap_or(scenario.churn.silent);
+                let who: Vec<_> = who.into_iter().filter(|peer| !population.is_always_on(*peer)).collect();
                 for (at, peer) in spread(self.now, over.0, who.len()).zip(who) {
                     self.plan_unless_settled(at, Task::Logoff { peer: Some(peer), silent });
                     self.plan_unless_settled(self.end_of(event, at), Task::Arrive);
@@ -176,7 +177,7 @@ impl Director {
     pub(super) fn gather(&mut self, index: usize) {
         let rng = &mut dice::rng(self.seed(), "crowd", &[index as u64, self.now.0]);
         if let Some(crowd) = self.crowds[index]
-            && let Some(peer) = self.roster.draw(rng, |life| life.crowd.is_none())
+            && let Some(peer) = self.roster.draw(rng, |life| life.crowd.is_none() && !life.always_on)
         {
             self.roster[peer].crowd = Some(index);
             self.orders.push(Order::Gather { peer, crowd: Some(crowd) });

@@ -10,6 +10,7 @@ mod order;
 mod roster;
 #[cfg(test)]
 mod tests;
+mod week;
 mod who;
 
 use std::collections::BTreeMap;
@@ -60,6 +61,8 @@ enum Task {
         goodbye: bool,
     },
     Vanish(PeerNo),
+    /// A friend comes or goes.
+    Visit(PeerNo, week::Step),
     Event {
         index: usize,
         round: u64,
@@ -93,6 +96,7 @@ impl Director {
             orders: Vec::new(),
         };
         director.populate();
+        director.plan_week();
         let scenario = population.scenario();
         for (index, event) in scenario.events.iter().enumerate() {
             director.plan_unless_settled(scenario.timed_from() + event.at.0, Task::Event { index, round: 0 });
@@ -130,6 +134,7 @@ impl Director {
             Task::Logoff { peer, silent } => self.log_off(peer, silent),
             Task::Depart { peer, session, goodbye } => self.depart(peer, session, goodbye),
             Task::Vanish(peer) => self.vanish(peer),
+            Task::Visit(peer, step) => self.visit(peer, step),
             Task::Event { index, round } => self.begin(index, round, groups),
             Task::Reappear(peer) => self.start(peer, Arrival::Returning),
             Task::Restart(peer) => self.restart(peer),

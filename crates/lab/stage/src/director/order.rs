@@ -29,6 +29,8 @@ pub enum Order {
         peer: PeerNo,
         disk: DiskFate,
     },
+    /// The peer, which is not running, gets another address. Only `sim` can do that.
+    Move(PeerNo),
     Pause(PeerNo),
     Resume(PeerNo),
     /// These replace the peer's conditions, and outlast its process.
@@ -62,6 +64,7 @@ impl Order {
             | Self::Terminate(peer)
             | Self::Vanish(peer)
             | Self::Crash { peer, .. }
+            | Self::Move(peer)
             | Self::Pause(peer)
             | Self::Resume(peer)
             | Self::Condition { peer, .. }

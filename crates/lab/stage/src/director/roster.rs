@@ -46,6 +46,7 @@ pub(super) struct Life {
     pub session: u32,
     /// When this session began, in seconds of the run: before its start for the first peers.
     pub since_s: f64,
+    pub always_on: bool,
     pub process: Process,
     pub afflictions: Vec<(Occasion, Affliction)>,
     pub crowd: Option<usize>,

@@ -13,7 +13,7 @@ const MAPPING_LIFE: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Endpoint {
     pub peer: PeerNo,
-    /// Counted from the port that the peer listens on. Only a symmetric NAT uses any but 0.
+    /// Counted from the port that the peer listens on. Only a symmetric NAT, or a home that has moved, uses any but 0.
     pub port: u16,
 }
 
@@ -35,6 +35,8 @@ struct Mapping {
 #[derive(Clone, Debug)]
 pub struct Router {
     nat: Nat,
+    /// Stands for the home's address.
+    port: u16,
     mappings: Map<Endpoint, Mapping>,
     last_port: u16,
     next_sweep: Time,
@@ -42,19 +44,30 @@ pub struct Router {
 
 impl Router {
     pub fn new(nat: Nat) -> Self {
-        Self { nat, mappings: Map::default(), last_port: 0, next_sweep: Time(0) }
+        Self { nat, port: 0, mappings: Map::default(), last_port: 0, next_sweep: Time(0) }
+    }
+
+    /// Where the peer behind it listens.
+    pub fn port(&self) -> u16 {
+        self.port
+    }
+
+    /// From now on nothing that is sent to an earlier address arrives.
+    pub fn renumber(&mut self) {
+        self.port = (self.port + 1) % Endpoint::PORTS;
+        self.mappings.clear();
     }
 
     /// Lets a packet out, and says from which port it seems to come.
     pub fn outbound(&mut self, now: Time, to: Endpoint) -> u16 {
         if self.nat == Nat::Open {
-            return 0;
+            return self.port;
         }
         if now >= self.next_sweep {
             self.mappings.retain(|_, mapping| now < mapping.expires);
             self.next_sweep = now + MAPPING_LIFE;
         }
-        let mapping = self.mappings.entry(to).or_insert(Mapping { port: 0, expires: now });
+        let mapping = self.mappings.entry(to).or_insert(Mapping { port: self.port, expires: now });
         if self.nat == Nat::Symmetric && now >= mapping.expires {
             self.last_port = self.last_port % (Endpoint::PORTS - 1) + 1;
             mapping.port = self.last_port;
@@ -66,7 +79,7 @@ impl Router {
     /// Whether a packet to this port is let in.
     pub fn inbound(&mut self, now: Time, from: Endpoint, port: u16) -> bool {
         if self.nat == Nat::Open {
-            return port == 0;
+            return port == self.port;
         }
         let mapping = self.mappings.get_mut(&from).filter(|mapping| mapping.port == port && now < mapping.expires);
         mapping.map(|mapping| mapping.expires = now + MAPPING_LIFE).is_some()

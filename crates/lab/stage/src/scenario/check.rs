@@ -57,6 +57,17 @@ impl Scenario {
         within("churn.shape", [churn.shape], 0.05..=100.0)?;
         within("churn.silent", [churn.silent], SHARE)?;
         within("churn.returning", [churn.returning], SHARE)?;
+        within("peers.always_on", [f64::from(peers.always_on)], 0.0..=peers.online.into())?;
+        if let Some(week) = &self.week {
+            within("week.evenings", [f64::from(week.evenings)], 1.0..=1e4)?;
+            within(
+                "week: plays, killed, rebooted, moved",
+                [week.plays, week.killed, week.rebooted, week.moved],
+                SHARE,
+            )?;
+            within("week.visit", [week.visit.1], SHARE)?;
+            within("week.visit", [week.visit.0], 0.0..=week.visit.1)?;
+        }
         within("players.actions_per_s", [players.actions_per_s], RATE)?;
         within("players.zipf", [players.zipf], 0.0..=100.0)?;
         shares("players.mix", players.mix.shares().into_iter())

@@ -34,6 +34,9 @@ pub struct Scenario {
     pub network: Network,
     pub churn: Churn,
     pub players: Players,
+    /// In place of churn.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub week: Option<Week>,
     #[serde(rename = "event", skip_serializing_if = "Vec::is_empty")]
     pub events: Vec<Event>,
     /// Bounds on the report's fields, by their dotted names.
@@ -68,6 +71,8 @@ pub type Shares<T> = Vec<(f64, T)>;
 #[serde(default, deny_unknown_fields)]
 pub struct Peers {
     pub online: u32,
+    /// So many of them, the first, run with `--always-on`. They have no player, and never log off.
+    pub always_on: u32,
     pub uplink_mbit: Shares<f64>,
     pub downlink_mbit: Shares<f64>,
     pub queue_ms: f64,
@@ -112,6 +117,23 @@ pub struct Churn {
     pub silent: f64,
     pub returning: f64,
     pub min_offline: Span,
+}
+
+/// Friends who each play on some evenings, at a time of their own. The run's duration is divided among the evenings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Week {
+    pub evenings: u32,
+    /// The share of them on which a friend plays.
+    pub plays: f64,
+    /// The shortest and the longest visit, as shares of an evening.
+    pub visit: (f64, f64),
+    /// The least time between any two comings or goings.
+    pub apart: Span,
+    /// The shares of visits that end without a goodbye, that follow a reboot, and that are made from a new address.
+    pub killed: f64,
+    pub rebooted: f64,
+    pub moved: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -203,7 +225,9 @@ impl Scenario {
 
     /// Whether a peer that has left may come back, so that its disk must be kept.
     pub fn has_returns(&self) -> bool {
-        self.churn.returning > 0.0 || self.events.iter().any(|event| matches!(event.kind, Kind::Scatter { .. }))
+        self.churn.returning > 0.0
+            || self.week.is_some()
+            || self.events.iter().any(|event| matches!(event.kind, Kind::Scatter { .. }))
     }
 }
 
@@ -227,6 +251,7 @@ impl Default for Scenario {
             network: Network::default(),
             churn: Churn::default(),
             players: Players::default(),
+            week: None,
             events: Vec::new(),
             expect: BTreeMap::new(),
         }
@@ -243,6 +268,7 @@ impl Default for Peers {
     fn default() -> Self {
         Self {
             online: 40_000,
+            always_on: 0,
             uplink_mbit: vec![(0.10, 3.0), (0.80, 10.0), (0.10, 17.0)],
             downlink_mbit: vec![(1.0, 50.0)],
             queue_ms: 200.0,
@@ -273,6 +299,13 @@ impl Default for Churn {
             returning: 0.0,
             min_offline: Span::secs(600),
         }
+    }
+}
+
+impl Default for Week {
+    fn default() -> Self {
+        let apart = Span(Duration::from_millis(2500));
+        Self { evenings: 7, plays: 0.5, visit: (0.2, 0.6), apart, killed: 0.3, rebooted: 0.7, moved: 0.3 }
     }
 }
 

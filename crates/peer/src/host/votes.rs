@@ -1,0 +1,105 @@
+//! Who votes. In a small world the votes follow the population down while there is still a majority, and up again.
+//!
+//! ```text
+//! online    1   2                         3 to 8   9 or more
+//! voters    1   the one who stays longer  all      9, and at least 5 whoever is suspected
+//! ```
+//!
+//! A world is *small* while its coordinator knows of too few running peers to fill a group. Then there is nobody to
+//! recruit, and a voter that is waited for only uses up the slack that the next departure needs. So it loses its vote,
+//! even on suspicion. It stays a member: it keeps its copy while it is away, and only has to catch up when it is back.
+//!
+//! Two voters can spare neither, so of two the one that is expected to stay longer votes alone. Every group makes the
+//! same choice, since it goes by a figure that is fixed for a peer's run. Equals both keep their votes.
+//!
+//! All this is policy. Each step is one committed change of the roster, so a wrong guess can cost time and nothing else.
+
+use std::cmp::Ordering;
+
+use group::{Change, Group, Member, Standing};
+use link::Condition;
+use wire::PeerId;
+
+use crate::env::Net;
+use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
+
+/// After a start, how long a member that has not been heard yet is waited for. The whole world may be starting.
+const STARTING_UP: std::time::Duration = std::time::Duration::from_secs(20);
+/// The absent are kept as long as the roster has room for a recruit for every seat.
+const MOST_MEMBERS: usize = group::Roster::MAX - GROUP_SIZE;
+
+pub(super) enum Loss {
+    /// It may yet come back, so where there are recruits it is not shed from a small group until it has been replaced.
+    Suspected,
+    /// It has said so itself.
+    Certain,
+}
+
+pub(super) fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
+    let peer = member.contact.id;
+    if peer == net.me.id {
+        return None;
+    }
+    if group.is_vacant(member.id) || net.links.state(peer).1 == Condition::Leaving {
+        return Some(Loss::Certain);
+    }
+    let down = net.standing(peer) == Standing::Down && (net.now - net.booted >= STARTING_UP || net.links.heard(peer));
+    (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
+}
+
+/// What to do about a member that is lost.
+pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
+    let (roster, is_small) = (group.roster(), net.is_small_world());
+    let voters = roster.voters().count();
+    let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
+    let keeps_its_copy = |member: &Member| {
+        let is_of_no_use = group.is_vacant(member.id) || group.is_stuck(net.now, member.id);
+        is_small && !is_of_no_use && (member.voter || roster.members.len() <= MOST_MEMBERS)
+    };
+    let lost = roster.members.iter().find_map(|member| match loss(net, group, member)? {
+        _ if !member.voter => Some(member).filter(|it| !keeps_its_copy(it)),
+        Loss::Certain => (serving > (voters - 1) / 2 || voters > SHED_FLOOR).then_some(member),
+        // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
+        Loss::Suspected => (voters > SHED_FLOOR || voters == 4 || is_small && serving > voters / 2)
+            .then(|| never_heard(net, group).unwrap_or(member)),
+    })?;
+    Some(if keeps_its_copy(lost) { Change::Demote(lost.id) } else { Change::Remove(lost.id) })
+}
+
+/// A voter that has been down ever since we started. It is waited for only until another is suspected: that one has been
+/// heard since, and is the likelier to come back.
+fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
+    let is_unheard = |peer| peer != net.me.id && net.standing(peer) == Standing::Down && !net.links.heard(peer);
+    group.roster().voters().find(|voter| is_unheard(voter.contact.id))
+}
+
+/// Gives a vote to a learner that is ready for it, or takes one from a pair.
+pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
+    let is_ready = |member: &&Member| {
+        !member.voter && net.standing(member.contact.id) == Standing::Up && group.keeps_up(net.now, member.id)
+    };
+    let ready: Vec<_> = group.roster().members.iter().filter(is_ready).collect();
+    // A lone voter depends on the first whom it promotes, until the second. A death may not have been noticed yet.
+    let next = match net.condition() {
+        Condition::Well => ready.iter().max_by_key(|learner| net.links.heard_at(learner.contact.id)),
+        _ => ready.iter().max_by_key(|successor| net.vitals(successor.contact.id).stay),
+    };
+    let mut others = group.roster().voters().filter(|voter| voter.id != group.me());
+    match (next, others.next(), others.next()) {
+        (Some(learner), None, _) if ready.len() == 1 && net.condition() == Condition::Well => {
+            (outstays(net, learner.contact.id)? != Ordering::Less).then_some(Change::Promote(learner.id))
+        }
+        (Some(learner), ..) => Some(Change::Promote(learner.id)),
+        (None, Some(other), None) => match outstays(net, other.contact.id)? {
+            Ordering::Less => Some(Change::Demote(other.id)),
+            Ordering::Greater => Some(Change::Demote(group.me())),
+            Ordering::Equal => None,
+        },
+        (None, ..) => None,
+    }
+}
+
+/// How its stay compares with ours, once it has said.
+fn outstays(net: &Net, peer: PeerId) -> Option<Ordering> {
+    Some(net.links.vitals(peer)?.stay.cmp(&net.links.own_vitals().stay))
+}
