@@ -9,8 +9,7 @@
 //! coordinator commits an entry. Whoever has that entry knows the first change to be committed, and whoever lacks it can
 //! no longer be elected. An admission serves, and so a plain repair costs no more.
 
-use raft::eraftpb::{ConfChange, ConfChangeType};
-use wire::{Index, MemberId, Time, encode};
+use wire::{Bytes, Index, Time};
 
 use crate::group::Phase;
 use crate::message::Body;
@@ -29,7 +28,7 @@ impl Group {
     /// Whether a change would be taken now: the last is done, and this epoch has committed an entry.
     pub fn can_change(&self) -> bool {
         let is_clear = self.reign().is_some_and(|reign| reign.spacing.waiting.is_none());
-        is_clear && self.is_open() && !self.node.raft.has_pending_conf() && self.is_established()
+        is_clear && self.is_open() && !self.node.has_pending_change() && self.is_established()
     }
 
     /// Proposes a change, at once or after one more commit. A coordinator does not remove or demote itself: it hands
@@ -40,10 +39,10 @@ impl Group {
         let (applied, tip, same_voters) = (self.applied(), self.tip().index, next.has_voters_of(self.roster()));
         let Phase::Coordinating(reign) = &mut self.phase else { return false };
         if same_voters || applied > reign.spacing.fence {
-            return self.node.propose_conf_change(encode(&change).into(), ConfChange::default()).is_ok();
+            return self.node.propose_change(change);
         }
         reign.spacing.waiting = Some(Box::new(change));
-        tip > reign.spacing.fence || self.node.propose(Vec::new(), Vec::new()).is_ok()
+        tip > reign.spacing.fence || self.node.propose(Bytes::new())
     }
 
     /// Proposes a change that is due: the one that settles a new pair, or one that waited for a commit.
@@ -62,9 +61,8 @@ impl Group {
     pub fn is_admitting(&self) -> bool {
         let admits =
             |entry: &Entry| matches!(&entry.payload, Payload::Change(change) if matches!(**change, Change::Admit(..)));
-        let unwritten = self.node.raft.raft_log.unstable_entries();
         self.node.store().after(self.applied()).any(|(_, entry)| admits(entry))
-            || unwritten.iter().any(|entry| admits(&Entry::from_raft(entry)))
+            || self.node.unstored().1.any(|entry| admits(&entry))
     }
 
     /// A change may be in force before it is applied here: it is an earlier coordinator's, or our own disk is slow.
@@ -90,7 +88,7 @@ impl Group {
     /// The other voters that this member may go by. Two never do: the restart rule counts on their needing each other.
     pub(crate) fn roster_ahead(&self) -> Option<Roster> {
         let [applied, logged] = <[Roster; 2]>::try_from(self.rosters()).ok()?;
-        let is_stored = self.node.raft.raft_log.unstable_entries().is_empty();
+        let is_stored = self.node.unstored().1.len() == 0;
         (is_stored && applied.voters().count() > 2 && !logged.has_voters_of(&applied)).then_some(logged)
     }
 
@@ -102,31 +100,14 @@ impl Group {
         (self.pledged.committed < roster.index || !self.held.is_empty()).then_some(roster)
     }
 
-    /// Has Raft count by this roster. It matters only to candidates and coordinators, so a follower may keep any.
-    pub(crate) fn count_by(&mut self, roster: &Roster) {
-        let tracker = self.node.raft.prs();
-        let counted = |id: u64| tracker.get(id).map(|_| tracker.conf().voters().contains(id));
-        let amiss = roster.members.iter().filter(|member| counted(member.id.0) != Some(member.voter));
-        let kind = |voter| if voter { ConfChangeType::AddNode } else { ConfChangeType::AddLearnerNode };
-        let mut steps: Vec<_> = amiss.map(|member| (kind(member.voter), member.id.0)).collect();
-        let gone = tracker.iter().filter(|(id, _)| roster.get(MemberId(**id)).is_none());
-        steps.extend(gone.map(|(id, _)| (ConfChangeType::RemoveNode, *id)));
-        // Additions come first, so that there is always a voter.
-        steps.sort_by_key(|&(kind, id)| (kind != ConfChangeType::AddNode, id));
-        for (change_type, node_id) in steps {
-            let step = ConfChange { change_type, node_id, ..Default::default() };
-            self.node.apply_conf_change(&step).expect("each step changes one member, and leaves a voter");
-        }
-    }
-
     pub(crate) fn apply_change(&mut self, now: Time, index: Index, change: Change) {
         let Some(roster) = self.roster().after(index, change) else { return };
-        let before = std::mem::replace(&mut self.node.mut_store().roster, roster.clone());
+        let before = std::mem::replace(&mut self.node.store_mut().roster, roster.clone());
         self.outputs.push(Output::Put(ROSTER, roster_record(self.me, &roster)));
         self.outputs.push(Output::RosterChanged);
         // One that has acknowledged nothing may hold another history, which it must not give up on our word alone.
-        let has_our_log = matches!(change, Change::Remove(member) if self.node.raft.prs().get(member.0).is_some_and(|it| it.matched > 0));
-        self.count_by(&roster);
+        let has_our_log = matches!(change, Change::Remove(member) if self.node.progress(member).is_some_and(|it| it.matched > Index(0)));
+        self.node.count_by(&roster);
         self.vacated = 0;
 
         let (coordinating, tip) = (self.node.is_leader(), self.tip().index);

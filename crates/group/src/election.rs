@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use raft::{INVALID_ID, StateRole};
 use wire::{Epoch, MemberId, PeerId, Time};
 
 use crate::group::Phase;
@@ -84,10 +83,10 @@ impl Group {
     /// Checks that the group is still as this member thinks. An idle group is otherwise silent, so call this after
     /// being out of touch, and once in a long while.
     pub fn hail(&mut self) {
-        if self.node.raft.state == StateRole::Leader {
-            self.node.ping();
+        if self.node.is_leader() {
+            self.node.heartbeat_all();
         } else {
-            self.tell(MemberId(self.node.raft.leader_id), Body::Hail { committed: self.committed() });
+            self.node.leader().inspect(|&leader| self.tell(leader, Body::Hail { committed: self.committed() }));
         }
     }
 
@@ -96,9 +95,9 @@ impl Group {
         let Some(member) = self.roster().on_peer(peer).map(|member| member.id) else { return };
         if self.node.is_leader() {
             // It now owes us an answer, and is chased for it: this heartbeat may be lost, and an idle group sends no other.
-            self.node.raft.mut_prs().get_mut(member.0).into_iter().for_each(|progress| progress.committed_index = 0);
+            self.node.forget_commit_index(member);
             self.heartbeat(member);
-        } else if self.node.leader() == member.0 {
+        } else if self.node.leader() == Some(member) {
             self.tell(member, Body::Hail { committed: self.committed() });
         } else if let Phase::Unconfirmed(confirmation) = &mut self.phase {
             confirmation.hurry();
@@ -107,8 +106,8 @@ impl Group {
 
     /// Acts as if the coordinator were down, until it is next heard. It is deposed only if a majority does the same.
     pub fn disown_coordinator(&mut self) {
-        if self.node.raft.state == StateRole::Follower {
-            self.node.raft.leader_id = INVALID_ID;
+        if self.node.is_follower() {
+            self.node.set_leader(None);
         }
     }
 
@@ -134,9 +133,9 @@ impl Group {
 
     pub(crate) fn mind_coordinator(&mut self, now: Time, peers: &impl Liveness) {
         if self.coordinator().is_none_or(|coordinator| peers.standing(coordinator.id) == Standing::Down) {
-            self.node.raft.leader_id = INVALID_ID;
+            self.node.set_leader(None);
         }
-        let following = self.node.leader() != INVALID_ID;
+        let following = self.node.leader().is_some();
         let in_reach = !following && self.can_stand(peers);
         let place = if in_reach { self.place_in_line(peers) } else { 0 };
         let (turn, lateness) = (TURN * place, if in_reach { self.lateness(peers) } else { Duration::ZERO });
@@ -171,7 +170,7 @@ impl Group {
             for member in self.roster().members.iter().filter(up).map(|member| member.id).collect::<Vec<_>>() {
                 self.tell(member, Body::Hail { committed: self.committed() });
             }
-        } else if self.node.raft.raft_log.persisted < self.node.raft.raft_log.last_index() {
+        } else if !self.node.is_all_written() {
             // A sole voter wins at once, and Raft insists that a winner's log is on disk.
             adrift.next = now + TURN;
         } else if peers.queue() > TURN / 2 {
@@ -184,7 +183,7 @@ impl Group {
             adrift.next = now + patience + patience * self.rng.u32(..100) / 100;
             let attempts = adrift.attempts;
             self.choose_electorate(attempts, peers);
-            self.node.campaign().expect("a campaign can always be begun");
+            self.node.campaign();
         }
     }
 
@@ -202,7 +201,8 @@ impl Group {
         let is_due = attempt.is_multiple_of(2) || !self.could_win(self.roster(), peers);
         let ahead = self.roster_ahead().filter(|ahead| is_due && self.could_win(ahead, peers));
         self.step_down();
-        self.count_by(&ahead.unwrap_or_else(|| self.roster().clone()));
+        let electorate = ahead.unwrap_or_else(|| self.roster().clone());
+        self.node.count_by(&electorate);
     }
 
     /// Whether this member would be the first to stand if the coordinator went.
@@ -214,7 +214,7 @@ impl Group {
         let order = |member: &Member| (peers.cost(member.contact.id), member.id);
         let mine = self.roster().get(self.me).map(order);
         let ahead = |voter: &&Member| peers.standing(voter.contact.id) == Standing::Up && Some(order(voter)) < mine;
-        self.roster().voters().filter(|voter| voter.id.0 != self.node.leader()).filter(ahead).count() as u32
+        self.roster().voters().filter(|voter| Some(voter.id) != self.node.leader()).filter(ahead).count() as u32
     }
 
     /// Lets somebody else's campaign run its course.
@@ -238,14 +238,15 @@ impl Group {
         if let Phase::Member(candidacy) = &mut self.phase {
             candidacy.invited = Some(epoch);
         }
-        if self.node.raft.state == StateRole::Follower {
-            self.count_by(&self.roster().clone());
+        if self.node.is_follower() {
+            let roster = self.roster().clone();
+            self.node.count_by(&roster);
         }
         self.give_way(now);
     }
 
     pub(crate) fn turns_down_trial(&mut self, candidate: MemberId, epoch: Epoch, peers: &impl Liveness) -> bool {
-        if self.node.raft.state == StateRole::Leader {
+        if self.node.is_leader() {
             self.heartbeat(candidate);
             return true;
         }
@@ -253,7 +254,7 @@ impl Group {
             // If that is our coordinator, it no longer is, and it may be unable to win.
             self.on_disclaimer(candidate, epoch);
         }
-        let sitting = self.coordinator().filter(|_| self.node.raft.leader_id != candidate.0);
+        let sitting = self.coordinator().filter(|_| self.node.leader() != Some(candidate));
         let Some(sitting) = sitting.filter(|sitting| peers.standing(sitting.id) == Standing::Up) else { return false };
         // The candidate may know better than we do.
         self.outputs.push(Output::Doubt(sitting));
@@ -263,7 +264,7 @@ impl Group {
 
     pub(crate) fn on_hail(&mut self, from: MemberId) {
         // A member of a later roster gets an answer too, for it may be of another history.
-        if self.node.raft.state == StateRole::Leader && self.roster().get(from).is_some() {
+        if self.node.is_leader() && self.roster().get(from).is_some() {
             self.heartbeat(from);
         } else {
             self.tell(from, Body::NotCoordinating);
@@ -271,16 +272,15 @@ impl Group {
     }
 
     pub(crate) fn on_disclaimer(&mut self, from: MemberId, epoch: Epoch) {
-        if self.node.raft.leader_id == from.0 && epoch >= self.epoch() {
-            self.node.raft.leader_id = INVALID_ID;
+        if self.node.leader() == Some(from) && epoch >= self.epoch() {
+            self.node.set_leader(None);
         }
     }
 
     /// Stops coordinating or campaigning, within the same epoch.
     pub(crate) fn step_down(&mut self) {
-        if self.node.raft.state != StateRole::Follower {
-            let term = self.node.term();
-            self.node.raft.become_follower(term, INVALID_ID);
+        if !self.node.is_follower() {
+            self.node.become_follower(self.epoch(), None);
         }
     }
 

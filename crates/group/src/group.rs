@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use raft::StateRole;
 use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time};
 
 use crate::election::Candidacy;
@@ -185,18 +184,17 @@ impl Group {
 
     /// Whether this member coordinates, and is not handing over.
     pub(crate) fn is_staying(&self) -> bool {
-        self.node.raft.state == StateRole::Leader && self.node.raft.lead_transferee.is_none()
+        self.node.is_leader() && !self.node.has_successor()
     }
 
     /// Appends `data`. It is committed at the returned index unless this member's epoch ends first.
     pub fn propose(&mut self, data: Bytes) -> Option<Index> {
-        (self.is_open() && self.node.propose(Vec::new(), data.into()).is_ok()).then(|| self.tip().index)
+        (self.is_open() && self.node.propose(data)).then(|| self.tip().index)
     }
 
     /// Whether this member coordinates, and has handed its owner every entry of earlier epochs.
     pub fn is_established(&self) -> bool {
-        self.node.raft.state == StateRole::Leader
-            && self.node.raft.raft_log.term(self.applied().0) == Ok(self.epoch().0)
+        self.node.is_leader() && self.node.has_entry(Tip { epoch: self.epoch(), index: self.applied() })
     }
 
     /// Records the owner's state as of [`applied`](Self::applied), and frees all but `keep` entries before that. The
@@ -205,7 +203,7 @@ impl Group {
         let index = self.applied();
         let behind = self.needed_after().map_or(0, |needed| index.0.saturating_sub(needed.0));
         let keep = if behind <= MAX_KEPT { keep.max(behind) } else { keep };
-        let log = self.node.mut_store();
+        let log = self.node.store_mut();
         log.set_checkpoint(state, chunks);
         log.forget_through(Index(index.0.saturating_sub(keep)));
         self.outputs.push(Output::Put(records::CHECKPOINT, log.checkpoint.record()));
@@ -246,11 +244,11 @@ impl Group {
     }
 
     pub fn epoch(&self) -> Epoch {
-        Epoch(self.node.term())
+        self.node.epoch()
     }
 
     pub fn coordinator(&self) -> Option<Contact> {
-        self.contact(MemberId(self.node.leader()))
+        self.contact(self.node.leader()?)
     }
 
     pub fn roster(&self) -> &Roster {
@@ -268,7 +266,7 @@ impl Group {
 
     /// Entries that are proposed and not yet applied.
     pub fn backlog(&self) -> u64 {
-        self.node.raft.raft_log.last_index() - self.applied().0
+        self.node.last_index().0 - self.applied().0
     }
 
     /// The entries from the checkpoint to [`applied`](Self::applied).
@@ -288,20 +286,17 @@ impl Group {
     }
 
     pub(crate) fn tip(&self) -> Tip {
-        let log = &self.node.raft.raft_log;
-        Tip { epoch: Epoch(log.last_term()), index: Index(log.last_index()) }
+        self.node.tip()
     }
 
     pub(crate) fn committed(&self) -> Tip {
-        let (index, epoch) = self.node.raft.raft_log.commit_info();
-        Tip { epoch: Epoch(epoch), index: Index(index) }
+        self.node.committed()
     }
 
     /// A roster takes effect once it is known to be committed. Without a coordinator that news must pass from member
     /// to member, or some would wait for ever for a voter that has been removed.
-    fn learn_committed(&mut self, Tip { epoch, index }: Tip) {
-        let raft = &mut self.node.raft;
-        if raft.state != StateRole::Leader && epoch.0 > 0 && raft.raft_log.maybe_commit(index.0, epoch.0) {
+    fn learn_committed(&mut self, committed: Tip) {
+        if self.node.learn_committed(committed) {
             // A campaign under the roster before must not go on.
             self.step_down();
             if let Phase::Unconfirmed(confirmation) = &mut self.phase {
@@ -313,10 +308,10 @@ impl Group {
     /// This replica as it stands, with the entries that the next flush will write.
     pub(crate) fn image(&self) -> Image {
         let mut image = self.node.store().image();
-        let unwritten = self.node.raft.raft_log.unstable_entries();
-        if let Some(first) = unwritten.first() {
-            image.entries.truncate((first.index - image.checkpoint.index.0 - 1) as usize);
-            image.entries.extend(unwritten.iter().map(Entry::from_raft));
+        let (first, unstored) = self.node.unstored();
+        if unstored.len() > 0 {
+            image.entries.truncate((first.0 - image.checkpoint.index.0 - 1) as usize);
+            image.entries.extend(unstored);
         }
         // Nothing is applied before it is on our disk. But whoever takes an entry that follows a change must learn, as we
         // did, that the change is committed.
@@ -348,7 +343,7 @@ impl Group {
     }
 
     pub(crate) fn vote(&self) -> Option<MemberId> {
-        Some(MemberId(self.node.vote())).filter(|vote| vote.0 != raft::INVALID_ID)
+        self.node.vote()
     }
 
     pub(crate) fn contact(&self, id: MemberId) -> Option<Contact> {
@@ -391,11 +386,10 @@ impl Group {
 
     /// A coordinator speaks for two once another voter has the roster, or if there is no other.
     pub(crate) fn dismissal(&self) -> Body {
-        let has_roster = |id: MemberId| {
-            self.node.raft.prs().get(id.0).is_some_and(|progress| progress.committed_index >= self.roster().index.0)
-        };
+        let has_roster =
+            |id: MemberId| self.node.progress(id).is_some_and(|progress| progress.committed >= self.roster().index);
         let mut others = self.roster().voters().filter(|voter| voter.id != self.me).peekable();
-        let coordinating = self.node.raft.state == StateRole::Leader;
+        let coordinating = self.node.is_leader();
         Body::Removed { seconded: coordinating && (others.peek().is_none() || others.any(|it| has_roster(it.id))) }
     }
 
@@ -422,7 +416,7 @@ impl Group {
         self.strangers.retain(|(id, _)| *id != message.from);
         self.strangers.truncate(MAX_STRANGERS - 1);
         self.strangers.insert(0, (message.from, sender));
-        message.from.0 != raft::INVALID_ID
+        message.from.0 != 0
     }
 
     fn step_raft(&mut self, now: Time, message: Message) {
@@ -449,10 +443,7 @@ impl Group {
             Body::TakeOver { .. } => self.accept_handover(now),
             _ => {}
         }
-        if let Some(message) = message.into_raft() {
-            // An error is an answer from a member that has since been removed.
-            let _ = self.node.step(message);
-        }
+        self.node.step(message);
         self.track_role(now);
     }
 }

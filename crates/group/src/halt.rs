@@ -22,7 +22,7 @@ impl Group {
         self.step_down();
         self.disown_coordinator();
         self.track_role(now);
-        self.node.raft.msgs.clear();
+        self.node.drop_unsent();
         self.outbox.clear();
         self.held.iter_mut().for_each(|held| held.messages.clear());
         self.halted = Some(now + ASK_AGAIN);

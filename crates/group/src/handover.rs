@@ -79,12 +79,12 @@ impl Group {
         // One whose disk has stopped hears no answer, and will not go on without the successor either.
         let is_deaf = self.roster().get(self.me).is_some_and(|me| peers.standing(me.contact.id) == Standing::Down);
         if now >= ends {
-            self.node.raft.abort_leader_transfer();
+            self.node.set_successor(None);
         } else if is_deaf || handover.stage > Stage::Asked {
-            self.node.raft.lead_transferee = Some(successor.0);
-            let (last, progress) = (self.tip().index, self.node.raft.prs().get(successor.0));
-            let knows_roster = progress.filter(|it| is_deaf || it.committed_index >= self.roster().index.0);
-            let due = knows_roster.map(|it| if it.matched == last.0 { Stage::Ordered } else { Stage::OrderedAhead });
+            self.node.set_successor(Some(successor));
+            let (last, progress) = (self.tip().index, self.node.progress(successor));
+            let knows_roster = progress.filter(|it| is_deaf || it.committed >= self.roster().index);
+            let due = knows_roster.map(|it| if it.matched == last { Stage::Ordered } else { Stage::OrderedAhead });
             if let Some(stage) = due.filter(|&due| due > handover.stage) {
                 handover.stage = stage;
                 self.tell_at_once(successor, Body::TakeOver { last });

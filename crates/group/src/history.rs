@@ -127,15 +127,7 @@ impl Group {
 
     /// Gives the entry that Raft has just appended for a new coordinator a value that no other election will have.
     pub(crate) fn draw_opening(&mut self) {
-        let (opening, raft) = (encode(&self.rng.u64(..).to_le_bytes()), &mut self.node.raft);
-        let epoch = raft.term;
-        let Some(index) = raft.raft_log.unstable.entries.iter().find(|it| it.term == epoch).map(|it| it.index) else {
-            return;
-        };
-        let is_opening = |entry: &&mut raft::eraftpb::Entry| (entry.index, entry.term) == (index, epoch);
-        let draw = |entry: &mut raft::eraftpb::Entry| entry.context = opening.clone();
-        raft.raft_log.unstable.entries.iter_mut().filter(is_opening).for_each(draw);
-        raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut()).filter(is_opening).for_each(draw);
+        self.node.set_opening(self.rng.u64(..).to_le_bytes());
     }
 
     pub(crate) fn anchor_for(&self, body: &Body) -> Anchor {
@@ -177,21 +169,19 @@ impl Group {
 
     /// The epoch and the chain of an entry, which may be waiting for the next flush.
     fn link(&self, index: Index) -> Option<(Epoch, Chain)> {
-        let (log, unwritten) = (self.node.store(), &self.node.raft.raft_log.unstable);
-        let Some(last) = index.0.checked_sub(unwritten.offset) else { return log.link(index) };
-        let entries = unwritten.entries.get(..=last as usize)?;
-        let epoch = Epoch(entries.last()?.term);
-        // While they are being flushed they are in both places.
-        log.link(index).filter(|&(stored, _)| stored == epoch).or_else(|| {
-            let (_, before) = log.link(Index(unwritten.offset - 1))?;
-            Some((epoch, entries.iter().fold(before, |chain, entry| chain.then(&Entry::from_raft(entry)))))
-        })
+        let (log, (first, unstored)) = (self.node.store(), self.node.unstored());
+        let Some(last) = index.0.checked_sub(first.0) else { return log.link(index) };
+        if last >= unstored.len() as u64 {
+            return None;
+        }
+        let before = log.link(Index(first.0 - 1))?;
+        Some(unstored.take(last as usize + 1).fold(before, |(_, chain), entry| (entry.epoch, chain.then(&entry))))
     }
 
     fn entry(&self, index: Index) -> Option<Entry> {
-        let unwritten = &self.node.raft.raft_log.unstable;
-        match index.0.checked_sub(unwritten.offset) {
-            Some(at) => unwritten.entries.get(at as usize).map(Entry::from_raft),
+        let (first, mut unstored) = self.node.unstored();
+        match index.0.checked_sub(first.0) {
+            Some(at) => unstored.nth(at as usize),
             None => self.node.store().entry(index).cloned(),
         }
     }

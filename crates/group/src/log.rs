@@ -1,11 +1,9 @@
-//! A replica's log in memory, and its face to the `raft` crate.
+//! A replica's log in memory.
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{self, ConfState, EntryType, HardState, Snapshot};
-use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
+use wire::{Bytes, Epoch, Index, MemberId, encode};
 
 use crate::checkpoint::borrow_tail;
 use crate::history::OPENINGS_KEPT;
@@ -92,26 +90,6 @@ pub(crate) fn epochs_rise(first: Epoch, entries: &[Entry], last: Epoch) -> bool 
 }
 
 impl Entry {
-    pub(crate) fn to_raft(&self, index: u64) -> eraftpb::Entry {
-        let mut entry = eraftpb::Entry { index, term: self.epoch.0, ..Default::default() };
-        match &self.payload {
-            Payload::Data(data) => entry.data = data.clone(),
-            // The change rides in the context, so that no bytes from the network reach a protobuf parser.
-            Payload::Change(change) => (entry.entry_type, entry.context) = (EntryType::EntryConfChange, encode(change)),
-            Payload::Opening(drawn) => entry.context = encode(drawn),
-        }
-        entry
-    }
-
-    pub(crate) fn from_raft(entry: &eraftpb::Entry) -> Self {
-        let payload = match entry.entry_type {
-            EntryType::EntryNormal if let Some(&drawn) = entry.context.first_chunk() => Payload::Opening(drawn),
-            EntryType::EntryNormal => Payload::Data(entry.data.clone()),
-            _ => Payload::Change(decode(&entry.context).expect("we encoded the change ourselves")),
-        };
-        Self { epoch: Epoch(entry.term), payload }
-    }
-
     /// Encodes it for the disk, and keeps its data as a slice of that.
     pub(crate) fn record(&mut self) -> Bytes {
         let record = encode(self);
@@ -142,13 +120,12 @@ pub(crate) struct Log {
     /// The last entry handed to the owner.
     pub applied: Index,
     /// What Raft starts from. It keeps its own copies from then on.
-    pub epoch: u64,
-    pub vote: u64,
+    pub epoch: Epoch,
+    pub vote: Option<MemberId>,
 }
 
 impl Log {
     pub fn new(image: Image, epoch: Epoch, vote: Option<MemberId>) -> Self {
-        let vote = vote.map_or(raft::INVALID_ID, |vote| vote.0);
         let Image { checkpoint, entries, committed, roster } = image;
         let base = Tip { epoch: checkpoint.epoch, index: checkpoint.index };
         let (base_chain, mut chain) = (checkpoint.chain, checkpoint.chain);
@@ -157,7 +134,11 @@ impl Log {
             (entry, chain)
         };
         let entries = entries.into_iter().map(chained).collect();
-        Self { checkpoint, base, base_chain, entries, roster, applied: committed, epoch: epoch.0, vote }
+        Self { checkpoint, base, base_chain, entries, roster, applied: committed, epoch, vote }
+    }
+
+    pub fn base(&self) -> Tip {
+        self.base
     }
 
     pub fn last(&self) -> Index {
@@ -239,64 +220,5 @@ impl Log {
             committed: self.applied,
             roster: self.roster.clone(),
         }
-    }
-}
-
-impl Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        let ids = |voter| self.roster.members.iter().filter(move |m| m.voter == voter).map(|m| m.id.0);
-        let start = HardState { term: self.epoch, vote: self.vote, commit: self.applied.0, ..Default::default() };
-        Ok(RaftState::new(start, ConfState::from((ids(true), ids(false)))))
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
-    ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if low <= self.base.index.0 {
-            return Err(StorageError::Compacted.into());
-        }
-        let mut room = max_size.into().unwrap_or(u64::MAX);
-        let mut found = Vec::new();
-        for (index, entry) in self.after(Index(low - 1)).take((high - low) as usize) {
-            let size = entry.size() as u64;
-            if size > room && !found.is_empty() {
-                break;
-            }
-            room = room.saturating_sub(size);
-            found.push(entry.to_raft(index.0));
-        }
-        Ok(found)
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        match index.checked_sub(self.base.index.0) {
-            None => Err(StorageError::Compacted.into()),
-            Some(0) => Ok(self.base.epoch.0),
-            Some(offset) => self
-                .entries
-                .get(offset as usize - 1)
-                .map(|(entry, _)| entry.epoch.0)
-                .ok_or(StorageError::Unavailable.into()),
-        }
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index.0 + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.last().0)
-    }
-
-    /// Only a token: an [`Image`] is sent in its place.
-    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        let mut snapshot = Snapshot::default();
-        snapshot.mut_metadata().index = self.checkpoint.index.0;
-        snapshot.mut_metadata().term = self.checkpoint.epoch.0;
-        Ok(snapshot)
     }
 }

@@ -1,6 +1,5 @@
 //! What members say to each other, and its translation to and from the `raft` crate's messages.
 
-use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Index, MemberId};
 
@@ -173,78 +172,5 @@ impl Message {
             _ => true,
         };
         sound_body && (1..NUMBER_LIMIT).contains(&self.epoch.0)
-    }
-
-    /// `None` unless it is one of Raft's own.
-    pub(crate) fn into_raft(self) -> Option<eraftpb::Message> {
-        let mut m = eraftpb::Message { from: self.from.0, to: self.to.0, term: self.epoch.0, ..Default::default() };
-        m.msg_type = match self.body {
-            Body::Append { after, entries, committed } => {
-                (m.index, m.log_term, m.commit) = (after.index.0, after.epoch.0, committed.0);
-                m.entries = (after.index.0 + 1..).zip(&entries).map(|(index, entry)| entry.to_raft(index)).collect();
-                MessageType::MsgAppend
-            }
-            Body::Appended { index, committed } => {
-                (m.index, m.commit) = (index.0, committed.0);
-                MessageType::MsgAppendResponse
-            }
-            Body::Mismatch { index, hint, committed } => {
-                (m.index, m.commit) = (index.0, committed.0);
-                (m.reject, m.reject_hint, m.log_term) = (true, hint.index.0, hint.epoch.0);
-                MessageType::MsgAppendResponse
-            }
-            Body::Heartbeat { committed } => {
-                m.commit = committed.0;
-                MessageType::MsgHeartbeat
-            }
-            Body::HeartbeatReply { committed } => {
-                m.commit = committed.0;
-                MessageType::MsgHeartbeatResponse
-            }
-            Body::Canvass { trial, tip, committed } => {
-                (m.index, m.log_term) = (tip.index.0, tip.epoch.0);
-                (m.commit, m.commit_term) = (committed.index.0, committed.epoch.0);
-                if trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
-            }
-            Body::Ballot { trial, granted, committed } => {
-                (m.reject, m.commit, m.commit_term) = (!granted, committed.index.0, committed.epoch.0);
-                if trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
-            }
-            Body::TakeOver { .. } => MessageType::MsgTimeoutNow,
-            _ => return None,
-        };
-        Some(m)
-    }
-}
-
-impl Body {
-    /// `None` for a snapshot, which needs the log, for an order to take over, which `handover` gives itself,
-    /// and for the kinds that we never cause.
-    pub(crate) fn from_raft(m: &eraftpb::Message) -> Option<Self> {
-        let tip = |index, term| Tip { epoch: Epoch(term), index: Index(index) };
-        let (index, committed) = (Index(m.index), Index(m.commit));
-        Some(match m.msg_type {
-            MessageType::MsgAppend => {
-                let entries = m.entries.iter().map(Entry::from_raft).collect();
-                Self::Append { after: tip(m.index, m.log_term), entries, committed }
-            }
-            MessageType::MsgAppendResponse if m.reject => {
-                Self::Mismatch { index, hint: tip(m.reject_hint, m.log_term), committed }
-            }
-            MessageType::MsgAppendResponse => Self::Appended { index, committed },
-            MessageType::MsgHeartbeat => Self::Heartbeat { committed },
-            MessageType::MsgHeartbeatResponse => Self::HeartbeatReply { committed },
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => Self::Canvass {
-                trial: m.msg_type == MessageType::MsgRequestPreVote,
-                tip: tip(m.index, m.log_term),
-                committed: tip(m.commit, m.commit_term),
-            },
-            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => Self::Ballot {
-                trial: m.msg_type == MessageType::MsgRequestPreVoteResponse,
-                granted: !m.reject,
-                committed: tip(m.commit, m.commit_term),
-            },
-            _ => return None,
-        })
     }
 }

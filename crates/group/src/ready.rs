@@ -1,10 +1,9 @@
 //! Turning Raft's progress into writes, messages and committed entries, with nothing said before it is durable.
 
-use raft::eraftpb::{self, MessageType};
-use raft::{StateRole, Storage};
-use wire::{Bug, Contact, Epoch, Index, MemberId, Time, encode};
+use wire::{Bug, Contact, Index, MemberId, Time, encode};
 
 use crate::message::Body;
+use crate::node::Outgoing;
 use crate::records::{self, Pledges};
 use crate::{Entry, Group, Message, Notable, Output, Payload};
 
@@ -64,7 +63,7 @@ impl Group {
                 held.messages.append(&mut self.outbox);
             }
             None => {
-                ready.inspect(|&ready| self.node.on_persist_ready(ready));
+                ready.inspect(|&ready| self.node.on_written(ready));
                 prompt.append(&mut self.outbox);
             }
         }
@@ -87,12 +86,11 @@ impl Group {
     /// The owner's writes up to number `write` are durable.
     pub fn written(&mut self, write: u64) {
         while let Some(held) = self.held.pop_front_if(|held| held.write <= write) {
-            held.ready.inspect(|&ready| self.node.on_persist_ready(ready));
+            held.ready.inspect(|&ready| self.node.on_written(ready));
             self.outputs.extend(held.messages.into_iter().map(|(to, message)| Output::Send(to, message)));
         }
-        if self.planted.has(Bug::AckBeforeMajority) && self.node.raft.state == StateRole::Leader {
-            let log = &mut self.node.raft.raft_log;
-            log.commit_to(log.persisted);
+        if self.planted.has(Bug::AckBeforeMajority) && self.node.is_leader() {
+            self.node.commit_without_majority();
         }
     }
 
@@ -100,32 +98,27 @@ impl Group {
         Pledges {
             epoch: self.epoch(),
             vote: self.vote(),
-            committed: Index(self.node.raft.raft_log.committed),
+            committed: self.node.commit_index(),
             lives: self.lives.clone(),
             repute: self.repute(),
         }
     }
 
     fn take_ready(&mut self, now: Time, prompt: &mut Vec<(Contact, Message)>) -> u64 {
-        let mut ready = self.node.ready();
-        let number = ready.number();
-        self.store(ready.entries());
-        prompt.extend(ready.take_messages().iter().filter_map(|message| self.translate(now, message)));
-        for message in ready.take_persisted_messages() {
-            let message = self.translate(now, &message);
+        let ready = self.node.take_ready();
+        self.store(ready.entries);
+        prompt.extend(ready.prompt.into_iter().filter_map(|message| self.address(now, message)));
+        for message in ready.once_written {
+            let message = self.address(now, message);
             self.outbox.extend(message);
         }
-        let committed = ready.take_committed_entries();
-        self.node.advance_append_async(ready);
-        for entry in &committed {
-            self.apply(now, Index(entry.index), Entry::from_raft(entry));
-        }
-        self.node.advance_apply();
-        number
+        ready.committed.into_iter().for_each(|(index, entry)| self.apply(now, index, entry));
+        self.node.on_applied();
+        ready.number
     }
 
-    fn store(&mut self, entries: &[eraftpb::Entry]) {
-        let Some(first) = entries.first().map(|entry| Index(entry.index)) else { return };
+    fn store(&mut self, entries: Vec<(Index, Entry)>) {
+        let Some(&(first, _)) = entries.first() else { return };
         let log = self.node.store();
         if first <= log.last() {
             if log.after(Index(first.0 - 1)).any(|(_, entry)| matches!(entry.payload, Payload::Change(_))) {
@@ -133,31 +126,28 @@ impl Group {
             }
             self.outputs.push(Output::Erase(records::entry_slot(first)..u64::MAX));
         }
-        for entry in entries {
-            let (index, mut entry) = (Index(entry.index), Entry::from_raft(entry));
+        for (index, mut entry) in entries {
             self.outputs.push(Output::Put(records::entry_slot(index), entry.record()));
-            self.node.mut_store().put(index, entry);
+            self.node.store_mut().put(index, entry);
         }
     }
 
-    fn translate(&mut self, now: Time, message: &eraftpb::Message) -> Option<(Contact, Message)> {
-        let to = MemberId(message.to);
-        let body = if message.msg_type == MessageType::MsgSnapshot {
+    fn address(&mut self, now: Time, Outgoing { to, epoch, body }: Outgoing) -> Option<(Contact, Message)> {
+        let body = match body {
+            Some(body) => body,
             // We may have been deposed since Raft asked, and then our log is no longer that epoch's.
-            if self.node.raft.state != StateRole::Leader || message.term != self.epoch().0 {
-                return None;
+            None if !self.node.is_leader() || epoch != self.epoch() => return None,
+            None => {
+                self.note(Notable::LaggardSentImage);
+                self.image_for(now, to)
             }
-            self.note(Notable::LaggardSentImage);
-            self.image_for(now, to)
-        } else {
-            Body::from_raft(message)?
         };
-        Some((self.contact(to)?, self.envelope(to, Epoch(message.term), body)))
+        Some((self.contact(to)?, self.envelope(to, epoch, body)))
     }
 
     fn apply(&mut self, now: Time, index: Index, entry: Entry) {
-        debug_assert_eq!(self.node.store().term(index.0), Ok(entry.epoch.0));
-        self.node.mut_store().applied = index;
+        debug_assert_eq!(self.node.store().entry(index).map(|stored| stored.epoch), Some(entry.epoch));
+        self.node.store_mut().applied = index;
         if let Payload::Change(change) = &entry.payload {
             self.apply_change(now, index, **change);
         }

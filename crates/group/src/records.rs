@@ -106,7 +106,7 @@ pub(crate) fn roster_record(me: MemberId, roster: &Roster) -> Bytes {
 
 /// Reads the [`ROSTER`] slot: whose replica it is, and the roster.
 pub fn read_roster(value: &[u8]) -> Option<(MemberId, Roster)> {
-    decode(value).ok().filter(|(me, _): &(MemberId, _)| me.0 != raft::INVALID_ID)
+    decode(value).ok().filter(|(me, _): &(MemberId, _)| me.0 != 0)
 }
 
 #[cfg(test)]

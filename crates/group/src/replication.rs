@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use raft::{ProgressState, SnapshotStatus, StateRole};
 use wire::{Epoch, Index, MemberId, Time};
 
 use crate::change::Spacing;
@@ -90,17 +89,16 @@ impl Group {
 
     /// Whether `member` takes entries as they come, and is no more than a round trip's worth behind.
     pub fn keeps_up(&self, now: Time, member: MemberId) -> bool {
-        let Some((reign, progress)) = self.reign().zip(self.node.raft.prs().get(member.0)) else { return false };
+        let Some((reign, progress)) = self.reign().zip(self.node.progress(member)) else { return false };
         let overdue = |debt: &Debt| debt.member == member && now - debt.since >= OVERDUE;
         // Raft goes on probing a member that an image has brought right up to date, until there is another entry.
-        progress.matched == self.tip().index.0
-            || progress.state == ProgressState::Replicate && !progress.ins.full() && !reign.debts.iter().any(overdue)
+        progress.matched == self.tip().index || progress.is_streaming && !reign.debts.iter().any(overdue)
     }
 
     /// The last entry that no member who is catching up still needs.
     pub(crate) fn needed_after(&self) -> Option<Index> {
-        let progress = |debt: &Debt| self.node.raft.prs().get(debt.member.0);
-        self.reign()?.debts.iter().filter_map(progress).map(|it| Index(it.matched.max(it.pending_snapshot))).min()
+        let progress = |debt: &Debt| self.node.progress(debt.member);
+        self.reign()?.debts.iter().filter_map(progress).map(|it| it.matched.max(it.image.unwrap_or_default())).min()
     }
 
     pub(crate) fn reign(&self) -> Option<&Reign> {
@@ -114,7 +112,7 @@ impl Group {
         self.resume_change();
         let handover_ends = self.mind_handover(now, peers);
         let in_reach = self.has_majority_up(peers);
-        let (last, committed) = (self.node.raft.raft_log.last_index(), self.node.raft.raft_log.committed);
+        let (last, committed) = (self.node.last_index().0, self.node.commit_index().0);
         let is_stalled = self.reign().and_then(|reign| reign.waiting).is_some_and(|(_, since)| now - since >= STALLED);
         let patience = if is_stalled { STALLED + self.lateness(peers) * LATE_STEPS } else { STALLED };
         let Phase::Coordinating(reign) = &mut self.phase else { return };
@@ -136,8 +134,8 @@ impl Group {
         let (mut chase, mut windows) = (Vec::new(), Vec::new());
         for member in roster.members.iter().filter(|member| member.id != self.me) {
             // One that was elected ahead has done with the member that is being removed.
-            let Some(progress) = self.node.raft.prs().get(member.id.0) else { continue };
-            let reached = (progress.matched, progress.committed_index);
+            let Some(progress) = self.node.progress(member.id) else { continue };
+            let reached = (progress.matched.0, progress.committed.0);
             let window = if last - reached.0.min(last) > FAR_BEHIND { CATCHING_UP } else { MAX_IN_FLIGHT };
             let settled = reached.0 == last && reached.1 >= committed;
             // One that is down is greeted when it comes back.
@@ -155,7 +153,7 @@ impl Group {
                 (debt.reached, debt.since, debt.chased) = (owed, now, None);
             }
             let first = debt.since + if reached.0 == last { TELL_COMMITTED } else { OVERDUE };
-            let awaits_image = progress.state == ProgressState::Snapshot;
+            let awaits_image = progress.image.is_some();
             let mut due =
                 if awaits_image { debt.image_due } else { debt.chased.map_or(first, |chased| chased + CHASE) };
             if now >= due {
@@ -169,10 +167,10 @@ impl Group {
         }
 
         for (member, window) in windows {
-            self.node.raft.adjust_max_inflight_msgs(member.0, window);
+            self.node.set_window(member, window);
         }
         for (member, behind) in chase {
-            self.node.report_snapshot(member.id.0, SnapshotStatus::Failure);
+            self.node.give_up_image(member.id);
             self.heartbeat(member.id);
             self.outputs.extend(behind.then_some(Output::Doubt(member.contact)));
         }
@@ -183,17 +181,16 @@ impl Group {
     }
 
     pub(crate) fn heartbeat_for(&self, member: MemberId) -> Option<Body> {
-        let progress = self.node.raft.prs().get(member.0)?;
-        Some(Body::Heartbeat { committed: Index(progress.matched.min(self.node.raft.raft_log.committed)) })
+        let progress = self.node.progress(member)?;
+        Some(Body::Heartbeat { committed: progress.matched.min(self.node.commit_index()) })
     }
 
     /// Sends an image that Raft has not asked for.
     pub(crate) fn send_image(&mut self, now: Time, member: MemberId) {
-        let index = self.checkpoint().index;
-        let Some(progress) = self.node.raft.mut_prs().get_mut(member.0) else { return };
-        progress.become_snapshot(index.0);
-        let body = self.image_for(now, member);
-        self.tell(member, body);
+        if self.node.await_image(member) {
+            let body = self.image_for(now, member);
+            self.tell(member, body);
+        }
     }
 
     pub(crate) fn image_for(&mut self, now: Time, member: MemberId) -> Body {
@@ -207,8 +204,8 @@ impl Group {
     }
 
     pub(crate) fn on_unfilled(&mut self, now: Time, member: MemberId) {
-        let sent = self.node.raft.prs().get(member.0).is_none_or(|progress| progress.state == ProgressState::Snapshot);
-        if self.node.raft.state == StateRole::Leader && !sent {
+        let sent = self.node.progress(member).is_none_or(|progress| progress.image.is_some());
+        if self.node.is_leader() && !sent {
             self.send_image(now, member);
         }
     }
@@ -223,20 +220,16 @@ impl Group {
 
     pub(crate) fn on_install(&mut self, coordinator: MemberId, epoch: Epoch, image: Image) {
         let tip = image.tip();
-        let rival = epoch == self.epoch() && self.node.raft.state == StateRole::Leader;
+        let rival = epoch == self.epoch() && self.node.is_leader();
         if epoch < self.epoch() || rival || image.roster.get(self.me).is_none() {
             return;
         }
-        self.node.raft.become_follower(epoch.0, coordinator.0);
-        let log = &self.node.raft.raft_log;
-        if tip.index.0 > log.committed && !log.match_term(tip.index.0, tip.epoch.0) {
+        self.node.become_follower(epoch, Some(coordinator));
+        if tip.index > self.node.commit_index() && !self.node.has_entry(tip) {
             // Whatever we have from this coordinator lies before the image's tip, so nothing acknowledged is dropped.
             self.adopt(self.keeping_what_is_committed(image), epoch, self.vote());
-            self.node.raft.leader_id = coordinator.0;
+            self.node.set_leader(Some(coordinator));
         }
-        self.tell(
-            coordinator,
-            Body::Appended { index: tip.index, committed: Index(self.node.raft.raft_log.committed) },
-        );
+        self.tell(coordinator, Body::Appended { index: tip.index, committed: self.node.commit_index() });
     }
 }

@@ -20,7 +20,6 @@
 
 use std::time::Duration;
 
-use raft::StateRole;
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, MemberId, PeerId, Rng, Time};
 
@@ -120,9 +119,9 @@ impl Group {
     /// Stops acting as a member, and begins a new life.
     pub(crate) fn unconfirm(&mut self, now: Time) {
         self.step_down();
-        self.node.raft.leader_id = raft::INVALID_ID;
+        self.node.set_leader(None);
         // What Raft has yet to say would go out under the new life.
-        self.node.raft.msgs.clear();
+        self.node.drop_unsent();
         self.track_role(now);
         self.lives.set(self.me, self.lives.of(self.me).next(&mut self.rng));
         let since = self.adrift_since().unwrap_or(now);
@@ -223,13 +222,8 @@ impl Group {
                 confirmation.doubt = Doubt::Outdated;
                 confirmation.wake = if superseded { now + TWIN_TRUCE } else { now };
             }
-        } else if self.node.raft.state == StateRole::Leader {
-            let last = self.tip().index;
-            if let Some(progress) = self.node.raft.mut_prs().get_mut(member.0) {
-                (progress.matched, progress.committed_index) = (0, 0);
-                progress.become_probe();
-                progress.next_idx = last.next().0;
-            }
+        } else if self.node.is_leader() {
+            self.node.forget_progress(member);
         } else {
             self.step_down();
             self.on_disclaimer(member, self.epoch());
@@ -346,10 +340,10 @@ impl Group {
         });
         let overruled = said_current || confirmation.word == Some(OwnersWord::AcceptLoss);
         if !confirmation.needs_poll || polled && (confirmation.doubt == Doubt::Unproven || overruled) {
-            let epoch = confirmation.answers.iter().map(|answer| answer.epoch.0).fold(self.node.raft.term, u64::max);
-            self.node.raft.become_follower(epoch, raft::INVALID_ID);
+            let epoch = confirmation.answers.iter().map(|answer| answer.epoch).fold(self.node.epoch(), Epoch::max);
+            self.node.become_follower(epoch, None);
             // We may have voted in this epoch, and cannot know for whom.
-            self.node.raft.vote = me.0;
+            self.node.abstain();
             self.phase = Phase::Member(Candidacy::default());
             self.note(Notable::Confirmed);
         }

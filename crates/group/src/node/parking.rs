@@ -1,4 +1,4 @@
-//! The `raft` crate's node, which an idle follower does without.
+//! Starting the `raft` crate's node, which an idle follower does without.
 //!
 //! A node takes five kilobytes, mostly to track the other members, and nine replicas in ten are idle followers. All
 //! that such a one knows is its log, its epoch, its vote and whom it follows. So it can be *parked*: only those are
@@ -6,12 +6,12 @@
 //! but the few questions that [`Node`] answers, so no caller needs to know.
 
 use std::cell::OnceCell;
-use std::ops::{Deref, DerefMut};
 use std::sync::LazyLock;
 
-use raft::{Config, INVALID_ID, RawNode, StateRole};
+use raft::{Config, RawNode, StateRole};
 use wire::{Epoch, MemberId};
 
+use super::translation::{member, raft_id};
 use crate::Image;
 use crate::log::Log;
 
@@ -29,13 +29,13 @@ pub(crate) enum Node {
 pub(crate) struct Parked {
     me: MemberId,
     log: Log,
-    leader: u64,
+    leader: Option<MemberId>,
 }
 
 impl Node {
     pub fn new(me: MemberId, image: Image, epoch: Epoch, vote: Option<MemberId>) -> Self {
         let log = Log::new(image, epoch, vote);
-        Self::Running(Parked { me, log, leader: INVALID_ID }.start())
+        Self::Running(Parked { me, log, leader: None }.start())
     }
 
     /// Frees what an idle member does not need. Nothing is lost, whenever it is called.
@@ -47,8 +47,8 @@ impl Node {
                 let settled = log.persisted == log.last_index() && log.committed == raft.store().applied.0;
                 if raft.state == StateRole::Follower && settled && !node.has_ready() {
                     let mut log = raft.store().clone();
-                    (log.epoch, log.vote) = (raft.term, raft.vote);
-                    let parked = Parked { me: MemberId(raft.id), log, leader: raft.leader_id };
+                    (log.epoch, log.vote) = (Epoch(raft.term), member(raft.vote));
+                    let parked = Parked { me: MemberId(raft.id), log, leader: member(raft.leader_id) };
                     *self = Self::Parked(Box::new(parked), OnceCell::new());
                 } else {
                     node.raft.maybe_free_inflight_buffers();
@@ -73,16 +73,16 @@ impl Node {
         self.ask(|node| node.raft.state == StateRole::Leader, |_| false)
     }
 
-    pub fn term(&self) -> u64 {
-        self.ask(|node| node.raft.term, |parked| parked.log.epoch)
+    pub fn epoch(&self) -> Epoch {
+        self.ask(|node| Epoch(node.raft.term), |parked| parked.log.epoch)
     }
 
-    pub fn vote(&self) -> u64 {
-        self.ask(|node| node.raft.vote, |parked| parked.log.vote)
+    pub fn vote(&self) -> Option<MemberId> {
+        self.ask(|node| member(node.raft.vote), |parked| parked.log.vote)
     }
 
-    pub fn leader(&self) -> u64 {
-        self.ask(|node| node.raft.leader_id, |parked| parked.leader)
+    pub fn leader(&self) -> Option<MemberId> {
+        self.ask(|node| member(node.raft.leader_id), |parked| parked.leader)
     }
 
     fn ask<'a, T>(&'a self, running: impl FnOnce(&'a RawNode<Log>) -> T, parked: impl FnOnce(&'a Parked) -> T) -> T {
@@ -91,21 +91,15 @@ impl Node {
             Self::Parked(kept, _) => parked(kept),
         }
     }
-}
 
-impl Deref for Node {
-    type Target = RawNode<Log>;
-
-    fn deref(&self) -> &RawNode<Log> {
+    pub(super) fn raw(&self) -> &RawNode<Log> {
         match self {
             Self::Running(node) => node,
             Self::Parked(parked, lent) => lent.get_or_init(|| parked.start()),
         }
     }
-}
 
-impl DerefMut for Node {
-    fn deref_mut(&mut self) -> &mut RawNode<Log> {
+    pub(super) fn raw_mut(&mut self) -> &mut RawNode<Log> {
         if let Self::Parked(parked, lent) = self {
             *self = Self::Running(lent.take().unwrap_or_else(|| parked.start()));
         }
@@ -137,7 +131,7 @@ impl Parked {
         };
         let mut node =
             RawNode::new(&config, self.log.clone(), &SILENT).expect("the log was checked, and the settings are fixed");
-        node.raft.leader_id = self.leader;
+        node.raft.leader_id = raft_id(self.leader);
         Box::new(node)
     }
 }
