@@ -119,6 +119,18 @@ What the ported tests found, each mended in a commit of its own:
   of jitter, over 60 runs: the least gave 96% to 123%, the second least 90% to 107%, their mean 97% to 110%, and that over three readings (which must now also agree)
   97% to 109%. At 20 ms: 86 to 148, 61 to 133, 39 to 133, and 73 to 127. Longer bursts and a quicker estimate of the noise gained little.
 
+## Votes in a small world
+
+These changed with the rule that [votes.md](votes.md) describes. Nobody else has checked them yet.
+
+| the change | why |
+| --- | --- |
+| The swarm and the checker take one voter of two running peers for a whole group. | That is the rule. Every earlier seed has 12 peers or more. |
+| The swarm waives a group of one or two with an unconfirmed disk that went back in time, and says so in its status. | Six of 2,000 new small seeds. Such a disk is promised to wait for its owner. |
+| The real processes' `settled` allows learners that are not running. | Leavers stay members. |
+| `a_friend_who_knows_better_…` also runs with friends who keep their copies. To have one who keeps none, it now lets them leave a world of eleven. | It asserted that a goodbye erases a replica. |
+| `two_histories_that_meet_…` has a fifth story, in which the friends can only send an image. | With the planted bug, none of the four merged any more, so the test could not show that the check is needed. |
+
 ## Still looser than the promises
 
 - In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its

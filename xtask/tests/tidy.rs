@@ -106,6 +106,14 @@ fn quic_reads_the_clock_only_for_its_origin() {
 }
 
 #[test]
+fn only_one_module_knows_the_raft_crate() {
+    let group = crates().join("group/src");
+    for (path, text) in sources_under(&group).filter(|(path, _)| !path.starts_with(group.join("node"))) {
+        assert!(!text.contains("raft::") && !text.contains(".raft"), "{} reaches into it", path.display());
+    }
+}
+
+#[test]
 fn no_file_is_overgrown_and_no_work_is_put_off() {
     for (path, text) in sources_under(&crates()) {
         assert!(text.lines().count() <= LONGEST_FILE, "split {} by concept", path.display());

@@ -96,6 +96,7 @@ impl Group {
         if self.node.is_leader() {
             // It now owes us an answer, and is chased for it: this heartbeat may be lost, and an idle group sends no other.
             self.node.forget_commit_index(member);
+            self.node.reopen_window(member);
             self.heartbeat(member);
         } else if self.node.leader() == Some(member) {
             self.tell(member, Body::Hail { committed: self.committed() });
@@ -263,6 +264,10 @@ impl Group {
     }
 
     pub(crate) fn on_hail(&mut self, from: MemberId) {
+        // We may have elected it before it knew that it was demoted.
+        if self.roster().get(from).is_some_and(|member| !member.voter) {
+            self.on_disclaimer(from, self.epoch());
+        }
         // A member of a later roster gets an answer too, for it may be of another history.
         if self.node.is_leader() && self.roster().get(from).is_some() {
             self.heartbeat(from);

@@ -31,7 +31,7 @@ const fn propose(configuration: u8) -> Step {
 const ENTRY: Step = Step::ProposeEntry { coordinator: 1 };
 
 const fn scene(configurations: &'static [Members], opening: &'static [Step]) -> Restarts {
-    Restarts { configurations, opening, last_epoch: 2, appends: Appends::AnyPart, without: None }
+    Restarts { configurations, demotes: false, opening, last_epoch: 2, appends: Appends::AnyPart, without: None }
 }
 
 const THREE_VOTERS: Restarts = Restarts { last_epoch: 3, ..scene(&[THREE], &[]) };
@@ -44,6 +44,20 @@ const A_FRIEND_COMES: Restarts = Restarts { last_epoch: 3, ..scene(&[ONE, TWO], 
 const ONE_GOES_AND_ANOTHER_COMES: Restarts = scene(&[TWO, ONE, Members::of(&[0, 2])], &[]);
 const THREE_BECOME_FOUR: Restarts = scene(&[THREE, FOUR], &[vote(1, 2, 1)]);
 const FOUR_SHED_ONE: Restarts = Restarts { appends: Appends::Whole, ..scene(&[FOUR, THREE], &[]) };
+
+/// Votes follow a small population. Those who lose theirs keep their replicas, and may get them back.
+const fn small_world(configurations: &'static [Members]) -> Restarts {
+    Restarts { demotes: true, appends: Appends::Whole, ..scene(configurations, &[]) }
+}
+
+const OTHER: Members = Members::of(&[1]);
+const DOWN_TO_THE_RESTARTED: Restarts = small_world(&[THREE, TWO, TWO, ONE]);
+const DOWN_TO_ANOTHER: Restarts = small_world(&[THREE, TWO, TWO, OTHER]);
+const UP_FROM_THE_RESTARTED: Restarts = small_world(&[ONE, TWO, THREE]);
+const UP_FROM_ANOTHER: Restarts = small_world(&[OTHER, TWO, THREE]);
+const THE_VOTE_IS_HANDED_ON: Restarts = Restarts { last_epoch: 3, ..small_world(&[ONE, TWO, OTHER]) };
+const THE_VOTE_IS_TAKEN_OVER: Restarts = Restarts { last_epoch: 3, ..small_world(&[OTHER, TWO, ONE]) };
+const DEMOTED_AND_BACK: Restarts = Restarts { last_epoch: 3, ..small_world(&[TWO, OTHER, TWO]) };
 
 /// A change is committed, and only the coordinator knows.
 #[rustfmt::skip]
@@ -190,10 +204,22 @@ fn the_smallest_groups_keep_one_history() {
     verify(ONE_GOES_AND_ANOTHER_COMES);
 }
 
+#[test]
+fn votes_that_follow_a_small_population_down_and_up_keep_one_history() {
+    [DOWN_TO_THE_RESTARTED, DOWN_TO_ANOTHER, UP_FROM_THE_RESTARTED, UP_FROM_ANOTHER].into_iter().for_each(verify);
+}
+
+#[test]
+fn a_lone_vote_that_changes_hands_keeps_one_history() {
+    [THE_VOTE_IS_HANDED_ON, THE_VOTE_IS_TAKEN_OVER, DEMOTED_AND_BACK].into_iter().for_each(verify);
+}
+
 /// The limit of the rule: there are too few others to ask.
 #[test]
 fn a_copy_that_the_rollback_guard_misses_forks_the_smallest_groups() {
     needs(Guard::NoCopyAlone, A_FRIEND_COMES, ONE_COORDINATOR);
     needs(Guard::NoCopyAlone, ONE_GOES_AND_ANOTHER_COMES, NOTHING_LOST);
+    needs(Guard::NoCopyAlone, UP_FROM_THE_RESTARTED, ONE_COORDINATOR);
+    needs(Guard::NoCopyAlone, THE_VOTE_IS_HANDED_ON, ONE_COORDINATOR);
     needs(Guard::NoCopyInNewPair, THREE_BECOME_TWO, ONE_COORDINATOR);
 }

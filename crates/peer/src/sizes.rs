@@ -2,7 +2,7 @@
 
 /// How many voters a whole group has.
 pub const GROUP_SIZE: usize = 9;
-/// Suspicion alone never shrinks a whole group below this: a wrong guess must not leave a cell on one or two disks.
+/// Suspicion alone never shrinks a group below this while there are recruits: a wrong guess must not leave a cell on one or two disks.
 pub const SHED_FLOOR: usize = 5;
 /// A group that is down to this many voters gets recruits who have no room for others. It takes seven losses in a row
 /// to freeze a cell, so what counts is how long the later ones last: `journal/durability.md`.

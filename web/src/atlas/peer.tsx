@@ -68,10 +68,10 @@ export function Group({ watch, status }: Props) {
 function repair({ cell, role, voters, voters_up, learners }: Hosted): [Tone, string] | undefined {
   const down = voters.length - voters_up;
   if (role === "unconfirmed") return ["warn", `Cell ${cell}: restarted, and waiting for the others' word`];
-  if (role === "learner") return ["calm", `Cell ${cell}: catching up, in order to vote`];
+  if (role === "learner") return ["calm", `Cell ${cell}: keeping a copy, without a vote`];
   if (health(voters_up, voters.length) === "bad")
     return ["bad", `Cell ${cell}: no majority, with ${down} of ${voters.length} away`];
-  if (learners.length) return ["calm", `Cell ${cell}: recruiting ${learners.length}`];
+  if (learners.length) return ["calm", `Cell ${cell}: ${learners.length} more with a copy and no vote`];
   if (down) return ["warn", `Cell ${cell}: ${down} of ${voters.length} voters away`];
 }
 

@@ -154,6 +154,13 @@ impl Node {
         self.raw_mut().raft.adjust_max_inflight_msgs(member.0, window);
     }
 
+    /// Takes a full window of appends for lost. Raft would free only one of them for each heartbeat.
+    pub fn reopen_window(&mut self, member: MemberId) {
+        if self.raw().raft.prs().get(member.0).is_some_and(|progress| progress.ins.full()) {
+            self.raw_mut().report_unreachable(member.0);
+        }
+    }
+
     pub fn give_up_image(&mut self, member: MemberId) {
         self.raw_mut().report_snapshot(member.0, SnapshotStatus::Failure);
     }

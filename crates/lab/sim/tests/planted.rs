@@ -283,7 +283,7 @@ fn in_a_busy_world_only_the_faulty_peer_stops_and_every_group_gets_over_it() {
 }
 
 /// The founder's whole disk goes back to when it was alone, and it plays on while its friends are away.
-fn roll_back_a_disk(planted: Planted, lines: usize, elections: usize) -> (Sim, [PeerNo; 3]) {
+fn roll_back_a_disk(planted: Planted, lines: usize, elections: usize, friends_lines: usize) -> (Sim, [PeerNo; 3]) {
     let mut sim = Sim::story_with("world.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = 1", planted);
     let founder = PeerNo(0);
     say_until_saved(&mut sim, founder, "in common");
@@ -292,6 +292,7 @@ fn roll_back_a_disk(planted: Planted, lines: usize, elections: usize) -> (Sim, [
     sim.run_for(seconds(20));
     say_until_saved(&mut sim, friends[0], "first");
     let cut = sim.partition(&[founder], Direction::Both);
+    (0..friends_lines).for_each(|_| say_until_saved(&mut sim, friends[0], "first"));
     for _ in 1..elections {
         friends.iter().for_each(|friend| sim.crash(*friend, DiskFate::Kept));
         friends.iter().for_each(|friend| sim.restart(*friend));
@@ -314,13 +315,14 @@ fn two_histories_that_meet_are_never_merged_and_all_say_so() {
         peers.map(|peer| (has(peer, "first"), has(peer, "second"))) == [(false, true), (true, false), (true, false)]
     };
     let mut merged = false;
-    for (lines, elections) in [(1, 1), (1, 4), (60, 1), (60, 4)] {
-        let (mut sim, peers) = roll_back_a_disk(Planted::default(), lines, elections);
+    // In the last, the friends have gone on for so long that they can only send an image.
+    for (lines, elections, friends_lines) in [(1, 1, 0), (1, 4, 0), (60, 1, 0), (60, 4, 0), (1, 4, 200)] {
+        let (mut sim, peers) = roll_back_a_disk(Planted::default(), lines, elections, friends_lines);
         assert!(are_apart(&sim, peers));
         peers.into_iter().for_each(|peer| assert_eq!(alarms(&mut sim, peer), [Trouble::Forked], "at {peer}"));
         assert!(kinds(sim).contains(&Kind::Diverged));
 
-        let (sim, peers) = roll_back_a_disk(Planted::with(Bug::MergeHistories), lines, elections);
+        let (sim, peers) = roll_back_a_disk(Planted::with(Bug::MergeHistories), lines, elections, friends_lines);
         merged |= !are_apart(&sim, peers);
     }
     assert!(merged, "without the check, one history swallows the other");

@@ -8,6 +8,8 @@
 //! Home routers, shared lines and large crowds are laid over a finished draw, with dice of their own, so a seed has the
 //! same faults with them as without.
 //!
+//! Seeds from [`SMALL_WORLDS`] on have the same faults among a few friends, whose votes follow their comings and goings.
+//!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
 use std::ops::RangeInclusive;
@@ -16,11 +18,12 @@ use std::time::Duration;
 use peer::genesis::{GROUP_SIZE, THRONG};
 use stage::scenario::{
     Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Mix, Nat, Offset, Pool, Session, Span, Start,
-    Who,
+    Week, Who,
 };
 use stage::{PeerNo, Population, Scenario, dice};
 use wire::Rng;
 
+pub const SMALL_WORLDS: u64 = 1_000_000_000;
 const MAX_LOST: u32 = GROUP_SIZE as u32 / 2;
 /// One seed in so many may lose any number of peers for good.
 const UNSPARING_ONE_IN: u64 = 4;
@@ -78,7 +81,9 @@ pub fn draw(seed: u64) -> Scenario {
         scenario.events.push(if too_many { dice.event(Sort::Reboot, at_ms, scenario.cells()) } else { event });
     }
     Dice(dice::rng(seed, "swarm lines", &[])).share_lines(&mut scenario);
-    if seed.is_multiple_of(LARGE_CROWD_ONE_IN) {
+    if seed >= SMALL_WORLDS {
+        Dice(dice::rng(seed, "swarm friends", &[])).shrink_to_friends(&mut scenario);
+    } else if seed.is_multiple_of(LARGE_CROWD_ONE_IN) {
         Dice(dice::rng(seed, "swarm crowd", &[])).gather_large_crowd(&mut scenario);
     }
     Dice(dice::rng(seed, "swarm routers", &[])).install_routers(&mut scenario);
@@ -155,6 +160,17 @@ impl Dice {
             let every = stalls.then(|| Span(lasts.0 + self.span(500..=15_000).0));
             scenario.events.push(Event { at, lasts: Some(lasts), every, until: None, kind });
         }
+    }
+
+    /// Leaves two to eight peers, of which some may be always on. The others may come and go, at any distance in time.
+    fn shrink_to_friends(&mut self, scenario: &mut Scenario) {
+        let (cells, online) = (scenario.cells(), self.0.u32(2..=8));
+        (scenario.peers.online, scenario.peers.always_on) = (online, self.one_of(&[0, 1, 1, 2]).min(online - 1));
+        scenario.world.cells_per_peer = f64::from(cells) / f64::from(online);
+        scenario.churn.median_session = Session::Endless;
+        let (evenings, apart) = (self.0.u32(1..=4), self.span(10..=2_500));
+        let week = Week { evenings, plays: 0.8, visit: (0.3, 0.9), apart, moved: 0.0, ..Week::default() };
+        scenario.week = (self.0.u8(..4) > 0).then_some(week);
     }
 
     /// Grows the world, and calls most of it into one cell before the faults begin. Those that were aimed at the most

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-pub use draw::draw;
+pub use draw::{SMALL_WORLDS, draw};
 use peer::Rare;
 pub use shrink::shrink;
 pub use trial::{Failure, Trial, trial};

@@ -107,19 +107,20 @@ fn was_reached(report: &Report, path: Rare) -> bool {
 
 /// Demands that every group becomes whole and every player can act, but for those that the waiver names.
 fn recover(sim: &mut Sim) -> (Waiver, Result<(), String>) {
-    let mut running: Vec<_> = sim.peers().filter(|peer| sim.is_running(*peer)).collect();
+    let running: Vec<_> = sim.peers().filter(|peer| sim.is_running(*peer)).collect();
+    let mut players: Vec<_> = sim.players().filter(|peer| sim.is_running(*peer)).collect();
     if let Some(&inviter) = running.iter().find(|peer| is_inside(sim, **peer)) {
         marooned(sim, &running).into_iter().for_each(|peer| sim.rejoin(peer, inviter));
     }
     for _ in 0..RECOVERY_S {
-        if is_mended(sim, &[], &running).is_ok() {
+        if is_mended(sim, &[], &players).is_ok() {
             break;
         }
         sim.run_for(SECOND);
     }
-    let waiver = Waiver::of(sim, &running);
-    running.retain(|peer| !waiver.players.contains(peer));
-    let recovered = is_mended(sim, &waiver.cells, &running).and_then(|()| can_act(sim, &running));
+    let waiver = Waiver::of(sim, &players);
+    players.retain(|peer| !waiver.players.contains(peer));
+    let recovered = is_mended(sim, &waiver.cells, &players).and_then(|()| can_act(sim, &players));
     (waiver, recovered.map_err(|why| why + &routers(sim)))
 }
 
@@ -171,7 +172,8 @@ fn is_mended(sim: &Sim, lost: &[CellId], running: &[PeerNo]) -> Result<(), Strin
 fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
     let (voters, serving) = (sim.voters(cell), serving(sim, cell).len());
     let running = sim.peers().filter(|peer| sim.is_running(*peer)).count();
-    if serving < voters.len().max(GROUP_SIZE.min(running)) {
+    // Of two, one may vote alone.
+    if serving < voters.len().max(GROUP_SIZE.min(if running == 2 { 1 } else { running })) {
         return Err(format!("cell {cell} has only {serving} voters that run with its data, of {voters:?}"));
     }
     Ok(())

@@ -2,10 +2,11 @@
 //!
 //! All of it is read from the peers' disks, so a player is not excused by its own failure to find the way.
 
-use api::{Reply, Request, Role};
+use api::{Reply, Request, Role, Status};
 use peer::{genesis, stored};
 use sim::Sim;
 use stage::PeerNo;
+use stage::scenario::{DiskFate, Event, Kind};
 use wire::{CellId, MemberId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -70,7 +71,7 @@ pub(crate) fn serving(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
 }
 
 /// Whether so many of its voters are gone for good that the rest are no majority, or a bare one that a reboot has left
-/// unconfirmed.
+/// unconfirmed. Or whether it has too few voters to confirm a disk that went back in time, which then waits for its owner.
 fn is_beyond_help(sim: &mut Sim, cell: CellId) -> bool {
     let (majority, serving) = (sim.voters(cell).len() / 2 + 1, serving(sim, cell));
     // Two of two need nobody else, unless they had agreed on a third who has gone: then they may be two of three.
@@ -79,11 +80,17 @@ fn is_beyond_help(sim: &mut Sim, cell: CellId) -> bool {
         third.is_some_and(|third| !sim.is_running(third) || sim.shelf(third, cell).is_empty())
     };
     let bare = serving.len() == majority && (majority < sim.voters(cell).len() || serving.iter().all(lacks_third));
-    serving.len() < majority || bare && serving.iter().any(|voter| is_unconfirmed(sim, *voter, cell))
+    let goes_back = |event: &Event| matches!(event.kind, Kind::Crash { disk: DiskFate::Old | DiskFate::Corrupt, .. });
+    let awaits_owner = sim.voters(cell).len() <= 2 && sim.population().scenario().events.iter().any(goes_back);
+    serving.len() < majority
+        || bare && serving.iter().any(|voter| unconfirmed(sim, *voter, cell).is_some())
+        || awaits_owner
+            && serving.iter().any(|voter| unconfirmed(sim, *voter, cell).is_some_and(|it| it.restored.is_some()))
 }
 
-fn is_unconfirmed(sim: &mut Sim, peer: PeerNo, cell: CellId) -> bool {
+/// The peer's status, if its replica of the cell is unconfirmed.
+fn unconfirmed(sim: &mut Sim, peer: PeerNo, cell: CellId) -> Option<Box<Status>> {
     sim.listen_to(peer);
-    let Reply::Status { status, .. } = sim.ask(peer, |tag| Request::Status { tag }) else { return false };
-    status.hosted.iter().any(|hosted| hosted.cell == cell && hosted.role == Role::Unconfirmed)
+    let Reply::Status { status, .. } = sim.ask(peer, |tag| Request::Status { tag }) else { return None };
+    status.hosted.iter().any(|hosted| hosted.cell == cell && hosted.role == Role::Unconfirmed).then_some(status)
 }

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use driftmoor_swarm::{swarm, trial};
+use driftmoor_swarm::{SMALL_WORLDS, swarm, trial};
 use stage::{Overrides, Scenario};
 use wire::Planted;
 
@@ -13,6 +13,13 @@ fn three_hundred_worlds_keep_their_promises_recover_and_between_them_reach_every
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert_eq!(findings.never_reached(), []);
     assert!(findings.waivers.len() <= 15, "recovery was waived in {:?}", findings.waivers);
+}
+
+#[test]
+fn two_hundred_small_worlds_keep_their_promises_and_recover() {
+    let findings = swarm(SMALL_WORLDS..SMALL_WORLDS + 200, Planted::default(), |_| ControlFlow::Continue(()));
+    let failures: Vec<_> = findings.failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]

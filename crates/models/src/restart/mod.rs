@@ -76,6 +76,8 @@ pub struct Restarts {
     /// The voters at first, and others. A coordinator may propose any later one that differs from its own by one voter,
     /// or by none, which settles a new pair.
     pub configurations: &'static [Members],
+    /// Whether those without a vote stay members, as in a small world: they get the log, and answer who asks.
+    pub demotes: bool,
     /// The disk may be copied before, within or after it.
     pub opening: &'static [Step],
     /// At most 4.

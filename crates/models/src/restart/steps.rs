@@ -57,6 +57,11 @@ impl Restarts {
         self.configurations_to(process, process.log.len())
     }
 
+    fn is_member(&self, process: &Process, member: MemberId) -> bool {
+        let rosters = if self.demotes { self.configurations.to_vec() } else { self.configurations_of(process) };
+        rosters.iter().any(|voters| voters.contains(member))
+    }
+
     /// The logged configuration, if it may go by that.
     fn ahead(&self, process: &Process) -> Option<Members> {
         let [applied, logged] = self.configurations_of(process)[..] else { return None };
@@ -129,7 +134,7 @@ impl Restarts {
     fn append(&self, state: &mut State, coordinator: ProcessId, follower: ProcessId, index: u8) -> Option<()> {
         let sender = state.processes[coordinator];
         require(sender.epoch >= state.processes[follower].epoch)?;
-        require(self.configurations_of(&sender).iter().any(|voters| voters.contains(member(follower))))?;
+        require(self.is_member(&sender, member(follower)))?;
         self.carry(state, coordinator, follower)?;
         self.carry(state, follower, coordinator)?;
 
@@ -185,7 +190,7 @@ impl Restarts {
     }
 
     fn ask(&self, state: &mut State, answerer: MemberId) -> Option<()> {
-        require(self.configurations_of(&state.processes[NEW]).iter().any(|voters| voters.contains(answerer)))?;
+        require(self.is_member(&state.processes[NEW], answerer))?;
         self.carry(state, NEW, answerer)?;
         let answer = state.processes[answerer];
         let Role::Unconfirmed { accepted, best, epoch } = &mut state.processes[NEW].role else { return None };

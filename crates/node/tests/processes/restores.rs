@@ -171,7 +171,7 @@ async fn a_folder_renamed_back_is_caught_without_the_counter() {
 }
 
 #[tokio::test]
-async fn a_whole_disk_that_is_rolled_back_is_caught_by_friends_who_no_longer_host_anything() {
+async fn a_whole_disk_that_is_rolled_back_is_caught_by_friends_who_no_longer_vote() {
     let mut friends = Friends::after_a_backup(Restore::WholeDisk).await;
     leave_in_turn(&mut friends.world, &[0, 1, LAST]).await;
     friends.world.start(0, &["run"]);

@@ -2,7 +2,7 @@
 //!
 //! A member that seems dead is shed at once, before any copy is made. That lowers the majority, so a group survives a
 //! long run of deaths as long as they are noticed one by one. A recruit copies the cell's chunks before it is admitted,
-//! so a recruit that dies while copying costs the group nothing.
+//! so a recruit that dies while copying costs the group nothing. [`votes`] says who is shed, and who promoted.
 
 use std::time::Duration;
 

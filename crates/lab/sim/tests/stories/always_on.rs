@@ -50,6 +50,16 @@ fn votes_follow_silent_leavers_down_to_the_always_on_peer_and_up_again() {
 }
 
 #[test]
+fn a_friend_who_has_missed_a_minute_of_play_votes_again_within_seconds() {
+    let mut sim = world(3, 1);
+    sim.leave(BEN);
+    sim.run_for(secs(60));
+    sim.restart(BEN);
+    sim.run_for(secs(4));
+    assert!(cells(&sim).all(|cell| sim.voters(cell).len() == 3));
+}
+
+#[test]
 fn a_friend_without_a_vote_keeps_a_full_copy_even_after_a_goodbye() {
     let mut sim = world(2, 1);
     until_the_voters_are(&mut sim, &[SPARE]);

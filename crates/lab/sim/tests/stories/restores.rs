@@ -72,12 +72,16 @@ fn any_one_witness_on_the_machine_keeps_an_old_copy_from_writing() {
 
 #[test]
 fn a_friend_who_knows_better_outweighs_a_clean_disk_and_its_owners_word() {
-    for (finding, friend) in [WHOLE_DISK, ONLY_THE_FILES].into_iter().zip(FRIENDS) {
+    let stories = [WHOLE_DISK, ONLY_THE_FILES].into_iter().zip(FRIENDS);
+    for ((finding, friend), keeps_copies) in stories.flat_map(|story| [(story, false), (story, true)]) {
         let mut sim = played_after_a_backup();
-        leave_in_turn(&mut sim);
+        // Whoever leaves a world that can fill its groups gives up their replicas.
+        let guests: Vec<_> = (0..if keeps_copies { 0 } else { 8 }).map(|_| sim.join(LAST)).collect();
+        sim.run_for(secs(20));
+        FRIENDS.into_iter().chain(guests).chain([LAST]).for_each(|peer| sim.leave(peer));
         sim.crash(friend, DiskFate::UnsyncedLost);
         sim.restart(friend);
-        assert!(sim.status(friend).hosted.is_empty());
+        assert_eq!(sim.status(friend).hosted.is_empty(), !keeps_copies);
         restore(&mut sim, LAST, finding);
         assert!(takes_the_word(&mut sim, LAST), "it is given before anybody has answered");
         assert_waits(&mut sim, LAST, Restored::Outdated);

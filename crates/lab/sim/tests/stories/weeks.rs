@@ -11,8 +11,8 @@ use wire::CellId;
 use crate::telling::secs;
 
 const WEEK: &str = include_str!("../../../../../scenarios/own/week.toml");
-/// How long a friend who has just come may take to get a vote in every cell.
-const SETTLING_IN: Duration = Duration::from_secs(10);
+/// The least time between two comings or goings.
+const APART: Duration = Duration::from_millis(2500);
 
 fn week(friends: u32, always_on: u32, seed: u64, keys: &str) -> Sim {
     let peers = friends + always_on;
@@ -65,7 +65,7 @@ fn with_three_online_any_one_may_be_destroyed_the_always_on_peer_too() {
             if online(sim) != last_change.1 {
                 last_change = (sim.now(), online(sim));
             }
-            last_change.1.len() == 3 && sim.now() - last_change.0 >= SETTLING_IN
+            last_change.1.len() == 3 && sim.now() - last_change.0 >= APART
         });
         assert!(three_have_settled, "seed {seed} never has three online");
         let victim = online(&sim)[seed as usize % 3];

@@ -1,0 +1,52 @@
+# Votes in a small world
+
+**The problem.** A group never shed below five on suspicion. Among friends, each silent leaver therefore kept a vote, and even a peer that
+stayed on was soon outvoted by the absent. One friend who vanished from a pair froze the other.
+
+We measured with `scenarios/own/week.toml`, at five-minute evenings and 0.3 actions a second: 3, 5 and 10 friends, twelve seeds each, 766 visits.
+
+## Four rules
+
+All shrink only while the coordinator knows of fewer than nine running peers. A large world never gets there, so it keeps its floor
+([swarm.md](swarm.md)). We first thought of "nobody to recruit", but a friend who is still copying, or whose disk is full, would hold the votes up.
+
+| rule, with one always-on peer | visits that can play | within 5 s |
+| --- | --- | --- |
+| The floor of five, as before | 59% | 46% |
+| Follow the population down to two | 82% | 75% |
+| **Follow it down, and of two the one who stays longer votes alone** | **100%** | **100%** |
+| Only always-on peers vote, while there is one (`LOSER`) | 100% | 100% |
+
+The last two are equal there, so what counts is what is lost if that machine dies for good. We looked at five friends' disks every ten seconds
+(`examples/spare_dies.rs` in that commit).
+
+| it dies while somebody is online | the world goes on | events that no other disk knows of, p99 | with nobody online |
+| --- | --- | --- | --- |
+| The floor of five | 25% | 2 | 348, and in 9% of moments some cell is on no other disk |
+| Down to two | 37% | 1 | 2 |
+| **Down to the one who stays** | **47%**: whenever three are online | 1 | 3 |
+| Only always-on peers | never | 2 | 3 |
+
+So the simplest rule makes that machine a server, and we did not take it. The last column is small because leavers are now *demoted*, not removed,
+and so keep their copies. Before, a goodbye erased them.
+
+## Who stays longer
+
+An always-on peer, or else the one whose earlier runs were longer. Comparing uptimes was the first idea, but two coordinators could then choose differently,
+and a world whose cells have different lone voters needs both. So the figure is fixed at the start of a run. Equals stay a pair: neither choice would be better, and two disks are.
+
+Without an always-on peer, and with fixed addresses, the floor let 28% of visits play, following down to two 46%, and the tie 48%. That is under the 60% to 70% that
+real peers gave for the old rule, because this week is another: its visits overlap less. All friends here have the same habits, so the tie has little to go by. No visit
+was kept waiting once its cell's voters had run for 10 s, where the old rule kept a quarter of them.
+
+## What the week and the swarm found
+
+- **A lone voter has no second witness.** With 30 friends, a returning peer took 5 s to learn that its 29 contacts were gone, believed no lone voter until then, and
+  one visit waited 68 s. A lookup now widens while most are silent. A small world's coordinator asks its contacts without a lookup, and a replica
+  that the group has dropped is given up when the group asks for its peer again, not after 30 s. Within 5 s went from 95.8% to 99.8%.
+- **From one voter to three there are two.** A cell froze because the first to be promoted had died a second before. Now it is the one heard last.
+  Two round trips of risk are left, and only joint consensus would remove them.
+- **A returning learner waited 27 s** for its first entry: see [raft-crate.md](raft-crate.md).
+- **Seed 1000001906.** A voter that did not know of its demotion was elected by those who did, stepped down, and was followed for ever.
+
+The model check needed no new guard. It now has members who keep their replicas without a vote, and seven scenes in which the last votes change hands.
