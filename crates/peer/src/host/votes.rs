@@ -75,21 +75,8 @@ fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
 
 /// Gives a vote to a learner that is ready for it, or takes one from a pair.
 pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
-    // While an always-on peer votes, nobody else does.
-    let always_on = |member: &Member| net.vitals(member.contact.id).stay == link::Stay::AlwaysOn;
-    let anchored = net.is_small_world()
-        && net.condition() == Condition::Well
-        && group.roster().voters().any(|voter| always_on(voter) && net.standing(voter.contact.id) == Standing::Up);
-    if let Some(voter) =
-        group.roster().voters().filter(|it| anchored && !always_on(it)).min_by_key(|it| it.id == group.me())
-    {
-        return Some(Change::Demote(voter.id));
-    }
     let is_ready = |member: &&Member| {
-        (!anchored || always_on(member))
-            && !member.voter
-            && net.standing(member.contact.id) == Standing::Up
-            && group.keeps_up(net.now, member.id)
+        !member.voter && net.standing(member.contact.id) == Standing::Up && group.keeps_up(net.now, member.id)
     };
     let ready: Vec<_> = group.roster().members.iter().filter(is_ready).collect();
     // A lone voter depends on the first whom it promotes, until the second. A death may not have been noticed yet.
