@@ -256,6 +256,12 @@ impl Keeper {
     pub fn on_offer(&mut self, env: &mut Env, from: Contact, offer: OfferTalk) {
         let now = env.net.now;
         self.strained.hear(now, from.id, &offer);
+        // One that had to give up an old replica first.
+        if env.net.is_small_world()
+            && matches!((&self.search, &offer), (Search::NotBefore(_), OfferTalk::Willing { .. }))
+        {
+            self.hurry(now);
+        }
         if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
             && let Some(at) = unanswered.iter().position(|&candidate| candidate == from.id)
         {

@@ -314,6 +314,7 @@ impl Host {
                 if let Some(replica) = self.touch(cell) {
                     replica.group.hail();
                     if env.net.is_small_world() && replica.group.adrift_since().is_some() {
+                        env.routes.warm(&mut env.net, cell);
                         env.net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
                     }
                     env.net.send(&from, Message::Compare(cell, Comparison::History(replica.group.position())));
@@ -381,7 +382,10 @@ impl Host {
                     if theirs.index <= ours.index { Comparison::Compatible } else { Comparison::History(ours) };
                 env.net.send(&from, Message::Compare(cell, answer));
             }
-            Comparison::Compatible if is_successor => self.erase(env, cell),
+            Comparison::Compatible if is_successor => {
+                self.erase(env, cell);
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Willing { burden: 0 }));
+            }
             Comparison::Compatible => {}
             Comparison::Forked => {
                 replica.group.shun(from.id);

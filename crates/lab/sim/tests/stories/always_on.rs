@@ -60,6 +60,18 @@ fn a_friend_who_has_missed_a_minute_of_play_votes_again_within_seconds() {
 }
 
 #[test]
+fn friends_whom_the_groups_dropped_while_the_world_was_large_soon_vote_again() {
+    let mut sim = world(14, 1);
+    for leaver in sim.players() {
+        sim.crash(leaver, DiskFate::UnsyncedLost);
+        sim.run_for(secs(5));
+    }
+    [ADA, BEN].into_iter().for_each(|friend| sim.restart(friend));
+    until_the_voters_are(&mut sim, &[SPARE, ADA, BEN]);
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn a_friend_without_a_vote_keeps_a_full_copy_even_after_a_goodbye() {
     let mut sim = world(2, 1);
     until_the_voters_are(&mut sim, &[SPARE]);
