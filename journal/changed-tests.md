@@ -129,6 +129,7 @@ These changed with the rule that [votes.md](votes.md) describes. Nobody else has
 | The swarm waives a group of one or two with an unconfirmed disk that went back in time, and says so in its status. | Six of 2,000 new small seeds. Such a disk is promised to wait for its owner. |
 | The real processes' `settled` allows learners that are not running. | Leavers stay members. |
 | `a_friend_who_knows_better_…` also runs with friends who keep their copies. To have one who keeps none, it now lets them leave a world of eleven. | It asserted that a goodbye erases a replica. |
+| The new `friends_whom_the_groups_dropped_…` has cells of 10 KB, where its first draft had 100. | It is about how soon copying begins, and 5.6 MB alone took its ten seconds. |
 | `two_histories_that_meet_…` has a fifth story, in which the friends can only send an image. | With the planted bug, none of the four merged any more, so the test could not show that the check is needed. |
 
 ## Still looser than the promises

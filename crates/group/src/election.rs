@@ -10,6 +10,7 @@ use std::time::Duration;
 use wire::{Epoch, MemberId, PeerId, Time};
 
 use crate::group::Phase;
+use crate::log::Tip;
 use crate::message::Body;
 use crate::replication::Reign;
 use crate::{Group, Liveness, Member, Notable, Output, Roster, Standing};
@@ -246,7 +247,13 @@ impl Group {
         self.give_way(now);
     }
 
-    pub(crate) fn turns_down_trial(&mut self, candidate: MemberId, epoch: Epoch, peers: &impl Liveness) -> bool {
+    pub(crate) fn turns_down_trial(
+        &mut self,
+        candidate: MemberId,
+        epoch: Epoch,
+        tip: Tip,
+        peers: &impl Liveness,
+    ) -> bool {
         if self.node.is_leader() {
             self.heartbeat(candidate);
             return true;
@@ -254,6 +261,10 @@ impl Group {
         if epoch > self.epoch() {
             // If that is our coordinator, it no longer is, and it may be unable to win.
             self.on_disclaimer(candidate, epoch);
+            // In a bare majority, two who stand at once are sure to split the vote. So one of them withdraws.
+            if candidate < self.me && tip >= self.tip() && self.voters_up(peers) == self.roster().majority() {
+                self.step_down();
+            }
         }
         let sitting = self.coordinator().filter(|_| self.node.leader() != Some(candidate));
         let Some(sitting) = sitting.filter(|sitting| peers.standing(sitting.id) == Standing::Up) else { return false };

@@ -147,7 +147,7 @@ impl Group {
             Body::NotCoordinating => self.on_disclaimer(from, message.epoch),
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
-            Body::Canvass { trial: true, .. } if self.turns_down_trial(from, message.epoch, peers) => {}
+            Body::Canvass { trial: true, tip, .. } if self.turns_down_trial(from, message.epoch, tip, peers) => {}
             Body::TakeOver { last }
                 if (message.epoch, last) != (self.epoch(), self.tip().index)
                     || !self.is_timely_order(now, from, peers) => {}
