@@ -48,6 +48,7 @@ was kept waiting once its cell's voters had run for 10 s, where the old rule kep
   Two round trips of risk are left, and only joint consensus would remove them.
 - **A returning learner waited 27 s** for its first entry: see [raft-crate.md](raft-crate.md).
 - **The two who are left of three split the vote,** twice running. In a bare majority the one with the higher id now withdraws.
+- **A full disk cost a third voter its vote,** and a second full disk then stopped the pair before it could give it back. One that still runs now keeps its vote, if the others are equals.
 - **Seed 1000001906.** A voter that did not know of its demotion was elected by those who did, stepped down, and was followed for ever.
 
 The model check needed no new guard. It now has members who keep their replicas without a vote, and seven scenes in which the last votes change hands.

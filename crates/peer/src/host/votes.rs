@@ -17,7 +17,7 @@
 use std::cmp::Ordering;
 
 use group::{Change, Group, Member, Standing};
-use link::Condition;
+use link::{Condition, Health};
 use wire::PeerId;
 
 use crate::env::Net;
@@ -60,10 +60,19 @@ pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
         _ if !member.voter => Some(member).filter(|it| !keeps_its_copy(it)),
         Loss::Certain => (serving > (voters - 1) / 2 || voters > SHED_FLOOR).then_some(member),
         // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
-        Loss::Suspected => (voters > SHED_FLOOR || voters == 4 || is_small && serving > voters / 2)
-            .then(|| never_heard(net, group).unwrap_or(member)),
+        Loss::Suspected => (voters > SHED_FLOOR
+            || voters == 4
+            || is_small && serving > voters / 2 && !is_worth_waiting_for(net, group, member))
+        .then(|| never_heard(net, group).unwrap_or(member)),
     })?;
     Some(if keeps_its_copy(lost) { Change::Demote(lost.id) } else { Change::Remove(lost.id) })
+}
+
+/// A third voter that still runs, as with a full disk, if the other two are equals. They could spare neither as a pair.
+fn is_worth_waiting_for(net: &Net, group: &Group, suspect: &Member) -> bool {
+    let others: Vec<_> = group.roster().voters().filter(|it| it.id != suspect.id && it.id != group.me()).collect();
+    net.links.health(suspect.contact.id) != Health::Down
+        && matches!(others[..], [other] if outstays(net, other.contact.id) == Some(Ordering::Equal))
 }
 
 /// A voter that has been down ever since we started. It is waited for only until another is suspected: that one has been
