@@ -15,7 +15,7 @@ All shrink only while the coordinator knows of fewer than nine running peers. A 
 | The floor of five, as before | 59% | 46% |
 | Follow the population down to two | 82% | 75% |
 | **Follow it down, and of two the one who stays longer votes alone** | **100%** | **100%** |
-| Only always-on peers vote, while there is one (`LOSER`) | 100% | 100% |
+| Only always-on peers vote, while there is one (`3d1ebfb`) | 100% | 100% |
 
 The last two are equal there, so what counts is what is lost if that machine dies for good. We looked at five friends' disks every ten seconds
 (`examples/spare_dies.rs` in that commit).
