@@ -137,6 +137,22 @@ async fn a_backup_misses_nothing_that_was_saved_before_it_though_players_keep_cr
 }
 
 #[tokio::test]
+async fn a_backup_is_whole_though_a_coordinator_dies_as_it_begins() {
+    let (mut world, mut belongings) = (World::of(5).await, Belongings::default());
+    for peer in 0..5 {
+        sail(world.client(peer), 7 + peer as u32 % 2).await;
+        gather(world.client(peer), "driftwood").await;
+    }
+    let victim = world.number_of(world.settled(0).await.coordinator.unwrap());
+    for peer in 0..5 {
+        belongings.say(world.client(peer), format!("{peer} has landed")).await;
+    }
+    world.kill(&[victim]).await;
+    let file = back_up(&world, (victim + 1) % 5, "backup").await;
+    belongings.check(refound(&world, &[&file]).await.client(0)).await;
+}
+
+#[tokio::test]
 async fn an_old_copy_of_one_cell_beside_a_new_copy_of_another_gives_no_item_beside_what_it_became() {
     let mut world = World::of(1).await;
     let (me, start) = (world.client(0).clone(), fresh(world.client(0)).await.cell);
