@@ -51,3 +51,8 @@ destination before. That shows as an avatar that its home knows of and no copy h
 Making everybody a learner of every group would have each coordinator send every entry 29 times. Copies need not be current to the millisecond, so they are pulled, by the shell, through
 the client API. The core does not know of them. A cell changes only while an avatar is in it, so a round asks for those cells alone, and the same search for cells that are behind finds those that
 were passed through. Hosted cells are copied too, by hard links, because a peer that says goodbye may be removed from their groups.
+
+Twenty real peers made 17 crossings a second, and two were killed meanwhile. Eight backups took 0.1 to 1.2 s each, and all were whole. Then all peers were killed. Their twenty
+folders together lost nothing. But *one* folder emptied a dozen of its 68 cells, which we had not foreseen: its replicas were up to ten seconds newer than its copies of the rest,
+though those copies alone fitted perfectly. So rolling back came in after all, as the first resort, wherever older copies exist and no cell goes back more than 300 entries.
+It does not help if somebody entered a new cell in those last seconds, since a cell's only copy is never left out. (The table above is from before this.)

@@ -41,7 +41,7 @@ impl Refounding {
         let old = sources[0].world;
         let world =
             World { admission: if local { Admission::Relaxed } else { old.admission }, ..old.succeeded_by(random()) };
-        let new = Survey::of(game, old, snapshots)?.refound(world, |hash| at_hand.contains(&hash));
+        let new = Survey::of_fitting(game, old, snapshots)?.refound(world, |hash| at_hand.contains(&hash));
         Ok(Self { new, sources })
     }
 
@@ -96,7 +96,8 @@ fn find(sources: &[Source], hash: Hash) -> Result<Option<Bytes>> {
 }
 
 pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
-    let Losses { missing_cells, emptied_cells, emptied_avatars, missing_avatars, missing_chunks } = losses;
+    let Losses { missing_cells, set_back_cells, emptied_cells, emptied_avatars, missing_avatars, missing_chunks } =
+        losses;
     let players = |players: &BTreeSet<_>| some_of(players.iter().map(|player: &wire::PlayerId| format!("{player:.8}")));
     let mut say =
         |label, count: usize, words: String| sheet.section(label, wrap(&words).into_iter().filter(|_| count > 0));
@@ -112,6 +113,9 @@ pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
     );
     let (count, cells) = (missing_chunks.values().sum(), some_of(missing_chunks.keys()));
     say("Missing", count, format!("{count} chunks of cells {cells} are in no copy."));
+    let words =
+        "go back by a few minutes at most, so that all copies fit together. More friends' folders may avoid that.";
+    say("Set back", set_back_cells.len(), format!("Cells {} {words}", some_of(set_back_cells.iter())));
     let words = "are older than the others' copies. What could be carried away from them may be elsewhere by now, so it \
                  is dropped. A newer backup or folder would keep it.";
     say("Outdated", emptied_cells.len(), format!("The copies of cells {} {words}", some_of(emptied_cells.iter())));

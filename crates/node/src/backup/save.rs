@@ -66,7 +66,8 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
     }
 
     // What a world made of it would be.
-    let trial = Survey::of(game, world, &snapshots)?.refound(world.succeeded_by([0; 32]), |hash| saved.contains(&hash));
+    let trial =
+        Survey::of_fitting(game, world, &snapshots)?.refound(world.succeeded_by([0; 32]), |hash| saved.contains(&hash));
     let len = draft.finish(game.id(), world, snapshots)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));

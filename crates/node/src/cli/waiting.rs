@@ -8,6 +8,7 @@ use super::text::{list, wrap};
 
 /// `--json` has them all.
 const MAX_CELLS_LISTED: usize = 6;
+const MAX_SENTENCES: usize = 3;
 
 /// Rows for a [`Sheet`](super::text::Sheet). None if nothing waits.
 pub fn rows(status: &Status) -> Vec<String> {
@@ -16,7 +17,7 @@ pub fn rows(status: &Status) -> Vec<String> {
 
 pub fn sentences(status: &Status) -> impl Iterator<Item = String> {
     let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-    status.waiting.iter().map(move |waiting| sentence(waiting, now))
+    status.waiting.iter().take(MAX_SENTENCES).map(move |waiting| sentence(waiting, now))
 }
 
 fn sentence(Waiting { cells, stops_play, needed, absent }: &Waiting, now: u64) -> String {

@@ -18,12 +18,14 @@
 //!    names each outdated cell. If it has none (`cell/past.rs`), then every cell with a lower Lamport clock may be one.
 //!
 //! An outdated cell keeps what cannot travel, and forfeits what can. Of an avatar's bodies the one with most crossings
-//! stays. `journal/backups.md` has the alternatives.
+//! stays. That is the last resort: `set_back` first looks for slightly older copies that fit. `journal/backups.md` has the
+//! alternatives.
 //!
 //! A log's last entries may have been committed without its knowing, so they are applied too, unless the cell is
 //! outdated. If they never were committed, they are a future that nothing else contradicts.
 
 mod refound;
+mod set_back;
 mod survey;
 #[cfg(test)]
 mod tests;

@@ -27,6 +27,8 @@ pub struct NewWorld {
 pub struct Losses {
     /// In no copy, so they begin again.
     pub missing_cells: BTreeSet<CellId>,
+    /// A slightly older copy was used, so that all fit together.
+    pub set_back_cells: BTreeSet<CellId>,
     /// Their copies were outdated, so they have forfeited all that can be carried away.
     pub emptied_cells: BTreeSet<CellId>,
     /// In such a cell, or only in a copy that a newer one has replaced.
@@ -66,7 +68,7 @@ impl Survey {
     /// `world` is a [successor](World::succeeded_by) of the old one. `has` says which chunks can be had.
     pub fn refound(self, world: World, has: impl Fn(Hash) -> bool) -> NewWorld {
         let (outdated, missing_cells, known) = (self.outdated(), self.missing(), self.leads());
-        let Self { rules, cells: newest, mut older, mut stored, .. } = self;
+        let Self { rules, cells: newest, mut older, mut stored, set_back, .. } = self;
         let (copied, mut chosen) = (BTreeSet::from_iter(newest.keys().copied()), BTreeMap::new());
         for (cell, Newest { committed, tail }) in newest {
             let tail = tail.map(|(state, _)| state);
@@ -102,7 +104,7 @@ impl Survey {
         }
         travellers.into_iter().for_each(|body| cells.put(body));
 
-        let mut losses = Losses { missing_cells, ..Losses::default() };
+        let mut losses = Losses { missing_cells, set_back_cells: set_back, ..Losses::default() };
         let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| outdated.contains(&at.cell);
         losses.emptied_avatars.extend(places.iter().filter(doubtful).map(|(&player, _)| player));
         losses.emptied_cells = &outdated & &copied;

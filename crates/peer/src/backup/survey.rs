@@ -20,6 +20,8 @@ pub struct Survey {
     pub(super) older: Vec<State>,
     /// The chunks that the snapshots' entries store.
     pub(super) stored: BTreeMap<Hash, Bytes>,
+    /// The cells whose newest copies are among `older` too, since they did not fit.
+    pub(super) set_back: BTreeSet<CellId>,
 }
 
 pub(super) struct Newest {
@@ -45,7 +47,8 @@ impl Survey {
         world: World,
         snapshots: impl IntoIterator<Item = &'a Snapshot>,
     ) -> Result<Self, UnreadableCell> {
-        let mut survey = Self { rules, world, cells: BTreeMap::new(), older: Vec::new(), stored: BTreeMap::new() };
+        let (cells, older, stored, set_back) = Default::default();
+        let mut survey = Self { rules, world, cells, older, stored, set_back };
         let mut snapshots = Vec::from_iter(snapshots);
         snapshots.sort_by_key(|it| (it.cell, it.index(it.committed)));
         for copies in snapshots.chunk_by(|a, b| a.cell == b.cell) {
@@ -70,7 +73,7 @@ impl Survey {
     }
 
     /// The state after so many entries, and the departures in those of them that are not committed.
-    fn replay(&mut self, snapshot: &Snapshot, entries: usize) -> Option<(State, Vec<Departure>)> {
+    pub(super) fn replay(&mut self, snapshot: &Snapshot, entries: usize) -> Option<(State, Vec<Departure>)> {
         let (world, planted, out) = (&self.world, Planted::default(), &mut Applied::default());
         let (committed, tail) = snapshot.entries.get(..entries)?.split_at_checked(snapshot.committed)?;
         let mut state = State::replay(self.rules, world, planted, &snapshot.checkpoint, committed.iter(), out)?;
@@ -93,7 +96,7 @@ impl Survey {
     }
 
     /// The cells from which `state` has taken a transfer that their own copies never sent.
-    fn overtaken_by(&self, state: &State) -> impl Iterator<Item = CellId> {
+    pub(super) fn overtaken_by(&self, state: &State) -> impl Iterator<Item = CellId> {
         state.border.last_taken().filter(|&(from, departure)| !self.has(from, departure)).map(|(from, _)| from)
     }
 
@@ -144,6 +147,19 @@ impl Survey {
         latest(self.states().flat_map(pointers))
     }
 
+    /// The avatars that the newest copies have. A source's copy of one that has been delivered does not count.
+    pub(super) fn bodies(&self) -> BTreeMap<PlayerId, Whereabouts> {
+        let mut bodies = Vec::from_iter(self.states().flat_map(State::residents));
+        for state in self.states() {
+            for (&number, &(cell, ref traveller)) in &state.border.outbound {
+                if self.cells.get(&cell).is_none_or(|to| !to.state().border.has_taken(state.id(), number)) {
+                    bodies.push((traveller.player, Whereabouts { cell, crossings: traveller.passport.crossings }));
+                }
+            }
+        }
+        latest(bodies.into_iter())
+    }
+
     /// The cells that hold an avatar, or are about to. No other can change until one of these has.
     pub fn inhabited(&self) -> BTreeSet<CellId> {
         let born = |cell: &CellId| self.cells.contains_key(cell);
@@ -167,7 +183,7 @@ impl Survey {
         let mut behind = self.missing();
         behind.extend(self.states().flat_map(|state| self.overtaken_by(state)));
         // The source of a transfer may have been copied after it, and the destination before.
-        let bodies = latest(self.states().flat_map(State::bodies));
+        let bodies = self.bodies();
         for (player, lead) in self.leads() {
             if bodies.get(&player).is_none_or(|body| body.crossings < lead.crossings) {
                 behind.extend([lead.cell, tree::home_of(&self.world, player)]);

@@ -133,15 +133,16 @@ impl History {
     }
 
     fn refound(&self, copies: &[Snapshot]) -> NewWorld {
-        Survey::of(&Driftmoor, self.world, copies).unwrap().refound(self.world.succeeded_by([2; 32]), |_| true)
+        Survey::of_fitting(&Driftmoor, self.world, copies).unwrap().refound(self.world.succeeded_by([2; 32]), |_| true)
     }
 
     /// The recipes of the history that a new world continues, which has any abandoned entries that it took.
     fn recipes_in(&self, new: &NewWorld, copies: &[Snapshot]) -> Recipes {
-        let mut recipes = self.recipes.clone();
+        let (mut recipes, (copies, _)) =
+            (self.recipes.clone(), set_back::choose(&Driftmoor, self.world, copies.iter().collect()).unwrap());
         for (copy, first, made) in &self.abandoned {
             let newest = copies.iter().filter(|it| it.cell == copy.cell).max_by_key(|it| it.age());
-            if newest == Some(copy) && !new.losses.emptied_cells.contains(&copy.cell) {
+            if newest == Some(&copy) && !new.losses.emptied_cells.contains(&copy.cell) {
                 recipes.retain(|id, _| id.cell != copy.cell || id.serial < *first);
                 recipes.extend(made.clone());
             }
@@ -285,6 +286,24 @@ fn asking_again_for_the_cells_that_are_behind_gives_a_whole_world_while_play_goe
             [before, new, after].map(|it| BTreeSet::from_iter(things(it.cells.values()).into_iter().map(|it| it.0)));
         assert!((&before & &after).is_subset(&new), "seed {seed}");
     }
+}
+
+#[test]
+fn a_whole_copy_and_slightly_newer_copies_of_some_cells_empty_nothing() {
+    let mut set_back = 0;
+    for seed in 0..200 {
+        let mut history = History::new(seed, seed % 2 == 0).play(STEPS);
+        let mut copies = Vec::from_iter(history.cells.iter().map(|log| log.latest.clone()));
+        let avatars = history.refound(&copies).avatars;
+        history = history.play(100);
+        copies.extend(history.cells.iter().step_by(2).map(|log| log.latest.clone()));
+        let new = history.refound(&copies);
+        judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        assert_eq!(new.losses.emptied_cells, [].into(), "seed {seed}");
+        assert!(new.losses.emptied_avatars.iter().all(|player| !avatars.contains_key(player)), "seed {seed}");
+        set_back += usize::from(!new.losses.set_back_cells.is_empty());
+    }
+    assert!(set_back > 50, "only {set_back} went back");
 }
 
 #[test]
