@@ -59,9 +59,9 @@ The model check needed no new guard. It now has members who keep their replicas 
 | --- | --- |
 | With an always-on peer, 2 to 10 friends, 25 seeds each | All 1,759 visits played within 5 s, and no cell froze. |
 | The same, 30 friends, 6 seeds | All 640 visits played, all but one within 5 s, and no cell froze. |
-| The same on real processes, 5 and 10 friends, in evenings of 69 s | All 55 visits played within 3.2 s, and no action was refused. With 10, the lab counted five cells as frozen for under 10 s after a kill. They went on without the dead peer, and we have not found out why. |
-| 200 drain to two always-on peers over three hours, and fill again | No cell froze, and no action was refused. One seed. |
-| Three are online, and any one may be destroyed | From 1.6 s after the third has come, with 3 or 5 friends. **It misses with 10 and 20:** a friend who left while nine were online was dropped and must copy the world again, which took up to 30 s before the last change to recruiting. |
+| The same on real processes, 5 and 10 friends, in evenings of 69 s | All 55 visits played within 3.2 s, and no action was refused. With 10 the run **missed** `frozen.cells_ever`: five cells counted as frozen, for 2.6 ms in all. Most likely the lab read a new pair on one disk before it read the second voter's. The checker is unchanged. |
+| 200 drain to two always-on peers over three hours, and fill again | No cell froze, and no action was refused. One seed, before the last fixes above. |
+| Three are online, and any one may be destroyed | From 1.6 s after the third has come, with 3 or 5 friends. **It misses with 10 and 20:** a friend who left while nine were online was dropped and must copy the world again, which took up to 7 s and 28 s. The median is 1.5 s. |
 | Without one, and with new addresses | **Misses:** one visit in thirty is kept waiting, which none is with fixed addresses. The simulator has no rendezvous. |
 | Without one, within 5 s | Only 19%: a lone voter that has rebooted polls its absent friends for six seconds. |
-| The swarm, 2,000 small worlds | No promise broken. One failed to recover, as above. In 13% a cell was lost for good, since wiping one disk of two can do that. |
+| The swarm, 2,000 small worlds | No promise broken. One failed to recover, as above, and two more led to the waiver in [changed-tests.md](changed-tests.md). In 13% a cell was lost for good, since wiping one disk of two can do that. |
