@@ -309,7 +309,7 @@ impl Player {
         };
         let cell = self.cell().unwrap_or(self.home(env));
         let last = self.last_seen.as_ref().map(|last| &last.scene).filter(|scene| scene.cell == cell);
-        is_stuck.then(|| (cell, last.map(|scene| &scene.voters[..])))
+        (self.is_wanted && is_stuck).then(|| (cell, last.map(|scene| &scene.voters[..])))
     }
 
     /// Playing on would show the clients one history as if it followed from the other.
