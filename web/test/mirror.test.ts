@@ -17,7 +17,8 @@ test("views and satchels follow every sort of event exactly as the rules' do", (
   let satchels: mirror.Satchel[] = [];
   const sorts = new Set<string>();
   for (const { start, step } of lines) {
-    if (start) [view, satchels] = [start, Array.from({ length: 5 }, () => ({ items: [], crafts: [], feats: [] }))];
+    if (start)
+      [view, satchels] = [start, Array.from({ length: 5 }, () => ({ items: [], crafts: [], feats: [], home: null }))];
     if (!step) continue;
     const { tick, event } = step as { tick: number; event: mirror.Event };
     sorts.add(mirror.flat(event).type);
@@ -26,9 +27,10 @@ test("views and satchels follow every sort of event exactly as the rules' do", (
     const stocks = view.nodes.map((node) => mirror.stock(node, tick + 3, view.present));
     const picks = mirror.catalog.designs.map(({ cost }) => mirror.pick(satchels[0]!.items, cost));
     const sites = mirror.catalog.designs.map(({ id }) => mirror.isClear(view, id, { x: 116, y: 50 }));
-    deepStrictEqual({ tick, event, view, satchels, stocks, picks, sites }, step);
+    const ripe = view.buildings.map(({ id }) => mirror.ripe(view, id, tick + 150_000));
+    deepStrictEqual({ tick, event, view, satchels, stocks, picks, sites, ripe }, step);
   }
-  expect(sorts.size).toBeGreaterThanOrEqual(20);
+  expect(sorts.size).toBeGreaterThanOrEqual(31);
 });
 
 test("the map has the rules' biomes, borders and shores", () => {

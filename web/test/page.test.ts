@@ -143,7 +143,7 @@ test("on a phone nothing covers anything else, and every window fits", async () 
       });
     });
   await expect.poll(clashes).toEqual([]);
-  for (const name of ["Craft", "Build", "Trade", "Map", "Logbook", "Paint"]) {
+  for (const name of ["Craft", "Build", "Trade", "Home", "Map", "Logbook", "Paint"]) {
     await button(page, name).click();
     await page.locator(`.tools [aria-label=${name}][aria-pressed=true]`).waitFor();
     await expect.poll(clashes).toEqual([]);

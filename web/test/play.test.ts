@@ -118,8 +118,8 @@ describe("two players", () => {
     await button(bob, "Build Chest").click();
     await bob.getByText("Click where it should stand").waitFor();
     await bob.mouse.click(512, 250);
-    for (const step of ["Open chest", "Put Floatstone", "Close"]) await button(bob, step).click();
-    for (const step of ["Open chest", "Take Floatstone", "Close"]) await button(ada, step).click();
+    for (const step of ["Open Chest", "Put Floatstone", "Close"]) await button(bob, step).click();
+    for (const step of ["Open Chest", "Take Floatstone", "Close"]) await button(ada, step).click();
     await expectSatchels({ floatstone: 2 }, { floatstone: 1 });
 
     await bob.keyboard.press("i");

@@ -38,7 +38,7 @@ export class Puppet {
     const { start: view } = JSON.parse(first);
     const [group, satchel] = [
       { epoch: 1, coordinator: ME, voters: [ME] },
-      { items: [], crafts: [], feats: [] },
+      { items: [], crafts: [], feats: [], home: null },
     ];
     this.sight.scene = {
       ...group,

@@ -56,7 +56,8 @@ fn constants() -> String {
     }
     let limits = limits! {
         MAX_CARRIED, MAX_CRAFTS, WALK_SPEED, ISLAND_RADIUS, REGROW_TICKS, YIELD_PER_AVATAR, MAX_CHESTS, MAX_TRADED,
-        OFFER_TICKS, MAX_SAY, MAX_CHAT, MAX_INSCRIPTION, MAX_NAME, NODE_SIZE, MURAL_SIZE
+        OFFER_TICKS, MAX_SAY, MAX_CHAT, MAX_INSCRIPTION, MAX_NAME, NODE_SIZE, MURAL_SIZE,
+        MAX_RIPE, MAX_YIELDING, FIRST_FRUIT_TICKS, TILE_STEPS, MAX_STROKE
     };
     [
         "import type { Breach, Catalog, Refusal, Staleness, Trouble } from \"./types\";\n".to_owned(),

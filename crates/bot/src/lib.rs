@@ -112,7 +112,7 @@ fn craft(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
 /// Builds as grandly as it can when it has plenty, and as cheaply as it can otherwise.
 fn build(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
     let wants_chest = outlook.view.chests().count() < ENOUGH_CHESTS && outlook.my_turn(rng);
-    let possible = Design::all().filter(|design| wants_chest || !design.is_chest());
+    let possible = Design::all().filter(|design| !design.info().homely && (wants_chest || !design.is_chest()));
     let design = possible.filter(|design| outlook.affords(&design.info().cost)).max_by_key(|design| {
         let (rank, size) = (design.info().rank, design.info().cost.count());
         let grandeur = outlook.has_plenty().then_some((rank, size));

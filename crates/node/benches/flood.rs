@@ -129,6 +129,7 @@ fn look_up(line: &mut Line, victim: Victim, at_once: usize) {
     let identity = new_identity(line);
     let boot = Boot {
         game: &rules::Driftmoor,
+        date: Default::default(),
         identity,
         world: victim.world,
         addr: line.sockets[0].local_addr().unwrap(),

@@ -112,6 +112,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         addr,
         name: profile.name.clone(),
         origin,
+        date: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
         entropy: u128::from_le_bytes(random()),
         records: contents.records,
         chunks: contents.chunks,

@@ -27,7 +27,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<FormerCells>().with::<crate::backup::Snapshot>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<wire::NamedPeer>>();
-    let schema = schema.with::<crate::habit::Habit>();
+    let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 

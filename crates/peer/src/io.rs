@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use game::Game;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ pub struct Boot {
     /// The player's name, should their avatar not exist yet.
     pub name: String,
     pub origin: Origin,
+    /// The wall clock, since 1970. It tells cells how long this peer was away, and only the game's pace depends on it.
+    pub date: Duration,
     /// Must differ from every other start of every peer, and be known to nobody else.
     pub entropy: u128,
     /// All records on disk, in the order of their keys. If the log is damaged, none: never a part with a hole in it.

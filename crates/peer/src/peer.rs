@@ -9,6 +9,7 @@ use overlay::Overlay;
 use wire::{Blob, Bug, CellId, Contact, NamedPeer, Secrets, Time, decode, encode};
 
 use crate::allowance::Allowances;
+use crate::cell::Clocks;
 use crate::discovery::{self, HostNames};
 use crate::env::{Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
 use crate::friends::Friends;
@@ -50,6 +51,8 @@ pub struct Peer {
     pub(crate) friends: Friends,
     pub(crate) host_names: HostNames,
     allowances: Allowances,
+    /// The wall clock, when the peer started.
+    date: Duration,
     listening: SocketAddr,
     pub(crate) mapped: Option<SocketAddr>,
     go_betweens: GoBetweens,
@@ -71,7 +74,7 @@ enum Course {
 
 impl Peer {
     pub fn boot(now: Time, boot: Boot) -> Result<Self, Unreadable> {
-        let Boot { game, identity, world, addr, name, origin, entropy, records, chunks, guard, planted } = boot;
+        let Boot { game, identity, world, addr, name, origin, date, entropy, records, chunks, guard, planted } = boot;
         let mut secrets = Secrets::from_seed(&entropy.to_le_bytes());
         let (mut rng, me) = (secrets.public_rng(), Contact::new(identity.id(), addr));
         let (cells, own) = records.split_at(records.partition_point(|(key, _)| key.shelf < PEER_SHELF));
@@ -133,6 +136,8 @@ impl Peer {
         };
         let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
         let mut host = Host::load(&mut env, cells, former, doubt)?;
+        let clocks: Clocks = record(Record::Clocks).and_then(|clocks| decode(clocks).ok()).unwrap_or_default();
+        host.set_clocks(now, clocks.at(date));
         if matches!(origin, Origin::Found) && records.is_empty() {
             host.found(&mut env);
         }
@@ -154,6 +159,7 @@ impl Peer {
             friends,
             host_names,
             allowances: Allowances::default(),
+            date,
             listening: addr,
             mapped: None,
             go_betweens: GoBetweens::default(),
@@ -234,7 +240,7 @@ impl Peer {
                 net.links.set_condition(now, Condition::Leaving);
                 self.remember(true);
                 self.player.say_goodbye(&mut self.env);
-                self.save_contacts();
+                self.save_contacts_and_clocks();
                 self.host.stir_all(false);
             }
             Input::Leave => {}
@@ -353,7 +359,7 @@ impl Peer {
             || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
             || net.overlay.address_book().len() > 2 * self.saved_addresses
         {
-            self.save_contacts();
+            self.save_contacts_and_clocks();
         } else if self.rounds.is_multiple_of(5) {
             disk.hurry();
         }
@@ -369,9 +375,11 @@ impl Peer {
         }
     }
 
-    fn save_contacts(&mut self) {
+    fn save_contacts_and_clocks(&mut self) {
         self.friends.save(&mut self.env);
-        let Env { net: Net { overlay, .. }, disk, .. } = &mut self.env;
+        let Env { net: Net { overlay, now, booted, .. }, disk, .. } = &mut self.env;
+        let clocks = Clocks { date: self.date + (*now - *booted), ticks: self.host.ticks(*now) };
+        disk.put_casually(Record::Clocks, encode(&clocks));
         (self.saved_contacts, self.saved_addresses) = (overlay.len(), overlay.address_book().len());
         disk.put_casually(Record::Contacts, encode(&overlay.contacts()));
         disk.put_casually(Record::Habit, encode(&self.habit));
@@ -607,6 +615,7 @@ mod tests {
         let drawn = |entropy| {
             let boot = Boot {
                 game: &rules::Driftmoor,
+                date: Default::default(),
                 identity: Identity::from_secret([1; 32]),
                 world: World::new([0; 32], 1, 1),
                 addr: ([127, 0, 0, 1], 1).into(),

@@ -47,6 +47,7 @@ impl Net {
         let (name, records, chunks, planted) = (String::new(), Vec::new(), Vec::new(), Planted::default());
         let boot = Boot {
             game: &rules::Driftmoor,
+            date: Default::default(),
             identity,
             world: self.world,
             addr,

@@ -12,7 +12,7 @@ use serde_json::json;
 use wire::{CellId, Tick, World};
 
 fn main() {
-    for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)) {
+    for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain([careless::settle(1, 4000)]) {
         let mut view = Cell::new(&island::world(), island.cell.id()).view();
         let mut satchels = vec![Satchel::default(); 5];
         println!("{}", json!({ "start": view }));
@@ -24,9 +24,10 @@ fn main() {
             let picks: Vec<_> = costs.map(|cost| satchels[0].pick(&cost.kinds, cost.any)).collect();
             let sites = Design::all().map(|design| view.is_clear(design, Spot { x: 116, y: 50 }, None));
             let sites: Vec<_> = sites.collect();
+            let ripe: Vec<_> = view.buildings.iter().map(|it| view.ripe(it.id, Tick(tick.0 + 150_000))).collect();
             let step = json!({
                 "tick": tick, "event": event, "view": view, "satchels": satchels, "stocks": stocks, "picks": picks,
-                "sites": sites
+                "sites": sites, "ripe": ripe
             });
             println!("{}", json!({ "step": step }));
         }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{CellId, Data, PlayerId};
 
-use crate::limits::{MAX_CARRIED, MAX_CHESTS, MAX_CRAFTS, MAX_TRADED};
-use crate::{BuildingId, Design, Direction, ItemId, Kind, NodeId, OfferId, Slot, Spot};
+use crate::limits::{MAX_BUILDINGS, MAX_CARRIED, MAX_CHESTS, MAX_CRAFTS, MAX_FRIENDS, MAX_TRADED, MAX_YIELDING};
+use crate::{BuildingId, Design, Direction, ItemId, Kind, NodeId, OfferId, Slot, Spot, Surface, Tile};
 
 /// Nothing is ever too far away: an action takes effect at once, and the avatar walks over by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -81,6 +81,52 @@ pub enum Action {
     Rename {
         name: String,
     },
+    /// Makes a wild island the player's homestead, or gives their own another title.
+    Claim {
+        title: String,
+    },
+    /// Makes the player's homestead common land, with all that is on it.
+    Abandon {},
+    /// Makes a player who is here a keeper of the homestead.
+    Share {
+        player: PlayerId,
+    },
+    Unshare {
+        player: PlayerId,
+    },
+    Move {
+        building: BuildingId,
+        to: Spot,
+    },
+    /// What it cost is not given back.
+    Remove {
+        building: BuildingId,
+    },
+    /// With no `surface`, bares the tiles again.
+    Pave {
+        surface: Option<Surface>,
+        tiles: Vec<Tile>,
+    },
+    /// Uses up the item, and replaces what grew there.
+    Plant {
+        garden: BuildingId,
+        item: ItemId,
+    },
+    /// Takes one of the items that a building has made.
+    Harvest {
+        building: BuildingId,
+    },
+    /// With no `price`, closes the stall.
+    Price {
+        stall: BuildingId,
+        price: Option<Kind>,
+    },
+    /// Naming the price means that it cannot be changed under the player's hand.
+    Buy {
+        stall: BuildingId,
+        item: ItemId,
+        price: Kind,
+    },
 }
 
 impl Action {
@@ -89,8 +135,9 @@ impl Action {
         use Action::*;
         match self {
             Craft { .. } | Build { .. } | Drop { .. } | Put { .. } | Offer { .. } | Accept { .. } => true,
-            Rename { .. } => true,
-            Walk { .. } | Gather { .. } | PickUp { .. } | Take { .. } | Cancel { .. } => false,
+            Rename { .. } | Claim { .. } | Abandon {} | Share { .. } | Unshare { .. } | Move { .. } => true,
+            Remove { .. } | Pave { .. } | Plant { .. } | Price { .. } | Buy { .. } => true,
+            Walk { .. } | Gather { .. } | PickUp { .. } | Take { .. } | Cancel { .. } | Harvest { .. } => false,
             Say { .. } | Write { .. } | Paint { .. } | Cross { .. } | Sail { .. } => false,
         }
     }
@@ -164,4 +211,32 @@ pub enum Breach {
     Malformed,
     #[error("something else stands there")]
     SiteTaken,
+    #[error("that can be done only on a homestead. Claim a wild island")]
+    NoHomestead,
+    #[error("this is somebody's homestead. Ask them to share it, or cross to another island")]
+    NotYours,
+    #[error("only the homestead's owner may do that")]
+    NotOwner,
+    #[error("an island can be claimed only while you are alone on it, and nothing but cairns stand there")]
+    NotWild,
+    #[error("you have a homestead already. Abandon it first")]
+    HasHomestead,
+    #[error("that player is a keeper already")]
+    AlreadyShared,
+    #[error("a homestead can be shared with only {MAX_FRIENDS} friends")]
+    TooManyFriends,
+    #[error("a homestead has room for only {MAX_BUILDINGS} buildings. Remove one")]
+    TooManyBuildings,
+    #[error("only {MAX_YIELDING} buildings of a homestead can yield. Remove one, or trade for what it would make")]
+    TooManyYielding,
+    #[error("there is no such building on this island")]
+    NoSuchBuilding,
+    #[error("take everything out of it first")]
+    NotEmpty,
+    #[error("that does not grow in a garden")]
+    DoesNotGrow,
+    #[error("nothing is ready there yet")]
+    NotRipe,
+    #[error("that is not for sale at that price")]
+    NotForSale,
 }

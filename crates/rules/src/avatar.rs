@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use wire::{Bytes, Malformed, PlayerId, Tick, decode, encode, printable};
+use wire::{Bytes, CellId, Malformed, PlayerId, Tick, decode, encode, printable};
 
 use crate::limits::{MAX_CARRIED, MAX_NAME};
 use crate::{Event, Item, ItemId, Kind};
@@ -65,9 +65,11 @@ pub struct Satchel {
     pub crafts: Vec<Craft>,
     /// In the order in which they were first done.
     pub feats: Vec<Feat>,
+    /// The player's homestead.
+    pub home: Option<CellId>,
 }
 
-/// Something that a player has done at least once. Nothing depends on it but the goals that they are shown.
+/// Something that a player has done at least once. The page shows them goals by these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Feat {
@@ -76,6 +78,10 @@ pub enum Feat {
     Traded,
     Built,
     Departed,
+    Claimed,
+    Planted,
+    Harvested,
+    Priced,
 }
 
 impl Feat {
@@ -89,6 +95,10 @@ impl Feat {
             Event::Traded { .. } => Some(Self::Traded),
             Event::Built { .. } => Some(Self::Built),
             Event::Departed { .. } => Some(Self::Departed),
+            Event::Claimed { .. } => Some(Self::Claimed),
+            Event::Planted { .. } => Some(Self::Planted),
+            Event::Harvested { .. } => Some(Self::Harvested),
+            Event::Priced { .. } => Some(Self::Priced),
             _ => None,
         }
     }
@@ -111,7 +121,10 @@ impl Satchel {
                 self.items.extend(gave);
             }
             _ if event.subject() != Some(me) => {}
-            Event::Gathered { item, .. } | Event::PickedUp { item, .. } | Event::Took { item, .. } => {
+            Event::Gathered { item, .. }
+            | Event::PickedUp { item, .. }
+            | Event::Took { item, .. }
+            | Event::Harvested { item, .. } => {
                 self.items.push(*item);
             }
             Event::CraftBegun { item, used, .. } => {
@@ -127,6 +140,12 @@ impl Satchel {
                 self.remove(gave);
                 self.items.extend(got);
             }
+            Event::Bought { got, gave, .. } => {
+                self.remove(&[*gave]);
+                self.items.push(*got);
+            }
+            Event::Claimed { cell, .. } => self.home = Some(*cell),
+            Event::Abandoned { .. } => self.home = None,
             // A journey, or a night's rest, is time enough for any craft.
             Event::Left { .. } | Event::Departed { .. } => self.items.extend(self.crafts.drain(..).map(|c| c.item)),
             _ => self.remove(event.parted_with()),

@@ -1,7 +1,7 @@
 //! What can be found, made and built, read once from `data/catalog.toml`.
 //!
 //! An entry is named by its position in postcard and by its id in JSON. Decoding refuses one that is not in the
-//! catalog, so a [`Kind`], [`Biome`] or [`Design`] that exists can always be looked up.
+//! catalog, so a [`Kind`], [`Biome`], [`Design`] or [`Surface`] that exists can always be looked up.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -94,6 +94,10 @@ entry! {
     /// What a building is, such as `"cairn"`.
     Design, DesignInfo, designs, "building"
 }
+entry! {
+    /// What a tile is laid with, such as `"cobbles"`.
+    Surface, SurfaceInfo, surfaces, "surface"
+}
 
 impl Kind {
     pub fn recipe(self) -> Option<&'static Recipe> {
@@ -105,6 +109,10 @@ impl Design {
     pub fn is_chest(self) -> bool {
         self.info().holds > 0
     }
+
+    pub fn is_garden(self) -> bool {
+        self.info().every.is_some() && self.info().yields.is_none()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -113,6 +121,7 @@ pub struct Catalog {
     pub recipes: Vec<Recipe>,
     pub biomes: Vec<BiomeInfo>,
     pub designs: Vec<DesignInfo>,
+    pub surfaces: Vec<SurfaceInfo>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -120,6 +129,14 @@ pub struct KindInfo {
     pub id: String,
     pub name: String,
     pub about: String,
+    /// What a garden yields in which this is planted.
+    pub grows: Option<Kind>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct SurfaceInfo {
+    pub id: String,
+    pub name: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -148,6 +165,15 @@ pub struct DesignInfo {
     pub rank: u8,
     /// The radius of the ground that it takes, in steps.
     pub size: u8,
+    /// It can be built only on a homestead. What follows also holds only there.
+    pub homely: bool,
+    /// The ticks that it takes to make one item, if it makes any.
+    pub every: Option<u32>,
+    /// What it makes, unless that depends on what is planted in it.
+    pub yields: Option<Kind>,
+    pub sells: bool,
+    /// While it stands, everything on the island is made twice as fast.
+    pub hastens: bool,
 }
 
 /// What a craft or a building uses up.
@@ -173,6 +199,7 @@ struct File {
     items: Vec<Row>,
     biomes: Vec<Row>,
     designs: Vec<Row>,
+    surfaces: Vec<Row>,
 }
 
 #[derive(Default, Deserialize)]
@@ -188,6 +215,12 @@ struct Row {
     holds: u8,
     rank: u8,
     size: u8,
+    grows: Option<String>,
+    homely: bool,
+    every: Option<u32>,
+    yields: Option<String>,
+    sells: bool,
+    hastens: bool,
 }
 
 impl File {
@@ -200,7 +233,12 @@ impl File {
             kinds: row.from.iter().flat_map(|(id, count)| std::iter::repeat_n(kind(id), *count)).collect(),
             any: row.any,
         };
-        let item = |row: &Row| KindInfo { id: row.id.clone(), name: row.name.clone(), about: row.about.clone() };
+        let item = |row: &Row| KindInfo {
+            id: row.id.clone(),
+            name: row.name.clone(),
+            about: row.about.clone(),
+            grows: row.grows.as_ref().map(kind),
+        };
         let recipe = |row: &Row| Recipe { makes: kind(&row.id), cost: cost(row), ticks: row.ticks.max(1) };
         let biome = |row: &Row| BiomeInfo {
             id: row.id.clone(),
@@ -208,14 +246,21 @@ impl File {
             resources: row.resources.iter().map(kind).collect(),
         };
         let design = |row: &Row| {
-            let KindInfo { id, name, about } = item(row);
-            DesignInfo { id, name, about, cost: cost(row), holds: row.holds, rank: row.rank, size: row.size }
+            let (KindInfo { id, name, about, .. }, &Row { holds, rank, size, homely, every, sells, hastens, .. }) =
+                (item(row), row);
+            let yields = row.yields.as_ref().map(kind);
+            DesignInfo { id, name, about, cost: cost(row), holds, rank, size, homely, every, yields, sells, hastens }
         };
         Catalog {
             kinds: self.items.iter().map(item).collect(),
             recipes: self.items.iter().filter(|row| !row.from.is_empty()).map(recipe).collect(),
             biomes: self.biomes.iter().map(biome).collect(),
             designs: self.designs.iter().map(design).collect(),
+            surfaces: self
+                .surfaces
+                .iter()
+                .map(|row| SurfaceInfo { id: row.id.clone(), name: row.name.clone() })
+                .collect(),
         }
     }
 }

@@ -7,8 +7,8 @@ use wire::{Data, PlayerId, Tick, printable};
 use crate::item::distinct;
 use crate::limits::{MAX_CRAFTS, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, MAX_SAY, MAX_TRADED};
 use crate::{
-    Action, Breach, BuildingId, Cell, Cost, Design, Event, Item, ItemId, Kind, Node, NodeId, OfferId, Satchel, Slot,
-    Spot, View, logbook,
+    Action, Breach, BuildingId, Cell, Cost, Design, Event, Feat, Item, ItemId, Kind, Node, NodeId, OfferId, Satchel,
+    Slot, Spot, View, logbook,
 };
 
 /// A cell as one present player faces it.
@@ -32,8 +32,13 @@ impl<'a> Turn<'a> {
 
     /// An event's `sealed` is left empty, for the cell to fill in when it writes the page.
     pub fn decide(&self, action: &Action) -> Result<Event, Breach> {
-        let who = self.who;
+        let (who, view) = (self.who, self.view);
         match action {
+            Action::Build { .. } | Action::Put { .. } | Action::Take { .. } | Action::Paint { .. }
+                if !view.lets_change(who) =>
+            {
+                Err(Breach::NotYours)
+            }
             Action::Walk { to } => Ok(Event::Walked { who, to: to.ashore() }),
             Action::Gather { node } => self.gather(*node),
             Action::Craft { kind } => self.craft(*kind),
@@ -70,6 +75,30 @@ impl<'a> Turn<'a> {
                 Ok(Event::Painted { who, mural: logbook::name_of(&data.0) })
             }
             Action::Rename { name } => Ok(Event::Renamed { who, name: nameable(name)?.into() }),
+            Action::Claim { title } => self.claim(title),
+            Action::Abandon {} => view.owned_by(who).map(|_| Event::Abandoned { who }),
+            &Action::Share { player } => view.may_share(who, player).map(|()| Event::Shared { who, player }),
+            &Action::Unshare { player } => view.may_unshare(who, player).map(|()| Event::Unshared { who, player }),
+            &Action::Move { building, to } => {
+                view.may_move(who, building, to.ashore()).map(|()| Event::Moved { who, building, to: to.ashore() })
+            }
+            &Action::Remove { building } => view.may_remove(who, building).map(|()| Event::Removed { who, building }),
+            Action::Pave { surface, tiles } => {
+                view.may_pave(who, tiles).map(|()| Event::Paved { who, surface: *surface, tiles: tiles.clone() })
+            }
+            &Action::Plant { garden, item } => {
+                let (item, first) = (self.carried(item)?, !self.satchel.feats.contains(&Feat::Planted));
+                view.may_plant(who, garden, item.kind).map(|()| Event::Planted { who, garden, item, first })
+            }
+            &Action::Harvest { building } => {
+                let item = view.next_harvest(who, building, self.tick)?;
+                require(self.satchel.room() > 0, Breach::SatchelFull).map(|()| Event::Harvested { who, building, item })
+            }
+            &Action::Price { stall, price } => view.may_price(who, stall).map(|()| Event::Priced { who, stall, price }),
+            &Action::Buy { stall, item, price } => {
+                let (got, paid) = (view.for_sale(stall, item, price)?, self.pay(&Cost { kinds: vec![price], any: 0 })?);
+                Ok(Event::Bought { who, stall, got, gave: paid[0] })
+            }
             Action::Cross { .. } | Action::Sail { .. } => Err(Breach::NeedsTransfer),
         }
     }
@@ -97,7 +126,7 @@ impl<'a> Turn<'a> {
     fn build(&self, design: Design, at: Option<Spot>, inscription: &Data) -> Result<Event, Breach> {
         require(inscription.0.len() <= MAX_INSCRIPTION, Breach::TooLong)?;
         require(inscription.0.is_empty() || !self.view.logbook_is_full(), Breach::LogbookFull)?;
-        require(self.view.has_room_for(design), Breach::TooManyChests)?;
+        self.view.room_for(design)?;
         let (used, crumbled) = (self.pay(&design.info().cost)?, self.view.next_to_crumble());
         let site = match at.map(Spot::ashore) {
             Some(at) => self.view.is_clear(design, at, crumbled).then_some(at),
@@ -113,6 +142,15 @@ impl<'a> Turn<'a> {
             crumbled,
             sealed: None,
         })
+    }
+
+    fn claim(&self, title: &str) -> Result<Event, Breach> {
+        if self.view.owned_by(self.who).is_err() {
+            // In a world founded from backups, an avatar may remember a claim that its island does not.
+            require(self.satchel.home.is_none_or(|home| home == self.view.cell), Breach::HasHomestead)?;
+            require(self.view.is_wild(), Breach::NotWild)?;
+        }
+        Ok(Event::Claimed { who: self.who, cell: self.view.cell, title: nameable(title)?.into() })
     }
 
     fn offer(&self, to: Option<PlayerId>, give: &[ItemId], want: &[Kind]) -> Result<Event, Breach> {

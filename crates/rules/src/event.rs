@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{CellId, ChunkRef, Data, PlayerId};
 
-use crate::{Action, BuildingId, Design, Item, ItemId, Kind, NodeId, OfferId, Slot, Spot, logbook};
+use crate::{Action, BuildingId, Design, Item, ItemId, Kind, NodeId, OfferId, Slot, Spot, Surface, Tile, logbook};
 
 /// One step of a cell's history. With its tick, it is all that a watcher needs to keep a view or a satchel current.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -127,6 +127,62 @@ pub enum Event {
         who: Slot,
         name: String,
     },
+    /// The island is `who`'s homestead, and has this title.
+    Claimed {
+        who: Slot,
+        cell: CellId,
+        title: String,
+    },
+    Abandoned {
+        who: Slot,
+    },
+    Shared {
+        who: Slot,
+        player: PlayerId,
+    },
+    Unshared {
+        who: Slot,
+        player: PlayerId,
+    },
+    Moved {
+        who: Slot,
+        building: BuildingId,
+        to: Spot,
+    },
+    Removed {
+        who: Slot,
+        building: BuildingId,
+    },
+    Paved {
+        who: Slot,
+        surface: Option<Surface>,
+        tiles: Vec<Tile>,
+    },
+    /// `item` is used up. A player's `first` planting bears sooner.
+    Planted {
+        who: Slot,
+        garden: BuildingId,
+        item: Item,
+        first: bool,
+    },
+    /// `item` is made.
+    Harvested {
+        who: Slot,
+        building: BuildingId,
+        item: Item,
+    },
+    Priced {
+        who: Slot,
+        stall: BuildingId,
+        price: Option<Kind>,
+    },
+    /// `gave` takes the place of `got` in the stall.
+    Bought {
+        who: Slot,
+        stall: BuildingId,
+        got: Item,
+        gave: Item,
+    },
 }
 
 impl Event {
@@ -156,6 +212,17 @@ impl Event {
             | Self::Said { who, .. }
             | Self::Wrote { who, .. }
             | Self::Renamed { who, .. }
+            | Self::Claimed { who, .. }
+            | Self::Abandoned { who }
+            | Self::Shared { who, .. }
+            | Self::Unshared { who, .. }
+            | Self::Moved { who, .. }
+            | Self::Removed { who, .. }
+            | Self::Paved { who, .. }
+            | Self::Planted { who, .. }
+            | Self::Harvested { who, .. }
+            | Self::Priced { who, .. }
+            | Self::Bought { who, .. }
             | Self::Painted { who, .. } => Some(*who),
             Self::Returned { slot, .. } | Self::Left { slot, .. } => Some(*slot),
             Self::Arrived { slot, .. } | Self::Departed { slot, .. } => *slot,
@@ -167,6 +234,7 @@ impl Event {
         match self {
             Self::CraftBegun { used, .. } | Self::Built { used, .. } => used,
             Self::Dropped { item, .. } | Self::Put { item, .. } => std::slice::from_ref(item),
+            Self::Planted { item, .. } | Self::Bought { gave: item, .. } => std::slice::from_ref(item),
             Self::Traded { gave, .. } => gave,
             _ => &[],
         }
@@ -194,6 +262,21 @@ impl Event {
             (Self::Wrote { len, .. }, Action::Write { data }) => *len as usize == data.0.len(),
             (Self::Painted { mural, .. }, Action::Paint { data }) => *mural == logbook::name_of(&data.0),
             (Self::Renamed { name, .. }, Action::Rename { name: asked }) => name == asked.trim(),
+            (Self::Claimed { title, .. }, Action::Claim { title: asked }) => title == asked.trim(),
+            (Self::Abandoned { .. }, Action::Abandon {}) => true,
+            (Self::Shared { player, .. }, Action::Share { player: asked })
+            | (Self::Unshared { player, .. }, Action::Unshare { player: asked }) => player == asked,
+            (Self::Moved { building, to, .. }, Action::Move { building: b, to: t }) => {
+                building == b && *to == t.ashore()
+            }
+            (Self::Removed { building, .. }, Action::Remove { building: asked })
+            | (Self::Harvested { building, .. }, Action::Harvest { building: asked }) => building == asked,
+            (Self::Paved { surface, tiles, .. }, Action::Pave { surface: s, tiles: t }) => surface == s && tiles == t,
+            (Self::Planted { garden, item, .. }, Action::Plant { garden: g, item: i }) => garden == g && item.id == *i,
+            (Self::Priced { stall, price, .. }, Action::Price { stall: s, price: p }) => stall == s && price == p,
+            (Self::Bought { stall, got, gave, .. }, Action::Buy { stall: s, item, price }) => {
+                stall == s && got.id == *item && gave.kind == *price
+            }
             (Self::Departed { to, .. }, Action::Sail { cell }) => to == cell,
             (Self::Departed { .. }, Action::Cross { .. }) => true,
             _ => false,

@@ -24,6 +24,7 @@ pub enum Place {
     /// In a satchel, or being crafted.
     Avatar(Who),
     Ground,
+    /// Or a stall.
     Chest(BuildingId),
     /// On the way to or from that other cell.
     Abroad(CellId),
@@ -67,7 +68,7 @@ impl Event {
         let used_up = |item, at| LedgerEntry::UsedUp { item, at };
         let moved = |item, from, to| LedgerEntry::Moved { item, from, to };
         let entries = match self {
-            Self::Gathered { who, item, .. } => vec![made(item, held(who))],
+            Self::Gathered { who, item, .. } | Self::Harvested { who, item, .. } => vec![made(item, held(who))],
             Self::CraftBegun { who, item, used } => {
                 used.iter().map(|item| used_up(item.id, held(who))).chain([made(item, held(who))]).collect()
             }
@@ -83,6 +84,10 @@ impl Event {
                 let got = got.iter().map(|item| moved(item.id, held(with), held(who)));
                 got.chain(gave.iter().map(|item| moved(item.id, held(who), held(with)))).collect()
             }
+            Self::Planted { who, item, .. } => vec![used_up(item.id, held(who))],
+            Self::Bought { who, stall, got, gave } => {
+                vec![moved(got.id, Place::Chest(*stall), held(who)), moved(gave.id, held(who), Place::Chest(*stall))]
+            }
             Self::Arrived { player, from, items, .. } => {
                 items.iter().map(|id| moved(*id, Place::Abroad(*from), Place::Avatar(Who::Player(*player)))).collect()
             }
@@ -92,6 +97,8 @@ impl Event {
             Self::Walked { .. } | Self::Crafted { .. } | Self::Offered { .. } | Self::Cancelled { .. } => Vec::new(),
             Self::Said { .. } | Self::Wrote { .. } | Self::Painted { .. } => Vec::new(),
             Self::Returned { .. } | Self::Left { .. } | Self::Renamed { .. } => Vec::new(),
+            Self::Claimed { .. } | Self::Abandoned { .. } | Self::Shared { .. } | Self::Unshared { .. } => Vec::new(),
+            Self::Moved { .. } | Self::Removed { .. } | Self::Paved { .. } | Self::Priced { .. } => Vec::new(),
         };
         entries.into_iter()
     }

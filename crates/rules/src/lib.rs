@@ -14,7 +14,7 @@
 //! whoever has a view and the events after it has the cell's view, byte for byte.
 //!
 //! Every event is sent to every watcher, so the rules are written to need few of them. Where a walker is, how far a
-//! node has regrown and whether an offer has lapsed are all functions of the tick. Only a craft that finishes makes
+//! node has regrown, what a garden has yielded and whether an offer has lapsed are all functions of the tick. Only a craft that finishes makes
 //! an event by itself.
 //!
 //! The platform sees all this as bytes, through [`Driftmoor`].
@@ -28,6 +28,7 @@ mod cell;
 mod decide;
 mod event;
 mod grid;
+mod homestead;
 mod id;
 mod island;
 mod item;
@@ -41,11 +42,14 @@ mod view;
 
 pub use action::{Action, Breach};
 pub use avatar::{Avatar, Craft, Feat, Satchel, Slot};
-pub use catalog::{Biome, BiomeInfo, Catalog, Cost, Design, DesignInfo, Kind, KindInfo, Recipe, catalog, recipes};
+pub use catalog::{
+    Biome, BiomeInfo, Catalog, Cost, Design, DesignInfo, Kind, KindInfo, Recipe, Surface, SurfaceInfo, catalog, recipes,
+};
 pub use cell::{Cell, Effects};
 pub use event::Event;
 pub use game::Direction;
 pub use grid::{biome_of, neighbour};
+pub use homestead::{Crop, Homestead, Keeper, Price, Tile};
 pub use id::id;
 pub use island::{Node, NodeId, Spot, Walk};
 pub use item::{Item, ItemId};

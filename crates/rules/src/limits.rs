@@ -2,7 +2,7 @@
 
 /// Raised whenever the same actions would give other events, the same events another view, or the same log
 /// another state. Then run `cargo xtask formats`.
-pub const RULES_VERSION: u16 = 8;
+pub const RULES_VERSION: u16 = 9;
 
 /// Bytes in a name. It is in every view and every chat line.
 pub const MAX_NAME: usize = 20;
@@ -31,6 +31,19 @@ pub const MAX_LITTER: usize = 24;
 pub const MAX_BUILDINGS: usize = 40;
 /// Chests on an island. They never crumble, and their contents are in the view, so they are few.
 pub const MAX_CHESTS: usize = 6;
+
+/// Players with whom a homestead is shared. Their keys are in its view.
+pub const MAX_FRIENDS: usize = 8;
+/// Buildings that yield, on one homestead: one fewer than there are things to yield, so that neighbours trade.
+pub const MAX_YIELDING: usize = 6;
+/// Items that wait in a building before it stops: a day's worth.
+pub const MAX_RIPE: u64 = 6;
+/// Ticks until a player's very first planting bears, so that they see what a garden is for.
+pub const FIRST_FRUIT_TICKS: u64 = 100;
+/// Steps along the side of a tile.
+pub const TILE_STEPS: u8 = 8;
+/// Tiles laid by one action.
+pub const MAX_STROKE: usize = 64;
 
 /// Items on each side of an offer.
 pub const MAX_TRADED: usize = 8;

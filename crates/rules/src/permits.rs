@@ -7,7 +7,7 @@ use wire::{ChunkRef, PlayerId, Tick};
 use crate::decide::{fair_size, fits, nameable, require, sayable};
 use crate::item::distinct;
 use crate::limits::{MAX_CARRIED, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, PAGE_BYTES};
-use crate::{Cost, Event, Item, ItemId, Slot, Spot, View};
+use crate::{Breach, Cost, Event, Item, ItemId, Slot, Spot, View};
 
 type Verdict = Result<(), &'static str>;
 
@@ -47,6 +47,14 @@ impl View {
 
     fn permits_deed(&self, tick: Tick, event: &Event) -> Verdict {
         match event {
+            Event::Built { who, .. }
+            | Event::Put { who, .. }
+            | Event::Took { who, .. }
+            | Event::Painted { who, .. }
+                if !self.lets_change(*who) =>
+            {
+                Err("a guest changed a homestead")
+            }
             Event::Walked { to, .. } => on_land(*to),
             Event::Gathered { node, item, .. } => {
                 let node = self.nodes.get(usize::from(node.0)).ok_or("there is no such node")?;
@@ -65,7 +73,7 @@ impl View {
                 paid(&design.info().cost, used)?;
                 on_land(*at)?;
                 require(building.0 == self.serial, "the building does not have the next id")?;
-                require(self.has_room_for(*design), "there was no room for another chest")?;
+                require(self.room_for(*design).is_ok(), "there was no room for another such building")?;
                 require(*crumbled == self.next_to_crumble(), "the wrong building crumbled")?;
                 require(self.is_clear(*design, *at, *crumbled), "something else stood there")?;
                 match inscription.0.len() {
@@ -102,6 +110,24 @@ impl View {
             Event::Wrote { len, sealed, .. } => self.permits_writing(*len as usize, MAX_DATA, *sealed),
             Event::Painted { mural, .. } => fits(mural.len as usize, MAX_DATA).map_err(|_| "the mural does not fit"),
             Event::Renamed { name, .. } => require(nameable(name) == Ok(name), "that is no name"),
+            Event::Claimed { who, title, cell } => {
+                require(nameable(title) == Ok(title) && *cell == self.cell, "that is no title of this island")?;
+                require(self.is_wild() || self.owned_by(*who).is_ok(), "the island was not wild")
+            }
+            &Event::Abandoned { who } => allowed(self.owned_by(who)),
+            &Event::Shared { who, player } => allowed(self.may_share(who, player)),
+            &Event::Unshared { who, player } => allowed(self.may_unshare(who, player)),
+            &Event::Moved { who, building, to } => on_land(to).and(allowed(self.may_move(who, building, to))),
+            &Event::Removed { who, building } => allowed(self.may_remove(who, building)),
+            Event::Paved { who, tiles, .. } => allowed(self.may_pave(*who, tiles)),
+            &Event::Planted { who, garden, item, .. } => allowed(self.may_plant(who, garden, item.kind)),
+            &Event::Harvested { who, building, item } => {
+                require(self.next_harvest(who, building, tick) == Ok(item), "no such item was ripe for that player")
+            }
+            &Event::Priced { who, stall, .. } => allowed(self.may_price(who, stall)),
+            &Event::Bought { stall, got, gave, .. } => {
+                require(self.for_sale(stall, got.id, gave.kind) == Ok(got), "the item was not for sale at that price")
+            }
             Event::Arrived { .. } | Event::Departed { .. } | Event::Returned { .. } | Event::Left { .. } => Ok(()),
         }
     }
@@ -117,6 +143,10 @@ impl View {
         let stored = self.buildings.iter().flat_map(|building| &building.items);
         self.ground.iter().map(|litter| &litter.item).chain(stored).any(|item| item.id == id)
     }
+}
+
+fn allowed<T>(verdict: Result<T, Breach>) -> Verdict {
+    verdict.map(drop).map_err(|_| "the homestead did not allow it")
 }
 
 fn on_land(spot: Spot) -> Verdict {

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{CellId, ChunkRef, PlayerId, Tick, World};
 
-use crate::limits::{MAX_BUILDINGS, MAX_CHAT, MAX_CHESTS, MAX_LITTER, MAX_LOGBOOK, OFFER_TICKS};
-use crate::{Biome, Design, Event, Item, ItemId, Kind, Node, Slot, Spot, Walk, biome_of};
+use crate::decide::require;
+use crate::limits::{MAX_BUILDINGS, MAX_CHAT, MAX_CHESTS, MAX_LITTER, MAX_LOGBOOK, MAX_YIELDING, OFFER_TICKS};
+use crate::{Biome, Breach, Design, Event, Homestead, Item, ItemId, Kind, Node, Slot, Spot, Walk, biome_of};
 
 /// Names a building within its cell, for ever.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, TS)]
@@ -39,6 +40,8 @@ pub struct View {
     /// The number that the next item, building or offer made here will have.
     #[ts(type = "number")]
     pub serial: u64,
+    /// Null on common land.
+    pub homestead: Option<Box<Homestead>>,
 }
 
 /// A present avatar, as others see it.
@@ -124,6 +127,7 @@ impl View {
             pages: Vec::new(),
             mural: None,
             serial: first_serial(world),
+            homestead: None,
         }
     }
 
@@ -157,8 +161,22 @@ impl View {
         self.chests().find(|chest| chest.id == id)
     }
 
-    pub fn has_room_for(&self, design: Design) -> bool {
-        !design.is_chest() || self.chests().count() < MAX_CHESTS
+    pub fn building(&self, id: BuildingId) -> Option<&Building> {
+        self.buildings.iter().find(|building| building.id == id)
+    }
+
+    pub(crate) fn building_mut(&mut self, id: BuildingId) -> Option<&mut Building> {
+        self.buildings.iter_mut().find(|building| building.id == id)
+    }
+
+    pub(crate) fn room_for(&self, design: Design) -> Result<(), Breach> {
+        require(!design.is_chest() || self.chests().count() < MAX_CHESTS, Breach::TooManyChests)?;
+        if self.homestead.is_none() {
+            return require(!design.info().homely, Breach::NoHomestead);
+        }
+        let yielding = self.buildings.iter().filter(|building| building.design.info().every.is_some());
+        require(design.info().every.is_none() || yielding.count() < MAX_YIELDING, Breach::TooManyYielding)?;
+        require(self.buildings.len() < MAX_BUILDINGS, Breach::TooManyBuildings)
     }
 
     pub fn logbook_is_full(&self) -> bool {
@@ -214,6 +232,7 @@ impl View {
                 self.serial = building.0.saturating_add(1);
                 self.buildings.retain(|building| Some(building.id) != *crumbled);
                 self.buildings.push(Building { id: *building, design: *design, at: *at, items: Vec::new() });
+                design.info().yields.inspect(|kind| self.sow(*building, *kind, tick, false));
                 self.pages.extend(sealed);
                 return Some(*at);
             }
@@ -227,12 +246,12 @@ impl View {
                 return Some(self.ground.remove(index).at);
             }
             Event::Put { chest, item, .. } => {
-                let chest = self.buildings.iter_mut().find(|building| building.id == *chest)?;
+                let chest = self.building_mut(*chest)?;
                 chest.items.push(*item);
                 return Some(chest.at);
             }
             Event::Took { chest, item, .. } => {
-                let chest = self.buildings.iter_mut().find(|building| building.id == *chest)?;
+                let chest = self.building_mut(*chest)?;
                 chest.items.retain(|kept| kept != item);
                 return Some(chest.at);
             }
@@ -263,6 +282,17 @@ impl View {
                 self.seat(slot, Figure { player: *player, name: name.clone(), walk, offer: None });
             }
             Event::Departed { .. } | Event::Left { .. } => self.vacate(slot),
+            Event::Claimed { .. }
+            | Event::Abandoned { .. }
+            | Event::Shared { .. }
+            | Event::Unshared { .. }
+            | Event::Moved { .. }
+            | Event::Removed { .. }
+            | Event::Paved { .. }
+            | Event::Planted { .. }
+            | Event::Harvested { .. }
+            | Event::Priced { .. }
+            | Event::Bought { .. } => return self.change_homestead(slot, tick, event),
         }
         None
     }

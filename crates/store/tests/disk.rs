@@ -161,6 +161,7 @@ fn a_mark_that_a_crash_left_behind_the_log_catches_up_at_the_next_start() {
     let identity = Identity::from_secret([5; 32]);
     let boot = Boot {
         game: &rules::Driftmoor,
+        date: Default::default(),
         identity: identity.clone(),
         world: World::new([1; 32], 2, 9),
         addr: "127.0.0.1:1".parse().unwrap(),

@@ -9,6 +9,7 @@ export { Client, explain, isSaved, type Options, type Socket } from "./client";
 export * from "./generated/rules";
 export type * from "./generated/types";
 export * from "./grid";
+export * from "./homestead";
 export * from "./island";
 export * from "./logbook";
 export * from "./satchel";

@@ -9,7 +9,17 @@ export function recipeFor(kind: Kind): Recipe | undefined {
 }
 
 /** Each is named after the event that shows it. */
-const FEATS: readonly string[] = ["gathered", "crafted", "traded", "built", "departed"] satisfies Feat[];
+const FEATS: readonly string[] = [
+  "gathered",
+  "crafted",
+  "traded",
+  "built",
+  "departed",
+  "claimed",
+  "planted",
+  "harvested",
+  "priced",
+] satisfies Feat[];
 
 /** Keeps the satchel of the avatar in slot `me` current, until that avatar has left or departed. */
 export function applyToSatchel(satchel: Satchel, me: Slot, tick: Tick, event: Flat<Event>): void {
@@ -24,6 +34,7 @@ export function applyToSatchel(satchel: Satchel, me: Slot, tick: Tick, event: Fl
     case "gathered":
     case "picked_up":
     case "took":
+    case "harvested":
       return swap([], [event.item]);
     case "craft_begun":
       satchel.crafts.push({ item: event.item, ready: tick + (recipeFor(event.item.kind)?.ticks ?? 0) });
@@ -33,6 +44,12 @@ export function applyToSatchel(satchel: Satchel, me: Slot, tick: Tick, event: Fl
       return swap([], [event.item]);
     case "traded":
       return swap(event.gave, event.got);
+    case "bought":
+      return swap([event.gave], [event.got]);
+    case "claimed":
+      return void (satchel.home = event.cell);
+    case "abandoned":
+      return void (satchel.home = null);
     case "left":
     case "departed": {
       const finished = satchel.crafts.splice(0).map(({ item }) => item);

@@ -2,6 +2,7 @@
 
 import { limits } from "./generated/rules";
 import type { Event, Figure, Item, Offer, PeerId, Slot, Spot, Tick, View } from "./generated/types";
+import { changeHomestead } from "./homestead";
 import { deplete, walkerAt } from "./island";
 
 /** `{ said: { text } }` as `{ type: "said", text }`, which a `switch` can tell apart. */
@@ -21,7 +22,8 @@ export function subject(event: Flat<Event>): Slot | null {
 /** The items that leave the actor's satchel. */
 export function partedWith(event: Flat<Event>): Item[] {
   if ("used" in event) return event.used;
-  if (event.type === "dropped" || event.type === "put") return [event.item];
+  if (event.type === "dropped" || event.type === "put" || event.type === "planted") return [event.item];
+  if (event.type === "bought") return [event.gave];
   return event.type === "traded" ? event.gave : [];
 }
 
@@ -71,6 +73,7 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
       view.serial = event.building + 1;
       view.buildings = view.buildings.filter(({ id }) => id !== event.crumbled);
       view.buildings.push({ id: event.building, design: event.design, at: event.at, items: [] });
+      changeHomestead(view, slot, tick, event);
       if (event.sealed) view.pages.push(event.sealed);
       return event.at;
     case "dropped":
@@ -127,6 +130,18 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
     case "left":
       vacate(view, slot);
       return;
+    case "claimed":
+    case "abandoned":
+    case "shared":
+    case "unshared":
+    case "moved":
+    case "removed":
+    case "paved":
+    case "planted":
+    case "harvested":
+    case "priced":
+    case "bought":
+      return changeHomestead(view, slot, tick, event);
     default:
       // A new event does not compile until it is mirrored here.
       event satisfies never;

@@ -1,6 +1,6 @@
 /** Buildings. A design that has no drawing here gets a tent of its own colour. */
 
-import type { Design } from "@driftmoor/client";
+import type { Design, Kind } from "@driftmoor/client";
 import { flame, log } from "./flora";
 import { item } from "./items";
 import { blend, type Drawing, type Frame, hashOf, times } from "./pen";
@@ -136,7 +136,62 @@ const designs: Record<Design, Drawing> = {
       .glow(LIT, 0, -122, 43, 0.95)
       .at(0, -123, 1.05, item("skyheart"))
       .line("#e0aa48", 3, "M-20 -104Q-27 -134 0 -150Q27 -134 20 -104"),
+  garden: (p) =>
+    p
+      .shadow(36)
+      .box(DARK_WOOD, -32, -12, 64, 26, 4)
+      .box(WOOD, -32, -18, 64, 27, 4)
+      .box("#5b3d2e", -28, -15, 56, 21, 3)
+      .line("#7a5238", 2.4, "M-24 -9H24M-24 1H24"),
+  stall: (p) => {
+    p.shadow(40)
+      .line(DARK_WOOD, 4, "M-29 2V-56M29 2V-56")
+      .box(DARK_WOOD, -31, -18, 62, 22, 2)
+      .box(WOOD, -34, -22, 68, 8, 2)
+      .line("#5d4032", 1, "M-16 -13V3M0 -13V3M16 -13V3");
+    times(6, (stripe) => {
+      const [top, bottom] = [stripe * 10 - 30, stripe * 12.6 - 37.8];
+      p.fill(stripe % 2 ? PLASTER : "#e0564a", `M${top} -70h10L${bottom + 12.6} -52q-6.3 9 -12.6 0Z`);
+    });
+  },
+  world_tree: (p) => {
+    p.shadow(58)
+      .glow("#b5ffd9", 0, -98, 66, 0.7)
+      .fill(DARK_WOOD, "M-40 6Q-12 -6 -13 -50L-34 -86H34L13 -50Q12 -6 42 6Q16 2 8 11Q-10 2 -40 6Z")
+      .line(WOOD, 2.4, "M-14 0Q-2 -20 -6 -62");
+    const crown = [
+      [-36, -88, 27],
+      [36, -88, 27],
+      [0, -92, 30],
+      [-21, -118, 28],
+      [22, -120, 28],
+      [0, -134, 24],
+    ] as const;
+    for (const [x, y, size] of crown) p.disc("#2f9e8a", x, y, size, size * 0.85);
+    for (const [x, y, size] of crown) p.disc("#7fe6b4", x - 4, y - 6, size * 0.68, size * 0.52);
+    times(11, (index) => {
+      const [x, y] = [Math.cos(index * 2.4) * 15 * index ** 0.5, Math.sin(index * 2.4) * 11 * index ** 0.5 - 106];
+      p.glow(LIT, x, y, 9, 0.9).disc("#fff7d0", x, y, 2.6);
+    });
+  },
 };
+
+/** A garden's plants, of which `ripe` bear. */
+export const plants =
+  (kind: Kind, ripe: number): Drawing =>
+  (p) =>
+    times(6, (index) =>
+      p.at((index % 3) * 18 - 18, index < 3 ? -9 : 2, 1, () => {
+        p.fill("#6fcf6a", "M0 0Q-10 -2 -8 -11Q-1 -9 0 0Q1 -11 8 -13Q10 -3 0 0Z");
+        if (5 - index < ripe) p.at(0, -10, 0.46, item(kind));
+      }),
+    );
+
+/** Something that lies on a stall's counter. */
+export const ware =
+  (kind: Kind): Drawing =>
+  (p) =>
+    p.at(0, -29, 0.48, item(kind));
 
 export function building(design: Design): Drawing {
   const tent: Drawing = (p) =>

@@ -17,6 +17,8 @@ const star = (points: number, outer: number, inner: number) =>
   );
 const berry: Drawing = (p) => p.disc("#f2762e", 0, 0, 7).disc("#ffa63d", -1, -1, 5.4).disc("#fff0b8", -2.4, -2.6, 1.8);
 
+const spark: Drawing = (p) => p.fill("#fff7d0", star(4, 4.5, 1.3));
+
 const items: Record<Kind, Drawing> = {
   driftwood: (p) => p.at(0, 1, 1.05, log, -0.5),
   floatstone: (p) =>
@@ -155,6 +157,82 @@ const items: Record<Kind, Drawing> = {
       .glow("#ffd45e", 0, 0, 20, 0.9)
       .fill("#ff8f7a", "M0 14C-24 -2 -9 -20 0 -7C9 -20 24 -2 0 14Z")
       .fill("#fff7d0", star(4, 8, 2.2)),
+  moonsilk: (p) =>
+    p
+      .glow("#c4d8ff", 0, 0, 20)
+      .box("#dfe8ff", -10, -12, 20, 24, 4)
+      .line("#9db4f0", 1.4, "M-10 -6L10 -8M-10 0L10 -2M-10 6L10 4")
+      .line("#a37a55", 4, "M-12 -13H12M-12 13H12")
+      .line("#dfe8ff", 1.6, "M10 6Q19 8 16 17"),
+  sunmelon: (p) =>
+    p
+      .disc("#e8862a", 0, 3, 16, 14)
+      .disc("#ffc247", -1, 2, 14, 12)
+      .line("#f08f2e", 2, "M0 -10V16M-5 -9Q-14 3 -6 15M5 -9Q14 3 6 15")
+      .fill("#58a55c", "M0 -10Q2 -20 13 -16Q10 -8 0 -10Z"),
+  starcap: (p) =>
+    p
+      .box("#e9e2f7", -4, 0, 8, 16, 3)
+      .fill("#5a4bc4", "M-17 3Q-15 -16 0 -16T17 3Q0 8 -17 3Z")
+      .at(-7, -4, 1, spark)
+      .at(3, -9, 0.8, spark)
+      .at(9, -2, 0.7, spark),
+  songwood: (p) =>
+    p
+      .at(
+        0,
+        0,
+        1,
+        () =>
+          p
+            .box("#3f8f6a", -18, -5, 36, 10, 5)
+            .box("#7fd0a0", -17, -5, 34, 5, 3)
+            .disc("#24594a", -7, 0, 2)
+            .disc("#24594a", 1, 0, 2)
+            .disc("#24594a", 9, 0, 2),
+        -0.7,
+      )
+      .disc("#ffe28a", -11, -7, 3.2, 2.6)
+      .line("#ffe28a", 1.6, "M-8.4 -7V-17L-3 -14"),
+  cloudflour: (p) =>
+    p
+      .fill("#d9b98a", "M-10 -7H10Q18 8 13 16H-13Q-18 8 -10 -7Z")
+      .at(0, -9, 0.75, puff)
+      .line("#a37a55", 2.4, "M-11 -3H11")
+      .disc("#fbf0d9", 0, 7, 5),
+  spice: (p) =>
+    p
+      .fill("#e0482f", "M-15 3Q-13 -12 -4 -11Q4 -10 6 3Z")
+      .fill("#f5a623", "M-2 3Q1 -8 7 -8Q14 -7 15 3Z")
+      .disc("#ffd9a0", -7, -5, 1)
+      .disc("#ffd9a0", -2, -6, 1)
+      .fill("#b5793f", "M-17 1H17Q16 13 7 14V17H-7V14Q-16 13 -17 1Z")
+      .line(BRASS, 1.8, "M-14 7H14"),
+  stardust: (p) =>
+    p
+      .glow("#ffe28a", 0, 5, 18)
+      .disc("#c4ecffaa", 0, 5, 12)
+      .box("#c4ecffaa", -4, -13, 8, 9)
+      .box("#a37a55", -5, -17, 10, 5)
+      .fill("#ffd45e", "M-11 7Q0 2 11 7A11.5 11.5 0 0 1 -11 7Z")
+      .at(-2, 0, 1, spark)
+      .at(14, -10, 0.9, spark),
+  feast: (p) =>
+    p
+      .disc("#c3cbe2", 0, 11, 19, 6)
+      .box("#f0c987", -14, -1, 28, 12, 3)
+      .box("#ffb3a0", -9, -10, 18, 10, 3)
+      .line("#fff7e0", 3, "M-13 0H13M-8 -9H8")
+      .at(0, -14, 0.3, item("sunmelon")),
+  aurora: (p) =>
+    p
+      .fill(p.fade(-16, 16, "#7dffc4", "#6fb8ff", "#d68aff"), "M-17 -10Q-8 -19 0 -11T17 -13V10Q8 19 0 11T-17 13Z")
+      .line("#ffffff88", 1.4, "M-9 -12V8M0 -9V9M9 -6V13"),
+  harp: (p) =>
+    p
+      .line("#fff0b8", 1, "M-5 -11V10M1 -8V6M7 -9V0")
+      .line("#5a4bc4", 4, "M-11 -15V15Q10 10 15 -13Q4 -3 -11 -15Z")
+      .at(-11, -15, 1.2, spark),
 };
 
 export function item(kind: Kind): Drawing {

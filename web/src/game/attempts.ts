@@ -131,11 +131,12 @@ export class Attempts {
   }
 
   private cost(action: Flat<Action>): ItemId[] {
-    if (action.type === "drop" || action.type === "put") return [action.item];
+    if (action.type === "drop" || action.type === "put" || action.type === "plant") return [action.item];
     const offer = action.type === "accept" && this.client.sight.scene?.view.avatars[action.from]?.offer;
     const cost =
       (action.type === "craft" && recipeFor(action.kind)?.cost) ||
       (action.type === "build" && designInfo(action.design).cost) ||
+      (action.type === "buy" && { kinds: [action.price], any: 0 }) ||
       (offer && { kinds: offer.want, any: 0 });
     return ((cost && pick(this.freeItems(), cost)) || []).map(({ id }) => id);
   }

@@ -13,6 +13,11 @@ import {
   type Flat,
   flat,
   isClear,
+  isKeeper,
+  limits,
+  type Surface,
+  type Tile,
+  tileUnder,
   type PeerId,
   type Scene,
   type Slot,
@@ -31,9 +36,9 @@ import { type Goal, nextGoal } from "./goals";
 const MAX_GUESSED_TICKS = 20;
 
 export type Panel =
-  | { name: "craft" | "build" | "map" | "logbook" | "mural" | "help" | "name" }
+  | { name: "craft" | "build" | "map" | "logbook" | "mural" | "help" | "name" | "home" }
   | { name: "trade"; partner?: PeerId }
-  | { name: "chest"; id: BuildingId };
+  | { name: "building"; id: BuildingId };
 
 /** Exists once the first scene has come. From then on there is always one to show, though it may be stale. */
 export class Game {
@@ -41,8 +46,10 @@ export class Game {
   readonly player: PeerId;
   readonly world: WorldInfo;
   panel: Panel | null = null;
-  /** A building whose site is being chosen. */
-  siting: { design: Design; inscription: string } | null = null;
+  /** A building whose site is being chosen: a new one, or one that is `moving`. */
+  siting: { design: Design; inscription: string; moving?: BuildingId } | null = null;
+  /** What tiles are being laid with, and those of the stroke that the hand is making. */
+  paving: { surface: Surface | null; stroke: Tile[] } | null = null;
   /** Where the player's avatar is drawn, which is ahead of the scene while a walk is pending. */
   here: Spot = CENTRE;
   me: Slot | null = null;
@@ -66,6 +73,11 @@ export class Game {
   get name(): string | null {
     const name = this.scene.view.avatars[this.me ?? -1]?.name ?? "";
     return name === `Drifter ${this.player.slice(0, 4)}` ? null : name;
+  }
+
+  /** Whether this is a homestead that the player may change. */
+  get keeps(): boolean {
+    return isKeeper(this.scene.view, this.player);
   }
 
   get goal(): Goal | undefined {
@@ -95,7 +107,7 @@ export class Game {
   }
 
   open(panel: Panel | null): void {
-    [this.panel, this.siting] = [panel, null];
+    [this.panel, this.siting, this.paving] = [panel, null, null];
     this.changed();
   }
 
@@ -119,9 +131,21 @@ export class Game {
   /** With no spot, on the nearest clear ground. A spot that is taken is refused, and another can be chosen. */
   buildAt(spot?: Spot): void {
     if (!this.siting) return;
-    const [{ design, inscription }, at] = [this.siting, spot ? whole(spot) : null];
-    if (!at || isClear(this.scene.view, design, at)) this.siting = null;
-    this.act({ build: { design, at, inscription: toData(inscription) } });
+    const [{ design, inscription, moving }, at] = [this.siting, spot ? whole(spot) : null];
+    if (!at || isClear(this.scene.view, design, at, moving)) this.siting = null;
+    if (moving === undefined) this.act({ build: { design, at, inscription: toData(inscription) } });
+    else this.act({ move: { building: moving, to: at ?? whole(this.here) } });
+  }
+
+  paveAt(spot: Spot): void {
+    const tile = tileUnder(spot);
+    if (!this.paving || tile === null || this.paving.stroke.includes(tile)) return;
+    if (this.paving.stroke.push(tile) === limits.MAX_STROKE) this.endStroke();
+  }
+
+  endStroke(): void {
+    if (this.paving?.stroke.length)
+      this.act({ pave: { surface: this.paving.surface, tiles: this.paving.stroke.splice(0) } });
   }
 
   /** Where the latest pending action sends the avatar, if any does. */
@@ -144,7 +168,7 @@ export class Game {
   private follow(): void {
     const { cell, tick, view } = this.scene;
     if (tick !== this.clock.tick) this.clock = { tick, heard: performance.now() };
-    if (cell !== this.cell) [this.cell, this.panel, this.siting] = [cell, null, null];
+    if (cell !== this.cell) [this.cell, this.panel, this.siting, this.paving] = [cell, null, null, null];
     if (view.avatars[this.me ?? -1]?.player !== this.player) this.me = slotOf(view, this.player);
     this.fetchMural();
     this.changed();

@@ -10,7 +10,7 @@ export interface Goal {
   tool?: string;
 }
 
-export const GOALS: Goal[] = [
+const FIRST_STEPS: Goal[] = [
   {
     feat: "gathered",
     title: "Gather something",
@@ -36,6 +36,35 @@ export const GOALS: Goal[] = [
   },
 ];
 
+const SETTLING: Goal[] = [
+  {
+    feat: "claimed",
+    title: "Claim an island",
+    hint: "Find one that is wild, with nobody on it, and open Home.",
+    tool: "home",
+  },
+  {
+    feat: "planted",
+    title: "Plant a garden",
+    hint: "Build one at home, and click it. Skyflax, sunberries, glowcaps and reeds will grow.",
+    tool: "build",
+  },
+  {
+    feat: "harvested",
+    title: "Bring in a harvest",
+    hint: "Click the garden when it bears. It goes on growing while you are away.",
+  },
+  { feat: "priced", title: "Open a stall", hint: "Build one at home, stock it and name your price.", tool: "build" },
+];
+
+export const CHAPTERS = [
+  { title: "First steps", goals: FIRST_STEPS },
+  { title: "A place of your own", goals: SETTLING },
+];
+
+/** One who has claimed an island has gone on to the second chapter, even with nobody to trade with. */
 export function nextGoal({ feats }: Satchel): Goal | undefined {
-  return GOALS.find(({ feat }) => !feats.includes(feat));
+  return (feats.includes("claimed") ? SETTLING : [...FIRST_STEPS, ...SETTLING]).find(
+    ({ feat }) => !feats.includes(feat),
+  );
 }

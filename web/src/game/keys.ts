@@ -7,6 +7,7 @@ export const TOOLS = [
   { key: "C", name: "craft", label: "Craft" },
   { key: "B", name: "build", label: "Build" },
   { key: "T", name: "trade", label: "Trade" },
+  { key: "H", name: "home", label: "Home" },
   { key: "M", name: "map", label: "Map" },
   { key: "L", name: "logbook", label: "Logbook" },
   { key: "P", name: "mural", label: "Paint" },
@@ -34,6 +35,11 @@ export function listenToKeys(game: Game): void {
     if (held.size) striding = window.setTimeout(stride, STRIDE_MS);
   };
 
+  const paveUnderfoot = () => {
+    game.paveAt(game.here);
+    game.endStroke();
+  };
+
   addEventListener("keydown", (event) => {
     const target = event.target as HTMLElement;
     if (event.key === "Escape") {
@@ -48,6 +54,7 @@ export function listenToKeys(game: Game): void {
     if (heading && event.shiftKey) game.act({ cross: { direction: heading } });
     else if (heading) held.add(heading) && stride();
     else if (tool) game.open(game.panel?.name === tool ? null : { name: tool });
+    else if (key === " " && game.paving && !target.matches("button")) paveUnderfoot();
     else if (key === "E") game.gatherNearest();
     else if (key === "I") document.querySelector<HTMLElement>(".satchel button")?.focus();
     else if (key === "ENTER" && game.siting) game.buildAt();

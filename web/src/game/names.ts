@@ -10,6 +10,7 @@ import {
   type Kind,
   mix,
   type Scene,
+  TICKS_PER_SECOND,
   type WorldInfo,
 } from "@driftmoor/client";
 
@@ -33,6 +34,16 @@ export function sentence(words: string): string {
   return `${words.charAt(0).toUpperCase()}${words.slice(1)}.`;
 }
 
+/** Such as "3 h 20 min". */
+export function span(ticks: number): string {
+  const seconds = Math.max(1, Math.ceil(ticks / TICKS_PER_SECOND));
+  const minutes = Math.ceil(seconds / 60);
+  if (seconds < 60) return `${seconds} s`;
+  return [minutes >= 60 && `${Math.floor(minutes / 60)} h`, minutes % 60 && `${minutes % 60} min`]
+    .filter(Boolean)
+    .join(" ");
+}
+
 /** An action in a few words, as the scene stands before it. */
 export function describe(action: Action, { view, satchel }: Scene, world: WorldInfo): string {
   const about = flat(action);
@@ -43,6 +54,8 @@ export function describe(action: Action, { view, satchel }: Scene, world: WorldI
     ...view.buildings.flatMap(({ items }) => items),
   ];
   const thing = "item" in about ? named(inSight.find(({ id }) => id === about.item)?.kind) : "";
+  const design = "building" in about && view.buildings.find(({ id }) => id === about.building)?.design;
+  const building = design ? designInfo(design).name : "something";
   switch (about.type) {
     case "walk":
       return "Walk";
@@ -57,7 +70,7 @@ export function describe(action: Action, { view, satchel }: Scene, world: WorldI
     case "pick_up":
       return `Pick up ${thing}`;
     case "put":
-      return `Put ${thing} in the chest`;
+      return `Put ${thing} in`;
     case "take":
       return `Take ${thing}`;
     case "offer":
@@ -74,6 +87,28 @@ export function describe(action: Action, { view, satchel }: Scene, world: WorldI
       return "Paint the mural";
     case "rename":
       return `Be called ${about.name}`;
+    case "claim":
+      return view.homestead ? `Call it ${about.title}` : `Claim ${about.title}`;
+    case "abandon":
+      return "Abandon your homestead";
+    case "share":
+      return "Share your homestead";
+    case "unshare":
+      return "Stop sharing";
+    case "move":
+      return `Move ${building}`;
+    case "remove":
+      return `Remove ${building}`;
+    case "pave":
+      return about.surface ? `Lay ${about.surface}` : "Bare the ground";
+    case "plant":
+      return `Plant ${thing}`;
+    case "harvest":
+      return `Harvest ${named(view.homestead?.crops.find((crop) => crop.building === about.building)?.kind)}`;
+    case "price":
+      return about.price ? `Sell for ${named(about.price)}` : "Close the stall";
+    case "buy":
+      return `Buy ${thing}`;
     case "cross":
       return `Cross ${about.direction}`;
     case "sail":

@@ -20,6 +20,13 @@ const TUNES: Partial<Record<Flat<Event>["type"], Tune>> = {
   said: [19],
   wrote: [4, 2],
   painted: [0, 4, 7],
+  claimed: [0, 7, 12, 16, 19, 24],
+  moved: [-5, 0],
+  removed: [0, -5, -12],
+  paved: [-5],
+  planted: [-3, 4],
+  harvested: [9, 14, 21],
+  bought: [19, 24],
 };
 const [LANDING, UNDONE]: [Tune, Tune] = [
   [0, 7, 14, 16],

@@ -8,7 +8,7 @@ const CONTROLS = [
   ["Click, W A S D", "Walk"],
   ["Click, E", "Gather, or pick up"],
   ["Click, Shift+arrow", "Cross to a neighbour"],
-  ["C, B, T", "Craft, build, trade"],
+  ["C, B, T, H", "Craft, build, trade, home"],
   ["M, L, P", "Map, logbook, paint"],
   ["I, Tab", "Satchel, any button"],
   ["Enter, Esc", "Chat, close"],

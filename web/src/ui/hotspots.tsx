@@ -1,15 +1,35 @@
 /** A button over each thing in the world that can be used, so that it has a name, a hover and a place in Tab order. */
 
-import { biomeOf, count, DIRECTIONS, MURAL_SPOT, neighbour, type Spot, stock } from "@driftmoor/client";
+import {
+  type Building,
+  cropOf,
+  priceOf,
+  ripe,
+  biomeOf,
+  count,
+  DIRECTIONS,
+  MURAL_SPOT,
+  neighbour,
+  type Spot,
+  stock,
+} from "@driftmoor/client";
+import type { ComponentChildren } from "preact";
 import { project } from "../art/island";
-import { biomeInfo, designInfo, islandName, kindInfo } from "../game/names";
+import { biomeInfo, designInfo, islandName, kindInfo, span } from "../game/names";
 import { berths } from "../world/archipelago";
 import { strewn } from "../world/things";
-import type { Props } from "./parts";
+import { Icon, type Props } from "./parts";
 
 const ARROWS = { north: "↑", east: "→", south: "↓", west: "←" };
 
-function Hotspot(props: { at: Spot; sort: string; label: string; note?: string; onClick: () => void }) {
+function Hotspot(props: {
+  at: Spot;
+  sort: string;
+  label: string;
+  note?: string;
+  badge?: ComponentChildren;
+  onClick: () => void;
+}) {
   const [x, y] = project(props.at);
   return (
     <button
@@ -18,10 +38,36 @@ function Hotspot(props: { at: Spot; sort: string; label: string; note?: string; 
       aria-label={props.label}
       onClick={props.onClick}
     >
+      {props.badge && <span class="badge">{props.badge}</span>}
       <span class="tip">
         {props.label} {props.note && <small>{props.note}</small>}
       </span>
     </button>
+  );
+}
+
+/** A click harvests what is ripe, or else opens the building, if there is anything to do in it. */
+function Door({ game, building: { id, design, at, items } }: Props & { building: Building }) {
+  const [{ view }, { name, holds }] = [game.scene, designInfo(design)];
+  if (!holds && !game.keeps) return null;
+  const [crop, price, sort] = [
+    cropOf(view, id),
+    priceOf(view, id),
+    designInfo(design).size > 6 ? "door" : "door small",
+  ];
+  const ready = ripe(view, id, game.tick) - game.attempts.awaited("harvest").filter((it) => it.building === id).length;
+  if (crop && ready > 0) {
+    const [label, badge] = [`Harvest ${kindInfo(crop.kind).name}`, [<Icon kind={crop.kind} />, ready]];
+    return <Hotspot {...{ at, sort, label, badge }} onClick={() => game.act({ harvest: { building: id } })} />;
+  }
+  const note = holds ? `${items.length} of ${holds}` : crop && `in ${span(crop.ripe - game.tick)}`;
+  const badge = price && ["⇄", <Icon kind={price} />];
+  return (
+    <Hotspot
+      {...{ at, sort, note, badge }}
+      label={`Open ${name}`}
+      onClick={() => game.open({ name: "building", id })}
+    />
   );
 }
 
@@ -39,22 +85,9 @@ export function Hotspots({ game }: Props) {
           <Hotspot key={node} at={it.at} {...{ sort, label, note }} onClick={() => game.act({ gather: { node } })} />
         );
       })}
-      {view.buildings.map(({ id, design, at, items }) => {
-        const { holds } = designInfo(design);
-        const open = () => game.open({ name: "chest", id });
-        return (
-          holds > 0 && (
-            <Hotspot
-              key={`chest ${id}`}
-              at={at}
-              sort="chest"
-              label="Open chest"
-              note={`${items.length} of ${holds}`}
-              onClick={open}
-            />
-          )
-        );
-      })}
+      {view.buildings.map((building) => (
+        <Door key={`building ${building.id}`} game={game} building={building} />
+      ))}
       {view.ground.map(({ item: { id, kind }, at }) => (
         <Hotspot
           key={id}

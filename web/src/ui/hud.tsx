@@ -1,13 +1,15 @@
 /** All that lies over the world. */
 
 import { offerOf } from "@driftmoor/client";
-import { GOALS } from "../game/goals";
+import { CHAPTERS } from "../game/goals";
 import { TOOLS } from "../game/keys";
 import { biomeInfo, islandName } from "../game/names";
 import { sound } from "../game/sound";
+import { Building } from "./building";
 import { Chat } from "./chat";
 import { Help, Name } from "./help";
-import { Build, Chest, Craft } from "./making";
+import { Home } from "./home";
+import { Build, Craft } from "./making";
 import { WorldMap } from "./map";
 import { Banner, Outcomes } from "./notices";
 import type { Props } from "./parts";
@@ -20,14 +22,22 @@ const WINDOWS = {
   craft: Craft,
   build: Build,
   trade: Trade,
-  chest: Chest,
+  building: Building,
+  home: Home,
   map: WorldMap,
   logbook: Logbook,
   mural: Mural,
   help: Help,
   name: Name,
 };
-const TOOL_ICONS = { craft: "gear", trade: "amber", map: "compass", logbook: "lantern", mural: "kite" };
+const TOOL_ICONS = {
+  craft: "gear",
+  build: "brick",
+  trade: "amber",
+  map: "compass",
+  logbook: "lantern",
+  mural: "kite",
+};
 
 export function Hud({ game }: Props) {
   const Open = game.panel && WINDOWS[game.panel.name];
@@ -62,9 +72,10 @@ function Place({ game }: Props) {
   const { cell, view } = game.scene;
   return (
     <header class="place" data-cell={cell}>
-      <h1>{islandName(game.world, cell)}</h1>
+      <h1>{view.homestead?.title ?? islandName(game.world, cell)}</h1>
       <p>
-        {biomeInfo(view.biome).name} · cell {cell} · {view.present} here
+        {view.homestead ? `${view.homestead.owner.name}'s` : biomeInfo(view.biome).name} · cell {cell} · {view.present}{" "}
+        here
       </p>
     </header>
   );
@@ -72,19 +83,20 @@ function Place({ game }: Props) {
 
 function Goals({ game }: Props) {
   const next = game.goal;
-  if (!next) {
+  const chapter = CHAPTERS.find(({ goals }) => goals.includes(next!));
+  if (!chapter) {
     return (
       <section class="goals glass" aria-label="Goals">
-        <h2>The Great Beacon</h2>
-        <p>It takes something from every biome. Sail, trade, and be the one who lights it.</p>
+        <h2>The World Tree</h2>
+        <p>It takes more than one homestead can yield at once. Trade with friends, and light the Great Beacon.</p>
       </section>
     );
   }
   return (
     <section class="goals glass" aria-label="Goals">
-      <h2>First steps</h2>
+      <h2>{chapter.title}</h2>
       <ol>
-        {GOALS.map((goal) => (
+        {chapter.goals.map((goal) => (
           <li class={game.scene.satchel.feats.includes(goal.feat) ? "met" : goal === next ? "next" : ""}>
             {goal.title}
             {goal === next && <p>{goal.hint}</p>}
@@ -109,7 +121,7 @@ function Tools({ game }: Props) {
           aria-pressed={game.panel?.name === name}
           onClick={() => game.open(game.panel?.name === name ? null : { name })}
         >
-          <img src={name === "build" ? designPicture("cottage") : itemPicture(TOOL_ICONS[name])} alt="" />
+          <img src={name === "home" ? designPicture("cottage") : itemPicture(TOOL_ICONS[name])} alt="" />
           {label}
           <kbd>{key}</kbd>
           {name === "trade" && offers > 0 && <b title="Offers made to you">{offers}</b>}

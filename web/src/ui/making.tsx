@@ -1,9 +1,9 @@
-/** The recipe book, the book of designs, and the inside of a chest. */
+/** The recipe book, and the book of designs. */
 
 import { catalog, type Cost, type Kind, limits, pick, recipeFor, TICKS_PER_SECOND } from "@driftmoor/client";
 import { useState } from "preact/hooks";
-import { designInfo, kindInfo } from "../game/names";
-import { fit, kindsOf, Price, type Props, Stacks, Window } from "./parts";
+import { kindInfo, span } from "../game/names";
+import { fit, Price, type Props, Window } from "./parts";
 import { designPicture, itemPicture } from "./pictures";
 
 /** Where each thing that a cost takes comes from. */
@@ -11,7 +11,12 @@ function sources({ kinds }: Cost): string {
   const source = (kind: Kind) => {
     const biomes = catalog.biomes.filter(({ resources }) => resources.includes(kind));
     const where = biomes.length === catalog.biomes.length ? "any island" : biomes.map(({ name }) => name).join(", ");
-    return `${kindInfo(kind).name} (${recipeFor(kind) ? "crafted" : where})`;
+    const [seed, maker] = [
+      catalog.kinds.find(({ grows }) => grows === kind),
+      catalog.designs.find(({ yields }) => yields === kind),
+    ];
+    const made = seed ? `planted ${seed.name}` : maker ? maker.name : recipeFor(kind) && "crafted";
+    return `${kindInfo(kind).name} (${made || where})`;
   };
   return kinds.length ? `Takes ${[...new Set(kinds)].map(source).join(", ")}.` : "Takes whatever you have most of.";
 }
@@ -72,15 +77,28 @@ export function Craft({ game }: Props) {
 
 export function Build({ game }: Props) {
   const [inscription, inscribe] = useState("");
-  const entries = catalog.designs.map(({ id: design, name, about, cost }) => {
-    const make = () => {
-      game.open(null);
-      game.siting = { design, inscription };
-    };
-    return { name, about, picture: designPicture(design), cost, make };
-  });
+  const designs = catalog.designs.filter(({ homely }) => game.keeps || !homely);
+  const entries = designs
+    .toSorted((a, b) => a.rank - b.rank)
+    .map(({ id: design, name, about, cost, yields, every, hastens }) => {
+      if (yields) about += ` At home it makes one ${kindInfo(yields).name} every ${span(every!)}.`;
+      if (hastens) about += " At home it makes everything grow twice as fast.";
+      const make = () => {
+        game.open(null);
+        game.siting = { design, inscription };
+      };
+      return { name, about, picture: designPicture(design), cost, make };
+    });
   return (
-    <Window game={game} title="Build" about="Choose a design, and then its place.">
+    <Window
+      game={game}
+      title="Build"
+      about={
+        game.scene.view.homestead && !game.keeps
+          ? "This is a homestead: only its keepers may build here."
+          : "Choose a design, and then its place."
+      }
+    >
       <Book game={game} verb="Build" entries={entries} />
       <input
         aria-label="Inscription"
@@ -88,45 +106,6 @@ export function Build({ game }: Props) {
         value={inscription}
         onInput={({ currentTarget: input }) => inscribe((input.value = fit(input.value, limits.MAX_INSCRIPTION)))}
       />
-    </Window>
-  );
-}
-
-export function Chest({ game }: Props) {
-  const chest = game.scene.view.buildings.find(({ id }) => game.panel?.name === "chest" && id === game.panel.id);
-  if (!chest) return null;
-  const { name, about, holds } = designInfo(chest.design);
-  const carried = game.attempts.freeItems();
-  const inside = chest.items.filter(({ id }) => !game.attempts.awaited("take").some(({ item }) => item === id));
-  const one = (items: typeof inside, kind: Kind) => ({
-    chest: chest.id,
-    item: items.find((item) => item.kind === kind)!.id,
-  });
-  return (
-    <Window game={game} title={name} about={about}>
-      <div class="sides">
-        <section>
-          <h3>Your satchel</h3>
-          <Stacks
-            kinds={kindsOf(carried)}
-            verb="Put"
-            empty="You carry nothing."
-            onPick={(kind) => game.act({ put: one(carried, kind) })}
-          />
-        </section>
-        <i>⇄</i>
-        <section>
-          <h3>
-            In the chest, {chest.items.length} of {holds}
-          </h3>
-          <Stacks
-            kinds={kindsOf(inside)}
-            verb="Take"
-            empty="Click a thing to put it in."
-            onPick={(kind) => game.act({ take: one(inside, kind) })}
-          />
-        </section>
-      </div>
     </Window>
   );
 }

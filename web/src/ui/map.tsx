@@ -64,7 +64,7 @@ export function WorldMap({ game }: Props) {
     return (
       <button
         tabIndex={-1}
-        class={cell === scene.cell ? "here" : ""}
+        class={cell === scene.cell ? "here" : cell === scene.satchel.home ? "home" : ""}
         aria-pressed={cell === chosen}
         title={islandName(world, cell)}
         onClick={() => choose(cell)}

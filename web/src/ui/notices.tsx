@@ -36,7 +36,7 @@ export function Splash({ client }: { client: Client | null }) {
 }
 
 function notice(
-  { client, scene, siting, world }: Game,
+  { client, scene, siting, paving, world }: Game,
   friends?: string,
 ): { tone: string; title: string; words: string } | undefined {
   const { waiting } = client.sight;
@@ -59,9 +59,11 @@ function notice(
     return {
       tone: "",
       title: designInfo(siting.design).name,
-      words: "Click where it should stand, or press Enter. Esc cancels.",
+      words: "Click where it should stand, or press Enter.",
     };
   }
+  if (paving)
+    return { tone: "", title: "Lay the ground", words: "Drag over the island, or press Space where you stand." };
 }
 
 export function Banner({ game }: Props) {
@@ -72,6 +74,11 @@ export function Banner({ game }: Props) {
       {shown && (
         <p class={`glass ${shown.tone}`}>
           <strong>{shown.title}</strong> {shown.words}
+          {(game.siting || game.paving) && (
+            <button class="plain" onClick={() => game.open(null)}>
+              {game.paving ? "Done" : "Cancel"}
+            </button>
+          )}
         </p>
       )}
       <AlarmNotice alarms={status?.alarms ?? []} />

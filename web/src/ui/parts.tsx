@@ -2,7 +2,7 @@
 
 import { type Cost, count, type Item, type Kind } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Game } from "../game/game";
 import { kindInfo } from "../game/names";
 import { itemPicture } from "./pictures";
@@ -35,6 +35,20 @@ export function Window({
 
 export function Icon({ kind }: { kind: Kind }) {
   return <img class="icon" src={itemPicture(kind)} alt={kindInfo(kind).name} title={kindInfo(kind).name} />;
+}
+
+/** A button for what cannot be undone. It takes two clicks. */
+export function Twice({ label, again, onClick }: { label: string; again: string; onClick: () => void }) {
+  const [armed, arm] = useState(false);
+  return (
+    <button
+      class={armed ? "plain armed" : "plain"}
+      onClick={() => (armed ? onClick() : arm(true))}
+      onBlur={() => arm(false)}
+    >
+      {armed ? again : label}
+    </button>
+  );
 }
 
 /** Each kind once, in order of first appearance, with how often it appears. */

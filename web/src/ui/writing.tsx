@@ -130,7 +130,11 @@ export function Mural({ game }: Props) {
     "--across": MURAL_WIDTH,
   };
   return (
-    <Window game={game} title="The island's mural" about="Anybody may paint over it.">
+    <Window
+      game={game}
+      title="The island's mural"
+      about={game.scene.view.homestead ? "Its keepers may paint over it." : "Anybody may paint over it."}
+    >
       <div
         class="easel"
         role="img"

@@ -33,7 +33,9 @@ export class Labels {
     }
     if (!walker || (!mine && (!this.tags.has(walker) || this.floating >= MAX_FLOATING))) return;
     const gained =
-      event.type === "gathered" || event.type === "crafted" ? event.item : event.type === "traded" && event.got[0];
+      event.type === "gathered" || event.type === "crafted" || event.type === "harvested"
+        ? event.item
+        : event.type === "traded" && event.got[0];
     if (!gained) return;
     const image = Object.assign(new Image(), { className: "floating", src: itemPicture(gained.kind), alt: "" });
     Object.assign(image.style, { left: `${walker.sprite.x}px`, top: `${walker.sprite.y}px` });

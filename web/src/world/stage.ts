@@ -6,7 +6,7 @@ import { type CellId, CENTRE, DIRECTIONS, flat, limits, neighbour, type Spot } f
 import { Application, Container } from "pixi.js";
 import { lookOf } from "../art/biomes";
 import { project, unproject } from "../art/island";
-import { clamp } from "../art/pen";
+import { clamp, times } from "../art/pen";
 import { type Game, whole } from "../game/game";
 import { Archipelago, berths } from "./archipelago";
 import { Camera, isUpright } from "./camera";
@@ -60,13 +60,21 @@ class Stage {
   listen(canvas: HTMLCanvasElement): void {
     const { game, camera, crowd } = this;
     const other = (event: MouseEvent) => [crowd.pick(camera.pointAt(event))].find((it) => it?.player !== game.player);
+    canvas.addEventListener("pointerdown", (event) => game.paveAt(unproject(camera.pointAt(event))));
+    for (const type of ["pointerup", "pointercancel"]) addEventListener(type, () => game.endStroke());
     canvas.addEventListener("pointermove", (event) => {
+      // A quick hand skips tiles between one event and the next.
+      const [x, y] = camera.pointAt(event);
+      const [dx, dy] = [event.movementX / camera.scale, event.movementY / camera.scale];
+      if (event.buttons === 1)
+        times(16, (step) => game.paveAt(unproject([x - (dx * step) / 16, y - (dy * step) / 16])));
       this.pointer = whole(unproject(camera.pointAt(event)));
       this.labels.pointedAt = other(event);
       canvas.classList.toggle("pointing", !!this.labels.pointedAt);
     });
     canvas.addEventListener("click", (event) => {
       const [spot, partner] = [unproject(camera.pointAt(event)), other(event)?.player];
+      if (game.paving) return;
       if (game.siting) game.buildAt(spot);
       else if (partner) game.open({ name: "trade", partner });
       else if (Math.hypot(spot.x - CENTRE.x, spot.y - CENTRE.y) < limits.ISLAND_RADIUS + VERGE) game.walk(spot);

@@ -23,7 +23,7 @@ const SAYINGS: [&str; 10] = [
     "I will trade almost anything for amber.",
     "Mind the edge.",
     "The next island over grows quite different things.",
-    "What is in a chest is anybody's.",
+    "A wild island is anybody's for the claiming.",
     "One day I will build the Great Beacon.",
     "Give a bare node a minute, and it grows back.",
     "Lovely clouds today.",
@@ -41,10 +41,14 @@ pub fn name(peer: usize) -> String {
 pub async fn play(client: Client, visitor: Client, summoned: watch::Receiver<bool>) {
     let mut rng = Rng::with_seed(wire::Hash(client.player().0).short() ^ u64::from(std::process::id()));
     let sight = visitor.watch().await;
+    let mut haunt = None;
     loop {
         sleep(Duration::from_millis(rng.u64(PAUSE_MS))).await;
         let scene = client.until(|scene| scene.stale.is_none()).await;
-        let home = sight.borrow().scene.as_ref().map_or(scene.cell, |scene| scene.cell);
+        // A visitor who is alone on a wild island is left there in peace, or could never claim one.
+        let followed = |scene: &&Scene| *summoned.borrow() || !scene.view.is_wild();
+        haunt = sight.borrow().scene.as_ref().filter(followed).map(|scene| scene.cell).or(haunt);
+        let home = haunt.unwrap_or(scene.cell);
         let action = match oblige(&scene, client.player(), visitor.player()) {
             Some(action) => action,
             None if *summoned.borrow() && scene.cell != home => Action::Sail { cell: home },

@@ -57,6 +57,7 @@ impl Home {
     fn boot(me: usize, entropy: usize, disk: Disk) -> Option<Self> {
         let boot = Boot {
             game: &rules::Driftmoor,
+            date: Default::default(),
             identity: IDENTITIES[me].clone(),
             world: world(),
             addr: contact(me).addr,

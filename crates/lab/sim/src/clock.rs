@@ -1,9 +1,18 @@
-//! A process's own monotonic clock. The core never reads a wall clock, so one that jumps needs no model.
+//! A process's own monotonic clock, and the wall clock, which is read only when a process starts.
+
+use std::time::Duration;
 
 use wire::Time;
 
 /// Real timers fire on whole milliseconds.
 const TIMER_GRAIN_US: u64 = 1000;
+
+/// The date on which every run begins: late enough that no clock is set back to before 1970.
+const FIRST_DATE_US: u64 = 1_800_000_000_000_000;
+
+pub fn date(now: Time, offset_us: i64) -> Duration {
+    Duration::from_micros((FIRST_DATE_US + now.0).saturating_add_signed(offset_us))
+}
 
 pub struct Clock {
     started: Time,

@@ -44,6 +44,7 @@ impl Machine {
         let (addr, entropy, planted) = (udp.addr, number.into(), Planted::default());
         let boot = Boot {
             game: &rules::Driftmoor,
+            date: Default::default(),
             identity,
             world,
             addr,

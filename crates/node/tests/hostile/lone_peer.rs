@@ -36,6 +36,7 @@ impl LonePeer {
     pub fn boot(world: World, origin: Origin, records: Records) -> Result<Self, Unreadable> {
         let boot = Boot {
             game: &rules::Driftmoor,
+            date: Default::default(),
             identity: identity(),
             world,
             addr: ([127, 0, 0, 1], 7470).into(),

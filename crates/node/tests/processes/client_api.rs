@@ -124,3 +124,20 @@ async fn a_player_whose_clock_was_once_far_ahead_can_still_act() {
     let ran = world.cli(0, &["act", "gather"]).await;
     assert_eq!(ran.code, 0, "{ran:?}");
 }
+
+#[tokio::test]
+async fn a_homestead_is_claimed_built_on_and_rearranged_from_the_terminal() {
+    let world = World::of(1).await;
+    world.settled(0).await;
+    let act =
+        async |words: &str| world.cli(0, &[&["act"], &words.split(' ').collect::<Vec<_>>()[..]].concat()).await.code;
+    assert_eq!(act("pave 128 128 cobbles").await, 1);
+    for words in
+        ["rename Wren", "claim Haven", "pave 128 128 cobbles", "gather floatstone", "build cairn", "move 1 140 128"]
+    {
+        assert_eq!(act(words).await, 0, "{words}");
+    }
+    let seen = world.cli(0, &["look"]).await.out;
+    assert!(seen.contains("Haven, Wren's homestead") && seen.contains("1: cairn at 140 128"), "{seen}");
+    assert_eq!([act("harvest 1").await, act("remove 1").await, act("abandon").await], [1, 0, 0]);
+}

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use wire::{Tick, Time};
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Tick, Time};
 
 const TICK: Duration = Duration::from_millis(1000 / Tick::PER_SECOND);
+/// A wall clock that says that a peer was away for longer is taken to be wrong.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(30 * 24 * 3600);
 
-/// One replica's idea of its cell's tick, in case it has to stamp an entry. It runs on while the cell sleeps, and
-/// stands still while no member is running. Only the game's pace depends on it.
+/// One replica's idea of its cell's tick, in case it has to stamp an entry. It runs on while the cell sleeps, and,
+/// by way of [`Clocks`], while the peer is not running. Only the game's pace depends on it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     tick: Tick,
@@ -32,5 +35,21 @@ impl Clock {
 
     pub fn time_of(&self, tick: Tick) -> Time {
         self.at + TICK * u32::try_from(tick.0.saturating_sub(self.tick.0)).unwrap_or(u32::MAX)
+    }
+}
+
+/// What a peer's clocks read at some date. A sleeping cell writes nothing, so without this record a restart would
+/// put its clock back to its last entry.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Clocks {
+    pub date: Duration,
+    pub ticks: Vec<(CellId, Tick)>,
+}
+
+impl Clocks {
+    /// What they would read at another date.
+    pub fn at(self, date: Duration) -> impl Iterator<Item = (CellId, Tick)> {
+        let away = (date.saturating_sub(self.date).min(LONGEST_ABSENCE).as_millis() / TICK.as_millis()) as u64;
+        self.ticks.into_iter().map(move |(cell, tick)| (cell, Tick(tick.0.saturating_add(away))))
     }
 }

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 pub(crate) use border::{Border, Delivery, TransferNumber, Traveller, Whereabouts};
-pub(crate) use clock::Clock;
+pub(crate) use clock::{Clock, Clocks};
 use digest::DIGEST_EVERY;
 pub(crate) use digest::Digest;
 use game::{Arrival, Effects, Game, Saved};

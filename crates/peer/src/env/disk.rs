@@ -33,6 +33,7 @@ pub(crate) enum Record {
     LastSeen,
     HostNames,
     Habit,
+    Clocks,
 }
 
 impl Record {

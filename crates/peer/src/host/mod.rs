@@ -106,6 +106,16 @@ impl Host {
         Ok(host)
     }
 
+    pub fn ticks(&self, now: Time) -> Vec<(CellId, wire::Tick)> {
+        self.replicas.values().map(|replica| (replica.cell, replica.clock.tick_at(now))).collect()
+    }
+
+    pub fn set_clocks(&mut self, now: Time, ticks: impl Iterator<Item = (CellId, wire::Tick)>) {
+        for (cell, tick) in ticks {
+            self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.clock.observe(tick, now));
+        }
+    }
+
     /// Begins a world, as the one voter of its root.
     pub fn found(&mut self, env: &mut Env) {
         let seat = MemberId::draw(&mut env.secrets);

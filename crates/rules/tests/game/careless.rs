@@ -46,6 +46,54 @@ pub fn careless(island: &Island, player: PlayerId, rng: &mut Rng) -> Option<Acti
     })
 }
 
+/// The same for a homestead, where few of those would get anywhere.
+fn homely(island: &Island, player: PlayerId, rng: &mut Rng) -> Option<Action> {
+    let (view, spot) = (&island.view, Spot { x: rng.u8(..), y: rng.u8(..) });
+    let own = one_of(island.satchel(player).items, rng).map(|item| item.id);
+    let other = one_of(view.figures(), rng).map(|(_, figure)| figure.player);
+    let (building, chest) = (one_of(&view.buildings, rng).map(|it| it.id), one_of(view.chests(), rng));
+    let price = Some(kind(if rng.bool() { "driftwood" } else { "floatstone" }));
+    Some(match rng.u8(..20) {
+        0 => Action::Claim { title: char::from(rng.u8(..)).into() },
+        1 => Action::Share { player: other? },
+        2 => Action::Unshare { player: other? },
+        3 => Action::Move { building: building?, to: spot },
+        4 => Action::Remove { building: building.filter(|_| rng.u8(..4) == 0)? },
+        5 => {
+            Action::Pave { surface: one_of(Surface::all(), rng).filter(|_| rng.bool()), tiles: vec![Tile::under(spot)] }
+        }
+        6 => build(one_of(["garden", "stall", "windmill"], rng)?),
+        7..=11 => Action::Plant { garden: building?, item: own? },
+        12..=15 => Action::Harvest { building: building? },
+        16 => Action::Price { stall: chest?.id, price: price.filter(|_| rng.u8(..4) > 0) },
+        17 => Action::Put { chest: chest?.id, item: own? },
+        _ => Action::Buy { stall: chest?.id, item: one_of(&chest?.items, rng)?.id, price: price? },
+    })
+}
+
+/// Three players on one homestead for some weeks, until its owner gives it up.
+pub fn settle(seed: u64, steps: usize) -> Island {
+    let (mut rng, mut island) = (Rng::with_seed(seed), Island::with(&[ADA]));
+    island.act(ADA, Action::Claim { title: "Haven".into() }).unwrap();
+    let stock = ["plank", "plank", "plank", "brick", "floatstone", "skyflax", "reed", "sailcloth", "gear", "driftwood"];
+    [BOB, CYD].into_iter().for_each(|guest| island.welcome(guest));
+    [ADA, BOB, CYD].into_iter().for_each(|player| island.bestow(player, &stock.repeat(3)));
+    for _ in 0..steps {
+        let player = [ADA, BOB, CYD][usize::from(rng.u8(..3))];
+        let action = match rng.u8(..40) {
+            0 => {
+                island.wait(rng.u64(..400_000));
+                continue;
+            }
+            1..=8 => careless(&island, player, &mut rng),
+            _ => homely(&island, player, &mut rng),
+        };
+        action.map(|action| island.act(player, action));
+    }
+    island.act(ADA, Action::Abandon {}).unwrap();
+    island
+}
+
 /// Five players on two islands. `wait` lets time pass on one of them.
 pub fn play_with(seed: u64, steps: usize, wait: fn(&mut Island, u64)) -> [Island; 2] {
     let players = [1, 2, 3, 4, 5].map(|byte| PeerId([byte; 32]));

@@ -147,6 +147,16 @@ impl Island {
         self.act(player, build("chest")).map(|_| self.view.buildings.last().unwrap().id)
     }
 
+    /// Hands a player things out of thin air, by way of a journey.
+    pub fn bestow(&mut self, player: PlayerId, kinds: &[&str]) {
+        let avatar = self.change(|cell, out| cell.depart(player, CellId(22), out)).unwrap();
+        let (name, mut satchel): (String, Satchel) = wire::decode(&avatar.pack()).unwrap();
+        let ids = (self.history.len() as u64 * 100..).map(|serial| ItemId { cell: CellId(22), serial });
+        satchel.items.extend(ids.zip(kinds).map(|(id, name)| Item { id, kind: kind(name) }));
+        let avatar = Avatar::unpack(player, &encode(&(name, satchel))).unwrap();
+        self.change(|cell, out| cell.arrive(avatar, CellId(22), None, true, out));
+    }
+
     /// Offers one item for one of a kind, and gives the action that accepts.
     pub fn offer(&mut self, by: PlayerId, to: Option<PlayerId>, give: Item, want: &str) -> Action {
         match self.act(by, Action::Offer { to, give: vec![give.id], want: vec![kind(want)] }) {

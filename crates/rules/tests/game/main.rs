@@ -3,6 +3,7 @@
 mod careless;
 mod formats;
 mod histories;
+mod homesteads;
 mod island;
 mod judging;
 mod making;

@@ -87,7 +87,9 @@ fn everything_in_the_catalog_can_be_had_and_the_best_takes_more_than_one_biome()
         }
         had
     };
-    let everywhere = within_reach(Biome::all().flat_map(|biome| biome.info().resources.clone()).collect());
+    let wild = Biome::all().flat_map(|biome| biome.info().resources.clone());
+    let grown = wild.clone().filter_map(|seed| seed.info().grows);
+    let everywhere = within_reach(wild.chain(grown).chain(Design::all().filter_map(|it| it.info().yields)).collect());
     assert!(Kind::all().all(|kind| everywhere.contains(&kind)));
     assert!(Biome::all().all(|biome| !within_reach(biome.info().resources.clone()).contains(&kind("skyheart"))));
     assert!(Design::all().all(|design| design.info().cost.count() > 0));

@@ -3,7 +3,7 @@
 /**
  * Nothing is ever too far away: an action takes effect at once, and the avatar walks over by itself.
  */
-export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | null, } } | { "craft": { kind: Kind, } } | { "build": { design: Design, at: Spot | null, inscription: Data, } } | { "drop": { item: ItemId, } } | { "pick_up": { item: ItemId, } } | { "put": { chest: BuildingId, item: ItemId, } } | { "take": { chest: BuildingId, item: ItemId, } } | { "offer": { to: PeerId | null, give: Array<ItemId>, want: Array<Kind>, } } | { "accept": { from: Slot, offer: OfferId, } } | { "cancel": { offer: OfferId, } } | { "say": { text: string, } } | { "write": { data: Data, } } | { "paint": { data: Data, } } | { "cross": { direction: Direction, } } | { "sail": { cell: CellId, } } | { "rename": { name: string, } };
+export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | null, } } | { "craft": { kind: Kind, } } | { "build": { design: Design, at: Spot | null, inscription: Data, } } | { "drop": { item: ItemId, } } | { "pick_up": { item: ItemId, } } | { "put": { chest: BuildingId, item: ItemId, } } | { "take": { chest: BuildingId, item: ItemId, } } | { "offer": { to: PeerId | null, give: Array<ItemId>, want: Array<Kind>, } } | { "accept": { from: Slot, offer: OfferId, } } | { "cancel": { offer: OfferId, } } | { "say": { text: string, } } | { "write": { data: Data, } } | { "paint": { data: Data, } } | { "cross": { direction: Direction, } } | { "sail": { cell: CellId, } } | { "rename": { name: string, } } | { "claim": { title: string, } } | { "abandon": Record<string, never> } | { "share": { player: PeerId, } } | { "unshare": { player: PeerId, } } | { "move": { building: BuildingId, to: Spot, } } | { "remove": { building: BuildingId, } } | { "pave": { surface: Surface | null, tiles: Array<Tile>, } } | { "plant": { garden: BuildingId, item: ItemId, } } | { "harvest": { building: BuildingId, } } | { "price": { stall: BuildingId, price: Kind | null, } } | { "buy": { stall: BuildingId, item: ItemId, price: Kind, } };
 
 /**
  * Names one action of one player for ever, so that a retry can be told from a new action.
@@ -38,7 +38,7 @@ export type BiomeInfo = { id: string, name: string, resources: Array<Kind>, };
 /**
  * Why an action is against the rules, in words for the player.
  */
-export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken";
+export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale";
 
 export type Building = { id: BuildingId, design: Design, at: Spot,
 /**
@@ -51,7 +51,7 @@ items: Array<Item>, };
  */
 export type BuildingId = number;
 
-export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, };
+export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, surfaces: Array<SurfaceInfo>, };
 
 /**
  * A cell's place in the world's grid, counted row by row.
@@ -91,6 +91,15 @@ any: number, };
 export type Craft = { item: Item, ready: Tick, };
 
 /**
+ * What one building is making.
+ */
+export type Crop = { building: BuildingId, kind: Kind,
+/**
+ * When the oldest item that has not been harvested is, or was, ready.
+ */
+ripe: Tick, };
+
+/**
  * Bytes that a client sends or reads: base64 in JSON.
  */
 export type Data = string;
@@ -112,7 +121,23 @@ rank: number,
 /**
  * The radius of the ground that it takes, in steps.
  */
-size: number, };
+size: number,
+/**
+ * It can be built only on a homestead. What follows also holds only there.
+ */
+homely: boolean,
+/**
+ * The ticks that it takes to make one item, if it makes any.
+ */
+every: number | null,
+/**
+ * What it makes, unless that depends on what is planted in it.
+ */
+yields: Kind | null, sells: boolean,
+/**
+ * While it stands, everything on the island is made twice as fast.
+ */
+hastens: boolean, };
 
 /**
  * North is towards row 0, and west towards column 0.
@@ -135,12 +160,12 @@ crumbled: BuildingId | null,
 /**
  * The page of the logbook that the inscription filled.
  */
-sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } };
+sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } } | { "claimed": { who: Slot, cell: CellId, title: string, } } | { "abandoned": { who: Slot, } } | { "shared": { who: Slot, player: PeerId, } } | { "unshared": { who: Slot, player: PeerId, } } | { "moved": { who: Slot, building: BuildingId, to: Spot, } } | { "removed": { who: Slot, building: BuildingId, } } | { "paved": { who: Slot, surface: Surface | null, tiles: Array<Tile>, } } | { "planted": { who: Slot, garden: BuildingId, item: Item, first: boolean, } } | { "harvested": { who: Slot, building: BuildingId, item: Item, } } | { "priced": { who: Slot, stall: BuildingId, price: Kind | null, } } | { "bought": { who: Slot, stall: BuildingId, got: Item, gave: Item, } };
 
 /**
- * Something that a player has done at least once. Nothing depends on it but the goals that they are shown.
+ * Something that a player has done at least once. The page shows them goals by these.
  */
-export type Feat = "gathered" | "crafted" | "traded" | "built" | "departed";
+export type Feat = "gathered" | "crafted" | "traded" | "built" | "departed" | "claimed" | "planted" | "harvested" | "priced";
 
 /**
  * A present avatar, as others see it.
@@ -165,6 +190,12 @@ last_seen: number | null, };
  */
 export type Hash = string;
 
+export type Homestead = { title: string, owner: Keeper, friends: Array<Keeper>,
+/**
+ * Indexed by [`Tile`], as far as any was ever laid.
+ */
+tiles: Array<Surface | null>, crops: Array<Crop>, prices: Array<Price>, };
+
 /**
  * One cell of which this peer holds a replica.
  */
@@ -181,12 +212,22 @@ export type Item = { id: ItemId, kind: Kind, };
  */
 export type ItemId = string;
 
+export type Keeper = { player: PeerId,
+/**
+ * As it was when they became one.
+ */
+name: string, };
+
 /**
  * What an item is, such as `"driftwood"`.
  */
 export type Kind = string;
 
-export type KindInfo = { id: string, name: string, about: string, };
+export type KindInfo = { id: string, name: string, about: string,
+/**
+ * What a garden yields in which this is planted.
+ */
+grows: Kind | null, };
 
 /**
  * All that a cell holds.
@@ -268,6 +309,11 @@ export type Place = { "avatar": Who } | "ground" | { "chest": BuildingId } | { "
 export type Position = { cell: CellId, version: Version, };
 
 /**
+ * Each item in the stall costs one of `kind`. Those of that kind are its takings.
+ */
+export type Price = { stall: BuildingId, kind: Kind, };
+
+/**
  * Whether a stranger can call a peer.
  */
 export type Reach = "unknown" | "open" | "cone" | "symmetric";
@@ -315,7 +361,11 @@ items: Array<Item>, crafts: Array<Craft>,
 /**
  * In the order in which they were first done.
  */
-feats: Array<Feat>, };
+feats: Array<Feat>,
+/**
+ * The player's homestead.
+ */
+home: CellId | null, };
 
 /**
  * All that a player needs in order to act in a cell.
@@ -413,9 +463,21 @@ alarms: Array<Alarm>,
 waiting: Array<Waiting>, };
 
 /**
+ * What a tile is laid with, such as `"cobbles"`.
+ */
+export type Surface = string;
+
+export type SurfaceInfo = { id: string, name: string, };
+
+/**
  * A cell's own time, in tenths of a second.
  */
 export type Tick = number;
+
+/**
+ * A square of ground, counted row by row from the north-west, 32 to a row.
+ */
+export type Tile = number;
 
 export type Trouble = "unreadable" | "diverged" | "disputed" | "forked";
 
@@ -454,7 +516,11 @@ pages: Array<ChunkRef>, mural: ChunkRef | null,
 /**
  * The number that the next item, building or offer made here will have.
  */
-serial: number, };
+serial: number,
+/**
+ * Null on common land.
+ */
+homestead: Homestead | null, };
 
 export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories";
 

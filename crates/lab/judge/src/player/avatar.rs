@@ -43,11 +43,14 @@ impl Leeway {
     fn of_action(action: &Action) -> Self {
         let none = Self::default();
         match action {
-            Action::Gather { .. } => Self { gains: 1, ..none },
+            Action::Gather { .. } | Action::Harvest { .. } => Self { gains: 1, ..none },
             Action::Craft { kind } => Self { gains: 1, losses: kind.recipe().map_or(0, |r| r.cost.count()), ..none },
             Action::Build { design, .. } => Self { losses: design.info().cost.count(), ..none },
-            Action::Drop { item } | Action::Put { item, .. } => Self { may_lose: vec![*item], ..none },
+            Action::Drop { item } | Action::Put { item, .. } | Action::Plant { item, .. } => {
+                Self { may_lose: vec![*item], ..none }
+            }
             Action::PickUp { item } | Action::Take { item, .. } => Self { may_gain: vec![*item], ..none },
+            Action::Buy { item, .. } => Self { may_gain: vec![*item], losses: 1, ..none },
             Action::Offer { give, want, .. } => Self::of_offer(give.iter().copied(), want.len()),
             Action::Accept { .. } => Self { gains: MAX_TRADED, losses: MAX_TRADED, ..none },
             _ => Self { crossings: usize::from(action.is_crossing()), ..none },

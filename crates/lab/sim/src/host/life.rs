@@ -27,6 +27,7 @@ impl Host {
             addr: address::of(Endpoint { peer: no, port: self.line.router.port() }),
             name: population.name(no),
             origin,
+            date: crate::clock::date(now, self.line.link.conditions().clock_offset.micros),
             entropy: self.rng.u64(..).into(),
             records: self.disk.contents.records.iter().collect(),
             chunks: self.disk.contents.chunks(),

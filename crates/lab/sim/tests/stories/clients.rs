@@ -201,6 +201,7 @@ fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
     let (world, friend) = (*sim.population().world(), sim.contact(sim.all_but(&[player])[0]));
     let boot = Boot {
         game: &rules::Driftmoor,
+        date: Default::default(),
         identity: sim.population().identity(player),
         world,
         addr: sim.contact(player).addr,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use api::{Outcome, Scene};
 use driftmoor::cli::{complain, print};
-use rules::{Action, Breach, BuildingId, Design, Direction, Item, ItemId, Kind, NodeId, OfferId, Spot};
+use rules::{Action, Breach, BuildingId, Design, Direction, Item, ItemId, Kind, NodeId, OfferId, Spot, Surface, Tile};
 use tokio::time::{Instant, timeout_at};
 use wire::{CellId, Data, PlayerId};
 
@@ -88,6 +88,29 @@ pub enum Verb {
     /// Change your name
     #[command(disable_help_flag = true)]
     Rename { name: String },
+    /// Make this wild island your homestead, or give your own another title
+    #[command(disable_help_flag = true)]
+    Claim { title: String },
+    /// Make your homestead common land, with all that is on it
+    Abandon,
+    /// Let a player who is here change your homestead as you can
+    Share { player: String },
+    /// Take that back
+    Unshare { player: String },
+    /// Move a building of your homestead, by its number in `driftmoor look`
+    Move { building: u64, x: u8, y: u8 },
+    /// Remove a building of your homestead
+    Remove { building: u64 },
+    /// Lay the tile at a spot with a surface, or without one bare it
+    Pave { x: u8, y: u8, surface: Option<Surface> },
+    /// Plant something in a garden
+    Plant { garden: u64, thing: Thing },
+    /// Take one thing that a building has made
+    Harvest { building: u64 },
+    /// Sell each thing in a stall for one of a kind, or without one close it
+    Price { stall: u64, kind: Option<Kind> },
+    /// Buy something from a stall, for one of a kind
+    Buy { stall: u64, thing: Thing, price: Kind },
 }
 
 #[derive(Clone, Copy)]
@@ -178,7 +201,6 @@ impl Verb {
                 let (fullest, _) = nodes.max_by_key(|(_, node)| node.stock(tick, view.present)).unzip();
                 Action::Gather { node: Some(fullest.ok_or(Unsent::Breach(Breach::NoSuchNode))?) }
             }
-            Self::Rename { name } => Action::Rename { name },
             Self::Craft { kind } => Action::Craft { kind },
             Self::Build { design, inscription } => {
                 Action::Build { design, at: None, inscription: Data(inscription.into()) }
@@ -193,14 +215,13 @@ impl Verb {
             }
             Self::Take { chest, thing } => {
                 let chest = BuildingId(chest);
-                let inside = |scene: &Scene| scene.view.chest(chest).map(|c| c.items.clone()).unwrap_or_default();
-                Action::Take { chest, item: find(thing, &inside, Breach::Gone).await? }
+                Action::Take { chest, item: find(thing, &|scene| inside(scene, chest), Breach::Gone).await? }
             }
             Self::Offer { give, want, to } => {
                 let scene = look().await?;
                 let mut items = carried(&scene);
                 let give = give.into_iter().map(|thing| take(&mut items, thing)).collect::<Option<_>>();
-                let to = to.map(|name| player_called(&scene, &name)).transpose()?;
+                let to = to.map(|name| player_called(present(&scene), &name)).transpose()?;
                 Action::Offer { to, give: give.ok_or(Unsent::Breach(Breach::NotCarried))?, want }
             }
             Self::Accept { offer } => {
@@ -224,6 +245,27 @@ impl Verb {
             }
             Self::Cross { direction } => Action::Cross { direction },
             Self::Sail { cell } => Action::Sail { cell: CellId(cell) },
+            Self::Rename { name } => Action::Rename { name },
+            Self::Claim { title } => Action::Claim { title },
+            Self::Abandon => Action::Abandon {},
+            Self::Share { player } => Action::Share { player: player_called(present(&look().await?), &player)? },
+            Self::Unshare { player } => {
+                let home = look().await?.view.homestead;
+                let friends = home.iter().flat_map(|home| &home.friends).map(|it| (it.player, it.name.as_str()));
+                Action::Unshare { player: player_called(friends, &player)? }
+            }
+            Self::Move { building, x, y } => Action::Move { building: BuildingId(building), to: Spot { x, y } },
+            Self::Remove { building } => Action::Remove { building: BuildingId(building) },
+            Self::Pave { x, y, surface } => Action::Pave { surface, tiles: vec![Tile::under(Spot { x, y })] },
+            Self::Plant { garden, thing } => {
+                Action::Plant { garden: BuildingId(garden), item: find(thing, &carried, Breach::NotCarried).await? }
+            }
+            Self::Harvest { building } => Action::Harvest { building: BuildingId(building) },
+            Self::Price { stall, kind } => Action::Price { stall: BuildingId(stall), price: kind },
+            Self::Buy { stall, thing, price } => {
+                let stall = BuildingId(stall);
+                Action::Buy { stall, item: find(thing, &|scene| inside(scene, stall), Breach::Gone).await?, price }
+            }
         })
     }
 }
@@ -240,12 +282,19 @@ fn take(items: &mut Vec<Item>, thing: Thing) -> Option<ItemId> {
     Some(items.remove(at?).id)
 }
 
+fn inside(scene: &Scene, chest: BuildingId) -> Vec<Item> {
+    scene.view.chest(chest).map(|chest| chest.items.clone()).unwrap_or_default()
+}
+
+fn present(scene: &Scene) -> impl Iterator<Item = (PlayerId, &str)> {
+    scene.view.figures().map(|(_, figure)| (figure.player, figure.name.as_str()))
+}
+
 /// Anybody can take any name, so one that fits two players is refused.
-fn player_called(scene: &Scene, name: &str) -> Result<PlayerId, Unsent> {
-    let figures = scene.view.figures().map(|(_, figure)| figure);
-    let mut fitting = figures.filter(|figure| figure.name == name || figure.player.to_string().starts_with(name));
+fn player_called<'a>(among: impl Iterator<Item = (PlayerId, &'a str)>, name: &str) -> Result<PlayerId, Unsent> {
+    let mut fitting = among.filter(|(player, called)| *called == name || player.to_string().starts_with(name));
     match (fitting.next(), fitting.next()) {
-        (Some(figure), None) => Ok(figure.player),
+        (Some((player, _)), None) => Ok(player),
         (None, _) => Err(Unsent::Breach(Breach::NoSuchPartner)),
         _ => Err(Unsent::Usage(format!("more than one player here fits {name:?}. Use a key from `driftmoor look`"))),
     }

@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow};
 use api::{Scene, Status};
 use driftmoor::cli::text::{Sheet, list};
 use driftmoor::cli::waiting;
-use rules::{Item, Kind, Spot};
+use rules::{Building, Item, Kind, Spot, View};
 use serde_json::{Value, json};
 use wire::{PlayerId, Tick};
 
@@ -51,6 +51,7 @@ fn json(scene: &Scene, player: PlayerId, status: Option<Status>) -> Value {
         "voters": scene.voters,
         "inventory": scene.satchel.items,
         "crafting": scene.satchel.crafts,
+        "home": scene.satchel.home,
         "chat": scene.view.chat,
         "view": scene.view,
     })
@@ -60,6 +61,10 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
     let Scene { cell, epoch, version, tick, view, satchel, .. } = scene;
     let mut sheet = Sheet::default();
     sheet.line(&format!("{}, cell {cell}", view.biome.info().name));
+    if let Some(home) = &view.homestead {
+        let friends = home.friends.iter().map(|friend| format!(", and {}'s", friend.name));
+        sheet.line(&format!("{}, {}'s homestead{}", home.title, home.owner.name, String::from_iter(friends)));
+    }
     if let Some(status) = status {
         sheet.line("STALE: this is the island as it was last seen.");
         waiting::rows(&status).iter().for_each(|row| sheet.line(row));
@@ -80,8 +85,15 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
     let nodes = view.nodes.iter().enumerate().map(|(id, node)| format!("{id} {}", node.kind)).collect::<Vec<_>>();
     sheet.section("Nodes", [list(nodes)]);
     let buildings = view.buildings.iter().filter(|building| !building.design.is_chest());
-    sheet.section("Built", tally(buildings.map(|building| building.design)));
-    sheet.section("Chests", view.chests().map(|chest| format!("{}: {}", chest.id.0, kinds(&chest.items))));
+    match view.homestead {
+        Some(_) => sheet.section("Built", buildings.map(|building| at_home(view, building, *tick))),
+        None => sheet.section("Built", tally(buildings.map(|building| building.design))),
+    }
+    let chests = view.chests().map(|chest| {
+        let price = view.price(chest.id).map(|kind| format!(" (for sale, at one {kind} each)"));
+        format!("{}: {}{}", chest.id.0, kinds(&chest.items), price.unwrap_or_default())
+    });
+    sheet.section("Chests", chests);
     sheet.section("Ground", tally(view.ground.iter().map(|litter| litter.item.kind)));
     let me = view.slot_of(player);
     let offers = figures.iter().filter_map(|(slot, figure)| {
@@ -98,6 +110,8 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
     let crafts = satchel.crafts.iter().map(|craft| format!("{}, ready in {} s", craft.item.kind, seconds(craft.ready)));
     sheet.section("Crafting", crafts);
 
+    sheet.section("Home", satchel.home.map(|home| format!("cell {home}")));
+
     let chat = view.chat.iter().skip(view.chat.len().saturating_sub(MAX_ROWS));
     sheet.section("Chat", chat.map(|line| format!("{}: {}", line.name, line.text)));
 
@@ -106,6 +120,14 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
     let voters = scene.voters.len();
     sheet.line(&format!("Version {version}, epoch {epoch}. Voters: {voters}, coordinated by {coordinator}."));
     sheet.0
+}
+
+fn at_home(view: &View, Building { id, design, at, .. }: &Building, tick: Tick) -> String {
+    let crop = view.crop(*id).map(|crop| match view.ripe(*id, tick) {
+        0 => format!(", {} in {} min", crop.kind, (crop.ripe.0 - tick.0).div_ceil(60 * Tick::PER_SECOND)),
+        ripe => format!(", {ripe} {} ready", crop.kind),
+    });
+    format!("{}: {design} at {}{}", id.0, spot(*at), crop.unwrap_or_default())
 }
 
 fn spot(Spot { x, y }: Spot) -> String {

@@ -1,0 +1,232 @@
+//! An island of one's own.
+//!
+//! A player may claim one wild island. From then on only its *keepers*, the owner and their friends, may change it.
+//! Nothing on it crumbles, some buildings yield items, and stalls sell. Like a node's regrowth, a yield is a function
+//! of the tick, so an island that has slept for a week catches up exactly, and without an event.
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{PlayerId, Tick};
+
+use crate::decide::require;
+use crate::limits::{FIRST_FRUIT_TICKS, ISLAND_RADIUS, MAX_FRIENDS, MAX_RIPE, MAX_STROKE, TILE_STEPS};
+use crate::{Breach, Building, BuildingId, Event, Item, ItemId, Kind, Slot, Spot, Surface, View};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Homestead {
+    pub title: String,
+    pub owner: Keeper,
+    pub friends: Vec<Keeper>,
+    /// Indexed by [`Tile`], as far as any was ever laid.
+    pub tiles: Vec<Option<Surface>>,
+    pub crops: Vec<Crop>,
+    pub prices: Vec<Price>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Keeper {
+    pub player: PlayerId,
+    /// As it was when they became one.
+    pub name: String,
+}
+
+/// What one building is making.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Crop {
+    pub building: BuildingId,
+    pub kind: Kind,
+    /// When the oldest item that has not been harvested is, or was, ready.
+    pub ripe: Tick,
+}
+
+/// Each item in the stall costs one of `kind`. Those of that kind are its takings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Price {
+    pub stall: BuildingId,
+    pub kind: Kind,
+}
+
+/// A square of ground, counted row by row from the north-west, 32 to a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Tile(pub u16);
+
+impl Tile {
+    const ACROSS: u16 = 256 / TILE_STEPS as u16;
+
+    pub fn under(Spot { x, y }: Spot) -> Self {
+        Self(u16::from(y / TILE_STEPS) * Self::ACROSS + u16::from(x / TILE_STEPS))
+    }
+
+    fn is_land(self) -> bool {
+        let middle = |index: u16| index as u8 * TILE_STEPS + TILE_STEPS / 2;
+        let (column, row) = (self.0 % Self::ACROSS, self.0 / Self::ACROSS);
+        row < Self::ACROSS && Spot { x: middle(column), y: middle(row) }.distance(Spot::CENTRE) <= ISLAND_RADIUS
+    }
+}
+
+/// What may be done, as far as the view can tell. The rules and the checker both ask.
+impl View {
+    /// Whether the avatar in `who` may build, paint and use chests here: anybody on common land, or else a keeper.
+    pub fn lets_change(&self, who: Slot) -> bool {
+        self.homestead.is_none() || self.kept_by(who).is_ok()
+    }
+
+    pub(crate) fn kept_by(&self, who: Slot) -> Result<&Homestead, Breach> {
+        let home = self.homestead.as_deref().ok_or(Breach::NoHomestead)?;
+        let mut keepers = home.friends.iter().chain([&home.owner]);
+        require(keepers.any(|keeper| Some(keeper.player) == self.player_at(who)), Breach::NotYours).map(|()| home)
+    }
+
+    pub(crate) fn owned_by(&self, who: Slot) -> Result<&Homestead, Breach> {
+        self.kept_by(who)
+            .and_then(|home| require(Some(home.owner.player) == self.player_at(who), Breach::NotOwner).map(|()| home))
+    }
+
+    /// A claim takes nothing from anybody: nobody else is there, and nothing grander than a cairn has been built.
+    pub fn is_wild(&self) -> bool {
+        self.homestead.is_none() && self.present == 1 && self.buildings.iter().all(|it| it.design.info().rank == 0)
+    }
+
+    pub(crate) fn may_share(&self, who: Slot, with: PlayerId) -> Result<(), Breach> {
+        let (home, friend) = (self.owned_by(who)?, self.slot_of(with).ok_or(Breach::NoSuchPartner)?);
+        require(self.kept_by(friend).is_err(), Breach::AlreadyShared)?;
+        require(home.friends.len() < MAX_FRIENDS, Breach::TooManyFriends)
+    }
+
+    pub(crate) fn may_unshare(&self, who: Slot, with: PlayerId) -> Result<(), Breach> {
+        require(self.owned_by(who)?.friends.iter().any(|friend| friend.player == with), Breach::NoSuchPartner)
+    }
+
+    fn kept_building(&self, who: Slot, id: BuildingId) -> Result<&Building, Breach> {
+        self.kept_by(who).and_then(|_| self.building(id).ok_or(Breach::NoSuchBuilding))
+    }
+
+    pub(crate) fn may_move(&self, who: Slot, id: BuildingId, to: Spot) -> Result<(), Breach> {
+        require(self.is_clear(self.kept_building(who, id)?.design, to, Some(id)), Breach::SiteTaken)
+    }
+
+    pub(crate) fn may_remove(&self, who: Slot, id: BuildingId) -> Result<(), Breach> {
+        require(self.kept_building(who, id)?.items.is_empty(), Breach::NotEmpty)
+    }
+
+    pub(crate) fn may_pave(&self, who: Slot, tiles: &[Tile]) -> Result<(), Breach> {
+        self.kept_by(who)?;
+        crate::decide::fits(tiles.len(), MAX_STROKE)?;
+        require(tiles.iter().all(|tile| tile.is_land()), Breach::EdgeOfWorld)
+    }
+
+    pub(crate) fn may_plant(&self, who: Slot, garden: BuildingId, seed: Kind) -> Result<(), Breach> {
+        require(self.kept_building(who, garden)?.design.is_garden(), Breach::NoSuchBuilding)?;
+        require(seed.info().grows.is_some(), Breach::DoesNotGrow)
+    }
+
+    /// The item that a harvest would give.
+    pub(crate) fn next_harvest(&self, who: Slot, id: BuildingId, tick: Tick) -> Result<Item, Breach> {
+        self.kept_building(who, id)?;
+        let crop = self.crop(id).filter(|crop| crop.ripe <= tick).ok_or(Breach::NotRipe)?;
+        Ok(self.next_item(crop.kind))
+    }
+
+    pub(crate) fn may_price(&self, who: Slot, stall: BuildingId) -> Result<(), Breach> {
+        require(self.kept_building(who, stall)?.design.info().sells, Breach::NoSuchBuilding)
+    }
+
+    /// The item, if the stall sells it at that price.
+    pub(crate) fn for_sale(&self, stall: BuildingId, item: ItemId, price: Kind) -> Result<Item, Breach> {
+        let goods = &self.building(stall).ok_or(Breach::NoSuchBuilding)?.items;
+        let item = goods.iter().find(|it| it.id == item).ok_or(Breach::Gone)?;
+        require(self.price(stall) == Some(price) && item.kind != price, Breach::NotForSale).map(|()| *item)
+    }
+}
+
+impl View {
+    pub fn crop(&self, building: BuildingId) -> Option<&Crop> {
+        self.homestead.as_ref()?.crops.iter().find(|crop| crop.building == building)
+    }
+
+    pub fn price(&self, stall: BuildingId) -> Option<Kind> {
+        self.homestead.as_ref()?.prices.iter().find(|price| price.stall == stall).map(|price| price.kind)
+    }
+
+    /// How many items wait in a building at `tick`.
+    pub fn ripe(&self, building: BuildingId, tick: Tick) -> u64 {
+        let since = self.crop(building).and_then(|crop| tick.0.checked_sub(crop.ripe.0));
+        since.map_or(0, |since| (since / self.pace(building)).min(MAX_RIPE - 1) + 1)
+    }
+
+    /// The ticks that a building takes for each item.
+    fn pace(&self, building: BuildingId) -> u64 {
+        let every = self.building(building).and_then(|it| it.design.info().every).unwrap_or(u32::MAX);
+        let hastened = self.buildings.iter().any(|it| it.design.info().hastens);
+        u64::from(every).div_ceil(if hastened { 2 } else { 1 }).max(1)
+    }
+
+    /// Has a building begin to make something, in place of whatever it made before.
+    pub(crate) fn sow(&mut self, building: BuildingId, kind: Kind, tick: Tick, first: bool) {
+        let ripe = Tick(tick.0.saturating_add(if first { FIRST_FRUIT_TICKS } else { self.pace(building) }));
+        if let Some(home) = &mut self.homestead {
+            home.crops.retain(|crop| crop.building != building);
+            home.crops.push(Crop { building, kind, ripe });
+        }
+    }
+
+    /// [`View::change`] for the events of a homestead.
+    pub(crate) fn change_homestead(&mut self, slot: Slot, tick: Tick, event: &Event) -> Option<Spot> {
+        let keeper = |slot| self.figure(slot).map(|it| Keeper { player: it.player, name: it.name.clone() });
+        match *event {
+            Event::Claimed { ref title, .. } => {
+                let (owner, (friends, tiles, crops, prices)) = (keeper(slot)?, Default::default());
+                let fresh = Homestead { title: String::new(), owner, friends, tiles, crops, prices };
+                self.homestead.get_or_insert(fresh.into()).title.clone_from(title);
+            }
+            Event::Abandoned { .. } => self.homestead = None,
+            Event::Shared { player, .. } => {
+                let friend = keeper(self.slot_of(player)?)?;
+                self.homestead.as_mut()?.friends.push(friend);
+            }
+            Event::Unshared { player, .. } => self.homestead.as_mut()?.friends.retain(|it| it.player != player),
+            Event::Moved { building, to, .. } => {
+                self.building_mut(building)?.at = to;
+                return Some(to);
+            }
+            Event::Removed { building, .. } => {
+                self.buildings.retain(|it| it.id != building);
+                let home = self.homestead.as_mut()?;
+                home.crops.retain(|crop| crop.building != building);
+                home.prices.retain(|price| price.stall != building);
+            }
+            Event::Paved { surface, ref tiles, .. } => {
+                let laid = &mut self.homestead.as_mut()?.tiles;
+                for index in tiles.iter().map(|tile| usize::from(tile.0)) {
+                    laid.resize(laid.len().max(index + 1), None);
+                    laid[index] = surface;
+                }
+            }
+            Event::Planted { garden, item, first, .. } => {
+                self.sow(garden, item.kind.info().grows?, tick, first);
+                return Some(self.building(garden)?.at);
+            }
+            Event::Harvested { building, item, .. } => {
+                self.serial = item.id.serial.saturating_add(1);
+                let pace = self.pace(building);
+                let crop = self.homestead.as_mut()?.crops.iter_mut().find(|crop| crop.building == building)?;
+                // The time that it stood full is lost.
+                crop.ripe.0 = crop.ripe.0.max(tick.0.saturating_sub((MAX_RIPE - 1) * pace)).saturating_add(pace);
+                return Some(self.building(building)?.at);
+            }
+            Event::Priced { stall, price, .. } => {
+                let prices = &mut self.homestead.as_mut()?.prices;
+                prices.retain(|price| price.stall != stall);
+                prices.extend(price.map(|kind| Price { stall, kind }));
+            }
+            Event::Bought { stall, got, gave, .. } => {
+                let stall = self.building_mut(stall)?;
+                stall.items.retain(|item| *item != got);
+                stall.items.push(gave);
+                return Some(stall.at);
+            }
+            _ => {}
+        }
+        None
+    }
+}

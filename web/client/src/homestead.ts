@@ -1,0 +1,115 @@
+/** An island of one's own. Mirrors `crates/rules/src/homestead.rs`. */
+
+import { catalog, limits } from "./generated/rules";
+import type { BuildingId, Crop, Design, Event, Kind, PeerId, Slot, Spot, Tick, Tile, View } from "./generated/types";
+import { CENTRE, distance } from "./island";
+import type { Flat } from "./view";
+
+const ACROSS = 256 / limits.TILE_STEPS;
+
+const info = (design: Design) => catalog.designs.find(({ id }) => id === design)!;
+
+export function middleOf(tile: Tile): Spot {
+  const middle = (index: number) => (index + 0.5) * limits.TILE_STEPS;
+  return { x: middle(tile % ACROSS), y: middle(Math.floor(tile / ACROSS)) };
+}
+
+/** Null unless the tile is land. */
+export function tileUnder({ x, y }: Spot): Tile | null {
+  if (Math.min(x, y) < 0 || Math.max(x, y) >= 256) return null;
+  const tile = Math.floor(y / limits.TILE_STEPS) * ACROSS + Math.floor(x / limits.TILE_STEPS);
+  return distance(middleOf(tile), CENTRE) <= limits.ISLAND_RADIUS ? tile : null;
+}
+
+export function isKeeper({ homestead }: View, player: PeerId): boolean {
+  return !!homestead && [homestead.owner, ...homestead.friends].some((keeper) => keeper.player === player);
+}
+
+export function isWild({ homestead, present, buildings }: View): boolean {
+  return !homestead && present === 1 && buildings.every(({ design }) => info(design).rank === 0);
+}
+
+export function cropOf(view: View, building: BuildingId): Crop | undefined {
+  return view.homestead?.crops.find((crop) => crop.building === building);
+}
+
+export function priceOf(view: View, stall: BuildingId): Kind | undefined {
+  return view.homestead?.prices.find((price) => price.stall === stall)?.kind;
+}
+
+/** How many items wait in a building at `tick`. */
+export function ripe(view: View, building: BuildingId, tick: Tick): number {
+  const since = tick - (cropOf(view, building)?.ripe ?? Infinity);
+  return since < 0 ? 0 : Math.min(limits.MAX_RIPE, Math.floor(since / pace(view, building)) + 1);
+}
+
+/** The ticks that a building takes for each item. */
+export function pace({ buildings }: View, building: BuildingId): number {
+  const design = buildings.find(({ id }) => id === building)?.design;
+  const every = (design && info(design).every) || Infinity;
+  return Math.ceil(every / (buildings.some(({ design }) => info(design).hastens) ? 2 : 1));
+}
+
+/** Does what an event does to a homestead, and says where it sends the avatar in `slot`, if anywhere. */
+export function changeHomestead(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | undefined {
+  const keeper = (wanted?: PeerId) => {
+    const figure = view.avatars.find((figure) => figure && figure.player === wanted);
+    return figure && { player: figure.player, name: figure.name };
+  };
+  const owner = event.type === "claimed" && keeper(view.avatars[slot]?.player);
+  if (owner) view.homestead ??= { title: "", owner, friends: [], tiles: [], crops: [], prices: [] };
+  const home = view.homestead;
+  if (!home) return;
+  const building = (wanted: BuildingId) => view.buildings.find(({ id }) => id === wanted);
+  const sow = (building: BuildingId, kind: Kind | null | undefined, ticks = pace(view, building)) => {
+    if (kind)
+      home.crops = [...home.crops.filter((it) => it.building !== building), { building, kind, ripe: tick + ticks }];
+  };
+  switch (event.type) {
+    case "built":
+      return void sow(event.building, info(event.design).yields);
+    case "claimed":
+      return void (home.title = event.title);
+    case "abandoned":
+      return void (view.homestead = null);
+    case "shared": {
+      const friend = keeper(event.player);
+      return void (friend && home.friends.push(friend));
+    }
+    case "unshared":
+      return void (home.friends = home.friends.filter(({ player }) => player !== event.player));
+    case "moved": {
+      const moved = building(event.building);
+      return moved && (moved.at = event.to);
+    }
+    case "removed":
+      view.buildings = view.buildings.filter(({ id }) => id !== event.building);
+      home.crops = home.crops.filter(({ building }) => building !== event.building);
+      return void (home.prices = home.prices.filter(({ stall }) => stall !== event.building));
+    case "paved":
+      for (const tile of event.tiles) {
+        while (home.tiles.length <= tile) home.tiles.push(null);
+        home.tiles[tile] = event.surface;
+      }
+      return;
+    case "planted": {
+      const { grows } = catalog.kinds.find(({ id }) => id === event.item.kind)!;
+      sow(event.garden, grows, event.first ? limits.FIRST_FRUIT_TICKS : undefined);
+      return building(event.garden)?.at;
+    }
+    case "harvested": {
+      view.serial = Number(event.item.id.split(".")[1]) + 1;
+      const [crop, ticks] = [cropOf(view, event.building), pace(view, event.building)];
+      if (crop) crop.ripe = Math.max(crop.ripe, tick - (limits.MAX_RIPE - 1) * ticks) + ticks;
+      return building(event.building)?.at;
+    }
+    case "priced":
+      home.prices = home.prices.filter(({ stall }) => stall !== event.stall);
+      return void (event.price && home.prices.push({ stall: event.stall, kind: event.price }));
+    case "bought": {
+      const stall = building(event.stall);
+      if (stall) stall.items = [...stall.items.filter(({ id }) => id !== event.got.id), event.gave];
+      return stall?.at;
+    }
+  }
+}
