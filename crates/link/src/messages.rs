@@ -45,8 +45,10 @@ impl Links {
         let is_short = len + MAX_WRAPPING <= Packet::MAX_PROBE && body.is_empty() && !class.is_paced();
         let is_spared = care == Care::Once && is_short && is_sure && !self.is_lossy(now, slot);
         let packet = Frame::Message.carrying(if is_spared { Lane::Probe } else { class.lane() }, &head, body);
-        // Through a forwarder a loss is twice as likely, and its repeat takes twice as long.
-        let is_urgent = care == Care::Twice || class == Class::Vote && !link.is_direct();
+        // Through a forwarder a loss is twice as likely, and its repeat takes twice as long. Somebody else's upload is worse.
+        let is_urgent = care == Care::Twice
+            || class == Class::Vote && !link.is_direct()
+            || class <= Class::Event && self.uplink.is_shared();
         self.transmit_by(now, slot, link.path(), class, packet, is_urgent && is_short);
         // A lookup asks many peers once each, some of them dead, and does not need any one of them.
         if class != Class::Lookup {

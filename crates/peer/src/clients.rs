@@ -99,7 +99,11 @@ impl Peer {
             },
             at_limit: self.host.at_limit(&self.env.chunks),
             chunk_bytes: self.env.chunks.stored_bytes(),
-            uplink: Uplink { kbit: Some(net.links.own_vitals().uplink_kbit).filter(|&kbit| kbit > 0), sent },
+            uplink: Uplink {
+                kbit: Some(net.links.own_vitals().uplink_kbit).filter(|&kbit| kbit > 0),
+                is_shared: net.links.is_uplink_shared(),
+                sent,
+            },
             hosted,
             copying,
             feeding: self.env.feeds.children() as u32,

@@ -162,6 +162,8 @@ pub enum Role {
 pub struct Uplink {
     /// The capacity, as measured so far.
     pub kbit: Option<u32>,
+    /// Whether somebody else in the home keeps the router's queue full.
+    pub is_shared: bool,
     /// Bytes sent since the start, by kind.
     #[ts(type = "Record<string, number>")]
     pub sent: std::collections::BTreeMap<String, u64>,

@@ -21,7 +21,8 @@ pub fn describe(status: &Status) -> String {
     let round_trip = status.round_trip_ms.map(|ms| format!(", {ms} ms away")).unwrap_or_default();
     sheet.section("Network", [format!("{contacts} contacts; {partners} partners{round_trip}, {partners_down} down")]);
 
-    let capacity = status.uplink.kbit.map(|kbit| format!("{:.1} Mbit/s", f64::from(kbit) / 1e3));
+    let shared = if status.uplink.is_shared { ", filled by something else in this home" } else { "" };
+    let capacity = status.uplink.kbit.map(|kbit| format!("{:.1} Mbit/s{shared}", f64::from(kbit) / 1e3));
     let sent = status.uplink.sent.iter().filter(|(_, sent)| **sent > 0);
     let sent = list(sent.map(|(kind, sent)| format!("{kind} {}", bytes(*sent))));
     sheet.section("Uplink", [capacity.unwrap_or("not measured yet".into()), format!("sent: {sent}")]);

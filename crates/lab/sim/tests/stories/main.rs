@@ -7,6 +7,7 @@ mod connectivity;
 mod crowds;
 mod disks;
 mod floods;
+mod homes;
 mod homesteads;
 mod interrupted_crossings;
 mod limits;

@@ -155,6 +155,7 @@ pub fn reach(status: &Status, others: &[IpAddr], port: u16, invited: bool) -> Fi
 pub fn uplink(status: &Status) -> Finding {
     let advice = "Actions will be slow. Pause other uploads, or use a cable in place of Wi-Fi.";
     let said = match (status.uplink.kbit, status.round_trip_ms) {
+        _ if status.uplink.is_shared => (Notable, format!("Something else in your home is filling it. {advice}")),
         (Some(kbit), _) if kbit < SLOW_UPLINK_KBIT => (Notable, format!("It carries only {kbit} kbit/s. {advice}")),
         (_, Some(ms)) if ms > FAR_MS => (Notable, format!("Other peers take {ms} ms to answer. {advice}")),
         (Some(kbit), Some(ms)) => (Fine, format!("{:.1} Mbit/s, and others answer in {ms} ms.", f64::from(kbit) / 1e3)),
@@ -212,7 +213,7 @@ mod tests {
             restored: None,
             at_limit: None,
             chunk_bytes: 0,
-            uplink: protocol::Uplink { kbit: Some(10_000), sent: Default::default() },
+            uplink: protocol::Uplink { kbit: Some(10_000), is_shared: false, sent: Default::default() },
             hosted: Vec::new(),
             copying: Vec::new(),
             feeding: 0,
@@ -247,7 +248,10 @@ mod tests {
     #[test]
     fn a_slow_uplink_a_slow_or_full_disk_and_a_clock_set_back_are_each_pointed_out() {
         let well = status("198.51.100.4:7470");
-        let narrow = Status { uplink: protocol::Uplink { kbit: Some(400), sent: Default::default() }, ..well.clone() };
+        let narrow = Status {
+            uplink: protocol::Uplink { kbit: Some(400), is_shared: false, sent: Default::default() },
+            ..well.clone()
+        };
         let far = Status { round_trip_ms: Some(600), ..well.clone() };
         assert_eq!([well, narrow, far].map(|status| uplink(&status).gravity), [Fine, Notable, Notable]);
 
