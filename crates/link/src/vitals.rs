@@ -15,10 +15,10 @@ const STEADY_MS: u16 = 2;
 /// Events that have had to wait for the scheduler for this long without a break are not just a burst.
 const STANDING: Duration = Duration::from_millis(300);
 /// The share of lost pings is a mean over about so many.
-const LOSS_SAMPLES: f32 = 48.0;
+const LOSS_SAMPLES: f32 = 24.0;
 /// Beyond this share of lost pings, messages are not trusted to a single datagram.
-const LOSSY: f32 = 0.04;
-/// Beyond three times that, each further loss counts as a delay of one retry.
+const LOSSY: f32 = 0.05;
+/// Beyond twice that, each further loss counts as a delay of one retry.
 const RETRY_MS: f32 = 400.0;
 /// While one partner is late and nothing else is known, others are asked this often.
 const SECOND_OPINIONS: Duration = Duration::from_millis(100);
@@ -117,7 +117,7 @@ impl Links {
         self.transport.scheduler.pace = self.uplink.pace(now);
         let Self { line, uplink, .. } = self;
         let (own_ms, foreign_ms) = (millis(uplink.own_delay.get(now)), millis(uplink.foreign_delay.get(now)));
-        let delay_ms = own_ms.max(foreign_ms).saturating_add(((line.loss - 3.0 * LOSSY) * RETRY_MS) as u16);
+        let delay_ms = own_ms.max(foreign_ms).saturating_add(((line.loss - 2.0 * LOSSY) * RETRY_MS) as u16);
         let load_ms = own_ms.saturating_sub(foreign_ms);
         let uplink_kbit = uplink.known_kbit();
         let usable = if uplink.is_shared() { uplink_kbit / 10 } else { uplink_kbit / 10 * 9 };

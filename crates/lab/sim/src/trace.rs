@@ -4,7 +4,7 @@
 //!
 //! - `peer=3`: that peer's requests, replies and notes, and what is done to it. It may be repeated.
 //! - `cell=17`: the same for all that concerns that cell. It may be repeated.
-//! - `all`: the same for everybody.
+//! - `all`: the same for everybody, but without the events that they are shown.
 //! - `log=debug`: the peers' own `tracing` output from that level up. Chosen peers narrow it, and chosen cells
 //!   narrow it to the lines that have a `cell` field with one of them.
 //! - `from=61.5`, `to=70`: only between those seconds of the run.
@@ -69,7 +69,9 @@ impl Filter {
     fn print(&self, now: Time, who: &dyn std::fmt::Display, line: std::fmt::Arguments) {
         let second = now.0 as f64 / 1e6;
         if self.seconds.contains(&second) {
-            eprintln!("{second:11.6} {:>6} {line}", who.to_string());
+            // In one piece, since standard error has no buffer.
+            let line = format!("{second:11.6} {:>6} {line}\n", who.to_string());
+            eprint!("{line}");
         }
     }
 }
@@ -80,7 +82,9 @@ pub(crate) fn install() {
     ONCE.call_once(|| {
         if let Some(filter) = FILTER.as_ref().filter(|filter| filter.log != LevelFilter::OFF) {
             // A subscriber that the caller has set is left alone.
-            tracing::subscriber::set_global_default(tracing_subscriber::registry().with(Log.with_filter(filter.log)))
+            // QUIC's and TLS's own lines would be a hundred times as many.
+            let ours = tracing_subscriber::filter::Targets::new().with_target("driftmoor", filter.log);
+            tracing::subscriber::set_global_default(tracing_subscriber::registry().with(Log.with_filter(ours)))
                 .ok();
         }
         let report = std::panic::take_hook();
@@ -112,7 +116,7 @@ pub(crate) fn request(request: &Request, here: Option<CellId>) {
 
 pub(crate) fn reply(reply: &Reply, here: Option<CellId>) {
     match reply {
-        Reply::Events { events, .. } if events.is_empty() => {}
+        Reply::Events { events, .. } if events.is_empty() || FILTER.as_ref().is_none_or(|it| it.all) => {}
         Reply::View { scene } | Reply::Look { scene, .. } => {
             let api::Scene { cell, epoch, version, stale, .. } = **scene;
             let kind = if matches!(reply, Reply::View { .. }) { "View" } else { "Look" };

@@ -23,6 +23,8 @@ const LIMITS_MS: [u64; LANES] = [25, 20, 15, 10, 6, 6, 6];
 const BATCH: Duration = Duration::from_millis(4);
 /// However busy the game is, each lane below it gets one datagram in so many. Otherwise nobody could join a crowd.
 const TRICKLE: u32 = 12;
+/// Views get more: one of them may be the image for the peer that is to relieve us of that game.
+const VIEW_TRICKLE: u32 = 3;
 /// Copies make way for a burst of other traffic for no longer than this.
 const LONGEST_DEBT: Duration = Duration::from_secs(1);
 
@@ -107,7 +109,8 @@ impl<T> Scheduler<T> {
         if class < Class::Lookup || class.is_copy() && self.pace.copying_kbit == 0 {
             return Time::NEVER;
         }
-        let due = self.lanes[class as usize].since + time_to_send(MTU.into(), self.pace.kbit) * TRICKLE;
+        let one_in = if class == Class::View { VIEW_TRICKLE } else { TRICKLE };
+        let due = self.lanes[class as usize].since + time_to_send(MTU.into(), self.pace.kbit) * one_in;
         due.max(self.opens_at(Class::Commit, Duration::ZERO))
     }
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use group::{Change, Group, Liveness, Member, Standing};
-use link::{Condition, Vitals};
+use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
@@ -50,9 +50,6 @@ const BUSY_COST: u32 = 25;
 const WORTH_A_SEAT: u32 = 4;
 /// A throng keeps this many strong voters, since the next may go before the last has been replaced.
 const THRONGS_SEATS: usize = 4;
-/// A burst makes an uplink look weak for a while, and handing a throng on is a worse burst. So its coordinator goes by
-/// the best that it has measured within this long, unless it falls to a third when its own taking over is past.
-const DIP: Duration = Duration::from_secs(8);
 /// What it counts against a successor to a throng that it is a little behind. A weak one would cost more.
 const BEHIND_COST: u32 = 50;
 /// So many times another's uplink.
@@ -85,8 +82,8 @@ pub(super) struct Keeper {
     compare: bool,
     handover_at: Time,
     crowd_round: Time,
-    /// Our best uplink of late, and when it was last measured so.
-    best_kbit: (u32, Time),
+    /// Our uplink at the last look.
+    uplink_kbit: u32,
 }
 
 enum Search {
@@ -123,7 +120,7 @@ impl Keeper {
             compare: false,
             handover_at,
             crowd_round,
-            best_kbit: (0, now),
+            uplink_kbit: 0,
         }
     }
 
@@ -147,7 +144,7 @@ impl Keeper {
     }
 
     pub fn compare_now(&mut self) {
-        (self.compare, self.handover_at) = (true, Time(0));
+        self.compare = true;
     }
 
     /// The slow round: is the group still near its key, and its coordinator the best there is?
@@ -171,7 +168,15 @@ impl Keeper {
     /// Recruits the best of a crowd, if it would make a better coordinator than any voter, or a better heir than any other.
     fn mind_crowd(&mut self, env: &mut Env, group: &Group, coordinator: &Coordinator) {
         let net = &mut env.net;
-        if coordinator.forecast() < CROWD || net.now < self.crowd_round {
+        if coordinator.forecast() < CROWD {
+            return;
+        }
+        // What has slowed our line may have slowed the followers' too. They hear of it, and measure theirs.
+        let uplink_kbit = net.links.own_vitals().uplink_kbit;
+        if uplink_kbit < std::mem::replace(&mut self.uplink_kbit, uplink_kbit) / 2 {
+            self.handover_at = net.now + CROWD_ROUND;
+        }
+        if net.now < self.crowd_round {
             return;
         }
         if net.now - self.crowd_round > REGAUGING {
@@ -293,7 +298,8 @@ impl Keeper {
         }
         let is_small =
             (1..=SMALL_CELL).contains(&watchers) && coordinator.is_some_and(|it| it.stream_kbit() <= SMALL_KBIT);
-        let own_cost = self.own_cost(&Peers { net, crowd }, group, watchers, is_small);
+        let is_busy = is_small && net.links.own_vitals().busy_kbit() > BUSY_KBIT * 3 / 2;
+        let own_cost = Peers { net, crowd }.cost(net.me.id) + BUSY_COST * u32::from(is_busy);
         // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows. A crowd strains
         // any line when it moves, and is reviewed every second anyway.
         let is_strained =
@@ -312,7 +318,7 @@ impl Keeper {
                     wake = env.empty_handover_at
                 }
                 None if (self.compare || is_strained)
-                    && net.now >= self.handover_at
+                    && (is_strained || net.now >= self.handover_at)
                     && group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER
                     && (crowd >= CROWD || is_strained || self.coming(net, group).next().is_none()) =>
                 {
@@ -324,7 +330,7 @@ impl Keeper {
                     if group.is_handing_over() && watchers == 0 {
                         env.empty_handover_at = net.now + EMPTY_HANDOVER_GAP;
                     }
-                    if group.is_handing_over() && !is_strained {
+                    if group.is_handing_over() {
                         self.handover_at = net.now + SETTLE_IN;
                     }
                 }
@@ -333,18 +339,6 @@ impl Keeper {
         }
         let search = self.search(net, group);
         wake.min(search).min(self.tend_recruits(net, group, tick))
-    }
-
-    fn own_cost(&mut self, peers: &Peers, group: &Group, watchers: usize, is_small: bool) -> u32 {
-        let (now, vitals) = (peers.net.now, peers.net.links.own_vitals());
-        let ((best, measured), is_new) =
-            (self.best_kbit, group.reigning_since().is_some_and(|since| now - since < DIP));
-        let dips = if is_new { 0 } else { best / MUCH_STRONGER }..best / 8 * 7;
-        if watchers < THRONG || !dips.contains(&vitals.uplink_kbit) || now - measured >= DIP {
-            self.best_kbit = (vitals.uplink_kbit, now);
-        }
-        let is_busy = is_small && vitals.busy_kbit() > BUSY_KBIT * 3 / 2;
-        peers.cost_of(Vitals { uplink_kbit: self.best_kbit.0, ..vitals }) + BUSY_COST * u32::from(is_busy)
     }
 
     /// Whether a crowd is about to get a coordinator with several times our uplink.
@@ -388,6 +382,8 @@ impl Keeper {
             .filter_map(|it| Some((cost(it.contact.id).saturating_add(lag(it)?), it.id, it.contact)))
             .min_by_key(|&(cost, voter, _)| (cost, voter));
         if let Some((_, voter, contact)) = best.filter(|&(cost, ..)| good_enough(cost)) {
+            let (ours, theirs) = (net.links.own_vitals(), net.vitals(contact.id));
+            tracing::debug!(cell = self.cell.0, crowd, ?ours, ?theirs, "handing over");
             net.links.ask_vitals(net.now, contact.id);
             group.hand_over(net.now, voter);
         }
@@ -501,6 +497,7 @@ impl Keeper {
     }
 
     fn recruit(&mut self, net: &mut Net, contact: Contact) {
+        tracing::debug!(cell = self.cell.0, vitals = ?net.vitals(contact.id), "recruiting");
         net.hold(contact);
         self.recruits.push(Recruit { contact, since: net.now, heard: net.now, invite_at: net.now, seat: None });
     }
@@ -514,6 +511,7 @@ impl Keeper {
                 || now - recruit.heard >= RECRUIT_SILENCE
                 || now - recruit.since >= RECRUIT_PATIENCE;
             if lost {
+                tracing::debug!(cell = self.cell.0, silent = ?(now - recruit.heard), "gave up a recruit");
                 net.release(recruit.contact.id);
             } else if now >= recruit.invite_at {
                 recruit.invite_at = now + INVITE_AGAIN;

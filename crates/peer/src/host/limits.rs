@@ -20,7 +20,7 @@ use super::strained::STRAINED_COST;
 use crate::Limits;
 use crate::env::{Chunks, Env, Net};
 use crate::message::{Message, OfferTalk, Petition};
-use crate::sizes::GROUP_SIZE;
+use crate::sizes::{CROWD, GROUP_SIZE};
 
 /// Percentages of the room. The gaps let cells grow while others are handed on, and keep seats from going to and fro.
 const DECLINE: u64 = 70;
@@ -124,7 +124,9 @@ impl Host {
         let (vitals, rounds) = (env.net.links.own_vitals(), &mut self.allowance.strained_rounds);
         *rounds = if vitals.spare_kbit < vitals.uplink_kbit / STRAINED.0 { rounds.saturating_add(1) } else { 0 };
         self.tell_room(env, |_| true);
-        for cell in self.too_heavy(&env.chunks).into_iter().chain(self.too_busy()) {
+        // Somebody else's upload is likely to end before a copy would have paid for itself.
+        let too_busy = self.too_busy().filter(|_| !env.net.links.is_uplink_shared());
+        for cell in self.too_heavy(&env.chunks).into_iter().chain(too_busy) {
             match self.replicas[&cell].group.coordinator() {
                 Some(coordinator) if coordinator.id == env.net.me.id => self.hand_over(&mut env.net, cell),
                 Some(coordinator) => env.net.send(&coordinator, Message::Offer(cell, OfferTalk::Retiring)),
@@ -158,12 +160,13 @@ impl Host {
         seats.into_iter().rev().scan(0, freed).take(MAX_RETIRING).collect()
     }
 
-    /// Coordinating costs more than following, and is cheaper to hand on, so that goes first.
+    /// Coordinating costs more than following, and is cheaper to hand on, so that goes first. But a crowd fills
+    /// whichever line it is given, and already has the best.
     fn too_busy(&self) -> Option<CellId> {
         if self.allowance.strained_rounds < STRAINED.1 {
             return None;
         }
-        let busy = self.replaceable().filter(|replica| replica.crowd() > 0);
+        let busy = self.replaceable().filter(|it| it.crowd() > 0 && (it.keeper.is_none() || it.crowd() < CROWD));
         busy.max_by_key(|replica| (replica.keeper.is_some(), replica.crowd())).map(|replica| replica.cell)
     }
 

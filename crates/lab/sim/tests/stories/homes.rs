@@ -66,7 +66,7 @@ fn a_coordinator_whose_household_fills_the_line_hands_over_and_plays_on() {
 
 #[test]
 fn a_crowd_whose_nine_hosts_fall_to_one_megabit_plays_again_within_fifteen_seconds() {
-    let (mut sim, _) = gathering(200, "peers.queue_ms = 500\npeers.uplink_mbit = 10");
+    let (mut sim, _) = gathering(200, "peers.queue_ms = 500\npeers.uplink_mbit = [[1, 10]]");
     let hosts = sim.voters(SQUARE);
     assert_eq!(hosts.len(), 9);
     hosts.iter().for_each(|&host| sim.condition(host, |line| line.uplink_mbit = 1.0));
