@@ -598,7 +598,10 @@ impl Peer {
                 if matches!(talk, ChunkTalk::Have) {
                     self.inquiries.on_chunk(&mut env.net, hash, &body);
                 }
-                env.chunks.on_talk(&mut env.net, from, hash, talk, &body);
+                match talk {
+                    ChunkTalk::Want { urgent } => env.chunks.serve(&mut env.net, from, hash, host.class_of_copy(hash, urgent)),
+                    answer => env.chunks.on_answer(&mut env.net, from, hash, answer, &body),
+                }
             }
         }
     }

@@ -27,8 +27,7 @@ const SETTLED: Duration = Duration::from_millis(400);
 /// What the log, the players' acknowledgments and the transfers cost a coordinator, counted in children.
 const MEMBERS_AS_CHILDREN: u32 = 19;
 /// However cheap the events, each child costs a packet a batch and delays the next child.
-const MAX_ROOT_CHILDREN: u32 = 48;
-const MAX_RELAY_CHILDREN: u32 = 36;
+const MAX_CHILDREN: u32 = 36;
 /// Taken for an uplink that has not been measured.
 const UNKNOWN_KBIT: u32 = 2_000;
 /// Relays that one rebalancing lifts, and leaves that it brings back to the root, so that a tree unfolds gently.
@@ -386,13 +385,13 @@ impl Tree {
             Some(relay) => self.nodes.get(&relay).map_or(0, |node| self.relay_slots(node).max(2)),
             None => {
                 let streams = self.streams_in(self.root_kbit, ROOT_SHARE);
-                streams.saturating_sub(MEMBERS_AS_CHILDREN).clamp(4, MAX_ROOT_CHILDREN)
+                streams.saturating_sub(MEMBERS_AS_CHILDREN).clamp(4, MAX_CHILDREN)
             }
         }
     }
 
     fn relay_slots(&self, node: &Node) -> u32 {
-        self.streams_in(node.vitals.spare_kbit.min(node.vitals.uplink_kbit), RELAY_SHARE).min(MAX_RELAY_CHILDREN)
+        self.streams_in(node.vitals.spare_kbit.min(node.vitals.uplink_kbit), RELAY_SHARE).min(MAX_CHILDREN)
     }
 
     fn streams_in(&self, kbit: u32, percent: u32) -> u32 {

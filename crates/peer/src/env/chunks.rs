@@ -261,16 +261,16 @@ impl Chunks {
         self.tend(net);
     }
 
-    pub fn on_talk(&mut self, net: &mut Net, from: Contact, hash: Hash, talk: ChunkTalk, body: &Blob) {
-        if let ChunkTalk::Want { urgent } = talk {
-            let class = if urgent { Class::Rescue } else { Class::Repair };
-            let is_slow = net.links.wait(net.now, class) > BUSY;
-            let busy = from.id != net.me.id && (is_slow || net.condition() == Condition::Leaving);
-            if busy || !self.read(net, hash, Reader::Peer(from, class)) {
-                net.send(&from, Message::Chunk(hash, if self.has(hash) { ChunkTalk::Busy } else { ChunkTalk::Lack }));
-            }
-            return;
+    /// Sends a chunk in this class, or says why not.
+    pub fn serve(&mut self, net: &mut Net, to: Contact, hash: Hash, class: Class) {
+        let is_slow = net.links.wait(net.now, class) > BUSY;
+        let busy = to.id != net.me.id && (is_slow || net.condition() == Condition::Leaving);
+        if busy || !self.read(net, hash, Reader::Peer(to, class)) {
+            net.send(&to, Message::Chunk(hash, if self.has(hash) { ChunkTalk::Busy } else { ChunkTalk::Lack }));
         }
+    }
+
+    pub fn on_answer(&mut self, net: &mut Net, from: Contact, hash: Hash, talk: ChunkTalk, body: &Blob) {
         let asked = self.asked.extract_if(.., |ask| ask.chunk.hash == hash && ask.holder.id == from.id).count() > 0;
         // It is taken however late it comes. From a slow holder, all of them come late.
         let lacking = |copy: &Copy| Some((copy.cell, *copy.missing.iter().find(|chunk| chunk.hash == hash)?));

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use group::records::Stored;
 use group::{Doubt, Group, Image, OwnersWord, Role, Roster, Standing};
-use link::Condition;
+use link::{Class, Condition};
 use overlay::LookupId;
 use protocol::Trouble;
 use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode};
@@ -34,7 +34,7 @@ use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, Instance, State, tree};
 use crate::env::{Env, Net, Peers, Quest, Reader, Waiter};
 use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
-use crate::sizes::GROUP_SIZE;
+use crate::sizes::{CROWD, GROUP_SIZE};
 use crate::waiting::Stalled;
 use crate::{Key, Unreadable};
 
@@ -440,6 +440,16 @@ impl Host {
                 replica.group.greet(peer)
             }
         });
+    }
+
+    /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So that copy may fill the line.
+    pub fn class_of_copy(&self, chunk: Hash, is_endangered: bool) -> Class {
+        let mut crowded = self.replicas.values().filter(|replica| replica.crowd() >= CROWD);
+        match crowded.any(|replica| replica.chunks().iter().any(|it| it.hash == chunk)) {
+            true => Class::View,
+            false if is_endangered => Class::Rescue,
+            false => Class::Repair,
+        }
     }
 
     /// This peer's line has become worse, so somebody else may now make a better coordinator.
