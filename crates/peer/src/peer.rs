@@ -74,6 +74,15 @@ enum Course {
 
 impl Peer {
     pub fn boot(now: Time, boot: Boot) -> Result<Self, Unreadable> {
+        Self::boot_on(None, now, boot)
+    }
+
+    /// For the simulator: the same, with a model in QUIC's place if one is given.
+    pub fn boot_on(
+        quic: Option<Box<dyn link::connection::Endpoint>>,
+        now: Time,
+        boot: Boot,
+    ) -> Result<Self, Unreadable> {
         let Boot { game, identity, world, addr, name, origin, date, entropy, records, chunks, guard, planted } = boot;
         let mut secrets = Secrets::from_seed(&entropy.to_le_bytes());
         let (mut rng, me) = (secrets.public_rng(), Contact::new(identity.id(), addr));
@@ -115,6 +124,7 @@ impl Peer {
         };
         let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
         net.links.set_stay(habit.stay());
+        quic.into_iter().for_each(|model| net.links.set_endpoint(model));
         net.links.listen_at(now, addr);
         let stamp = match stamp {
             Some(proven) if doubt.is_none() => proven,

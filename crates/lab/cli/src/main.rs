@@ -40,6 +40,9 @@ enum Command {
         /// At the end, ask a peer to find each cell through the overlay, and report `lab.cells_not_found`
         #[arg(long)]
         seek: bool,
+        /// Run a light model in place of QUIC and TLS [default: true for over 4,000 peers]
+        #[arg(long, value_name = "BOOL")]
+        model_quic: Option<bool>,
     },
     /// Run a scenario with one real `driftmoor` process for each peer, behind emulated home links
     Live(live::Live),
@@ -69,10 +72,10 @@ fn main() -> ExitCode {
 /// Says whether everything held.
 fn run(command: Command) -> anyhow::Result<bool> {
     let report = match command {
-        Command::Sim { play, threads, record, seek } => {
+        Command::Sim { play, threads, record, seek, model_quic } => {
             allocator::suit_to_large_worlds();
             rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build_global()?;
-            simulate(&play, record, seek)?
+            simulate(&play, record, Options { seek, model_quic, ..Options::default() })?
         }
         Command::Live(live) => return live.run(),
         Command::Swarm(swarm) => return swarm.run(),
@@ -91,11 +94,11 @@ fn run(command: Command) -> anyhow::Result<bool> {
     Ok(report.passed())
 }
 
-fn simulate(play: &Play, record: Option<bool>, seek: bool) -> anyhow::Result<Report> {
+fn simulate(play: &Play, record: Option<bool>, options: Options) -> anyhow::Result<Report> {
     let (scenario, setup) = play.prepare(Mode::Sim)?;
     let record = record.unwrap_or(scenario.peers.online <= RECORDED_PEERS).then(|| play.out.clone());
     let (progress, before) = (Progress::new(&scenario), ::live::Processors::read());
-    let mut sim = Sim::new(&scenario, setup, Options { record, seek, ..Options::default() })?;
+    let mut sim = Sim::new(&scenario, setup, Options { record, ..options })?;
     sim.play(|now| progress.reach(now));
     let report = sim.finish_on(Some(::live::Processors::read().busy_since(before)))?;
     play.publish(&report)?;

@@ -30,11 +30,12 @@ event = [
 ]
 "#;
 
-fn digest(seed: u64, threads: usize) -> String {
+fn digest(seed: u64, threads: usize, model_quic: bool) -> String {
     let scenario = Scenario::parse(BUSY, Overrides { seed: Some(seed), ..Overrides::default() }).unwrap();
     rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| {
         let setup = judging::setup(&scenario, "busy", Mode::Sim, String::new());
-        let mut sim = Sim::new(&scenario, setup, Options::default()).unwrap();
+        let mut sim =
+            Sim::new(&scenario, setup, Options { model_quic: Some(model_quic), ..Options::default() }).unwrap();
         sim.play(|_| {});
         let report = sim.finish().unwrap();
         assert!(report.figure("actions.saved").unwrap() > 500.0, "{}", report.summary());
@@ -42,9 +43,15 @@ fn digest(seed: u64, threads: usize) -> String {
     })
 }
 
+/// TLS draws fresh random bytes in each of these runs, so this also shows that nothing depends on them.
 #[test]
 fn one_seed_gives_one_history_on_any_number_of_threads_and_another_seed_another() {
-    let alone = digest(1, 1);
-    assert_eq!([digest(1, 2), digest(1, 5)], [alone.clone(), alone.clone()]);
-    assert_ne!(digest(2, 2), alone);
+    let alone = digest(1, 1, false);
+    assert_eq!([digest(1, 2, false), digest(1, 5, false)], [alone.clone(), alone.clone()]);
+    assert_ne!(digest(2, 2, false), alone);
+}
+
+#[test]
+fn so_it_does_where_quic_is_modelled() {
+    assert_eq!(digest(1, 1, true), digest(1, 3, true));
 }

@@ -10,7 +10,7 @@ use wire::{Planted, Time};
 
 use super::{CLIENT, Context, Host, Process};
 use crate::clock::Clock;
-use crate::{address, trace};
+use crate::{address, quic, trace};
 
 impl Host {
     pub fn boot(&mut self, context: &mut Context, population: &Population, origin: Origin, planted: Planted) {
@@ -35,7 +35,8 @@ impl Host {
             planted,
         };
         let clock = Clock::new(now, self.line.link.conditions().clock_rate);
-        let mut peer = Peer::boot(clock.read(now), boot).expect("a peer can read what it wrote");
+        let model = context.network.models_quic.then(|| Box::new(quic::Model(boot.identity.id())) as _);
+        let mut peer = Peer::boot_on(model, clock.read(now), boot).expect("a peer can read what it wrote");
         peer.allow_stand_ins();
         if population.is_always_on(no) {
             peer.set_always_on();

@@ -26,6 +26,7 @@ pub struct Network {
     pub places: Vec<Place>,
     pub numbers: Map<PeerId, PeerNo>,
     pub cuts: Cuts,
+    pub models_quic: bool,
     pub intercept: Option<Intercept>,
 }
 

@@ -26,9 +26,13 @@ const FEED_EVERY: Duration = Duration::from_secs(1);
 const METER_EVERY: Duration = Duration::from_secs(10);
 /// An invite names others too, in case its maker has left.
 const SPARE_CONTACTS: usize = 4;
+/// The largest world that runs the real QUIC unless it is told otherwise.
+const MAX_REAL_QUIC: u32 = 4000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
+    /// Whether a light model takes the place of QUIC and TLS. Left out, it goes by the size of the world.
+    pub model_quic: Option<bool>,
     /// A bug that every peer has.
     pub planted: Planted,
     /// A folder in which the judge keeps all facts, so that they can be checked again.
@@ -79,6 +83,8 @@ impl Sim {
             population,
             options,
         };
+        let is_large = scenario.peers.online > MAX_REAL_QUIC;
+        sim.engine.network.models_quic = sim.options.model_quic.unwrap_or(is_large);
         sim.make_homes(PeerNo(scenario.peers.online - 1));
         if scenario.world.start == Start::Seeded {
             sim.seed();
@@ -145,6 +151,7 @@ impl Sim {
             ("wall_s_per_simulated_s", pace(played - setting_up)),
             ("judge_wall_s_per_simulated_s", pace(judging)),
             ("audit_wall_s", (began.elapsed() - played).as_secs_f64()),
+            ("quic_modelled", f64::from(self.engine.network.models_quic)),
             ("steps", self.engine.steps() as f64),
         ];
         let sought = sought.map(|(all, lost)| [("cells_sought", all as f64), ("cells_not_found", lost as f64)]);
