@@ -1,7 +1,7 @@
 //! The model's packets. They are not in QUIC's format, but each part is as long as QUIC's, to within a byte or two.
 
 use link::connection::{Class, TAG};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use wire::PeerId;
 
 /// QUIC's own mark of a handshake's packets, which the transport looks for.
@@ -14,7 +14,7 @@ pub enum Frame<'a> {
     Hello(Hello),
     Retry(u64),
     Welcome(PeerId),
-    Finished(&'a [u8]),
+    Finished(#[serde(serialize_with = "whole")] &'a [u8]),
     Ack(Ack),
     Ping,
     /// A ping that is to be acknowledged at once.
@@ -22,12 +22,18 @@ pub enum Frame<'a> {
     Stream {
         class: Class,
         offset: u64,
+        #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
     Window {
         class: Class,
         limit: u64,
     },
+}
+
+/// Left to itself, serde writes a slice one byte at a time.
+fn whole<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
