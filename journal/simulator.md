@@ -14,7 +14,7 @@ repeated within about 8%, and not wall seconds, which varied threefold.
   its own number. Shards and threads then decide nothing. A test runs every kind of event on 1, 2 and 5 threads and compares digests.
 - **The schedule is drawn by hash, not in sequence.** One more fault does not change who leaves next. That lets machines agree without
   talking, and lets the swarm take an event out of a scenario without changing the others' victims.
-- **QUIC is modelled from a trace of the node's**, not from the RFC. Our first model, from the RFC and the library notes, was wrong in four ways:
+- **QUIC was modelled from a trace of the node's**, not from the RFC, until [the real one came in](transport-in-the-simulator.md). Our first model, from the RFC and the library notes, was wrong in four ways:
   a header of 26 bytes (22), a dial that lasts 15 s (3 s, with doubled flights), a close on exit (none), and a probe timeout that sends the data
   again. quinn sends two empty probes, so a lone lost message is a whole round trip later than we had it. That is the tail that the main number measures.
 

@@ -11,8 +11,9 @@
 //! arrives sooner than the least delay between two homes, so for that long all hosts can run side by side.
 //!
 //! What is real: every line of the peer, QUIC and its cryptography included, and every byte of its datagrams and
-//! records. What is modelled: links, disks, and in a world of over 4,000 peers, QUIC itself. What is left out: the time that computing takes, and the bytes of the
-//! starting world's pages, which are stand-ins with a size and a hash.
+//! records. What is modelled: links, disks, and in a world of over 4,000 peers, QUIC itself ([`Options::model_quic`]).
+//! What is left out: the time that computing takes, and the bytes of the starting world's pages, which are stand-ins with
+//! a size and a hash.
 
 mod address;
 mod calendar;

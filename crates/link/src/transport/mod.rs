@@ -11,6 +11,8 @@
 //! sending: the newest, except that the peer with the higher key follows the other's choice. Without that exception two
 //! simultaneous diallers would each pick the other's session for good, and no acknowledgment could ride on a reply.
 //!
+//! QUIC is reached only through [`connection`].
+//!
 //! Nothing is ever closed politely. A session that has been forgotten is reset when the other side next uses it.
 
 mod callers;

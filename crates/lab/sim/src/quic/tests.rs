@@ -97,7 +97,7 @@ fn run(work: Work, is_modelled: bool, seed: u64, outcome: &mut Outcome) {
     }
 }
 
-/// Each of the model's figures must be within this share of quinn's.
+/// Each of the model's figures must be within this share of quinn's, and as many messages must arrive.
 fn hold_to_quinn(work: Work, tolerance: f64) {
     let [real, model] = [false, true].map(|is_modelled| {
         let mut outcome = Outcome::default();
@@ -109,6 +109,7 @@ fn hold_to_quinn(work: Work, tolerance: f64) {
         outcome.figures()
     });
     for ((name, real), (_, model)) in real.into_iter().zip(model) {
+        let tolerance = if name == "messages" { 0.02 } else { tolerance };
         assert!((model / real - 1.0).abs() <= tolerance, "{name}: {model:.1}, and {real:.1} with quinn, in {work:?}");
     }
 }
