@@ -132,6 +132,15 @@ These changed with the rule that [votes.md](votes.md) describes. Nobody else has
 | The new `friends_whom_the_groups_dropped_…` has cells of 10 KB, where its first draft had 100. | It is about how soon copying begins, and 5.6 MB alone took its ten seconds. |
 | `two_histories_that_meet_…` has a fifth story, in which the friends can only send an image. | With the planted bug, none of the four merged any more, so the test could not show that the check is needed. |
 
+## The model of QUIC
+
+`the_model_recovers_from_loss_as_quinn_does` failed after an unrelated change, with a tail of 320 ms against quinn's 273. The test was wrong: on four sets of seeds
+quinn itself gave 273, 330, 419 and 429, since one slow handshake or one fall of the pace delays hundreds of messages. It now loses only QUIC's datagrams,
+and spares the handshake except where the dial is what is measured. It has up to three times the runs. Its bound of 10% is the same, and that on the
+messages that arrive is now 2%. quinn's five sets now give 200 to 204.
+
+**Checked by a second reader:** sound, with one gap. A lost handshake with messages queued behind it is no longer compared.
+
 ## Still looser than the promises
 
 - In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its

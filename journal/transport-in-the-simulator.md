@@ -58,12 +58,14 @@ of the delays must agree within 5% on a clean line, and within 10% at 3% and at 
 
 | quinn / model | no loss | 3% | 15% |
 | --- | --- | --- | --- |
-| A dial and one message | 90 / 90 | 485 / 489 | 1,382 / 1,410 |
-| A message every 300 ms | 33 / 33 | 89 / 89 | 382 / 400 |
-| One every 10 ms | 34 / 34 | 116 / 125 | 264 / 280 |
-| 64 KB each second | 295 / 295 | 416 / 423 | 779 / 777 |
+| A dial and one message | 125 / 125 | 537 / 526 | 1,516 / 1,492 |
+| A message every 300 ms | 34 / 34 | 86 / 84 | 349 / 351 |
+| One every 10 ms | 36 / 36 | 104 / 104 | 202 / 195 |
+| 64 KB each second | 384 / 384 | 424 / 421 | 675 / 655 |
 
-This test found two faults in the first model, though whole worlds on it had looked right. It gave the handshake and the data one timer, so a
+Over five sets of seeds, the largest difference in any figure was 2% on the clean line, 3% at 3% loss, and 8% at 15%.
+
+The first form of this test ([changed-tests.md](changed-tests.md)) found two faults in the first model, though whole worlds on it had looked right. It gave the handshake and the data one timer, so a
 busy dialler never repeated a lost last flight, and 7% of the messages were lost. For the same reason it recovered a quiet dial a fifth too soon.
 
 It also found a quirk of quinn's. A dialler that has nothing more to say does not acknowledge the first answer until it is probed, which costs
@@ -71,7 +73,7 @@ three small datagrams a session. From quinn's source, we think that acknowledgin
 The model leaves those three out, and the test adds them back.
 
 **A world** (`sim/tests/quic_model.rs`): 60 peers with routers, 2% loss, jitter and two crashes. The two runs lose different packets, so they differ as two seeds
-do, and the bounds are from that spread. Means of six seeds:
+do, and the bounds (5% to 25%) are from that spread. Means of six seeds:
 
 | | `seen_ms.p50` | `seen_ms.p99` | `cross_ms.p50` | `repair_s.mean` | `packets_per_s.mean` | `uplink_share.mean` |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -81,12 +81,13 @@ fn run(work: Work, is_modelled: bool, seed: u64, outcome: &mut Outcome) {
             }
             for (_, datagram) in links.flush(now) {
                 serial += 1;
-                // The rest are pings and bandwidth probes, which go beside QUIC.
-                if datagram[0] & HAS_QUIC != 0 {
-                    outcome.datagrams += 1;
-                    outcome.bytes += datagram.len();
-                }
-                if rng.f64() >= work.loss {
+                // The rest are pings and bandwidth probes. To lose those would only make the pace differ from run to run.
+                let is_quic = datagram[0] & HAS_QUIC != 0;
+                outcome.datagrams += usize::from(is_quic);
+                outcome.bytes += if is_quic { datagram.len() } else { 0 };
+                // One slow handshake would delay hundreds of messages and drown the rest, so dials are measured apart.
+                let is_spared = !is_quic || work.messages > 1 && now <= Time(0) + 3 * ONE_WAY;
+                if is_spared || rng.f64() >= work.loss {
                     on_the_way.insert((now + ONE_WAY, serial), (from, datagram));
                 }
             }
@@ -118,10 +119,10 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-const DIAL: Work = Work { runs: 2000, messages: 1, every: ms(0), class: Class::Lookup, len: 100, loss: 0.0 };
+const DIAL: Work = Work { runs: 6000, messages: 1, every: ms(0), class: Class::Lookup, len: 100, loss: 0.0 };
 const TRICKLE: Work = Work { runs: 100, messages: 200, every: ms(300), class: Class::Commit, len: 100, loss: 0.0 };
-const STREAM: Work = Work { runs: 40, messages: 1000, every: ms(10), class: Class::Event, len: 200, loss: 0.0 };
-const COPY: Work = Work { runs: 40, messages: 20, every: ms(1000), class: Class::View, len: 64_000, loss: 0.0 };
+const STREAM: Work = Work { runs: 100, messages: 1000, every: ms(10), class: Class::Event, len: 200, loss: 0.0 };
+const COPY: Work = Work { runs: 100, messages: 20, every: ms(1000), class: Class::View, len: 64_000, loss: 0.0 };
 
 #[test]
 fn on_a_clean_line_the_model_sends_what_quinn_does() {
