@@ -207,9 +207,9 @@ impl Group {
         self.node.count_by(&electorate);
     }
 
-    /// Whether this member would be the first to stand if the coordinator went.
-    pub fn is_next_in_line(&self, peers: &impl Liveness) -> bool {
-        self.can_stand(peers) && self.place_in_line(peers) == 0
+    /// Whether this member would be among the first `so_many` to stand if the coordinator went.
+    pub fn is_among_next(&self, so_many: u32, peers: &impl Liveness) -> bool {
+        self.can_stand(peers) && self.place_in_line(peers) < so_many
     }
 
     fn place_in_line(&self, peers: &impl Liveness) -> u32 {

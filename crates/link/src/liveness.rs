@@ -220,7 +220,7 @@ impl Links {
         let link = &mut self.table[slot];
         if came == link.path() && link.unanswered > 0 {
             (link.unanswered, link.path_at) = (link.unanswered - 1, now);
-            if link.is_direct() {
+            if link.is_direct() && link.is_partner() {
                 self.line.count_ping(false);
             }
         }
@@ -231,7 +231,7 @@ impl Links {
         if link.unanswered > 0 && now - link.pinged_at >= LOST_AFTER && link.is_calm() {
             // One partner that was cut off for a moment must not count for many.
             (link.unanswered, link.lossy_until) = (0, now + LOSSY_FOR);
-            if link.is_direct() {
+            if link.is_direct() && link.is_partner() {
                 self.line.count_ping(true);
             }
         }

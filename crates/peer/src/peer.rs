@@ -609,7 +609,9 @@ impl Peer {
                     self.inquiries.on_chunk(&mut env.net, hash, &body);
                 }
                 match talk {
-                    ChunkTalk::Want { urgent } => env.chunks.serve(&mut env.net, from, hash, host.class_of_copy(hash, urgent)),
+                    ChunkTalk::Want { urgent } => {
+                        env.chunks.serve(&mut env.net, from, hash, host.class_of_copy(hash, urgent))
+                    }
                     answer => env.chunks.on_answer(&mut env.net, from, hash, answer, &body),
                 }
             }

@@ -84,8 +84,7 @@ pub(crate) fn install() {
             // A subscriber that the caller has set is left alone.
             // QUIC's and TLS's own lines would be a hundred times as many.
             let ours = tracing_subscriber::filter::Targets::new().with_target("driftmoor", filter.log);
-            tracing::subscriber::set_global_default(tracing_subscriber::registry().with(Log.with_filter(ours)))
-                .ok();
+            tracing::subscriber::set_global_default(tracing_subscriber::registry().with(Log.with_filter(ours))).ok();
         }
         let report = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {

@@ -320,7 +320,8 @@ impl Chunks {
                     && !net.vitals(holder.id).is_strained()
             };
             let is_shunned = |holder: &Contact| self.shunned.iter().any(|&(shunned, _)| shunned == holder.id);
-            let is_choosy = copy.holders.iter().any(|holder| is_good(net, holder) && !is_shunned(holder));
+            let good = copy.holders.iter().filter(|holder| is_good(net, holder) && !is_shunned(holder)).count();
+            let is_choosy = good > copy.holders.len() / 3;
             // Holders are taken in turn, so that one who lacks a chunk is not always asked for the same.
             copy.turn += 1;
             for holder in

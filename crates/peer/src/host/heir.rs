@@ -17,7 +17,7 @@ use wire::{Epoch, PlayerId, Time, Version};
 
 use crate::cell::State;
 use crate::env::{Batch, Net, PARENT_TICKS, Peers};
-use crate::sizes::NEEDS_AN_HEIR;
+use crate::sizes::{NEEDS_AN_HEIR, THRONG};
 
 /// Each player is probed once in this long, which is a little less than a connection lasts unused.
 const ROUND: Duration = Duration::from_secs(10);
@@ -64,7 +64,8 @@ impl Heir {
             return;
         }
         self.step_at = (self.step_at + STEP).max(net.now);
-        if !group.is_next_in_line(&Peers { net, crowd }) {
+        // Two strong voters differ by less than their figures waver, so either may turn out to be first.
+        if !group.is_among_next(if crowd >= THRONG { 2 } else { 1 }, &Peers { net, crowd }) {
             return;
         }
         if self.round.is_empty() {

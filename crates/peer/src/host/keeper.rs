@@ -37,7 +37,7 @@ const MEMBERS_NEAR_KEY: usize = 4;
 const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
 /// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
 /// and one more for every so many players who would have to find it.
-const WORTH_A_HANDOVER: (u32, u32) = (6, 50);
+const WORTH_A_HANDOVER: (u32, u32) = (6, 30);
 /// A peer that sends this much is given no more small cells, and one that sends half as much again hands some on. So few
 /// have more than a sagging line could carry. A larger cell would take that very load along, and come back.
 const BUSY_KBIT: u32 = 300;
@@ -322,9 +322,10 @@ impl Keeper {
                     && group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER
                     && (crowd >= CROWD || is_strained || self.coming(net, group).next().is_none()) =>
                 {
-                    // A handover would only put off the coming of a recruit that is better still. But a throng cannot wait.
-                    let awaited = self.coming(net, group).filter(|_| watchers < THRONG && !is_strained);
-                    let to_beat = awaited.map(|peer| Peers { net, crowd }.cost(peer)).fold(own_cost, u32::min);
+                    // A handover would only put off the coming of a recruit that is better still, so it must halve the cost.
+                    let awaited =
+                        self.coming(net, group).filter(|_| !is_strained).map(|it| Peers { net, crowd }.cost(it));
+                    let to_beat = awaited.fold(own_cost, u32::min).max(own_cost / 2);
                     self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
                     self.compare = false;
                     if group.is_handing_over() && watchers == 0 {

@@ -442,9 +442,9 @@ impl Host {
         });
     }
 
-    /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So that copy may fill the line.
+    /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So a follower may fill its line.
     pub fn class_of_copy(&self, chunk: Hash, is_endangered: bool) -> Class {
-        let mut crowded = self.replicas.values().filter(|replica| replica.crowd() >= CROWD);
+        let mut crowded = self.replicas.values().filter(|replica| replica.crowd() >= CROWD && replica.keeper.is_none());
         match crowded.any(|replica| replica.chunks().iter().any(|it| it.hash == chunk)) {
             true => Class::View,
             false if is_endangered => Class::Rescue,
