@@ -487,6 +487,10 @@ export type Uplink = {
  */
 kbit: number | null,
 /**
+ * Whether somebody else in the home keeps the router's queue full.
+ */
+is_shared: boolean,
+/**
  * Bytes sent since the start, by kind.
  */
 sent: Record<string, number>, };
