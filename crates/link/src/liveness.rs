@@ -262,9 +262,15 @@ impl Links {
             self.outputs.push_back(Output::Moved(link.contact));
         }
         let (peer, was_strained) = (link.id(), link.is_strained());
+        let has_sagged = link.is_partner()
+            && link.card.is_some_and(|known| (1..known.vitals.uplink_kbit / 2).contains(&card.vitals.uplink_kbit));
         if link.card.replace(card).map_or(Condition::Well, |known| known.vitals.condition) != card.vitals.condition {
             self.outputs.push_back(Output::Condition { peer, condition: card.vitals.condition });
             self.table.restate(slot);
+        }
+        // It is about to hand its duties on by our last figure, and whatever slowed its line may have slowed ours.
+        if has_sagged {
+            self.probe_soon(now);
         }
         if self.table[slot].is_strained() && !was_strained {
             self.leave_forwarder(now, peer);

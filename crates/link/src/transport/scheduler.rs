@@ -24,7 +24,7 @@ const BATCH: Duration = Duration::from_millis(4);
 /// However busy the game is, each lane below it gets one datagram in so many. Otherwise nobody could join a crowd.
 const TRICKLE: u32 = 12;
 /// Views get more: one of them may be the image for the peer that is to relieve us of that game.
-const VIEW_TRICKLE: u32 = 3;
+const VIEW_TRICKLE: u32 = 2;
 /// Copies make way for a burst of other traffic for no longer than this.
 const LONGEST_DEBT: Duration = Duration::from_secs(1);
 
@@ -105,12 +105,14 @@ impl<T> Scheduler<T> {
         }
     }
 
+    fn trickle_kbit(&self, class: Class) -> Option<u32> {
+        let is_owed = class >= Class::Lookup && !(class.is_copy() && self.pace.copying_kbit == 0);
+        is_owed.then(|| self.pace.kbit / if class == Class::View { VIEW_TRICKLE } else { TRICKLE })
+    }
+
     fn trickles_at(&self, class: Class) -> Time {
-        if class < Class::Lookup || class.is_copy() && self.pace.copying_kbit == 0 {
-            return Time::NEVER;
-        }
-        let one_in = if class == Class::View { VIEW_TRICKLE } else { TRICKLE };
-        let due = self.lanes[class as usize].since + time_to_send(MTU.into(), self.pace.kbit) * one_in;
+        let Some(kbit) = self.trickle_kbit(class) else { return Time::NEVER };
+        let due = self.lanes[class as usize].since + time_to_send(MTU.into(), kbit);
         due.max(self.opens_at(Class::Commit, Duration::ZERO))
     }
 
@@ -140,7 +142,10 @@ impl<T> Scheduler<T> {
     pub fn wait(&self, now: Time, class: Class) -> Duration {
         let ahead = Class::ALL.into_iter().filter(|&other| other <= class).map(|other| self.backlog(other)).sum();
         let kbit = if class.is_copy() { self.pace.copying_kbit.max(self.pace.kbit / TRICKLE) } else { self.pace.kbit };
-        (self.router.level(now) + time_to_send(ahead, kbit))
+        // However much is ahead of it, a view gets its share.
+        let trickling = self.trickle_kbit(class).filter(|_| class == Class::View);
+        let trickling = trickling.map_or(Duration::MAX, |kbit| time_to_send(self.backlog(class), kbit));
+        (self.router.level(now) + time_to_send(ahead, kbit).min(trickling))
             .saturating_sub(Duration::from_millis(LIMITS_MS[class as usize]))
     }
 }

@@ -35,8 +35,6 @@ pub(super) struct Heir {
     round: Vec<PlayerId>,
     stride: usize,
     step_at: Time,
-    /// The coordinator's uplink at the last look.
-    coordinator_kbit: u32,
     /// The epoch in which the log last moved, and when to disown its coordinator.
     vigil: Option<(Epoch, Time)>,
 }
@@ -53,12 +51,6 @@ impl Heir {
         self.recent.push_back(Batch::new(Epoch::default(), before, tick, events));
 
         self.vigil = Some((group.epoch(), net.now + BURIED + 4 * group.lateness(&Peers { net, crowd })));
-
-        // We are about to be compared with it.
-        let kbit = group.coordinator().map_or(self.coordinator_kbit, |it| net.vitals(it.id).uplink_kbit);
-        if kbit < std::mem::replace(&mut self.coordinator_kbit, kbit) / 2 {
-            net.links.probe_soon(net.now);
-        }
 
         if net.now < self.step_at {
             return;
