@@ -223,6 +223,14 @@ impl Tree {
             let Some(relay) = self.sunken_relay() else { break };
             self.raise(relay, None);
         }
+        // A hidden relay was chosen for want of others.
+        let is_open = |peer: &PeerId| self.nodes[peer].vitals.reach == wire::Reach::Open;
+        if let Some(&hidden) = self.relays.iter().find(|relay| !is_open(relay))
+            && self.best_leaf(now, None).is_some_and(|leaf| is_open(&leaf))
+        {
+            self.promote(hidden);
+            self.retire(hidden);
+        }
         // While newcomers keep it busy, the tree is not too big.
         let calm = self.parents().all(|parent| self.busy_until(parent) <= now);
         for _ in 0..if calm { LIFTS } else { 0 } {
