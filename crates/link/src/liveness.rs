@@ -29,7 +29,6 @@ const TURN_GRACE: Duration = Duration::from_millis(30);
 /// A ping that has had no pong for this long, from a peer that is alive, was lost. That is held against its link for a minute.
 const LOST_AFTER: Duration = Duration::from_millis(1500);
 const LOSSY_FOR: Duration = Duration::from_secs(60);
-const LOSS_WITNESSES: usize = 4;
 /// How long a peer that is not a partner is remembered. It outlasts a session.
 const MEMORY: Duration = Duration::from_secs(30);
 /// Links are forgotten in batches, to save wake-ups.
@@ -231,20 +230,11 @@ impl Links {
         let link = &mut self.table[slot];
         if link.unanswered > 0 && now - link.pinged_at >= LOST_AFTER && link.is_calm() {
             // One partner that was cut off for a moment must not count for many.
-            (link.unanswered, link.lossy_until) = (0, now + LOSSY_FOR);
+            let lost = std::mem::take(&mut link.unanswered).min(3);
+            link.lossy_until = now + LOSSY_FOR;
             if link.is_direct() && link.is_partner() {
-                self.line.count_ping(true);
-                self.sample_loss(now);
+                (0..lost).for_each(|_| self.line.count_ping(true));
             }
-        }
-    }
-
-    /// Takes a few partners' turns early. On a line that loses much, each loss thus brings more than one other to light.
-    fn sample_loss(&mut self, now: Time) {
-        let wanted = if self.line.vitals.is_strained() { 0 } else { LOSS_WITNESSES };
-        for slot in self.rng.choose_multiple(self.liveness.partners.iter().copied(), wanted) {
-            self.table[slot].turn_at = now;
-            self.rearm(now, slot);
         }
     }
 

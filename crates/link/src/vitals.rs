@@ -15,7 +15,7 @@ const STEADY_MS: u16 = 2;
 /// Events that have had to wait for the scheduler for this long without a break are not just a burst.
 const STANDING: Duration = Duration::from_millis(300);
 /// The share of lost pings is a mean over about so many.
-const LOSS_SAMPLES: f32 = 24.0;
+const LOSS_SAMPLES: f32 = 32.0;
 /// Beyond this share of lost pings, messages are not trusted to a single datagram.
 const LOSSY: f32 = 0.05;
 /// Beyond twice that, each further loss counts as a delay of one retry.
