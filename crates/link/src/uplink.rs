@@ -57,8 +57,6 @@ pub struct Uplink {
     /// The median excess while there is no queue.
     noise: Duration,
     share: f32,
-    /// The rate of the delay-only controller, and when it was last changed.
-    rate: (u32, Time),
     /// How long packets have lately had to wait behind our own, in the router or for the scheduler, and behind others'.
     pub own_delay: Peak,
     pub foreign_delay: Peak,
@@ -113,7 +111,6 @@ impl Uplink {
             samples: VecDeque::new(),
             noise: Duration::ZERO,
             share: *SHARE.end(),
-            rate: (u32::MAX, Time(0)),
             own_delay: Peak::default(),
             foreign_delay: Peak::default(),
         }
@@ -165,23 +162,15 @@ impl Uplink {
     }
 
     pub fn pace(&self, now: Time) -> Pace {
-        let kbit = self.rate.0.min(self.kbit / 10 * 9);
-        Pace { kbit, copying_kbit: if self.is_clear(now) { kbit / 9 * 7 } else { 0 } }
-    }
-
-    /// After sqm-autorate: a queue cuts the rate to below what was being sent, and load without a queue raises it. The
-    /// probes only stand in for the base rate that its owner would configure.
-    fn adjust_rate(&mut self, now: Time, is_late: bool, meter: &Meter) {
-        if now - self.rate.1 < 2 * ROUND {
-            return;
+        // An estimate that is 1% high would fill the router in the end.
+        let kbit = self.kbit / 10 * 9;
+        match if self.is_clear(now) { Queue::None } else { self.queue } {
+            Queue::Seen { .. } => Pace { kbit, copying_kbit: 0 },
+            Queue::Ours => Pace { kbit: self.kbit / 4 * 3, copying_kbit: 0 },
+            Queue::None | Queue::Foreign => {
+                Pace { kbit, copying_kbit: (self.cautious_kbit() as f32 * self.share / 100.0) as u32 }
+            }
         }
-        let (rate, sent) = (self.rate.0.min(self.kbit), meter.kbit_over(now, 2 * ROUND));
-        let rate = match is_late {
-            true => rate.min(sent) / 10 * 9,
-            false if sent > rate / 2 => rate + rate / 10 + self.kbit / 32,
-            false => rate + self.kbit / 100,
-        };
-        self.rate = (rate.clamp(*KBIT.start(), self.kbit.max(*KBIT.start())), now);
     }
 
     /// Takes a probe's reading, and returns whether the estimate now rests on three that agree. If it `is_noisy` they are the
@@ -235,9 +224,6 @@ impl Uplink {
             self.share = (self.share + SHARE_A_SECOND * (now - last).min(ROUND).as_secs_f32()).min(*SHARE.end());
         }
         let least = *self.samples.iter().min_by_key(|sample| sample.excess).expect("one was just added");
-        if self.samples.len() >= partners.min(WITNESSES) {
-            self.adjust_rate(now, self.is_late(least.excess), meter);
-        }
         if !self.is_late(least.excess) {
             self.clear_at = self.clear_at.max(least.sent);
             self.queue = Queue::None;
@@ -249,8 +235,22 @@ impl Uplink {
     /// All witnesses are late, `least` the least so.
     fn judge(&mut self, now: Time, least: Sample, meter: &Meter) -> bool {
         self.queued_at = now;
-        let _ = meter;
-        self.queue = Queue::Ours;
+        match self.queue {
+            Queue::None => {
+                (self.queue, self.share) = (Queue::Seen { at: now }, (self.share / 2.0).max(*SHARE.start()));
+                let explained = meter.kbit_that_explains(self.clear_at, least.sent, least.excess);
+                let is_plausible = KBIT.contains(&explained);
+                if is_plausible {
+                    self.suspected_kbit = self.suspected_kbit.min(explained);
+                }
+                return is_plausible;
+            }
+            Queue::Seen { at } if now - at < ROUND => return false,
+            _ if self.suspected_kbit < self.kbit / 2 || meter.kbit_over(now, LATELY) > self.kbit / 2 => {
+                self.queue = Queue::Ours
+            }
+            _ => (self.queue, self.share) = (Queue::Foreign, *SHARE.start()),
+        }
         if self.is_shared() { &mut self.foreign_delay } else { &mut self.own_delay }.note(now, least.excess);
         false
     }
