@@ -97,6 +97,8 @@ impl Gate {
         let output = fs::File::create(&log)?;
         let mut sim = Command::new(std::env::current_exe()?);
         sim.arg("sim").arg(&file).arg("--out").arg(&dir).args(["--record", "false", "--threads", &threads.to_string()]);
+        // With real QUIC, all the runs together would need a hundred gigabytes. The stories and the swarm run it.
+        sim.args(["--model-quic", "true"]);
         let status = sim.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).status()?;
         let report = serde_json::from_slice(&fs::read(report)?).ok().filter(|_| matches!(status.code(), Some(0 | 1)));
         Ok(Outcome::of(run, &report.with_context(|| format!("it ended with {status}: see {}", log.display()))?))
