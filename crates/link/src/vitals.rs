@@ -126,7 +126,7 @@ impl Links {
 
         let Line { told, vitals, .. } = line;
         (told.delay_ms, told.uplink_kbit) = (told.delay_ms.min(delay_ms), told.uplink_kbit.max(uplink_kbit));
-        let is_slower = delay_ms >= Vitals::STRAINED_MS / 2 && delay_ms / 2 > told.delay_ms;
+        let is_slower = delay_ms >= Vitals::STRAINED_MS && delay_ms / 2 > told.delay_ms;
         if is_slower || uplink_kbit < told.uplink_kbit / 3 * 2 {
             *told = *vitals;
             tracing::debug!(delay_ms, uplink_kbit, spare_kbit, is_shared = uplink.is_shared(), "the uplink is worse");
