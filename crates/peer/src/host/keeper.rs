@@ -317,8 +317,7 @@ impl Keeper {
                 None if (self.compare || is_strained) && watchers == 0 && net.now < env.empty_handover_at => {
                     wake = env.empty_handover_at
                 }
-                None if (self.compare || is_strained)
-                    && (is_strained || net.now >= self.handover_at)
+                None if (is_strained || self.compare && net.now >= self.handover_at)
                     && group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER
                     && (crowd >= CROWD || is_strained || self.coming(net, group).next().is_none()) =>
                 {
