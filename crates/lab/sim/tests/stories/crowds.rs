@@ -128,7 +128,8 @@ fn a_relay_that_alters_batches_is_not_believed_and_is_replaced_within_a_second()
         }
     }
     assert!(altered > 100);
-    assert!(longest_silence(&sim, since, relay) < secs(1));
+    let silence = longest_silence(&sim, since, relay);
+    assert!(silence < secs(1), "{silence:?}");
     sim.intercept(|_, _, _, _| Verdict::Pass);
     sim.assert_promises_kept();
 }
