@@ -208,8 +208,8 @@ impl Uplink {
         }
     }
 
-    /// Takes the excess of one exchange, when so many partners can be asked. Returns whether a queue has just appeared
-    /// that we may have made ourselves, which calls for a probe.
+    /// Takes the excess of one exchange, when so many partners can be asked. Returns whether there is a new queue
+    /// that only a probe can account for.
     pub fn take_sample(&mut self, sample: Sample, partners: usize, meter: &Meter) -> bool {
         let now = sample.answered;
         let last = self.samples.back().map_or(now, |last| last.answered);
@@ -235,6 +235,7 @@ impl Uplink {
     /// All witnesses are late, `least` the least so.
     fn judge(&mut self, now: Time, least: Sample, meter: &Meter) -> bool {
         self.queued_at = now;
+        let was_shared = self.is_shared();
         match self.queue {
             Queue::None => {
                 (self.queue, self.share) = (Queue::Seen { at: now }, (self.share / 2.0).max(*SHARE.start()));
@@ -252,6 +253,7 @@ impl Uplink {
             _ => (self.queue, self.share) = (Queue::Foreign, *SHARE.start()),
         }
         if self.is_shared() { &mut self.foreign_delay } else { &mut self.own_delay }.note(now, least.excess);
-        false
+        // That verdict rests on a capacity which was measured before the queue came.
+        self.is_shared() && !was_shared
     }
 }

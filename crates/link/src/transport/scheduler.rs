@@ -106,8 +106,14 @@ impl<T> Scheduler<T> {
     }
 
     fn trickle_kbit(&self, class: Class) -> Option<u32> {
-        let is_owed = class >= Class::Lookup && !(class.is_copy() && self.pace.copying_kbit == 0);
-        is_owed.then(|| self.pace.kbit / if class == Class::View { VIEW_TRICKLE } else { TRICKLE })
+        let kbit = match class {
+            Class::Vote | Class::Commit | Class::Event => 0,
+            Class::Lookup => self.pace.kbit / TRICKLE,
+            Class::View => self.pace.kbit / VIEW_TRICKLE,
+            // It comes on top of the game's traffic, so it must stay well within a share that has been cut.
+            Class::Rescue | Class::Repair => (self.pace.kbit / TRICKLE).min(self.pace.copying_kbit / 2),
+        };
+        (kbit > 0).then_some(kbit)
     }
 
     fn trickles_at(&self, class: Class) -> Time {
