@@ -255,14 +255,14 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
 ## Open
 
 - **A failed relay's children have too little slack under their second.** With 30 orphans on 2 Mbit/s lines most wait 0.8 s, of which 0.4 s is noticing, and in one draw the last waited
-  1.02 s. A shorter queue at the new relay did not help it (1.03 s). The two stories that failed on that draw pass now only because a change to the game gave them another.
+  1.02 s. A shorter queue at the new relay did not help it (1.03 s). The two stories that failed on that draw pass now only because a change to the game gave them another. One of them has since failed on one more draw, on the new network layer.
 - **A hidden peer passes for open until it has found out,** so an invite may name nobody who can be called: swarm seeds 5404 and 6159, in `swarm.md`.
 - **A lying forwarder still has three ways to do harm,** which a review of the fix above found by reading. Its made-up senders share one allowance for deriving keys with all true ones. They can fill
   the quarter of the table in which a forwarder has no limit. And each counts by itself as a hoarder of memory. All three should be charged to the forwarder.
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.
   A watcher that taps again while one is on its way may be sent it twice.
-- **A world that is short of processor time does not come back by itself.** 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer
+- **A world that was short of processor time has been seen to recover only in the simulator** (`stories/homes.rs`). Before the network layer was rebuilt, 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer
   their audit when the players had stopped (`results/starved-live-1200.json`). On 32 cores they meet every line. Players' machines do not share processors, but a
   rung of many peers to a machine must leave room.
 - **A stale host whose fellows never come back** can still speak against a lone voter: see `strangers.md`.
-- **A crowd whose hosts all become too weak for it at once** stays stalled, and a lossy coordinator keeps its seat: see `gray-failures.md`.
+- **The hosts of a gathering crowd get a hundred lookups a second,** for no reason that we have found: see `duties.md`.

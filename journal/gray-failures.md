@@ -48,6 +48,8 @@ got no answer. A peer now has eight such lookups under way, or sixteen for group
 
 ## What is left
 
+The first two have since been mended: see [duties.md](duties.md).
+
 - **When nobody in the group can carry the crowd any more,** it does not come back in a hurry. With all nine hosts cut to 1 Mbit/s under 500 players, nothing
   was saved for the 45 s that it lasted, and with every peer cut to 3 Mbit/s, little for 30 s. Each successor is buried before it can recruit.
   A crowd that *forms* on hosts of 1 Mbit/s is relieved within 20 s, and one on 0.5 Mbit/s was not within 80.

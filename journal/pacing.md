@@ -1,5 +1,7 @@
 # Pacing: copying cells without stalling the game
 
+This pacer has been replaced: see [uplink.md](uplink.md). Its harness and figures are at `8c2ed67`.
+
 ## The problem
 
 A home router has one first-in first-out queue of 200 ms. A copy that fills it delays every commit behind it, whatever
