@@ -121,16 +121,30 @@ What the ported tests found, each mended in a commit of its own:
 
 ## Votes in a small world
 
-These changed with the rule that [votes.md](votes.md) describes. Nobody else has checked them yet.
+These changed with the rule that [votes.md](votes.md) describes. Somebody who did not make them checked them, by reading.
 
-| the change | why |
-| --- | --- |
-| The swarm and the checker take one voter of two running peers for a whole group. | That is the rule. Every earlier seed has 12 peers or more. |
-| The swarm waives a group of one or two with an unconfirmed disk that went back in time, and says so in its status. | Six of 2,000 new small seeds. Such a disk is promised to wait for its owner. |
-| The real processes' `settled` allows learners that are not running. | Leavers stay members. |
-| `a_friend_who_knows_better_…` also runs with friends who keep their copies. To have one who keeps none, it now lets them leave a world of eleven. | It asserted that a goodbye erases a replica. |
-| The new `friends_whom_the_groups_dropped_…` has cells of 10 KB, where its first draft had 100. | It is about how soon copying begins, and 5.6 MB alone took its ten seconds. |
-| `two_histories_that_meet_…` has a fifth story, in which the friends can only send an image. | With the planted bug, none of the four merged any more, so the test could not show that the check is needed. |
+| the change | why | verdict |
+| --- | --- | --- |
+| The swarm and the checker take one voter of two running peers for a whole group. | That is the rule. Every earlier seed has 12 peers or more. | **Justified by the rule.** Nothing changes unless exactly two run. It also passes a lone voter of two equals, who are promised to vote both: only stories hold them to that. |
+| The swarm waives a group of one or two with an unconfirmed disk that went back in time, and says so in its status. | Six of 2,000 new small seeds. Such a disk is promised to wait for its owner. | **Justified for a lone voter, but too lenient.** An old or damaged disk *anywhere* in the scenario will do, so the guard's false alarm at another peer is excused. So is a settled pair whose other voter runs with a later log, from which it is promised to catch up. And the 200 small worlds have no limit on waivers, where the 300 large ones have 15. It should name the peer, leave out that pair, and have a limit. |
+| The real processes' `settled` allows learners that are not running. | Leavers stay members. | **Justified below nine running peers.** With nine or more an absent learner must still be dropped, and `settled` no longer waits for that. It should. |
+| `a_friend_who_knows_better_…` also runs with friends who keep their copies. To have one who keeps none, it now lets them leave a world of eleven. | It asserted that a goodbye erases a replica. | **Sound, and stricter.** Both old cases keep all their assertions, the empty friend included, and there are two more. |
+| The new `friends_whom_the_groups_dropped_…` has cells of 10 KB, where its first draft had 100. | It is about how soon copying begins, and 5.6 MB alone took its ten seconds. | **Weaker: a load was cut to a tenth after a failure.** The old test was wrong, since no time is promised for that copying, and `votes.md` reports the miss. But nothing as strict took its place. The case of 100 KB should come back, with its ten seconds counted beyond what the uplink needs for the bytes. |
+| `two_histories_that_meet_…` has a fifth story, in which the friends can only send an image. | With the planted bug, none of the four merged any more, so the test could not show that the check is needed. | **Sound.** The four keep their assertions, and the fifth has the same. The planted bug now shows the need for the check only where an image is sent. |
+
+Three more changes were not listed. The swarm demands play only of peers that have a player, which is sound. The week's three friends get 2.5 s to settle in,
+where they had ten, which is stricter. On real processes, `a_whole_disk_that_is_rolled_back_is_caught_by_friends_…` now has friends who keep their copies, so
+only the simulator tries one who hosts nothing.
+
+**The audit's `groups_keep_five` was not changed, and now fails** (seed 71, 72 times). It holds a world that dwindles to three to the old floor. In that record
+no group had fewer voters than five or than the peers that ran, whichever is less. That is what it should ask.
+
+## Finding a world
+
+`two_friends_behind_routers_meet_through_the_dht_with_no_open_peer` failed in five runs of eight while its five DHT nodes shared one address. They now have one each.
+
+**Checked by a second reader:** sound. A client keeps one node for each public address, so the old setup was a DHT of one node, and not the same one for each peer.
+Both friends are still behind port-restricted routers, both move, and they must talk before and after. The first draft was never committed, so its limits could not be compared.
 
 ## The model of QUIC
 
