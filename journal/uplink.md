@@ -38,7 +38,10 @@ Both losers hold the game back under a foreign upload, which is just when its ha
 
 ## Jitter and deep queues
 
-JITTER
+`sim` with 150 peers for 100 s, a median session of 15 minutes and 0.3 actions a second, one seed. From no jitter to 20 ms, the median of `repair_s` goes from
+5.4 s to 7.7 s. The depth of the queue hardly matters, since copies never fill it.
+
+![Median repair against jitter and against the router's queue](uplink.svg)
 
 ## Wrong guesses
 
