@@ -44,7 +44,7 @@ A go-between leaves as often as anybody, so each place that keeps contacts neede
 | passports | The player knocks again. |
 | neighbours' tables | The peer looks itself up again. |
 | distant tables | An open contact displaces a hidden one from a slot, so few are there. |
-| invites | The five other contacts are open ones where possible. |
+| invites | The five other contacts are open ones where possible. Of those whose reach is unknown, the go-betweens of most peers come first. |
 | anywhere else | The caller seeks. |
 
 The first message does not ride on the scout. It could, and would arrive a round trip sooner, but the receiver could not

@@ -65,8 +65,23 @@ not recover, and a failure now says which running peers are open.
 
 | seed | what happens | why |
 | --- | --- | --- |
-| 5404 | A newcomer can call nobody in its invite. | Hidden peers that have just arrived do not know it yet, so they are named as open, and chosen as go-betweens. Two open peers take themselves for hidden. |
+| 5404 | A newcomer can call nobody in its invite. | Hidden peers that have just arrived do not know it yet, so they are named as open, and chosen as go-betweens. Two open peers take themselves for hidden. Mended since: see below. |
 | 6159 | The same. | The same, while the one open peer is down. |
 | 5076 | Groups stay short. | Coordinators log off, and those are the open peers, until none is left. A world cannot work so, as the README says. It is not waived. |
 
 At `e3289af`, with uploads and stalls, seeds 1 to 3,000 all pass. In 37 of them a cell is lost.
+
+### Seed 5404
+
+It still failed with uploads and stalls drawn. A print of what each inviter knew showed that no peer without a go-between, open or hidden, knew
+its reach: where everybody knows everybody, trials show nothing. So all tied, and the order of the routing table decided. It put first four
+hidden peers that had arrived in the last four seconds, and an open one that had left a second before. Five open peers stood behind them.
+
+The inviter knew more than it used: the contacts of the hidden peers name their go-betweens. Among peers of unknown reach, an invite now prefers
+those that serve the most. It costs no packet, and where nobody has a go-between the invite is as before. The scenario is `tests/failed/5404.toml`.
+
+- The first guess was that peers known to be open, but absent, had lost their places to unknown ones. None was known to be open.
+- Two stories, in which a crowd had just joined when invites were made, passed without the change, and were not kept.
+- It is evidence and no proof. A seeded world starts with true go-betweens, which flatters it. Later in this same run, hidden peers chose hidden
+  newcomers as go-betweens.
+- Seed 6159 had passed before this change, so it says nothing about it.

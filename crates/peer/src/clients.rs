@@ -1,5 +1,6 @@
 //! The client API's requests, each passed to whoever can answer it.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 
 use group::{Doubt, OwnersWord, Standing};
@@ -54,10 +55,15 @@ impl Peer {
         let net = &self.env.net;
         // A peer behind a NAT can be called only through an open one. So an open peer that is away just now is worth more,
         // and a peer that is cut off still has somebody to name.
-        let mut known: Vec<_> = net.overlay.contacts().into_iter().enumerate().collect();
-        known.sort_by_key(|(place, contact)| {
+        let all = net.overlay.contacts();
+        // A peer that does not know its reach may be open, or hidden and new. The more use it as their go-between,
+        // the likelier it is open.
+        let served = |peer| all.iter().filter(|other| other.via.is_some_and(|via| via.id == peer)).count();
+        let mut known: Vec<_> = all.iter().copied().enumerate().collect();
+        known.sort_by_cached_key(|(place, contact)| {
             let (reach, is_absent) = (net.vitals(contact.id).reach, *place >= net.overlay.len());
-            (contact.via.is_some() || reach.is_hidden(), is_absent, reach != Reach::Open)
+            let doubt = (reach != Reach::Open).then(|| Reverse(served(contact.id)));
+            (contact.via.is_some() || reach.is_hidden(), is_absent, doubt)
         });
         let others = known.into_iter().map(|(_, contact)| contact).take(INVITE_CONTACTS);
         let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
