@@ -122,7 +122,10 @@ impl Visit {
             version: self.version,
             tick: self.tick,
             stale: self.stale,
-            coordinator: hint.and_then(|hint| hint.coordinator).map(|coordinator| coordinator.id),
+            coordinator: hint
+                .filter(|hint| hint.epoch >= mirror.epoch)
+                .and_then(|hint| hint.coordinator)
+                .map(|it| it.id),
             voters: hint.iter().flat_map(|hint| &hint.voters).map(|voter| voter.id).collect(),
             view: mirror.view.save(),
             private: self.private.clone(),
