@@ -155,14 +155,17 @@ def goodbyes_hand_over(h):
 
 
 def groups_keep_five(h):
-    """While peers only crash, no group that was whole shrinks below five voters."""
+    """While peers only crash, no group that was whole shrinks below five voters, or below the peers that still run."""
     for begin, end in h.spans("dwindle"):
+        before = [len(note["peers"]) for note in h.notes["healed"] if note["i"] < begin["i"]]
         for q in h.questions.values():
             if q.reply and "status" in q.reply["m"] and begin["i"] < q.reply["i"] < end["i"]:
+                ended = sum(begin["i"] < note["i"] < q.reply["i"] for note in h.notes["ended"])
+                fewest = min(FEWEST_VOTERS, before[-1] - ended) if before else FEWEST_VOTERS
                 for cell in q.reply["m"]["status"]["hosted"]:
                     if cell["role"] == "coordinator" and cell["cell"] in begin["cells"]:
                         h.examined["groups_keep_five"] += len(cell["voters"]) <= FEWEST_VOTERS
-                        if len(cell["voters"]) < FEWEST_VOTERS:
+                        if len(cell["voters"]) < fewest:
                             yield f"cell {cell['cell']} is down to {len(cell['voters'])} voters", begin, q.reply
 
 

@@ -68,7 +68,7 @@ class Story:
         self.answer(2, 9, {"sail": {"cell": 1}}, {"refused": {"why": "destination_unavailable"}})
         self.t += 8
         self.note("outage_over")
-        self.note("healed")
+        self.note("healed", peers=list("ABCDEFGHI"))
         self.got(1, "lifted", type="stale", cell=1, why=None)
 
         self.note("twin", old="p2", new="p3")
