@@ -37,6 +37,9 @@ each have an upload beside them. One run, on a busy machine:
 | nothing to copy | 98%, 98% | | 365 / 519 ms | 726 / 916 ms |
 | four newcomers copy 6 MB each | 85%, 87% | 0.37 Mbit/s | 350 / 714 ms | 693 / 1,106 ms |
 
+On the new network layer the uploads get 81% and 88% while 0.31 Mbit/s are copied, and the two players wait 356 / 1,188 and 675 / 1,163 ms. That is no better
+than before. Every host here is behind an upload, so there is nobody to hand over to.
+
 **Wrong guess:** we expected the old pacer to leave the upload under 70%. It already yields, so that share alone will not tell a better
 controller from a worse one. The rate of copying must be read beside it.
 

@@ -85,3 +85,9 @@ those that serve the most. It costs no packet, and where nobody has a go-between
 - It is evidence and no proof. A seeded world starts with true go-betweens, which flatters it. Later in this same run, hidden peers chose hidden
   newcomers as go-betweens.
 - Seed 6159 had passed before this change, so it says nothing about it.
+
+## 20,000 seeds on the new network layer
+
+Seeds 1 to 20,020, with real QUIC, at `01cdcb7`: no promise was broken and nothing panicked. In 258 a cell lost too many voters for good. Two failed to recover.
+Seed 5404 is mended above. In seed 7324 the faults leave no open peer at all, which the README names as a limit; we did not waive it. A thousand seeds now take about
+70 core-minutes, where they took 16 on the model of QUIC.
