@@ -272,4 +272,5 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
   their audit when the players had stopped (`results/starved-live-1200.json`). On 32 cores they meet every line. Players' machines do not share processors, but a
   rung of many peers to a machine must leave room.
 - **A stale host whose fellows never come back** can still speak against a lone voter: see `strangers.md`.
+- **A world in which only a tenth of the peers are open collapses:** see `network-layer.md`.
 - **The hosts of a gathering crowd get a hundred lookups a second,** for no reason that we have found: see `duties.md`.

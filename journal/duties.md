@@ -49,5 +49,5 @@ When nine hosts fall together, the first to notice hands the crowd to one that h
 
 ## What is left
 
-The festival's three misses all come from its first fifteen seconds. The coordinator's death takes 0.8% of the crowd's actions past a second by itself, so the
+At full size the festival meets every line on one seed, and misses three on the other. In the runs that we traced, such misses came from its first fifteen seconds. The coordinator's death takes 0.8% of the crowd's actions past a second by itself, so the
 gathering has almost no allowance. Next to try: find the lookups above, and keep a recruit through a handover.

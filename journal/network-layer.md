@@ -44,10 +44,21 @@ trying the crowd without each of them.
 
 ## What it gives
 
-RESULTS
+[PERFORMANCE.md](../docs/PERFORMANCE.md#in-ordinary-homes) has the table, with its misses. `households` went from a p99 of 9,248 ms to 268. At 1,000 peers it is 252, against 242 with every uplink at 100 Mbit/s.
+
+Worse homes, as `households` at 600 peers for four minutes, one seed:
+
+| | `seen_ms` p50 / p99 | `saved_within_1s` | `needless_elections` |
+| --- | --- | --- | --- |
+| As given | 161 / 270 | 0.9998 | 0 |
+| Half the lines at 2 Mbit/s or less, 1.5% loss, 12 ms of jitter, 1.5 s of queue | 200 / 415 | 0.997 | 36 |
+| A tenth of the peers open, and 35% behind symmetric routers | 178 / 21,888 | 0.975 | 98 |
+| Both | 259 / infinite | 0.61 | 1,463 |
 
 ## What is left
 
+- **Too few open peers bring a collapse,** as above, though no promise broke. We have not traced it. Our guess is that forwarding fills the open peers' lines,
+  and that they are also the first choice for every duty.
 - **A crowd that gathers on weak hosts waits ten seconds for a strong one,** and its crossings are refused meanwhile. See [duties.md](duties.md).
 - **A line that turns bad under a coordinator costs its players two to three seconds,** which is what `stalled_players` counts. The news, the successor's
   answer and the order each pass the full queue once. Followers that took over by themselves, on seeing the delay, would save two of the three.
