@@ -136,7 +136,7 @@ Three more changes were not listed. The swarm demands play only of peers that ha
 where they had ten, which is stricter. On real processes, `a_whole_disk_that_is_rolled_back_is_caught_by_friends_…` now has friends who keep their copies, so
 only the simulator tries one who hosts nothing.
 
-**The audit's `groups_keep_five` failed on the new rule** (seed 71, 72 times), and now demands five voters or as many as still run, as its reader proposed. It held a world that dwindles to three to the old floor. In that record
+**The audit's `groups_keep_five` failed on the new rule** (seed 71, 72 times), and now demands five voters or as many as still run, as its reader proposed. A third reader found that as strict as the rule allows. It held a world that dwindles to three to the old floor. In that record
 no group had fewer voters than five or than the peers that ran, whichever is less. That is what it should ask.
 
 ## Finding a world

@@ -245,10 +245,12 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
     .await
 }
 
-/// A scene that shows everything saved so far.
+/// A scene that shows everything saved so far, and names its coordinator.
 pub async fn fresh(client: &Client) -> Scene {
-    eventually("a look that is not stale", async || client.look().await.ok().filter(|scene| scene.stale.is_none()))
-        .await
+    eventually("a look that is not stale", async || {
+        client.look().await.ok().filter(|scene| scene.stale.is_none() && scene.coordinator.is_some())
+    })
+    .await
 }
 
 /// Does something legal, as often as it is refused.
