@@ -6,6 +6,7 @@ mod images;
 mod keeper;
 mod limits;
 mod poll;
+mod recruiting;
 mod replica;
 mod seats;
 mod strained;
@@ -368,7 +369,7 @@ impl Host {
         match quest {
             Quest::Recruits(cell) => {
                 if let Some(Replica { keeper: Some(keeper), group, .. }) = self.touch(cell) {
-                    keeper.on_found(env, group, lookup, &closest);
+                    keeper.recruiter.on_found(&mut env.net, group, lookup, &closest);
                 }
             }
             Quest::Founders { parent, child } => {
@@ -433,7 +434,7 @@ impl Host {
     pub fn on_peer(&mut self, peer: PeerId, back: bool) {
         let concerned = |replica: &Replica| {
             replica.group.roster().on_peer(peer).is_some()
-                || replica.keeper.as_ref().is_some_and(|keeper| keeper.has_recruit(peer))
+                || replica.keeper.as_ref().is_some_and(|keeper| keeper.recruiter.has_recruit(peer))
         };
         self.touch_where(concerned, |replica| {
             if back {
@@ -523,7 +524,7 @@ impl Host {
         if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
             let short =
                 |replica: &Replica| replica.keeper.is_some() && replica.group.roster().voters().count() < GROUP_SIZE;
-            self.touch_where(short, |replica| replica.keeper.iter_mut().for_each(|keeper| keeper.hurry(now)));
+            self.touch_where(short, |replica| replica.keeper.iter_mut().for_each(|keeper| keeper.recruiter.hurry(now)));
         }
         for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {
             let Some(replica) = self.after(self.toured).and_then(|cell| self.touch(cell)) else { break };

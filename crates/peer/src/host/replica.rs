@@ -356,7 +356,7 @@ impl Replica {
     fn drop_keeper(&mut self, env: &mut Env) {
         if let Some(keeper) = self.keeper.take() {
             env.net.note(Note::SteppedDown { cell: self.cell, epoch: keeper.epoch });
-            keeper.disband(env);
+            keeper.recruiter.disband(&mut env.net);
         }
     }
 

@@ -1,0 +1,324 @@
+//! Filling a group's empty seats: look up the peers near the cell's key, poll them, invite the best, and admit each once
+//! it has the cell's chunks.
+//!
+//! A recruit copies before it is admitted, so one that dies while copying costs the group nothing.
+
+use std::time::Duration;
+
+use group::{Change, Group, Member, Standing};
+use link::Condition;
+use overlay::{Key, LookupId};
+use wire::{CellId, Contact, MemberId, PeerId, Tick, Time};
+
+use super::votes::loss;
+use crate::env::{Net, Peers, Quest};
+use crate::message::{Message, OfferTalk, SeatTalk};
+use crate::sizes::{ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
+
+/// The candidates have just answered a lookup, so their connections are open.
+const CANVASS: Duration = Duration::from_millis(400);
+/// After a search that found nobody. It doubles, up to the limit.
+const SEARCH_AGAIN: Duration = Duration::from_millis(500);
+const SLOWEST_SEARCH: Duration = Duration::from_secs(8);
+/// Lookups for recruits that one peer has under way, and for groups in danger. One death may leave it a hundred groups to
+/// mend, and so many queries would wait for the uplink until they were overdue, and be repeated.
+const LOOKUPS_AT_ONCE: (usize, usize) = (8, 16);
+const NEXT_TURN: Duration = Duration::from_millis(100);
+const INVITE_AGAIN: Duration = Duration::from_secs(3);
+/// A recruit that has not answered for this long, or has not finished in this long, is given up.
+pub(super) const RECRUIT_SILENCE: Duration = Duration::from_secs(7);
+const RECRUIT_PATIENCE: Duration = Duration::from_secs(180);
+/// A lookup for the cell ends at the closest twenty peers. With this many members among them it cannot miss.
+const MEMBERS_NEAR_KEY: usize = 4;
+/// The routing table shows drift only to a coordinator near the key, so a lookup checks every so many rounds too.
+const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
+
+pub(super) struct Recruiter {
+    cell: CellId,
+    search: Search,
+    fruitless: u32,
+    recruits: Vec<Recruit>,
+    /// Whether to take a recruit beyond a whole group, because too few members are near the key.
+    drifted: bool,
+    /// A member that has asked to be replaced.
+    retiring: Option<MemberId>,
+    /// How far a lookup reached, by our own neighbourhood, when we last suspected that the world had outgrown the group.
+    reach_checked: u64,
+    rounds: u32,
+}
+
+enum Search {
+    NotBefore(Time),
+    Looking(LookupId),
+    Canvassing { until: Time, unanswered: Vec<PeerId>, willing: Vec<(u32, Contact)> },
+}
+
+struct Recruit {
+    contact: Contact,
+    since: Time,
+    heard: Time,
+    invite_at: Time,
+    /// Once it has every chunk.
+    seat: Option<MemberId>,
+}
+
+impl Recruiter {
+    pub fn new(now: Time, cell: CellId) -> Self {
+        let (search, recruits) = (Search::NotBefore(now), Vec::new());
+        Self {
+            cell,
+            search,
+            fruitless: 0,
+            recruits,
+            drifted: false,
+            retiring: None,
+            reach_checked: u64::MAX,
+            rounds: 0,
+        }
+    }
+
+    pub fn disband(self, net: &mut Net) {
+        self.recruits.iter().for_each(|recruit| net.release(recruit.contact.id));
+        if let Search::Looking(lookup) = self.search {
+            net.end_lookup(lookup);
+        }
+    }
+
+    pub fn has_recruit(&self, peer: PeerId) -> bool {
+        self.recruits.iter().any(|recruit| recruit.contact.id == peer)
+    }
+
+    /// New peers have appeared, so a search that found nobody may now succeed.
+    pub fn hurry(&mut self, now: Time) {
+        if let Search::NotBefore(time) = &mut self.search {
+            *time = now;
+        }
+        self.fruitless = self.fruitless.min(1);
+    }
+
+    /// How many recruits are copying.
+    pub fn count(&self) -> usize {
+        self.recruits.len()
+    }
+
+    /// Those on their way to a vote.
+    pub fn coming(&self, net: &Net, group: &Group) -> impl Iterator<Item = PeerId> {
+        let learners = group.roster().members.iter().filter(|member| !member.voter).map(|member| member.contact.id);
+        let learners = learners.filter(|learner| net.standing(*learner) != Standing::Down);
+        self.recruits.iter().map(|recruit| recruit.contact.id).chain(learners)
+    }
+
+    fn is_outsider(&self, group: &Group, peer: PeerId) -> bool {
+        group.roster().on_peer(peer).is_none() && !self.has_recruit(peer)
+    }
+
+    /// The slow round: is the group still near its key?
+    pub fn look_in(&mut self, net: &mut Net, group: &Group) {
+        self.rounds += 1;
+        if !self.recruits.is_empty()
+            || !matches!(self.search, Search::NotBefore(_))
+            || group.roster().members.len() != GROUP_SIZE
+            || !may_look(net, group)
+        {
+            return;
+        }
+        let closest = net.overlay.closest(net.key(self.cell), overlay::CLOSEST);
+        let due = self.rounds.is_multiple_of(ROUNDS_BETWEEN_LOOKUPS) || self.may_be_outgrown(net, group);
+        if due || self.has_drifted(net, group, &closest) {
+            self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
+        }
+    }
+
+    /// Peers lie about as densely round the cell's key as round our own, which we know well. It is only a guess, so it
+    /// is true again only when the world has grown further.
+    fn may_be_outgrown(&mut self, net: &Net, group: &Group) -> bool {
+        let own = Key::of_peer(net.me.id);
+        let neighbours = net.overlay.closest(own, overlay::CLOSEST);
+        let Some(edge) = neighbours.get(overlay::CLOSEST - 1) else { return false };
+        let reach = own.distance(Key::of_peer(edge.id)).0;
+        let near = group.roster().members.iter().filter(|member| self.distance(net, member.contact.id).0 <= reach);
+        let suspect = near.count() < MEMBERS_NEAR_KEY && reach < self.reach_checked - self.reach_checked / 8;
+        if suspect {
+            self.reach_checked = reach;
+        }
+        suspect
+    }
+
+    /// Whether too many of `closest`, which are in order and do not include us, are nearer than our members.
+    fn has_drifted(&self, net: &Net, group: &Group, closest: &[Contact]) -> bool {
+        let Some(edge) = closest.get(overlay::CLOSEST - 1).map(|contact| self.distance(net, contact.id)) else {
+            return false;
+        };
+        group.roster().members.iter().filter(|member| self.distance(net, member.contact.id) <= edge).count()
+            < MEMBERS_NEAR_KEY
+    }
+
+    fn distance(&self, net: &Net, peer: PeerId) -> overlay::Distance {
+        net.key(self.cell).distance(Key::of_peer(peer))
+    }
+
+    pub fn on_found(&mut self, net: &mut Net, group: &Group, lookup: LookupId, closest: &[Contact]) {
+        if matches!(self.search, Search::Looking(ours) if ours == lookup) {
+            self.canvass(net, group, closest);
+        }
+    }
+
+    fn canvass(&mut self, net: &mut Net, group: &Group, closest: &[Contact]) {
+        self.drifted = self.has_drifted(net, group, closest);
+        self.search = Search::NotBefore(net.now);
+        if self.vacancies(net, group) == 0 {
+            return;
+        }
+        let outsider = |contact: &&Contact| self.is_eligible(net, group, **contact);
+        // The neighbourhood widens if nobody in it will serve.
+        let width = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD };
+        let candidates: Vec<_> = closest.iter().take(width).filter(outsider).collect();
+        let sample = group.checkpoint().chunks.to_vec().first().map(|chunk| chunk.hash);
+        let voters = group.roster().voters().count();
+        for candidate in &candidates {
+            net.send(candidate, Message::Seat(self.cell, SeatTalk::Canvass { sample, voters }));
+        }
+        let unanswered = candidates.iter().map(|candidate| candidate.id).collect();
+        self.search = Search::Canvassing { until: net.now + CANVASS, unanswered, willing: Vec::new() };
+    }
+
+    pub fn on_offer(&mut self, net: &mut Net, from: Contact, offer: OfferTalk) {
+        let now = net.now;
+        // One that had to give up an old replica first.
+        if net.is_small_world() && matches!((&self.search, &offer), (Search::NotBefore(_), OfferTalk::Willing { .. })) {
+            self.hurry(now);
+        }
+        if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
+            && let Some(at) = unanswered.iter().position(|&candidate| candidate == from.id)
+        {
+            unanswered.swap_remove(at);
+            if let OfferTalk::Willing { burden } = offer {
+                willing.push((burden, from));
+            }
+        }
+        let Some(at) = self.recruits.iter().position(|recruit| recruit.contact.id == from.id) else { return };
+        self.recruits[at].heard = now;
+        match offer {
+            OfferTalk::Ready(seat) => self.recruits[at].seat = Some(seat),
+            OfferTalk::Unwilling => net.release(self.recruits.remove(at).contact.id),
+            _ => {}
+        }
+    }
+
+    /// Takes the next step, and returns when there may be another without anything else happening.
+    pub fn tend(&mut self, net: &mut Net, group: &Group, tick: Tick, retiring: Option<MemberId>) -> Time {
+        self.retiring = retiring;
+        self.search(net, group).min(self.tend_recruits(net, group, tick))
+    }
+
+    /// The admission of a recruit that has every chunk.
+    pub fn admit(&mut self, net: &mut Net) -> Option<Change> {
+        let recruit = self.recruits.remove(self.recruits.iter().position(|recruit| recruit.seat.is_some())?);
+        net.release(recruit.contact.id);
+        self.drifted = false;
+        recruit.seat.map(|seat| Change::Admit(seat, recruit.contact))
+    }
+
+    /// Which of these voters a group that has one too many should drop.
+    pub fn least_needed<'a>(&self, net: &Net, among: impl Iterator<Item = &'a Member>) -> Option<MemberId> {
+        among.max_by_key(|voter| self.distance(net, voter.contact.id)).map(|voter| voter.id)
+    }
+
+    fn vacancies(&self, net: &Net, group: &Group) -> usize {
+        let serving = group.roster().members.iter().filter(|member| loss(net, group, member).is_none()).count();
+        let admitted = usize::from(!group.can_change() && group.is_admitting());
+        (GROUP_SIZE + usize::from(self.drifted || self.retiring.is_some()))
+            .saturating_sub(serving + admitted + self.recruits.len())
+    }
+
+    fn search(&mut self, net: &mut Net, group: &Group) -> Time {
+        let vacancies = self.vacancies(net, group);
+        match &mut self.search {
+            Search::NotBefore(_) if vacancies == 0 => return Time::NEVER,
+            Search::NotBefore(time) if net.now < *time => return *time,
+            Search::Canvassing { until, unanswered, .. } if net.now < *until && !unanswered.is_empty() => {
+                return *until;
+            }
+            Search::Looking(_) => return Time::NEVER,
+            Search::NotBefore(time) if !may_look(net, group) => {
+                *time = net.now + NEXT_TURN;
+                return *time;
+            }
+            Search::NotBefore(_) => {
+                // In a world no bigger than the group there is nobody to look for, until somebody joins.
+                let known =
+                    net.overlay.closest(net.key(self.cell), group.roster().members.len() + self.recruits.len() + 1);
+                let has_outsider = known.iter().any(|contact| self.is_outsider(group, contact.id));
+                // A lookup would find nobody else, and would wait for all who have left.
+                if has_outsider && net.is_small_world() {
+                    self.canvass(net, group, &net.overlay.closest(net.key(self.cell), GROUP_SIZE));
+                    return net.now + CANVASS;
+                }
+                if has_outsider {
+                    self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
+                    return Time::NEVER;
+                }
+            }
+            Search::Canvassing { willing, .. } => {
+                let mut willing = std::mem::take(willing);
+                willing.sort_by_key(|&(burden, contact)| (burden, contact.id));
+                let wanted = self.recruits.len() + vacancies;
+                for (_, contact) in willing {
+                    if self.recruits.len() < wanted && self.is_eligible(net, group, contact) {
+                        self.recruit(net, contact);
+                    }
+                }
+                if self.recruits.len() >= wanted {
+                    (self.search, self.fruitless) = (Search::NotBefore(net.now + SEARCH_AGAIN), 0);
+                    return Time::NEVER;
+                }
+            }
+        }
+        let again = net.now + (SEARCH_AGAIN * 2u32.pow(self.fruitless.min(5))).min(SLOWEST_SEARCH);
+        (self.search, self.fruitless) = (Search::NotBefore(again), self.fruitless + 1);
+        again
+    }
+
+    /// Whether this peer is new to the group, and the world's rule lets it in beside the members and recruits.
+    pub fn is_eligible(&self, net: &Net, group: &Group, contact: Contact) -> bool {
+        let members = group.roster().members.iter().map(|member| net.freshen(member.contact));
+        let recruits = self.recruits.iter().map(|recruit| recruit.contact);
+        self.is_outsider(group, contact.id)
+            && net.world.admission.has_room(net.freshen(contact), members.chain(recruits))
+    }
+
+    pub fn recruit(&mut self, net: &mut Net, contact: Contact) {
+        tracing::debug!(cell = self.cell.0, vitals = ?net.vitals(contact.id), "recruiting");
+        net.hold(contact);
+        self.recruits.push(Recruit { contact, since: net.now, heard: net.now, invite_at: net.now, seat: None });
+    }
+
+    fn tend_recruits(&mut self, net: &mut Net, group: &Group, tick: Tick) -> Time {
+        let now = net.now;
+        let before = self.recruits.len();
+        self.recruits.retain_mut(|recruit| {
+            let lost = net.standing(recruit.contact.id) == Standing::Down
+                || net.vitals(recruit.contact.id).condition == Condition::Leaving
+                || now - recruit.heard >= RECRUIT_SILENCE
+                || now - recruit.since >= RECRUIT_PATIENCE;
+            if lost {
+                tracing::debug!(cell = self.cell.0, silent = ?(now - recruit.heard), "gave up a recruit");
+                net.release(recruit.contact.id);
+            } else if now >= recruit.invite_at {
+                recruit.invite_at = now + INVITE_AGAIN;
+                let voters = net.hint_of(group).voters;
+                let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, tick };
+                net.send(&recruit.contact, Message::Seat(self.cell, invite));
+            }
+            !lost
+        });
+        let replace = if self.recruits.len() < before { now } else { Time::NEVER };
+        self.recruits.iter().map(|recruit| recruit.invite_at).fold(replace, Time::min)
+    }
+}
+
+fn may_look(net: &Net, group: &Group) -> bool {
+    let under_way = net.quests.values().filter(|quest| matches!(quest, Quest::Recruits(_))).count();
+    let endangered = group.voters_up(&Peers { net, crowd: 0 }) <= ENDANGERED;
+    under_way == 0 || under_way < if endangered { LOOKUPS_AT_ONCE.1 } else { LOOKUPS_AT_ONCE.0 } && !net.is_backed_up()
+}
