@@ -108,7 +108,7 @@ async def play(world, options):
     world.recorder.note("run", seed=options.seed, peers=options.peers, schedule=schedule)
     healed = True
     try:
-        await world.add("new", "--local", f"--cells={options.cells}")
+        await world.add("new", "--local", "--sandbox", f"--cells={options.cells}")
         while len(world.peers) < options.peers:
             await world.add()
         await world.settle()

@@ -20,7 +20,7 @@ import { WebSocketServer } from "ws";
 import { built, ROOT } from "./repo";
 
 export const ME = "1".repeat(64);
-const WORLD: WorldInfo = { id: "0".repeat(64), seed: 7, width: 5, cells: 23 };
+const WORLD: WorldInfo = { id: "0".repeat(64), seed: 7, width: 5, cells: 23, sandbox: true };
 
 export class Puppet {
   readonly requests: Request[] = [];

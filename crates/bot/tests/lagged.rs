@@ -99,7 +99,7 @@ struct Player {
 
 fn play(setting: &Setting) -> Figures {
     // The far corner of a full-size world, where cell ids, and so item ids, are as long as they get.
-    let world = World::new([0; 32], 7, 200_000);
+    let world = World { sandbox: true, ..World::new([0; 32], 7, 200_000) };
     let side = setting.cells.isqrt();
     let id = |index| CellId((400 + index / side) * world.width + 400 + index % side);
     let mut cells: Vec<_> = (0..setting.cells).map(|index| Cell::new(&world, id(index))).collect();

@@ -144,6 +144,20 @@ impl<D: Dialect> Client<D> {
         Ok(*scene)
     }
 
+    /// A cell from afar, or with `None`, the one that takes this player's post.
+    pub async fn peek(&self, cell: Option<CellId>) -> Result<D::Scene, Error> {
+        let reply = self.question(|tag| Request::Peek { tag, cell }).await?;
+        let Reply::Peek { scene, .. } = reply else { return Err(amiss()) };
+        Ok(*scene)
+    }
+
+    /// Sends an action to a player who may be anywhere. It is saved unless a breach is named.
+    pub async fn post(&self, to: PlayerId, action: D::Action) -> Result<Option<D::Breach>, Error> {
+        let reply = self.question(|tag| Request::Post { tag, to, action }).await?;
+        let Reply::Posted { breach, .. } = reply else { return Err(amiss()) };
+        Ok(breach)
+    }
+
     /// Everything that a cell holds.
     pub async fn audit(&self, cell: CellId) -> Result<D::Audit, Error> {
         let reply = self.question(|tag| Request::Audit { tag, cell }).await?;

@@ -50,6 +50,8 @@ impl Ticket {
             Reply::Look { tag, .. }
             | Reply::Audit { tag, .. }
             | Reply::Read { tag, .. }
+            | Reply::Peek { tag, .. }
+            | Reply::Posted { tag, .. }
             | Reply::Status { tag, .. }
             | Reply::Invite { tag, .. }
             | Reply::Vouched { tag, .. }

@@ -108,6 +108,19 @@ pub trait Cell: Send + Sync {
     /// What only this player sees.
     fn private(&self, player: PlayerId) -> Bytes;
 
+    /// What is shown to a player who looks from afar, and whose avatar may be anywhere: a [`view`](Self::view), cut down
+    /// to a kilobyte or two, and a [`private`](Self::private) part. No events follow it.
+    fn glimpse(&self, _player: PlayerId) -> Option<(Bytes, Bytes)> {
+        None
+    }
+
+    /// Takes in an action that `from` has signed and posted to `to`, whose avatar this cell once made. Either of them may be
+    /// anywhere. It may come again at any time, which must change nothing. There is no event, so it may change only what
+    /// a [`glimpse`](Self::glimpse) shows in private.
+    fn receive(&mut self, _from: PlayerId, _to: PlayerId, _action: &[u8]) -> Result<(), Breach> {
+        Ok(())
+    }
+
     /// All that the cell holds, private or not, for whoever audits it.
     fn audit(&self) -> Bytes;
 

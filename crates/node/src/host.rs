@@ -31,7 +31,7 @@ const LONELY_AFTER: Duration = Duration::from_secs(4);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
-    New { cells: u32, admission: Admission },
+    New { cells: u32, admission: Admission, sandbox: bool },
     Refound(Box<Refounding>),
     Join(Box<Invite>),
     Run,
@@ -224,9 +224,9 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
         (_, None) if dir.join(store::LOG_FILE).exists() => {
             bail!("{shown} holds a log but has lost its profile. Restore that from a backup, or choose another --dir")
         }
-        (&Start::New { cells, admission }, None) => {
+        (&Start::New { cells, admission, sandbox }, None) => {
             // A seed must survive JSON, whose numbers have 53 bits.
-            let world = World { admission, ..World::new(random(), u64::from_le_bytes(random()) >> 11, cells) };
+            let world = World { admission, sandbox, ..World::new(random(), u64::from_le_bytes(random()) >> 11, cells) };
             return Ok((fresh(world, None), Origin::Found));
         }
         (Start::Refound(refounding), None) => fresh(refounding.world(), None),

@@ -70,6 +70,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Poll(_, PollTalk::Ask(_)) => 250,
         // A few kilobytes, and a write.
         Message::Friends { .. } => 250,
+        Message::Route(_, RouteTalk::Afar(_)) | Message::Petition(_, Petition::Mail(..)) => 100,
         // A write to the disk.
         Message::HostName(_) => 1000,
         _ => return None,

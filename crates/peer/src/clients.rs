@@ -8,7 +8,7 @@ use link::{Class, Condition};
 use protocol::{API_VERSION, Reply, Request, Restored, Status, Uplink, WorldInfo};
 use wire::{Invite, Reach};
 
-use crate::cell::tree;
+use crate::cell::{Mail, tree};
 use crate::inquiries::Subject;
 use crate::{ClientId, Peer};
 
@@ -20,7 +20,13 @@ const INVITE_NAMES: usize = 2;
 impl Peer {
     pub(crate) fn greet(&mut self, client: ClientId) {
         let (world, player) = (self.env.net.world, self.env.net.me.id);
-        let world = WorldInfo { id: world.id(), seed: world.seed, width: world.width, cells: world.cells };
+        let world = WorldInfo {
+            id: world.id(),
+            seed: world.seed,
+            width: world.width,
+            cells: world.cells,
+            sandbox: world.sandbox,
+        };
         self.env.net.reply(client, Reply::Hello { api: API_VERSION, player, world });
     }
 
@@ -32,6 +38,15 @@ impl Peer {
             Request::Look { tag } => self.player.look(env, client, tag),
             Request::Audit { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Audit),
             Request::Snapshot { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Snapshot),
+            Request::Peek { tag, cell } => {
+                let cell = cell.unwrap_or(tree::home_of(&env.net.world, env.net.me.id));
+                self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Glimpse)
+            }
+            Request::Post { tag, to, action } => {
+                let (cell, mail) =
+                    (tree::home_of(&env.net.world, to), Mail::signed(&env.net.identity, &env.net.world, to, action));
+                self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Mail(Box::new(mail)))
+            }
             Request::Read { tag, cell, hash } => {
                 self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Chunk(hash))
             }

@@ -1,14 +1,15 @@
-//! A client's questions about any cell: its audit, a snapshot of it, and its chunks.
+//! A client's questions about any cell: its audit, a snapshot or a glimpse of it, and its chunks. Mail takes the same way.
 
 use std::time::Duration;
 
-use protocol::{Audit, Reply, Tag};
+use protocol::{Audit, Reply, Scene, Tag};
 use wire::{Blob, CellId, Data, Hash, Time};
 
 use crate::ClientId;
 use crate::backup::Snapshot;
+use crate::cell::Mail;
 use crate::env::{Env, Net};
-use crate::message::{ChunkTalk, Message, Petition};
+use crate::message::{ChunkTalk, Message, Petition, RouteTalk};
 
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 const DEADLINE: Duration = Duration::from_secs(12);
@@ -33,11 +34,13 @@ struct Inquiry {
     deadline: Time,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq)]
 pub(crate) enum Subject {
     Audit,
     Snapshot,
     Chunk(Hash),
+    Glimpse,
+    Mail(Box<Mail>),
 }
 
 impl Inquiries {
@@ -70,19 +73,32 @@ impl Inquiries {
     }
 
     pub fn on_audit(&mut self, net: &mut Net, serial: Tag, audit: Box<Audit>) {
-        if let Some(Inquiry { client, tag, .. }) = self.close(Subject::Audit, serial, audit.cell) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
             net.reply(client, Reply::Audit { tag, audit });
         }
     }
 
     pub fn on_snapshot(&mut self, net: &mut Net, serial: Tag, snapshot: &Snapshot) {
-        if let Some(Inquiry { client, tag, .. }) = self.close(Subject::Snapshot, serial, snapshot.cell) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Snapshot, serial, snapshot.cell) {
             net.reply(client, Reply::Read { tag, data: Data(wire::encode(snapshot)) });
         }
     }
 
-    fn close(&mut self, subject: Subject, serial: Tag, cell: CellId) -> Option<Inquiry> {
-        self.open.extract_if(.., |it| (it.subject, it.serial, it.cell) == (subject, serial, cell)).next()
+    pub fn on_glimpse(&mut self, net: &mut Net, serial: Tag, mut scene: Box<Scene>) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Glimpse, serial, scene.cell) {
+            scene.stale.get_or_insert(protocol::Staleness::OutOfTouch);
+            net.reply(client, Reply::Peek { tag, scene });
+        }
+    }
+
+    pub fn on_posted(&mut self, net: &mut Net, serial: Tag, cell: CellId, breach: Option<game::Breach>) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(|it| matches!(it, Subject::Mail(_)), serial, cell) {
+            net.reply(client, Reply::Posted { tag, breach });
+        }
+    }
+
+    fn close(&mut self, is_about: fn(&Subject) -> bool, serial: Tag, cell: CellId) -> Option<Inquiry> {
+        self.open.extract_if(.., |it| is_about(&it.subject) && (it.serial, it.cell) == (serial, cell)).next()
     }
 
     pub fn on_chunk(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
@@ -118,18 +134,29 @@ impl Inquiries {
             match inquiry.subject {
                 Subject::Audit => _ = env.petition(inquiry.cell, Petition::Audit(inquiry.serial)),
                 Subject::Snapshot => _ = env.petition(inquiry.cell, Petition::Snapshot(inquiry.serial)),
+                Subject::Mail(ref mail) => _ = env.petition(inquiry.cell, Petition::Mail(inquiry.serial, mail.clone())),
+                // Each asker keeps to a voter of its own, so that a cell at which a whole world looks has nine uplinks.
+                Subject::Glimpse if !unknown => {
+                    let turn = usize::from(env.net.me.id.0[0]) + inquiry.tries;
+                    let voter = voters[turn % voters.len()];
+                    env.net.send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial)));
+                }
                 Subject::Chunk(hash) if env.chunks.has(hash) => {
                     let me = env.net.me;
                     env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { urgent: true }));
                 }
+                Subject::Glimpse => {}
                 Subject::Chunk(_) if unknown => {}
                 Subject::Chunk(hash) => {
                     let holder = voters[(hash.short() as usize).wrapping_add(inquiry.tries) % voters.len()];
                     env.net.send(&holder, Message::Chunk(hash, ChunkTalk::Want { urgent: true }));
                 }
             }
-            if unknown || inquiry.tries > 0 {
-                env.doubt(inquiry.cell);
+            match inquiry.subject {
+                _ if !unknown && inquiry.tries == 0 => {}
+                // Looking at a cell is no reason for it to be born.
+                Subject::Glimpse => env.routes.warm(&mut env.net, inquiry.cell),
+                _ => env.doubt(inquiry.cell),
             }
             (inquiry.tries, inquiry.next) = (inquiry.tries + 1, now + ASK_AGAIN);
         }

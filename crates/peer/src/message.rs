@@ -159,6 +159,7 @@ pub(crate) enum Petition {
     /// From a watcher in a crowd, whose uplink is no longer what it said.
     Gauged(Vitals),
     Snapshot(Tag),
+    Mail(Tag, Box<crate::cell::Mail>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -228,6 +229,10 @@ pub(crate) enum Answer {
     /// What you have seen of this cell is not in my history of it.
     Forked,
     Snapshot(Tag, Box<Snapshot>),
+    /// That mail is committed.
+    Posted(Tag, Option<game::Breach>),
+    /// One member's last committed state, for somebody who is not in the cell.
+    Afar(Tag, Box<protocol::Scene>),
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.
@@ -260,6 +265,8 @@ pub(crate) enum RouteTalk {
     Peek,
     /// To an inviter. The cell is the invite's.
     WhereAreYou,
+    /// To any member: show me what a stranger may see of your last committed state.
+    Afar(Tag),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

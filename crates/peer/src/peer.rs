@@ -574,12 +574,19 @@ impl Peer {
             Message::Answer(cell, Answer::Snapshot(serial, snapshot)) if snapshot.cell == cell => {
                 self.inquiries.on_snapshot(&mut env.net, serial, &snapshot)
             }
+            Message::Answer(cell, Answer::Afar(serial, scene)) if scene.cell == cell => {
+                self.inquiries.on_glimpse(&mut env.net, serial, scene)
+            }
+            Message::Answer(cell, Answer::Posted(serial, breach)) => {
+                self.inquiries.on_posted(&mut env.net, serial, cell, breach)
+            }
             Message::Answer(cell, answer) if env.net.world.contains(cell) => {
                 self.player.on_answer(env, from, cell, answer)
             }
             Message::Answer(..) => {}
             Message::Route(cell, RouteTalk::Where { doubt, roster }) => host.on_where(env, from, cell, doubt, roster),
-            Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell),
+            Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
+            Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
             Message::Route(cell, RouteTalk::Here(hint)) if env.routes.hint(cell).is_some() => {
                 env.routes.learn(&mut env.net, cell, from, hint)
             }

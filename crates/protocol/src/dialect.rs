@@ -92,6 +92,8 @@ impl<A: Serialize> Request<A> {
     pub fn encode(self) -> Request {
         match self {
             Self::Act { id, action, retry } => Request::Act { id, action: encode(&action), retry },
+            Self::Post { tag, to, action } => Request::Post { tag, to, action: encode(&action) },
+            Self::Peek { tag, cell } => Request::Peek { tag, cell },
             Self::Subscribe { resume, seen } => Request::Subscribe { resume, seen },
             Self::Look { tag } => Request::Look { tag },
             Self::Audit { tag, cell } => Request::Audit { tag, cell },
@@ -107,7 +109,11 @@ impl<A: Serialize> Request<A> {
 impl Reply {
     /// As a client takes it. Only a cell's hosts, by lying, can make it malformed, and the client is then told so.
     pub fn decode<D: Dialect>(self) -> ReplyIn<D> {
-        let tag = if let Self::Look { tag, .. } | Self::Audit { tag, .. } = self { Some(tag) } else { None };
+        let tag = if let Self::Look { tag, .. } | Self::Peek { tag, .. } | Self::Audit { tag, .. } = self {
+            Some(tag)
+        } else {
+            None
+        };
         let unreadable = |_| Reply::Error { tag, message: "the cell's hosts sent what this game cannot read".into() };
         self.try_decode::<D>().unwrap_or_else(unreadable)
     }
@@ -116,6 +122,7 @@ impl Reply {
         Ok(match self {
             Self::View { scene } => Reply::View { scene: D::scene(*scene)?.into() },
             Self::Look { tag, scene } => Reply::Look { tag, scene: D::scene(*scene)?.into() },
+            Self::Peek { tag, scene } => Reply::Peek { tag, scene: D::scene(*scene)?.into() },
             Self::Audit { tag, audit } => Reply::Audit { tag, audit: D::audit(*audit)?.into() },
             Self::Events { cell, epoch, tick, events } => Reply::Events {
                 cell,
@@ -124,6 +131,7 @@ impl Reply {
                 events: events.iter().map(Committed::decode).collect::<Result<_, _>>()?,
             },
             Self::Outcome { id, outcome } => Reply::Outcome { id, outcome: outcome.decode()? },
+            Self::Posted { tag, breach } => Reply::Posted { tag, breach: decode(&encode(&breach))? },
             Self::Hello { api, player, world } => Reply::Hello { api, player, world },
             Self::Resumed { cell, version } => Reply::Resumed { cell, version },
             Self::Stale { cell, why } => Reply::Stale { cell, why },

@@ -58,6 +58,21 @@ pub enum Request<A = Bytes> {
         tag: Tag,
         cell: CellId,
     },
+    /// A cell from afar, as one of its hosts last knew it. A cell that
+    /// nobody has entered does not answer. With no `cell`, it is the one that takes this player's post.
+    Peek {
+        tag: Tag,
+        #[serde(default)]
+        cell: Option<CellId>,
+    },
+    /// Sends an action to another player, wherever they are. After an error it may or may not have been saved, and
+    /// sending it again is safe.
+    Post {
+        tag: Tag,
+        to: PlayerId,
+        #[ts(type = "Action")]
+        action: A,
+    },
     /// Any cell as it is now, for a backup. It comes as a [`Reply::Read`], in a form that only this release can use.
     Snapshot {
         tag: Tag,
@@ -139,6 +154,18 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
         tag: Tag,
         data: Data,
     },
+    /// It is marked stale, and no events follow it.
+    Peek {
+        tag: Tag,
+        #[ts(type = "Scene")]
+        scene: Box<S>,
+    },
+    /// Unless it was against the rules, a majority of the group that takes the addressee's post has it on disk.
+    Posted {
+        tag: Tag,
+        #[ts(type = "Breach | null")]
+        breach: Option<B>,
+    },
     Status {
         tag: Tag,
         status: Box<Status>,
@@ -174,6 +201,8 @@ pub struct WorldInfo {
     pub seed: u64,
     pub width: u32,
     pub cells: u32,
+    #[serde(default)]
+    pub sandbox: bool,
 }
 
 /// One event, at its place in a cell's history.

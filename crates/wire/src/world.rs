@@ -21,6 +21,8 @@ pub struct World {
     pub admission: Admission,
     /// How many worlds came before this one, each made from the backups of the last.
     pub generation: u16,
+    /// It is for trying things out, so the game lets players act and travel without its usual costs.
+    pub sandbox: bool,
 }
 
 impl World {
@@ -28,7 +30,7 @@ impl World {
     pub fn new(secret: [u8; 32], seed: u64, cells: u32) -> Self {
         let root = cells.isqrt();
         let width = root + u32::from(root * root < cells);
-        Self { secret, seed, width, cells, admission: Admission::Guarded, generation: 0 }
+        Self { secret, seed, width, cells, admission: Admission::Guarded, generation: 0, sandbox: false }
     }
 
     /// Another world with the same map. Their peers cannot talk, since they know different secrets.

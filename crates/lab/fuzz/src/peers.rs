@@ -21,7 +21,7 @@ const DISK_TIME: Duration = Duration::from_millis(2);
 const LEAVE: &[u8] = b"leave";
 
 pub fn world() -> World {
-    World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 2, 2) }
+    World { admission: wire::Admission::Relaxed, sandbox: true, ..World::new([1; 32], 2, 2) }
 }
 
 pub fn invite() -> Invite {

@@ -57,7 +57,7 @@ impl Island {
 fn main() -> Result<(), driftmoor_judge::Error> {
     let number = |n: usize, default: u32| std::env::args().nth(n).and_then(|text| text.parse().ok()).unwrap_or(default);
     let (peers, seconds, crowd) = (number(1, 40_000), u64::from(number(2, 60)), number(3, 0));
-    let (world, mut rng) = (World::new([0; 32], 1, peers * 5), Rng::with_seed(1));
+    let (world, mut rng) = (World { sandbox: true, ..World::new([0; 32], 1, peers * 5) }, Rng::with_seed(1));
     let mut homes = std::collections::BTreeMap::<_, Vec<_>>::new();
     for player in 0..peers {
         let rank = 1.0 + rng.f64() * (f64::from(world.cells).powf(1.0 - ZIPF) - 1.0);

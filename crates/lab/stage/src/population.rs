@@ -60,6 +60,7 @@ impl Population {
         let mut rng = dice::rng(scenario.seed, "world", &[]);
         let world = World {
             admission: wire::Admission::Relaxed,
+            sandbox: true,
             ..World::new(secret(&mut rng), rng.u64(..) >> 11, scenario.cells())
         };
         let popularity = Arc::new(Popularity::new(world.cells, scenario.players.zipf, &mut rng));

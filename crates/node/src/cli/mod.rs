@@ -50,6 +50,9 @@ enum Command<P: Play> {
         /// For a world on one machine: keys cost no work, and any number of hosts may share an address
         #[arg(long)]
         local: bool,
+        /// For trying things out: the game lets players act and travel without its usual costs
+        #[arg(long, env = "DRIFTMOOR_SANDBOX")]
+        sandbox: bool,
         /// Make it of the best copies in these backups or data folders, when their own world cannot go on
         #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "cells")]
         from: Vec<PathBuf>,
@@ -120,9 +123,9 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         Command::New { local, from, options, .. } if !from.is_empty() => {
             host(app, &dir, Start::Refound(Box::new(Refounding::from(app.game, &from, local)?)), options).await?
         }
-        Command::New { cells, local, options, .. } => {
+        Command::New { cells, local, sandbox, options, .. } => {
             let admission = if local { wire::Admission::Relaxed } else { wire::Admission::Guarded };
-            host(app, &dir, Start::New { cells, admission }, options).await?
+            host(app, &dir, Start::New { cells, admission, sandbox }, options).await?
         }
         Command::Join { invite, options } => host(app, &dir, Start::Join(Box::new(invite.parse()?)), options).await?,
         Command::Run(options) => host(app, &dir, Start::Run, options).await?,

@@ -106,7 +106,7 @@ impl World {
     fn command(&self, peer: usize, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_driftmoor"));
         command.arg(arguments[0]).arg("--dir").arg(self.folder(peer)).args(&arguments[1..]);
-        command.env("DRIFTMOOR_STATE", self.root.path().join("state"));
+        command.env("DRIFTMOOR_SANDBOX", "true").env("DRIFTMOOR_STATE", self.root.path().join("state"));
         command.env("DRIFTMOOR_MARKS", self.root.path().join("marks")).stdin(Stdio::null()).kill_on_drop(true);
         command
     }

@@ -85,6 +85,10 @@ impl Instance {
         self.cell.act(player, action, out)
     }
 
+    pub(super) fn receive(&mut self, from: PlayerId, to: PlayerId, action: &[u8]) -> Result<(), Breach> {
+        self.cell.receive(from, to, action)
+    }
+
     pub fn depart(&mut self, player: PlayerId, to: CellId, out: &mut Effects) -> Bytes {
         self.present.remove(&player);
         self.cell.depart(player, to, out)

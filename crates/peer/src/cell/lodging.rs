@@ -41,7 +41,7 @@ mod tests {
     const HERE: CellId = CellId(0);
 
     fn world() -> World {
-        World::new([1; 32], 2, 4)
+        World { sandbox: true, ..World::new([1; 32], 2, 4) }
     }
 
     fn players(at_home: bool) -> impl Iterator<Item = PlayerId> {

@@ -9,6 +9,7 @@ mod clock;
 mod digest;
 mod instance;
 mod lodging;
+mod mail;
 mod passport;
 mod past;
 mod skim;
@@ -17,6 +18,8 @@ pub(crate) mod tree;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+pub(crate) use self::mail::Mail;
+pub(crate) use self::passport::{Badge, Login, Passport, RECORDED_ACTIONS, Recall, SIGNED_ACTION, signed_form};
 pub(crate) use border::{Border, Delivery, TransferNumber, Traveller, Whereabouts};
 pub(crate) use clock::{Clock, Clocks};
 use digest::DIGEST_EVERY;
@@ -24,7 +27,6 @@ pub(crate) use digest::Digest;
 use game::{Arrival, Effects, Game, Saved};
 pub(crate) use instance::Instance;
 use link::Vitals;
-pub(crate) use passport::{Badge, Login, Passport, RECORDED_ACTIONS, Recall, SIGNED_ACTION, signed_form};
 pub(crate) use past::{Departure, MAX_TRACKED, Past};
 use protocol::{Committed, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
@@ -113,6 +115,9 @@ pub(crate) enum Command {
 
     /// These are the relays now.
     Crew(Vec<Post>),
+
+    /// At the addressee's home. The sender knows its request by the number.
+    Mail(Contact, protocol::Tag, Box<Mail>),
 }
 
 /// A relay's place in the tree that carries the cell's events.
@@ -177,6 +182,7 @@ pub(crate) enum Fact {
         teller: CellId,
     },
     Begot(CellId),
+    Posted(Contact, protocol::Tag, Option<game::Breach>),
 }
 
 /// All that applying some proposals has brought about.
@@ -409,6 +415,12 @@ impl State {
                 self.children.entry(child).and_modify(Vec::clear);
             }
             Command::Crew(crew) => self.crew = crew,
+            Command::Mail(from, serial, mail) => {
+                if self.homed.contains_key(&mail.to) && mail.is_from(from.id, setting.world) {
+                    let breach = self.game.receive(from.id, mail.to, &mail.action).err();
+                    setting.out.facts.push(Fact::Posted(from, serial, breach));
+                }
+            }
         }
     }
 

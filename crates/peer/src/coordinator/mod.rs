@@ -199,6 +199,15 @@ impl Coordinator {
                     >= MAX_AUDITS => {}
             Petition::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
             Petition::Snapshot(tag) => self.ask(now, from, Question::Snapshot(tag)),
+            Petition::Mail(serial, mail) => {
+                let members = desk.group.roster().members.len() - 1;
+                if desk.state.lead_to(mail.to).is_some()
+                    && (self.audience.len() <= 1
+                        || self.budget.admits(&desk.env.net, from.id, mail.action.len(), members))
+                {
+                    self.submit(now, Command::Mail(from, serial, mail));
+                }
+            }
             Petition::Beget(child) => self.on_beget(desk, from, child),
             Petition::Word { from: cell, hint, word } if desk.env.net.world.contains(cell) => {
                 desk.env.routes.learn(&mut desk.env.net, cell, from, hint);
@@ -430,6 +439,7 @@ impl Coordinator {
     fn on_fact(&mut self, desk: &mut Desk, fact: Fact) {
         let now = desk.env.net.now;
         match fact {
+            Fact::Posted(from, serial, breach) => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
             Fact::Acted { badge, player, id, outcome, evident } => {
                 if let Some(undecided) = self.undecided.get_mut(&badge) {
                     undecided.retain(|&other| other != id);

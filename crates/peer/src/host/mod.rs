@@ -293,8 +293,8 @@ impl Host {
         env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
     }
 
-    pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId) {
-        self.touch(cell).into_iter().for_each(|replica| replica.glimpse(env, from));
+    pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId, afar: Option<protocol::Tag>) {
+        self.touch(cell).into_iter().for_each(|replica| replica.glimpse(env, from, afar));
     }
 
     pub fn on_seat(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SeatTalk) {

@@ -226,14 +226,14 @@ impl Replica {
     }
 
     /// Shows a player the last committed state, whether or not the group has a majority.
-    pub fn glimpse(&mut self, env: &mut Env, player: Contact) {
+    /// With a tag, the player asks as a stranger.
+    pub fn glimpse(&mut self, env: &mut Env, player: Contact, afar: Option<protocol::Tag>) {
         if self.group.role() == Role::Unconfirmed {
             return;
         }
         let (hint, cell) = (env.net.hint_of(&self.group), self.cell);
         let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
-        let Some((_, passport)) = state.passport(player.id) else { return };
-        let scene = Scene {
+        let scene = |(view, private), last_action| Scene {
             cell,
             epoch: hint.epoch,
             version: state.version,
@@ -241,12 +241,20 @@ impl Replica {
             stale: Some(if hint.is_stranded() { Staleness::NoMajority } else { Staleness::OutOfTouch }),
             coordinator: hint.coordinator.map(|coordinator| coordinator.id),
             voters: hint.voters.iter().map(|voter| voter.id).collect(),
-            view: state.game.cell().view(),
-            private: state.game.cell().private(player.id),
+            view,
+            private,
             attachment: Default::default(),
-            last_action: passport.last_action(),
+            last_action,
         };
-        env.net.answer(&player, cell, Answer::Glimpse { crossings: passport.crossings, scene: Box::new(scene) });
+        let game = state.game.cell();
+        let answer = match afar {
+            Some(tag) => game.glimpse(player.id).map(|seen| Answer::Afar(tag, scene(seen, Default::default()).into())),
+            None => state.passport(player.id).map(|(_, passport)| Answer::Glimpse {
+                crossings: passport.crossings,
+                scene: scene((game.view(), game.private(player.id)), passport.last_action()).into(),
+            }),
+        };
+        answer.into_iter().for_each(|answer| env.net.answer(&player, cell, answer));
     }
 
     /// Runs `job` as the cell's coordinator, waking the cell for it. `None` if this member does not coordinate.

@@ -11,7 +11,7 @@ pub const CYD: PlayerId = PeerId([3; 32]);
 
 /// Five cells wide, with three in its last row.
 pub fn world() -> World {
-    World::new([0xa5; 32], 7, 23)
+    World { sandbox: true, ..World::new([0xa5; 32], 7, 23) }
 }
 
 pub fn kind(id: &str) -> Kind {

@@ -322,7 +322,7 @@ export type Recipe = { makes: Kind, cost: Cost, ticks: number, };
 
 export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken";
 
-export type Reply = { "type": "hello", api: number, player: PeerId, world: WorldInfo, } | { "type": "view", scene: Scene, } | { "type": "resumed", cell: CellId, version: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick, events: Array<Committed>, } | { "type": "stale", cell: CellId, why: Staleness | null, } | { "type": "waiting", why: Wait, } | { "type": "outcome", id: ActionId, outcome: Outcome, } | { "type": "look", tag: number, scene: Scene, } | { "type": "audit", tag: number, audit: Audit, } | { "type": "read", tag: number, data: Data, } | { "type": "status", tag: number, status: Status, } | { "type": "invite", tag: number, invite: string, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, };
+export type Reply = { "type": "hello", api: number, player: PeerId, world: WorldInfo, } | { "type": "view", scene: Scene, } | { "type": "resumed", cell: CellId, version: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick, events: Array<Committed>, } | { "type": "stale", cell: CellId, why: Staleness | null, } | { "type": "waiting", why: Wait, } | { "type": "outcome", id: ActionId, outcome: Outcome, } | { "type": "look", tag: number, scene: Scene, } | { "type": "audit", tag: number, audit: Audit, } | { "type": "read", tag: number, data: Data, } | { "type": "peek", tag: number, scene: Scene, } | { "type": "posted", tag: number, breach: Breach | null, } | { "type": "status", tag: number, status: Status, } | { "type": "invite", tag: number, invite: string, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, };
 
 export type Request = { "type": "subscribe",
 /**
@@ -340,7 +340,7 @@ id: ActionId, action: Action,
 /**
  * Whether this id was sent before, perhaps to an earlier run of the peer.
  */
-retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, } | { "type": "vouch", tag: number,
+retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "peek", tag: number, cell: CellId | null, } | { "type": "post", tag: number, to: PeerId, action: Action, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, } | { "type": "vouch", tag: number,
 /**
  * Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
  */
@@ -558,4 +558,4 @@ export type Who = { "slot": Slot } | { "player": PeerId };
 /**
  * The public part of a [`wire::World`].
  */
-export type WorldInfo = { id: Hash, seed: number, width: number, cells: number, };
+export type WorldInfo = { id: Hash, seed: number, width: number, cells: number, sandbox: boolean, };

@@ -111,7 +111,7 @@ impl Lab {
         };
         let mut lab = Self { judges, now, cells, watching, reachable: |_, _| true, recorders, last_id, audited };
         for cell in (0..CELLS).map(CellId) {
-            let mut game = rules::Cell::new(&World::new([0; 32], 1, CELLS), cell);
+            let mut game = rules::Cell::new(&World { sandbox: true, ..World::new([0; 32], 1, CELLS) }, cell);
             game.furnish(vec![ChunkRef { hash: Hash::of(b"a page"), len: 1000 }], None);
             lab.observe(Happening::Seeded {
                 group: group(cell, 1, HOSTS).into(),

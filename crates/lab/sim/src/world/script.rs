@@ -367,6 +367,8 @@ fn tag_of(reply: &Reply) -> Option<Tag> {
         Reply::Look { tag, .. }
         | Reply::Audit { tag, .. }
         | Reply::Read { tag, .. }
+        | Reply::Peek { tag, .. }
+        | Reply::Posted { tag, .. }
         | Reply::Status { tag, .. }
         | Reply::Vouched { tag, .. }
         | Reply::Invite { tag, .. } => Some(*tag),
