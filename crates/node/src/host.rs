@@ -13,7 +13,7 @@ use peer::{Boot, Origin, Peer};
 use store::{CounterFile, Disk, Folder, MarkFile, Outside, Profile};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
-use wire::{Admission, Contact, Hash, Identity, Invite, Map, PeerId, Planted, RulesId, World};
+use wire::{Admission, Contact, Hash, Identity, Invite, Map, PeerId, Planted, ProviderTable, RulesId, World};
 
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
@@ -31,7 +31,7 @@ const LONELY_AFTER: Duration = Duration::from_secs(4);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
-    New { cells: u32, admission: Admission, sandbox: bool },
+    New { cells: u32, admission: Admission, sandbox: bool, providers: Option<ProviderTable> },
     Refound(Box<Refounding>),
     Join(Box<Invite>),
     Run,
@@ -88,6 +88,11 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let (mail, mailbox) = mail::mailbox();
     let marks = options.marks.or_else(MarkFile::default_dir);
     once_there_is_room(|| folder.save_identity(&identity))?;
+    let providers = match &start {
+        Start::New { providers, .. } => providers.clone(),
+        Start::Refound(refounding) => refounding.providers.clone(),
+        Start::Join(_) | Start::Run => None,
+    };
     if let Start::Refound(refounding) = start {
         let founder = Contact::new(identity.id(), addr);
         let report = refounding.write(folder.path(), &identity, &profile, founder, marks.as_deref())?;
@@ -122,6 +127,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
     peer.set_wall_clock(clock.at(now), SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()));
     peer.set_host_name(profile.discovery.host_name.clone());
+    providers.inspect(|table| peer.set_providers(table));
     if options.always_on {
         peer.set_always_on();
     }
@@ -224,9 +230,15 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
         (_, None) if dir.join(store::LOG_FILE).exists() => {
             bail!("{shown} holds a log but has lost its profile. Restore that from a backup, or choose another --dir")
         }
-        (&Start::New { cells, admission, sandbox }, None) => {
+        (&Start::New { cells, admission, sandbox, ref providers }, None) => {
+            let providers = providers.as_ref().map(ProviderTable::hash);
             // A seed must survive JSON, whose numbers have 53 bits.
-            let world = World { admission, sandbox, ..World::new(random(), u64::from_le_bytes(random()) >> 11, cells) };
+            let world = World {
+                admission,
+                sandbox,
+                providers,
+                ..World::new(random(), u64::from_le_bytes(random()) >> 11, cells)
+            };
             return Ok((fresh(world, None), Origin::Found));
         }
         (Start::Refound(refounding), None) => fresh(refounding.world(), None),

@@ -24,6 +24,7 @@ mod logging;
 mod mail;
 mod options;
 mod port_mapping;
+mod providers;
 mod sockets;
 mod waiting;
 

@@ -73,6 +73,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Route(_, RouteTalk::Afar(_)) | Message::Petition(_, Petition::Mail(..)) => 100,
         // A write to the disk.
         Message::HostName(_) => 1000,
+        // Up to half a megabyte to send, or to hash.
+        Message::Providers(_) => 2000,
         _ => return None,
     };
     Some(Duration::from_millis(millis))

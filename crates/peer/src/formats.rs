@@ -26,7 +26,7 @@ fn records_change_only_with_their_version() {
         Schema::default().with::<Stamp>().with::<Vec<Contact>>().with::<(Whereabouts, u32)>().with::<Prepared>();
     let schema = schema.with::<FormerCells>().with::<crate::backup::Snapshot>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
-    let schema = schema.with::<Vec<wire::NamedPeer>>();
+    let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
     let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }

@@ -57,7 +57,12 @@ pub fn peer_records(contacts: &[Contact]) -> (Vec<(Key, Bytes)>, Mark) {
     (records, mark)
 }
 
-/// The same for a peer that knows nobody. No other folder of that peer may have had this `seed`.
+/// The record in which a peer keeps its world's table of providers.
+pub fn providers_record(table: &wire::ProviderTable) -> (Key, Bytes) {
+    (Record::Providers.key(), encode(table))
+}
+
+/// The records and the mark of a peer that knows nobody. No other folder of that peer may have had this `seed`.
 pub fn first_records(seed: u64) -> (Vec<(Key, Bytes)>, Mark) {
     let stamp = Stamp::first(&mut Rng::with_seed(seed));
     (vec![(Record::Stamp.key(), encode(&stamp))], stamp.mark())

@@ -38,6 +38,7 @@ mod inquiries;
 mod io;
 mod message;
 mod peer;
+pub mod placement;
 mod player;
 mod sizes;
 pub mod stored;

@@ -39,6 +39,8 @@ pub(crate) enum Message {
     },
     /// The sender's own.
     HostName(wire::HostName),
+    /// The world's table of providers, encoded, or with `None` a request for it.
+    Providers(Option<Bytes>),
 }
 
 /// Reads a message and writes it again, for tests of the format from outside.
@@ -57,7 +59,7 @@ impl Message {
             | Self::Seat(cell, SeatTalk::Invite { .. })
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
             Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
-            Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) => None,
+            Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) | Self::Providers(_) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }

@@ -11,7 +11,9 @@ use wire::{Blob, Bug, CellId, Contact, NamedPeer, Secrets, Time, decode, encode}
 use crate::allowance::Allowances;
 use crate::cell::Clocks;
 use crate::discovery::{self, HostNames};
-use crate::env::{Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Quest, Record, Routes, Signal, Stamp, Waiter};
+use crate::env::{
+    Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Providers, Quest, Record, Routes, Signal, Stamp, Waiter,
+};
 use crate::friends::Friends;
 use crate::habit::Habit;
 use crate::host::Host;
@@ -115,6 +117,7 @@ impl Peer {
             overlay: Overlay::new(me.id, known, rng.fork(), now)
                 .under(world.admission)
                 .with_address_book(contacts(Record::AddressBook)),
+            providers: Providers::load(world.providers, record(Record::Providers)),
             identity,
             world,
             rng: rng.fork(),
@@ -192,6 +195,11 @@ impl Peer {
     pub fn set_always_on(&mut self) {
         self.env.net.links.set_stay(link::Stay::AlwaysOn);
         self.player.stand_by();
+    }
+
+    /// For a founder. The others get the table from their contacts.
+    pub fn set_providers(&mut self, table: &wire::ProviderTable) {
+        self.env.take_providers(encode(table));
     }
 
     pub fn set_limits(&mut self, limits: crate::Limits) {
@@ -376,6 +384,7 @@ impl Peer {
         self.remember((self.rounds + 1).is_multiple_of(5));
         let name = self.player.name(&self.env);
         self.friends.tend(&mut self.env, name);
+        self.env.ask_for_providers();
         self.host.do_chores(&mut self.env);
     }
 
@@ -563,6 +572,8 @@ impl Peer {
                 self.host_names.tell(&mut env.net, &from);
             }
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
+            Message::Providers(None) => env.serve_providers(from),
+            Message::Providers(Some(table)) => env.take_providers(table),
             Message::Group(cell, message) => host.on_group(env, from, cell, message),
             Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),
             Message::Petition(cell, petition) => host.on_petition(env, from, cell, petition),

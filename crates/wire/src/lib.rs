@@ -14,6 +14,7 @@ mod packed;
 mod packet;
 mod planted;
 mod prefetch;
+mod providers;
 mod secrets;
 mod text;
 mod time;
@@ -34,6 +35,7 @@ pub use packed::{PackedMap, Spread};
 pub use packet::{Lane, Packet};
 pub use planted::{Bug, Planted};
 pub use prefetch::{prefetch, prefetch_spare};
+pub use providers::{Block, Provider, ProviderTable};
 /// Hash tables without a random seed, so that iterating one repeats from run to run.
 pub use rustc_hash::{FxHashMap as Map, FxHashSet as Set};
 pub use secrets::Secrets;

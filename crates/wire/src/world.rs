@@ -23,6 +23,8 @@ pub struct World {
     pub generation: u16,
     /// It is for trying things out, so the game lets players act and travel without its usual costs.
     pub sandbox: bool,
+    /// The hash of its [`ProviderTable`](crate::ProviderTable), if it has one.
+    pub providers: Option<Hash>,
 }
 
 impl World {
@@ -30,12 +32,21 @@ impl World {
     pub fn new(secret: [u8; 32], seed: u64, cells: u32) -> Self {
         let root = cells.isqrt();
         let width = root + u32::from(root * root < cells);
-        Self { secret, seed, width, cells, admission: Admission::Guarded, generation: 0, sandbox: false }
+        Self {
+            secret,
+            seed,
+            width,
+            cells,
+            admission: Admission::Guarded,
+            generation: 0,
+            sandbox: false,
+            providers: None,
+        }
     }
 
     /// Another world with the same map. Their peers cannot talk, since they know different secrets.
     pub fn succeeded_by(self, secret: [u8; 32]) -> Self {
-        Self { secret, generation: self.generation.saturating_add(1), ..self }
+        Self { secret, generation: self.generation.saturating_add(1), providers: None, ..self }
     }
 
     /// A public name, from which the secret cannot be learned.

@@ -25,7 +25,13 @@ fn main() -> Result<()> {
     let [peers, rate, shards] = args[..] else { bail!("give PEERS, PACKETS_PER_S and SHARDS") };
     let scenario = Scenario::parse(&format!("[peers]\nonline = {peers}\n{LINKS}"), Overrides::default())?;
     let population = Population::new(&scenario);
-    let plan = Plan { port: DEFAULT_PORT, hosts: vec![Ipv4Addr::LOCALHOST], machine: 0, shards: shards as usize };
+    let plan = Plan {
+        port: DEFAULT_PORT,
+        hosts: vec![Ipv4Addr::LOCALHOST],
+        machine: 0,
+        shards: shards as usize,
+        addresses: Default::default(),
+    };
     let network = Network::start(Ports::claim(plan)?, &population, Clock::starting_at(Instant::now()));
     let plan = network.plan();
     let mut sockets = Vec::new();

@@ -63,7 +63,13 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
 
     let scratch = Scratch::new(&options.data_dir)?;
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let plan = Plan { port: options.port, hosts: options.hosts.clone(), machine: options.machine, shards: 1 };
+    let plan = Plan {
+        port: options.port,
+        hosts: options.hosts.clone(),
+        machine: options.machine,
+        shards: 1,
+        addresses: population.addresses().clone(),
+    };
     let threads = Threads::of(population, &plan, cores);
     let ports = Ports::claim(Plan { shards: threads.shards, ..plan })?;
     let world = seed::plan_world(population, &ports.plan, &scratch.disk)?;
@@ -152,7 +158,13 @@ mod tests {
     fn a_world_that_starts_small_gets_threads_for_all_who_will_log_in() {
         let text = "peers.online = 20\nchurn.median_session = 'never'\n[[event]]\nkind = 'login'\nshare = 44";
         let population = Population::new(&Scenario::parse(text, Overrides::default()).unwrap());
-        let plan = |machines| Plan { port: 1, hosts: vec![Ipv4Addr::LOCALHOST; machines], machine: 0, shards: 1 };
+        let plan = |machines| Plan {
+            port: 1,
+            hosts: vec![Ipv4Addr::LOCALHOST; machines],
+            machine: 0,
+            shards: 1,
+            addresses: Default::default(),
+        };
         assert_eq!(Threads::of(&population, &plan(1), 32), Threads { shards: 11, players: 9 });
         assert_eq!(Threads::of(&population, &plan(3), 32), Threads { shards: 10, players: 3 });
     }

@@ -38,7 +38,7 @@ pub fn plan_world(population: &Population, plan: &Plan, under: &Path) -> Result<
 /// `bytes` is the size of the replicas that the machine starts with.
 pub fn check_room(population: &Population, plan: &Plan, under: &Path, bytes: u64) -> Result<()> {
     let need = Rehearsal::of(population, plan);
-    ensure!(need.peers <= Plan::MAX_PEERS, "a live run has addresses for {} peers; use `sim`", Plan::MAX_PEERS);
+    ensure!(need.peers <= plan.max_peers(), "a live run has addresses for {} peers; use `sim`", plan.max_peers());
     // The replicas on an idle disk are made again on others.
     let idle_bytes = bytes * need.idle_folders / need.first.max(1);
     let disk = ((bytes + idle_bytes) as f64 * DISK_SLACK) as u64 + (need.processes + need.idle_folders) * LOG_BYTES;
@@ -135,7 +135,8 @@ mod tests {
     use super::*;
 
     fn one_machine(text: &str) -> (Population, Plan) {
-        let plan = Plan { port: 1, hosts: vec![Ipv4Addr::LOCALHOST], machine: 0, shards: 1 };
+        let plan =
+            Plan { port: 1, hosts: vec![Ipv4Addr::LOCALHOST], machine: 0, shards: 1, addresses: Default::default() };
         (Population::new(&Scenario::parse(text, Overrides::default()).unwrap()), plan)
     }
 

@@ -7,6 +7,7 @@
 //! Every [`wire::Time`] in this crate counts from the start of the run, warm-up included. Every random draw is keyed
 //! by the seed and by what it is for (see [`dice`]), so machines that never talk still agree on the whole play.
 
+mod addresses;
 pub mod dice;
 mod director;
 pub mod judging;
@@ -16,6 +17,7 @@ mod population;
 pub mod scenario;
 mod start;
 
+pub use addresses::Addresses;
 pub use director::{Arrival, Crowd, Director, GRACE, Group, Groups, NoGroups, Order};
 pub use net::{Conditions, Copies, Cut, CutId, Cuts, Endpoint, HomeLink, Path, Router, Shape, UDP_OVERHEAD};
 pub use player::{Move, Player, Sight};

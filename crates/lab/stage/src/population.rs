@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Identity, Rng, World};
 
 use crate::scenario::{Nat, Shares};
-use crate::{Scenario, dice};
+use crate::{Addresses, Scenario, dice};
 
 /// The lab's name for a peer. Those online at the start come first, then newcomers in order of arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,19 +52,22 @@ pub struct Traits {
 pub struct Population {
     scenario: Arc<Scenario>,
     world: World,
+    addresses: Addresses,
     popularity: Arc<Popularity>,
 }
 
 impl Population {
     pub fn new(scenario: &Scenario) -> Self {
         let mut rng = dice::rng(scenario.seed, "world", &[]);
+        let addresses = Addresses::new(scenario);
         let world = World {
+            providers: Some(addresses.table().hash()),
             admission: wire::Admission::Relaxed,
             sandbox: true,
             ..World::new(secret(&mut rng), rng.u64(..) >> 11, scenario.cells())
         };
         let popularity = Arc::new(Popularity::new(world.cells, scenario.players.zipf, &mut rng));
-        Self { scenario: Arc::new(scenario.clone()), world, popularity }
+        Self { scenario: Arc::new(scenario.clone()), world, addresses, popularity }
     }
 
     pub fn scenario(&self) -> &Scenario {
@@ -73,6 +76,10 @@ impl Population {
 
     pub fn world(&self) -> &World {
         &self.world
+    }
+
+    pub fn addresses(&self) -> &Addresses {
+        &self.addresses
     }
 
     pub fn popularity(&self) -> &Popularity {
@@ -108,8 +115,7 @@ impl Population {
 
     pub fn traits(&self, peer: PeerNo) -> Traits {
         let Scenario { peers, network, .. } = &*self.scenario;
-        let rng = &mut self.rng("traits", peer);
-        let region = dice::weighted(rng, network.regions.iter().map(|region| region.share));
+        let (region, ref mut rng) = self.addresses.draw_region(peer);
         let disc = &network.regions[region];
         let (radius, angle) = (disc.radius_ms * rng.f64().sqrt(), TAU * rng.f64());
         let (least, most) = network.last_mile_ms;

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use overlay::{Directory, Key, ideal_table};
-use peer::genesis::{self, GROUP_SIZE, NEIGHBOURHOOD, SeededCell};
+use peer::genesis::{self, GROUP_SIZE, SeededCell};
+use peer::placement::{Candidate, Domains, Spread, WIDER_NEIGHBOURHOOD};
 use peer::{Mark, stored};
 use rayon::prelude::*;
 use rules::limits::PAGE_BYTES;
@@ -79,6 +80,7 @@ pub struct StartingWorld {
     contacts: Vec<Contact>,
     directory: Directory,
     cells: Vec<StartingCell>,
+    providers: (peer::Key, Bytes),
     /// By peer.
     seats: Vec<Vec<(CellId, MemberId)>>,
 }
@@ -125,7 +127,8 @@ impl StartingWorld {
                 ledger,
             }
         });
-        Self { population: population.clone(), cells: cells.collect(), contacts, directory, seats }
+        let providers = genesis::providers_record(&population.addresses().table());
+        Self { population: population.clone(), cells: cells.collect(), contacts, directory, providers, seats }
     }
 
     /// By cell number.
@@ -142,6 +145,7 @@ impl StartingWorld {
         let me = self.contacts[peer.index()].id;
         let contacts = ideal_table(me, &self.directory, &mut self.population.rng("table", peer));
         let (mut records, mark) = genesis::peer_records(&contacts);
+        records.push(self.providers.clone());
         let mut chunks = Vec::new();
         for (cell, member) in &self.seats[peer.index()] {
             let cell = &self.cells[cell.0 as usize];
@@ -181,20 +185,25 @@ fn name_go_betweens(population: &Population, contacts: &mut [Contact]) {
 type Voters = Vec<(MemberId, PeerNo)>;
 type Seats = Vec<(CellId, MemberId)>;
 
-/// Gives each cell the least loaded of the peers closest to its key, as the peers themselves would.
+/// Gives each cell the best of the peers closest to its key, as the peers themselves would.
 fn place(population: &Population, contacts: &[Contact], directory: &Directory) -> (Vec<Voters>, Vec<Seats>) {
     let world = population.world();
     let numbers: Map<_, _> = contacts.iter().map(|contact| contact.id).zip(population.first()).collect();
     let near = |cell| -> Vec<PeerNo> {
-        let closest = directory.closest(Key::of_cell(world, CellId(cell)), NEIGHBOURHOOD);
+        let closest = directory.closest(Key::of_cell(world, CellId(cell)), WIDER_NEIGHBOURHOOD);
         closest.iter().map(|contact| numbers[&contact.id]).collect()
     };
     let neighbourhoods: Vec<_> = (0..world.cells).into_par_iter().map(near).collect();
     let mut seats = vec![Seats::new(); contacts.len()];
     let mut rng = dice::rng(population.scenario().seed, "members", &[]);
-    let groups = (0..).map(CellId).zip(neighbourhoods).map(|(cell, mut near)| {
-        near.sort_by_key(|peer| seats[peer.index()].len());
-        let voters: Voters = near.iter().take(GROUP_SIZE).map(|peer| (MemberId(rng.u64(1..)), *peer)).collect();
+    let table = population.addresses().table();
+    let domains =
+        |peer: PeerNo| Domains { provider: table.provider_of(contacts[peer.index()].addr.ip()), branches: Vec::new() };
+    let groups = (0..).map(CellId).zip(neighbourhoods).map(|(cell, near)| {
+        let load = |peer: PeerNo| seats[peer.index()].len() as u32;
+        let candidate = |(rank, peer)| Candidate { peer, domains: domains(peer), rank, load: load(peer) };
+        let chosen = Spread::default().choose(near.into_iter().enumerate().map(candidate).collect(), GROUP_SIZE);
+        let voters: Voters = chosen.into_iter().map(|peer| (MemberId(rng.u64(1..)), peer)).collect();
         voters.iter().for_each(|(member, peer)| seats[peer.index()].push((cell, *member)));
         voters
     });

@@ -18,11 +18,17 @@ use crate::random;
 pub struct Refounding {
     new: NewWorld,
     sources: Vec<Source>,
+    pub providers: Option<wire::ProviderTable>,
 }
 
 impl Refounding {
     /// Reads and checks everything, and writes nothing. The world admits keys as the old one did, unless it is `local`.
-    pub fn from(game: &'static dyn Game, paths: &[PathBuf], local: bool) -> Result<Self> {
+    pub fn from(
+        game: &'static dyn Game,
+        paths: &[PathBuf],
+        local: bool,
+        providers: Option<wire::ProviderTable>,
+    ) -> Result<Self> {
         let mut sources = Vec::<Source>::new();
         for path in paths {
             let source = Source::open(path, game.id())?;
@@ -39,10 +45,13 @@ impl Refounding {
             at_hand.extend(find(&sources, chunk.hash)?.map(|_| chunk.hash));
         }
         let old = sources[0].world;
-        let world =
-            World { admission: if local { Admission::Relaxed } else { old.admission }, ..old.succeeded_by(random()) };
+        let world = World {
+            admission: if local { Admission::Relaxed } else { old.admission },
+            providers: providers.as_ref().map(wire::ProviderTable::hash),
+            ..old.succeeded_by(random())
+        };
         let new = Survey::of_fitting(game, old, snapshots)?.refound(world, |hash| at_hand.contains(&hash));
-        Ok(Self { new, sources })
+        Ok(Self { new, sources, providers })
     }
 
     pub fn world(&self) -> World {

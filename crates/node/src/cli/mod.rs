@@ -56,6 +56,9 @@ enum Command<P: Play> {
         /// Make it of the best copies in these backups or data folders, when their own world cannot go on
         #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "cells")]
         from: Vec<PathBuf>,
+        /// Routing data, a prefix and its AS number on each line, by which groups are spread over providers [default: by address blocks]
+        #[arg(long, value_name = "FILE")]
+        providers: Option<PathBuf>,
         #[command(flatten)]
         options: Options,
     },
@@ -120,12 +123,15 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
     let dir =
         dir.or_else(|| default_dir(app.name)).context("there is no home directory. Name a data folder with --dir")?;
     match command {
-        Command::New { local, from, options, .. } if !from.is_empty() => {
-            host(app, &dir, Start::Refound(Box::new(Refounding::from(app.game, &from, local)?)), options).await?
-        }
-        Command::New { cells, local, sandbox, options, .. } => {
+        Command::New { cells, local, sandbox, from, providers, options } => {
+            let providers = providers.as_deref().map(crate::providers::read).transpose()?;
             let admission = if local { wire::Admission::Relaxed } else { wire::Admission::Guarded };
-            host(app, &dir, Start::New { cells, admission, sandbox }, options).await?
+            let start = if from.is_empty() {
+                Start::New { cells, admission, sandbox, providers }
+            } else {
+                Start::Refound(Box::new(Refounding::from(app.game, &from, local, providers)?))
+            };
+            host(app, &dir, start, options).await?
         }
         Command::Join { invite, options } => host(app, &dir, Start::Join(Box::new(invite.parse()?)), options).await?,
         Command::Run(options) => host(app, &dir, Start::Run, options).await?,

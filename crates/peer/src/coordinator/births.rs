@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use overlay::Key;
 use wire::{CellId, Contact, MemberId, PeerId, Time};
 
 use super::errands::Errand;
@@ -14,6 +13,7 @@ use super::{Coordinator, Desk};
 use crate::cell::{Command, tree};
 use crate::env::Quest;
 use crate::message::{Hint, Message, RouteTalk, SeatTalk};
+use crate::placement::Spread;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
 /// For the lookup, and then for the founders: a handshake, a round trip and an fsync.
@@ -64,11 +64,13 @@ impl Coordinator {
         let Some(birth) = self.births.get_mut(&child).filter(|birth| matches!(birth.stage, Stage::Finding)) else {
             return;
         };
-        let key = net.key(child);
         let room = net.world.admission.has_room(net.me, closest.iter().copied());
         closest.extend(Some(net.me).filter(|_| room || closest.is_empty()));
-        closest.sort_by_cached_key(|contact| key.distance(Key::of_peer(contact.id)));
-        closest.truncate(GROUP_SIZE);
+        // Loads are not asked for: a player is waiting, and an empty cell weighs nothing.
+        let mut candidates = net.candidates(child, &closest);
+        candidates
+            .retain(|it| closest.contains(&it.peer) || net.world.admission.has_room(it.peer, closest.iter().copied()));
+        let mut closest = Spread::default().choose(candidates, GROUP_SIZE);
         // Of two, the one who stays longer votes alone. The other is recruited.
         if let [one, other] = closest[..] {
             let longest = net.vitals(one.id).stay.max(net.vitals(other.id).stay);

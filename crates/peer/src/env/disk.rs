@@ -34,6 +34,7 @@ pub(crate) enum Record {
     HostNames,
     Habit,
     Clocks,
+    Providers,
 }
 
 impl Record {

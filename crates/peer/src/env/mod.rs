@@ -10,6 +10,7 @@ mod feeds;
 mod go_betweens;
 mod mirror;
 mod net;
+mod providers;
 mod routes;
 mod witnesses;
 
@@ -22,6 +23,7 @@ use game::Game;
 pub(crate) use go_betweens::GoBetweens;
 pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{Net, Peers, Quest, Signal};
+pub(crate) use providers::Providers;
 pub(crate) use routes::Routes;
 use wire::{CellId, Planted, Secrets};
 
@@ -61,6 +63,19 @@ impl Net {
         let (world, (quests, signals, effects)) = (wire::World::new([0; 32], 1, 1), Default::default());
         let links = link::Links::new(&identity, &world, rules::id(), rng.clone(), now);
         let overlay = overlay::Overlay::new(me.id, Vec::new(), rng.clone(), now);
-        Self { now, booted: now, me, identity, world, rng, links, overlay, quests, signals, effects }
+        Self {
+            now,
+            booted: now,
+            me,
+            identity,
+            world,
+            rng,
+            links,
+            overlay,
+            providers: Providers::default(),
+            quests,
+            signals,
+            effects,
+        }
     }
 }

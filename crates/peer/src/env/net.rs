@@ -9,7 +9,9 @@ use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
 
+use super::Providers;
 use crate::message::{Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
+use crate::placement::{Candidate, Domains, WIDER_NEIGHBOURHOOD};
 use crate::sizes::CROWD;
 use crate::sizes::GROUP_SIZE;
 use crate::{ClientId, Effect, Note, Rare};
@@ -57,6 +59,7 @@ pub(crate) struct Net {
     pub rng: Rng,
     pub links: Links,
     pub overlay: Overlay<Hint>,
+    pub providers: Providers,
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
@@ -149,6 +152,27 @@ impl Net {
         Key::of_cell(&self.world, cell)
     }
 
+    pub fn domains(&self, contact: Contact) -> Domains {
+        Domains { provider: self.providers.table.provider_of(self.freshen(contact).addr.ip()), branches: Vec::new() }
+    }
+
+    /// Those who could host the cell, closest first and as yet of equal load: the peers that a lookup has `found`, and
+    /// those beyond them that the routing table has.
+    pub fn candidates(&self, cell: CellId, found: &[Contact]) -> Vec<Candidate<Contact>> {
+        let key = self.key(cell);
+        let distance = |contact: &Contact| key.distance(Key::of_peer(contact.id));
+        let mut peers = found.to_vec();
+        peers.sort_by_cached_key(distance);
+        // Nearer ones that the lookup has not found did not answer.
+        if let Some(edge) = peers.get(overlay::CLOSEST - 1).map(distance) {
+            let known = self.overlay.closest(key, WIDER_NEIGHBOURHOOD).into_iter();
+            peers.extend(known.filter(|known| distance(known) > edge && found.iter().all(|it| it.id != known.id)));
+            peers.sort_by_cached_key(distance);
+        }
+        let candidate = |(rank, peer)| Candidate { peer, domains: self.domains(peer), rank, load: 0 };
+        peers.into_iter().enumerate().map(candidate).collect()
+    }
+
     pub fn vitals(&self, peer: PeerId) -> Vitals {
         if peer == self.me.id { self.links.own_vitals() } else { self.links.vitals(peer).unwrap_or_default() }
     }
@@ -224,11 +248,11 @@ fn class_of(message: &Message) -> Class {
         Message::Group(..) | Message::Petition(_, Petition::Word { .. }) => Class::Commit,
         Message::Petition(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
-        Message::Chunk(_, ChunkTalk::Have) => Class::Repair,
+        Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,
         Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,
-        Message::Friends { .. } => Class::Lookup,
+        Message::Friends { .. } | Message::Providers(None) => Class::Lookup,
         Message::Chunk(..) | Message::Poll(..) => Class::Event,
     }
 }

@@ -84,9 +84,9 @@ impl Keeper {
     }
 
     /// The slow round: is the group still near its key, and its coordinator the best there is?
-    pub fn look_in(&mut self, env: &mut Env, group: &Group) {
+    pub fn look_in(&mut self, env: &mut Env, group: &Group, crowd: usize) {
         self.compare = true;
-        self.recruiter.look_in(&mut env.net, group);
+        self.recruiter.look_in(&mut env.net, group, strong_seats(crowd));
     }
 
     /// Recruits the best of a crowd, if it would make a better coordinator than any voter, or a better heir than any other.
@@ -256,7 +256,7 @@ impl Keeper {
             let mut voters: Vec<_> = roster.voters().collect();
             voters.sort_by_key(|voter| peers.cost(voter.contact.id));
             let spare = voters.drain(strong_seats(crowd)..).filter(|voter| crowd < CROWD || voter.id != group.me());
-            return self.recruiter.least_needed(net, spare).map(Change::Remove);
+            return self.recruiter.least_needed(net, group, spare).map(Change::Remove);
         }
         if !self.compare {
             return None;

@@ -1,7 +1,8 @@
 //! Filling a group's empty seats: look up the peers near the cell's key, poll them, invite the best, and admit each once
 //! it has the cell's chunks.
 //!
-//! A recruit copies before it is admitted, so one that dies while copying costs the group nothing.
+//! A recruit copies before it is admitted, so one that dies while copying costs the group nothing. [`crate::placement`] says who
+//! is best. A whole group that has drifted from its key, or could be better spread, takes a tenth member and then drops one.
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use wire::{CellId, Contact, MemberId, PeerId, Tick, Time};
 use super::votes::loss;
 use crate::env::{Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
+use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread};
 use crate::sizes::{ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
 
 /// The candidates have just answered a lookup, so their connections are open.
@@ -38,19 +40,28 @@ pub(super) struct Recruiter {
     search: Search,
     fruitless: u32,
     recruits: Vec<Recruit>,
-    /// Whether to take a recruit beyond a whole group, because too few members are near the key.
-    drifted: bool,
+    /// Why to take a recruit beyond a whole group.
+    swap: Option<Swap>,
     /// A member that has asked to be replaced.
     retiring: Option<MemberId>,
     /// How far a lookup reached, by our own neighbourhood, when we last suspected that the world had outgrown the group.
     reach_checked: u64,
     rounds: u32,
+    may_spread: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Swap {
+    /// Too few members are near the key.
+    Drift,
+    /// A failure domain is over its quota, and somebody outside it is at hand.
+    Spread,
 }
 
 enum Search {
     NotBefore(Time),
     Looking(LookupId),
-    Canvassing { until: Time, unanswered: Vec<PeerId>, willing: Vec<(u32, Contact)> },
+    Canvassing { until: Time, unanswered: Vec<Candidate<Contact>>, willing: Vec<Candidate<Contact>> },
 }
 
 struct Recruit {
@@ -70,10 +81,11 @@ impl Recruiter {
             search,
             fruitless: 0,
             recruits,
-            drifted: false,
+            swap: None,
             retiring: None,
             reach_checked: u64::MAX,
             rounds: 0,
+            may_spread: false,
         }
     }
 
@@ -112,8 +124,9 @@ impl Recruiter {
         group.roster().on_peer(peer).is_none() && !self.has_recruit(peer)
     }
 
-    /// The slow round: is the group still near its key?
-    pub fn look_in(&mut self, net: &mut Net, group: &Group) {
+    /// The slow round: is the group still near its key, and as well spread as it can be? The second is not asked if
+    /// `strong_seats` are so many that they alone may be over a quota.
+    pub fn look_in(&mut self, net: &mut Net, group: &Group, strong_seats: usize) {
         self.rounds += 1;
         if !self.recruits.is_empty()
             || !matches!(self.search, Search::NotBefore(_))
@@ -124,7 +137,8 @@ impl Recruiter {
         }
         let closest = net.overlay.closest(net.key(self.cell), overlay::CLOSEST);
         let due = self.rounds.is_multiple_of(ROUNDS_BETWEEN_LOOKUPS) || self.may_be_outgrown(net, group);
-        if due || self.has_drifted(net, group, &closest) {
+        self.may_spread = strong_seats <= PROVIDER_QUOTA;
+        if due || self.has_drifted(net, group, &closest) || self.could_spread(net, group, &closest) {
             self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
         }
     }
@@ -153,6 +167,20 @@ impl Recruiter {
             < MEMBERS_NEAR_KEY
     }
 
+    /// Whether somebody near the key would lessen the excess of a group that is whole.
+    fn could_spread(&self, net: &Net, group: &Group, closest: &[Contact]) -> bool {
+        let spread = self.spread(net, group);
+        let helps = |it: &Candidate<Contact>| spread.gains_by(&it.domains) && self.is_eligible(net, group, it.peer);
+        self.may_spread && spread.worst() > Excess::NONE && net.candidates(self.cell, closest).iter().any(helps)
+    }
+
+    /// Of the members that are staying, and the recruits.
+    fn spread(&self, net: &Net, group: &Group) -> Spread {
+        let stays = |member: &&Member| loss(net, group, member).is_none() && Some(member.id) != self.retiring;
+        let members = group.roster().members.iter().filter(stays).map(|member| member.contact);
+        members.chain(self.recruits.iter().map(|recruit| recruit.contact)).map(|it| net.domains(it)).collect()
+    }
+
     fn distance(&self, net: &Net, peer: PeerId) -> overlay::Distance {
         net.key(self.cell).distance(Key::of_peer(peer))
     }
@@ -164,22 +192,32 @@ impl Recruiter {
     }
 
     fn canvass(&mut self, net: &mut Net, group: &Group, closest: &[Contact]) {
-        self.drifted = self.has_drifted(net, group, closest);
-        self.search = Search::NotBefore(net.now);
-        if self.vacancies(net, group) == 0 {
+        (self.search, self.swap) = (Search::NotBefore(net.now), None);
+        let is_whole = self.vacancies(net, group) == 0 && self.recruits.is_empty();
+        if self.has_drifted(net, group, closest) {
+            self.swap = Some(Swap::Drift);
+        } else if is_whole && self.could_spread(net, group, closest) {
+            self.swap = Some(Swap::Spread);
+        }
+        let (vacancies, spread) = (self.vacancies(net, group), self.spread(net, group));
+        if vacancies == 0 {
             return;
         }
-        let outsider = |contact: &&Contact| self.is_eligible(net, group, **contact);
+        let mut candidates = net.candidates(self.cell, closest);
+        candidates.retain(|it| self.is_eligible(net, group, it.peer));
         // The neighbourhood widens if nobody in it will serve.
-        let width = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD };
-        let candidates: Vec<_> = closest.iter().take(width).filter(outsider).collect();
+        let nearest = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD.min(closest.len()) };
+        match self.swap {
+            Some(Swap::Drift) => candidates.retain(|it| it.rank < nearest),
+            Some(Swap::Spread) => candidates.retain(|it| spread.gains_by(&it.domains)),
+            None => candidates = spread.shortlist(candidates, nearest, vacancies),
+        }
         let sample = group.checkpoint().chunks.to_vec().first().map(|chunk| chunk.hash);
         let voters = group.roster().voters().count();
         for candidate in &candidates {
-            net.send(candidate, Message::Seat(self.cell, SeatTalk::Canvass { sample, voters }));
+            net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::Canvass { sample, voters }));
         }
-        let unanswered = candidates.iter().map(|candidate| candidate.id).collect();
-        self.search = Search::Canvassing { until: net.now + CANVASS, unanswered, willing: Vec::new() };
+        self.search = Search::Canvassing { until: net.now + CANVASS, unanswered: candidates, willing: Vec::new() };
     }
 
     pub fn on_offer(&mut self, net: &mut Net, from: Contact, offer: OfferTalk) {
@@ -189,11 +227,11 @@ impl Recruiter {
             self.hurry(now);
         }
         if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
-            && let Some(at) = unanswered.iter().position(|&candidate| candidate == from.id)
+            && let Some(at) = unanswered.iter().position(|candidate| candidate.peer.id == from.id)
         {
-            unanswered.swap_remove(at);
+            let candidate = unanswered.swap_remove(at);
             if let OfferTalk::Willing { burden } = offer {
-                willing.push((burden, from));
+                willing.push(Candidate { peer: from, domains: net.domains(from), load: burden, ..candidate });
             }
         }
         let Some(at) = self.recruits.iter().position(|recruit| recruit.contact.id == from.id) else { return };
@@ -215,19 +253,26 @@ impl Recruiter {
     pub fn admit(&mut self, net: &mut Net) -> Option<Change> {
         let recruit = self.recruits.remove(self.recruits.iter().position(|recruit| recruit.seat.is_some())?);
         net.release(recruit.contact.id);
-        self.drifted = false;
+        self.swap = None;
         recruit.seat.map(|seat| Change::Admit(seat, recruit.contact))
     }
 
     /// Which of these voters a group that has one too many should drop.
-    pub fn least_needed<'a>(&self, net: &Net, among: impl Iterator<Item = &'a Member>) -> Option<MemberId> {
-        among.max_by_key(|voter| self.distance(net, voter.contact.id)).map(|voter| voter.id)
+    pub fn least_needed<'a>(
+        &self,
+        net: &Net,
+        group: &Group,
+        among: impl Iterator<Item = &'a Member>,
+    ) -> Option<MemberId> {
+        let spread = self.spread(net, group);
+        let need = |it: &&Member| (spread.excess_of(&net.domains(it.contact)), self.distance(net, it.contact.id));
+        among.max_by_key(need).map(|voter| voter.id)
     }
 
     fn vacancies(&self, net: &Net, group: &Group) -> usize {
         let serving = group.roster().members.iter().filter(|member| loss(net, group, member).is_none()).count();
         let admitted = usize::from(!group.can_change() && group.is_admitting());
-        (GROUP_SIZE + usize::from(self.drifted || self.retiring.is_some()))
+        (GROUP_SIZE + usize::from(self.swap.is_some() || self.retiring.is_some()))
             .saturating_sub(serving + admitted + self.recruits.len())
     }
 
@@ -261,12 +306,12 @@ impl Recruiter {
             }
             Search::Canvassing { willing, .. } => {
                 let mut willing = std::mem::take(willing);
-                willing.sort_by_key(|&(burden, contact)| (burden, contact.id));
+                willing.sort_by_key(|candidate| candidate.peer.id);
                 let wanted = self.recruits.len() + vacancies;
-                for (_, contact) in willing {
-                    if self.recruits.len() < wanted && self.is_eligible(net, group, contact) {
-                        self.recruit(net, contact);
-                    }
+                while self.recruits.len() < wanted {
+                    willing.retain(|candidate| self.is_eligible(net, group, candidate.peer));
+                    let Some(best) = self.spread(net, group).seat_best(&mut willing) else { break };
+                    self.recruit(net, best.peer);
                 }
                 if self.recruits.len() >= wanted {
                     (self.search, self.fruitless) = (Search::NotBefore(net.now + SEARCH_AGAIN), 0);

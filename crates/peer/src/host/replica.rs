@@ -220,8 +220,9 @@ impl Replica {
         if self.group.applied().0 - self.group.checkpoint().index.0 > MAX_ASLEEP_ENTRIES && !self.is_awake() {
             self.rouse(env, self.group.applied());
         }
+        let crowd = self.crowd();
         if let Some(keeper) = &mut self.keeper {
-            keeper.look_in(env, &self.group);
+            keeper.look_in(env, &self.group, crowd);
         }
     }
 

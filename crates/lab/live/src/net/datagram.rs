@@ -37,17 +37,17 @@ impl Datagram {
         self.bytes.len() + UDP_OVERHEAD
     }
 
-    pub fn wrap(&self) -> Vec<u8> {
-        let [from, to] = [self.from, self.to].map(|endpoint| Plan::public_ip(endpoint).octets());
+    pub fn wrap(&self, plan: &Plan) -> Vec<u8> {
+        let [from, to] = [self.from, self.to].map(|endpoint| plan.public_ip(endpoint).octets());
         [&[self.leg as u8], &from[..], &to, &self.bytes].concat()
     }
 
-    pub fn unwrap(wrapped: &[u8]) -> Option<Self> {
+    pub fn unwrap(wrapped: &[u8], plan: &Plan) -> Option<Self> {
         let (&[leg, a, b, c, d, e, f, g, h], bytes) = wrapped.split_first_chunk::<HEADER>()?;
         Some(Self {
             leg: *[Leg::Uplink, Leg::Downlink].get(usize::from(leg))?,
-            from: Plan::endpoint([a, b, c, d].into())?,
-            to: Plan::endpoint([e, f, g, h].into())?,
+            from: plan.endpoint([a, b, c, d].into())?,
+            to: plan.endpoint([e, f, g, h].into())?,
             bytes: bytes.to_vec(),
         })
     }

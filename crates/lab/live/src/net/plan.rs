@@ -3,18 +3,20 @@
 //! All of 127/8 is loopback, so an address can simply spell a peer's number, and means the same on every machine:
 //!
 //! ```text
-//! 127 | 0 | 00001 | peer, 18 bits     private: where the peer listens
-//! 127 | 1 | alias | peer, 18 bits     public: what it advertises (alias 0), or what a symmetric NAT shows of it
+//! 127 | 000001 | peer, 18 bits            private: where the peer listens
+//! 127 | block | alias | number, 11 bits   public: what it advertises (alias 0), or what a symmetric NAT shows of it
 //! ```
+//!
+//! The block is one of its region's, and with the number it spells the peer: see [`Addresses`].
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use stage::{Endpoint, PeerNo};
+use stage::{Addresses, Endpoint, PeerNo};
 use wire::CellId;
 
 const PEER_BITS: u32 = 18;
 const PRIVATE: u32 = 127 << 24 | 1 << PEER_BITS;
-const PUBLIC: u32 = 127 << 24 | 1 << 23;
+const NUMBER_BITS: u32 = 11;
 /// One fewer than five bits hold, since the last would include the broadcast address.
 const ALIASES: u16 = 31;
 
@@ -27,10 +29,17 @@ pub struct Plan {
     pub machine: u32,
     /// How many threads carry this machine's packets.
     pub shards: usize,
+    pub addresses: Addresses,
 }
 
 impl Plan {
-    pub const MAX_PEERS: u32 = 1 << PEER_BITS;
+    /// The bits of a private address that are its peer's number.
+    pub(super) const PEER_MASK: u32 = (1 << PEER_BITS) - 1;
+
+    /// How many peers there are addresses for.
+    pub fn max_peers(&self) -> u32 {
+        (self.addresses.rounds() << NUMBER_BITS).min(1 << PEER_BITS)
+    }
 
     pub fn machines(&self) -> u32 {
         self.hosts.len() as u32
@@ -59,7 +68,7 @@ impl Plan {
 
     /// Where others reach the peer, if its NAT lets them.
     pub fn advertised(&self, peer: PeerNo) -> SocketAddrV4 {
-        SocketAddrV4::new(Self::public_ip(Endpoint::main(peer)), self.public_port())
+        SocketAddrV4::new(self.public_ip(Endpoint::main(peer)), self.public_port())
     }
 
     /// Where the peer listens: for UDP, and for its client over TCP.
@@ -73,7 +82,7 @@ impl Plan {
     }
 
     pub(super) fn listener(&self, addr: SocketAddrV4) -> Option<PeerNo> {
-        Some(PeerNo(addr.ip().to_bits() % Self::MAX_PEERS)).filter(|peer| self.private(*peer) == addr)
+        Some(PeerNo(addr.ip().to_bits() & Self::PEER_MASK)).filter(|peer| self.private(*peer) == addr)
     }
 
     /// The emulator has one port, so a NAT's many ports are shown as a few addresses.
@@ -82,13 +91,15 @@ impl Plan {
     }
 
     /// The endpoint's port is an [`alias`](Self::alias).
-    pub(super) fn public_ip(endpoint: Endpoint) -> Ipv4Addr {
-        (PUBLIC | u32::from(endpoint.port) << PEER_BITS | endpoint.peer.0).into()
+    pub(super) fn public_ip(&self, endpoint: Endpoint) -> Ipv4Addr {
+        let (block, number) = self.addresses.of(endpoint.peer);
+        (Ipv4Addr::new(127, block, 0, 0).to_bits() | u32::from(endpoint.port) << NUMBER_BITS | number).into()
     }
 
-    pub(super) fn endpoint(ip: Ipv4Addr) -> Option<Endpoint> {
-        let bits = ip.to_bits().checked_sub(PUBLIC)?;
-        let endpoint = Endpoint { peer: PeerNo(bits % Self::MAX_PEERS), port: (bits >> PEER_BITS) as u16 };
-        (endpoint.port < ALIASES).then_some(endpoint)
+    pub(super) fn endpoint(&self, ip: Ipv4Addr) -> Option<Endpoint> {
+        let [127, block, high, low] = ip.octets() else { return None };
+        let host = u16::from_be_bytes([high, low]);
+        let peer = self.addresses.peer_at(block, u32::from(host) % (1 << NUMBER_BITS))?;
+        Some(Endpoint { peer, port: host >> NUMBER_BITS }).filter(|endpoint| endpoint.port < ALIASES)
     }
 }

@@ -85,7 +85,7 @@ impl Shard {
         let (plan, mut came) = (&exchange.plan, Vec::new());
         let mut behind = (0..BATCHES_A_ROUND).all(|_| {
             inbox.receive(&self.socket, exchange.clock, |arrival| {
-                if let (Some(from), Some(to)) = (plan.listener(arrival.from), Plan::endpoint(arrival.to)) {
+                if let (Some(from), Some(to)) = (plan.listener(arrival.from), plan.endpoint(arrival.to)) {
                     let from = Endpoint::main(from);
                     came.push((arrival.at, Datagram { leg: Leg::Uplink, from, to, bytes: arrival.bytes.to_vec() }));
                 }
@@ -94,7 +94,8 @@ impl Shard {
         if self.index == 0 && plan.machines() > 1 {
             behind |= (0..BATCHES_A_ROUND).all(|_| {
                 inbox.receive(&exchange.trunk, exchange.clock, |arrival| {
-                    let datagram = Datagram::unwrap(arrival.bytes).filter(|datagram| plan.is_here(datagram.keeper()));
+                    let datagram =
+                        Datagram::unwrap(arrival.bytes, plan).filter(|datagram| plan.is_here(datagram.keeper()));
                     came.extend(datagram.map(|datagram| (arrival.at, datagram)));
                 })
             });
@@ -129,7 +130,7 @@ impl Shard {
             // One that has yet to meet its uplink is in the wrong place only if several "machines" share a kernel.
             if !plan.is_here(keeper) {
                 let to = plan.trunk(plan.machine_of(keeper));
-                forwarded.push(Parcel { from: Ipv4Addr::UNSPECIFIED, to, bytes: datagram.wrap() });
+                forwarded.push(Parcel { from: Ipv4Addr::UNSPECIFIED, to, bytes: datagram.wrap(plan) });
                 dues.push(due);
                 continue;
             }
@@ -148,7 +149,7 @@ impl Shard {
                     self.route_copies(copies, Datagram { leg: Leg::Delivery, ..datagram });
                 }
                 Leg::Delivery => {
-                    let from = Plan::public_ip(datagram.from);
+                    let from = plan.public_ip(datagram.from);
                     delivered.push(Parcel { from, to: plan.private(keeper), bytes: datagram.bytes });
                     dues.push(due);
                 }

@@ -57,7 +57,7 @@ impl Socket {
         let step = |code: u32, k| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k };
         let mut steps = [
             step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, SOURCE_ADDRESS),
-            step(libc::BPF_ALU | libc::BPF_AND | libc::BPF_K, Plan::MAX_PEERS - 1),
+            step(libc::BPF_ALU | libc::BPF_AND | libc::BPF_K, Plan::PEER_MASK),
             step(libc::BPF_ALU | libc::BPF_DIV | libc::BPF_K, plan.machines()),
             step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, plan.shards as u32),
             step(libc::BPF_RET | libc::BPF_A, 0),

@@ -32,7 +32,13 @@ impl Street {
         let network = "regions = [{ name = 'a', radius_ms = 0 }]\nlast_mile_ms = [10, 10]\njitter_ms = 0\nloss = 0";
         let text = format!("[peers]\nonline = 100\n{peers}\n[network]\n{network}");
         let population = Population::new(&Scenario::parse(&text, Overrides::default()).unwrap());
-        let plan = |port, hosts, machine| Plan { port, hosts: vec![Ipv4Addr::LOCALHOST; hosts], machine, shards: 3 };
+        let plan = |port, hosts, machine| Plan {
+            port,
+            hosts: vec![Ipv4Addr::LOCALHOST; hosts],
+            machine,
+            shards: 3,
+            addresses: Default::default(),
+        };
         // A run on one machine finds a free block, whose last port is enough for a second machine.
         let mut first = Ports::claim(plan(crate::DEFAULT_PORT, 1, 0)).unwrap();
         first.plan = plan(first.plan.port, machines as usize, 0);

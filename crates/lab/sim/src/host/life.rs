@@ -20,11 +20,12 @@ impl Host {
         if let Origin::Invited(invite) = &origin {
             self.invite = Some(invite.clone());
         }
+        let is_founder = matches!(origin, Origin::Found);
         let boot = Boot {
             game: self.guest.as_ref().map_or(&rules::Driftmoor, |guest| guest.game),
             identity: population.identity(no),
             world: *population.world(),
-            addr: address::of(Endpoint { peer: no, port: self.line.router.port() }),
+            addr: address::of(population.addresses(), Endpoint { peer: no, port: self.line.router.port() }),
             name: population.name(no),
             origin,
             date: crate::clock::date(now, self.line.link.conditions().clock_offset.micros),
@@ -38,6 +39,9 @@ impl Host {
         let model = context.network.models_quic.then(|| Box::new(quic::Model(boot.identity.id())) as _);
         let mut peer = Peer::boot_on(model, clock.read(now), boot).expect("a peer can read what it wrote");
         peer.allow_stand_ins();
+        if is_founder {
+            peer.set_providers(&population.addresses().table());
+        }
         if population.is_always_on(no) {
             peer.set_always_on();
         }

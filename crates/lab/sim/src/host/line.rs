@@ -25,6 +25,7 @@ pub struct Network {
     pub ids: Vec<PeerId>,
     pub places: Vec<Place>,
     pub numbers: Map<PeerId, PeerNo>,
+    pub addresses: stage::Addresses,
     pub cuts: Cuts,
     pub models_quic: bool,
     pub intercept: Option<Intercept>,

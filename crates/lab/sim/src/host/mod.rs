@@ -177,9 +177,10 @@ impl Host {
     pub fn install_intercept(&mut self, network: &Network) {
         let Some((process, see)) = self.process.as_mut().zip(network.intercept.clone()) else { return };
         let (me, time) = (self.line.me, process.lab_time.get_or_insert_default().clone());
+        let addresses = network.addresses.clone();
         process.peer.set_filter(Some(Box::new(move |to, packet| {
             let now = Time(time.load(Ordering::Relaxed));
-            address::endpoint(to.addr).is_none_or(|to| see(now, me, to.peer, packet) == Verdict::Pass)
+            address::endpoint(&addresses, to.addr).is_none_or(|to| see(now, me, to.peer, packet) == Verdict::Pass)
         })));
     }
 
@@ -215,7 +216,11 @@ impl Host {
             return socket.extend((socket.len() < SOCKET_BUFFER).then(|| flight.clone()));
         }
         process.tell_time(context.now);
-        process.peer.receive(process.clock.read(context.now), address::of(flight.from), &flight.datagram);
+        process.peer.receive(
+            process.clock.read(context.now),
+            address::of(&context.network.addresses, flight.from),
+            &flight.datagram,
+        );
         process.wake = context.now;
         self.react(context);
     }
@@ -271,7 +276,7 @@ impl Host {
             _ if self.process.is_none() => {}
             Effect::Transmit { to, datagram } => {
                 let is_other = |to: &Endpoint| to.peer != self.line.me && to.peer.index() < network.ids.len();
-                if let Some(to) = address::endpoint(to).filter(is_other) {
+                if let Some(to) = address::endpoint(&network.addresses, to).filter(is_other) {
                     self.line.transmit(now, to, datagram, network, &mut context.scratch.sent);
                 }
             }

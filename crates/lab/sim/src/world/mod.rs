@@ -83,6 +83,7 @@ impl Sim {
             population,
             options,
         };
+        sim.engine.network.addresses = sim.population.addresses().clone();
         let is_large = scenario.peers.online > MAX_REAL_QUIC;
         sim.engine.network.models_quic = sim.options.model_quic.unwrap_or(is_large);
         sim.make_homes(PeerNo(scenario.peers.online - 1));
@@ -185,7 +186,8 @@ impl Sim {
 
     fn seed(&mut self) {
         let (population, options) = (&self.population, &self.options);
-        let world = StartingWorld::new(population, address::main, |page| page.stand_in());
+        let world =
+            StartingWorld::new(population, |peer| address::main(population.addresses(), peer), |page| page.stand_in());
         judging::seeded(&world).for_each(|cell| self.judge.observe(Time(0), cell));
         let back_up = options.scripted || population.scenario().needs_old_disks();
         self.engine.with_all(|host, context| {

@@ -274,7 +274,7 @@ impl Sim {
     }
 
     pub fn contact(&self, peer: PeerNo) -> Contact {
-        Contact::new(self.id(peer), address::main(peer))
+        Contact::new(self.id(peer), address::main(self.population.addresses(), peer))
     }
 
     /// Those named by the invite that this peer came with, and by one that it would give now.

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use super::{Amount, BadScenario, CellChoice, Event, Kind, Pool, Scenario, Session};
+use crate::addresses::MAX_REGIONS;
 
 type Checked = Result<(), String>;
 
@@ -43,6 +44,11 @@ impl Scenario {
         within("peers.queue_ms", [peers.queue_ms], AMOUNT)?;
         shares("peers.nat", peers.nat.iter().map(|pair| pair.0))?;
         shares("network.regions", network.regions.iter().map(|region| region.share))?;
+        if network.regions.len() > MAX_REGIONS {
+            return Err(format!(
+                "`network.regions` may have {MAX_REGIONS} at most, since each needs its own address blocks"
+            ));
+        }
         for region in &network.regions {
             within("network.regions: x_ms, y_ms", [region.x_ms, region.y_ms], -1e6..=1e6)?;
             within("network.regions: radius_ms", [region.radius_ms], AMOUNT)?;

@@ -1,0 +1,186 @@
+//! Which peers should share a group, so that no one failure takes a majority of it.
+//!
+//! A peer lies in several *failure domains*: its provider, and every branch of the invitation tree that it is in. Each
+//! domain has a quota of seats. A candidate is judged first by how far it would take its domains over their quotas, tier by
+//! tier, and only then by its place and its load. So quotas cost nothing while they are met, and a domain that holds
+//! everybody counts against all candidates alike.
+//!
+//! Births, recruiting and the lab's seeded worlds all choose by this module. It is policy: a wrong choice breaks no promise.
+
+use wire::Provider;
+
+use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD};
+
+/// A group that loses a third of its seats can still lose one more.
+pub const PROVIDER_QUOTA: usize = GROUP_SIZE / 3;
+/// The largest minority.
+const BRANCH_QUOTA: usize = (GROUP_SIZE - 1) / 2;
+/// How many of the peers closest to a cell's key may be turned to when its neighbourhood cannot meet a quota. A routing
+/// table has about so many. It also bounds the load on a scarce provider's peers, at 32/9 of the mean.
+pub const WIDER_NEIGHBOURHOOD: usize = 2 * NEIGHBOURHOOD;
+
+/// Everybody who was admitted through one invite, with all whom they invited, at any depth.
+pub type Branch = u64;
+
+/// The failure domains that one peer is in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Domains {
+    pub provider: Provider,
+    /// The widest first.
+    pub branches: Vec<Branch>,
+}
+
+/// By how many seats one peer's domains are over their quotas. The first tier outweighs the second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Excess {
+    branches: usize,
+    provider: usize,
+}
+
+impl Excess {
+    pub const NONE: Self = Self { branches: 0, provider: 0 };
+}
+
+/// A peer that could take a seat.
+#[derive(Clone, Debug)]
+pub struct Candidate<T> {
+    pub peer: T,
+    pub domains: Domains,
+    /// How many peers are closer to the cell's key.
+    pub rank: usize,
+    /// Lower is more willing.
+    pub load: u32,
+}
+
+/// The domains of those who hold a group's seats.
+#[derive(Clone, Debug, Default)]
+pub struct Spread(Vec<Domains>);
+
+impl FromIterator<Domains> for Spread {
+    fn from_iter<I: IntoIterator<Item = Domains>>(seats: I) -> Self {
+        Self(seats.into_iter().collect())
+    }
+}
+
+impl Spread {
+    /// Of a peer that has a seat.
+    pub fn excess_of(&self, member: &Domains) -> Excess {
+        self.excess(member, 0)
+    }
+
+    /// Of a peer that would get one.
+    pub fn excess_with(&self, candidate: &Domains) -> Excess {
+        self.excess(candidate, 1)
+    }
+
+    fn excess(&self, peer: &Domains, added: usize) -> Excess {
+        let in_branch = |(depth, branch)| self.0.iter().filter(|seat| seat.branches.get(depth) == Some(branch)).count();
+        let branches = peer.branches.iter().enumerate().map(in_branch);
+        let provider = self.0.iter().filter(|seat| seat.provider == peer.provider).count();
+        Excess {
+            branches: branches.map(|seats| (seats + added).saturating_sub(BRANCH_QUOTA)).sum(),
+            provider: (provider + added).saturating_sub(PROVIDER_QUOTA),
+        }
+    }
+
+    pub fn worst(&self) -> Excess {
+        self.0.iter().map(|member| self.excess_of(member)).max().unwrap_or(Excess::NONE)
+    }
+
+    /// Whether the group would be better spread with this candidate in the place of some member.
+    pub fn gains_by(&self, candidate: &Domains) -> bool {
+        let larger: Self = self.0.iter().chain([candidate]).cloned().collect();
+        larger.excess_of(candidate) < larger.worst()
+    }
+
+    /// Takes the best of the candidates, and gives it a seat.
+    pub fn seat_best<T>(&mut self, candidates: &mut Vec<Candidate<T>>) -> Option<Candidate<T>> {
+        let merit = |it: &Candidate<T>| (self.excess_with(&it.domains), it.rank >= NEIGHBOURHOOD, it.load);
+        let best = candidates.remove((0..candidates.len()).min_by_key(|&at| merit(&candidates[at]))?);
+        self.0.push(best.domains.clone());
+        Some(best)
+    }
+
+    /// The best candidates for so many more seats. Of equals, the earlier is taken.
+    pub fn choose<T>(mut self, mut candidates: Vec<Candidate<T>>, seats: usize) -> Vec<T> {
+        std::iter::from_fn(|| self.seat_best(&mut candidates)).take(seats).map(|chosen| chosen.peer).collect()
+    }
+
+    /// Those who are worth asking for so many more seats: the `nearest`, and whoever farther out would spread the group better
+    /// than the last of them that would be needed.
+    pub fn shortlist<T: Clone>(
+        &self,
+        candidates: Vec<Candidate<T>>,
+        nearest: usize,
+        seats: usize,
+    ) -> Vec<Candidate<T>> {
+        let (mut near, far): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|it| it.rank < nearest);
+        let (mut filled, mut left) = (self.clone(), near.clone());
+        let last = std::iter::from_fn(|| filled.seat_best(&mut left)).take(seats).last();
+        let to_beat = last.map(|last| filled.excess_of(&last.domains));
+        filled.0.truncate(filled.0.len() - usize::from(to_beat.is_some()));
+        near.extend(far.into_iter().filter(|it| to_beat.is_some_and(|worst| filled.excess_with(&it.domains) < worst)));
+        near
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A letter is a provider, and the digits after it are branches.
+    fn domains(peer: &str) -> Domains {
+        let provider = Provider::Listed(peer.as_bytes()[0].into());
+        Domains { provider, branches: peer.bytes().skip(1).map(Branch::from).collect() }
+    }
+
+    fn group(peers: &str) -> Spread {
+        peers.split(' ').map(domains).collect()
+    }
+
+    /// Closest first, and the closer the less loaded.
+    fn candidates(peers: &str) -> Vec<Candidate<&str>> {
+        let candidate = |(rank, peer)| Candidate { peer, domains: domains(peer), rank, load: rank as u32 };
+        peers.split(' ').enumerate().map(candidate).collect()
+    }
+
+    fn chosen(peers: &str) -> String {
+        Spread::default().choose(candidates(peers), GROUP_SIZE).join(" ")
+    }
+
+    #[test]
+    fn a_provider_gets_a_third_of_the_seats_as_far_as_the_candidates_allow() {
+        assert_eq!(chosen("a a a a a b b b b c d e f"), "a a a b b b c d e");
+        assert_eq!(chosen("a a a a a a a a b b b b b"), "a a a b b b a b a");
+        assert_eq!(chosen("a a a a a a a a a a"), "a a a a a a a a a");
+    }
+
+    #[test]
+    fn a_branch_gets_a_minority_at_any_depth_and_that_comes_before_providers() {
+        assert_eq!(chosen("a12 b12 c12 d12 e12 f12 z1 z13 z14 z15 z1"), "a12 b12 c12 d12 z1 z13 z14 z15 z1");
+    }
+
+    #[test]
+    fn a_branch_that_holds_everybody_changes_nothing() {
+        assert_eq!(chosen("a1 a1 a1 a1 b1 b1 b1 c1 c1 c1 d1"), "a1 a1 a1 b1 b1 b1 c1 c1 c1");
+    }
+
+    #[test]
+    fn peers_beyond_the_neighbourhood_are_asked_only_if_a_quota_needs_them() {
+        let asked = |members, near: &str| {
+            let peers = [[near; NEIGHBOURHOOD].join(" "), "a y z".into()].join(" ");
+            let listed = group(members).shortlist(candidates(&peers), NEIGHBOURHOOD, 1);
+            listed[NEIGHBOURHOOD..].iter().map(|it| it.peer).collect::<Vec<_>>().join(" ")
+        };
+        assert_eq!(asked("a a a b b b c c", "c"), "");
+        assert_eq!(asked("a a a b b b c c", "b"), "y z");
+    }
+
+    #[test]
+    fn only_a_candidate_that_lessens_an_excess_is_worth_a_swap() {
+        assert!(group("a a a a b b b c c").gains_by(&domains("c")));
+        assert!(!group("a a a a b b b c c").gains_by(&domains("b")));
+        assert!(!group("a a a b b b c c c").gains_by(&domains("d")));
+        assert!(!group("a a a a a a a a a").gains_by(&domains("a")));
+    }
+}
