@@ -1,10 +1,14 @@
 //! The two commands that do all set-up on a fresh machine.
 
+mod cross;
+mod dist;
 mod launcher;
 mod play;
 mod results;
+mod tools;
 mod typescript;
 mod web;
+mod wine;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -23,8 +27,12 @@ enum Task {
     Test,
     /// Only check and test web/, in Node and in a browser
     TestWeb,
+    /// Only build for Windows, and test that under Wine
+    TestWindows,
     /// Build target/release/driftmoor, with the game's page in it
     Build,
+    /// Build the archives that players download, and their checksums, in target/dist
+    Dist(dist::Options),
     /// Generate the TypeScript types, catalog and limits from the Rust ones
     Types,
     /// Renew the records of the formats and the rules, after raising their version
@@ -50,7 +58,9 @@ fn main() -> ExitCode {
         Task::Play(options) => play::play(options),
         Task::Test => test(),
         Task::TestWeb => web::test(),
+        Task::TestWindows => wine::test(),
         Task::Build => web::build().and_then(|()| build_peer()).map(|program| println!("{}", program.display())),
+        Task::Dist(options) => dist::dist(options),
         Task::Types => typescript::write(),
         Task::Formats => renew_formats(),
         Task::Fuzz { arguments } => run(cargo("run --package driftmoor-fuzz --").args(arguments)),
@@ -67,10 +77,14 @@ fn test() -> Result<()> {
         }
     }
     run(&mut cargo("fmt --all --check"))?;
+    run(Command::new(tools::cargo_deny()?)
+        .args("--locked check licenses bans sources".split(' '))
+        .current_dir(root()))?;
     run(&mut cargo("clippy --workspace --all-targets --locked -- -D warnings"))?;
     run(&mut cargo("test --workspace --locked --no-fail-fast"))?;
     test_the_audits_checker()?;
-    web::test()
+    web::test()?;
+    if cfg!(all(target_os = "linux", target_arch = "x86_64")) { wine::test() } else { Ok(()) }
 }
 
 /// Each record is written by the test that checks it, which refuses if its version has not been raised.

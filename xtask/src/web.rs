@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::tools::{need, on_path};
 use crate::{cargo, root, run, target_dir, typescript, without_package_variables};
 
 /// The oldest Node that Vite runs on.
@@ -49,19 +50,11 @@ fn install() -> Result<()> {
 /// Finds a browser. On a Debian machine of which we are root, as in CI, it installs one if need be.
 fn chromium() -> Result<PathBuf> {
     let find = || std::env::var_os("CHROMIUM").map(PathBuf::from).or_else(|| BROWSERS.into_iter().find_map(on_path));
-    if find().is_none() && rustix::process::geteuid().is_root() && on_path("apt-get").is_some() {
-        run(Command::new("apt-get").arg("update"))?;
-        let install = ["install", "--yes", "--no-install-recommends", "chromium"];
-        run(Command::new("apt-get").args(install).env("DEBIAN_FRONTEND", "noninteractive"))?;
-    }
-    find().context("the browser tests need Chromium. Run `sudo apt-get install chromium`, or set CHROMIUM to its path")
+    need("Chromium, or its path in CHROMIUM", "chromium", || find().is_some())?;
+    find().context("Chromium has gone")
 }
 
-fn on_path(program: &str) -> Option<PathBuf> {
-    std::env::split_paths(&std::env::var_os("PATH")?).map(|dir| dir.join(program)).find(|path| path.is_file())
-}
-
-fn npm(arguments: &str) -> Command {
+pub fn npm(arguments: &str) -> Command {
     let mut command = Command::new("npm");
     command.args(arguments.split(' ')).current_dir(root().join("web"));
     without_package_variables(command)

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 /// In the order in which they may import each other: each only those before it.
 const CORE: &str = "wire game protocol link overlay group peer rules bot api";
 const SHELLS: &str =
-    "store client node lab/judge lab/stage lab/sim lab/swarm lab/live lab/cli lab/fuzz lab/formats models";
+    "os store client node lab/judge lab/stage lab/sim lab/swarm lab/live lab/cli lab/fuzz lab/formats models";
 /// These serve any game, so they import none of [`GAME`], unless for a binary of their own.
-const PLATFORM: &str = "wire game protocol link overlay group peer store client node";
+const PLATFORM: &str = "wire game protocol link overlay group peer os store client node";
 const GAME: [&str; 3] = ["rules", "bot", "api"];
 /// These know nothing of any game, so of our crates they import only `wire`.
 const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
@@ -110,6 +110,22 @@ fn only_one_module_knows_the_raft_crate() {
     let group = crates().join("group/src");
     for (path, text) in sources_under(&group).filter(|(path, _)| !path.starts_with(group.join("node"))) {
         assert!(!text.contains("raft::") && !text.contains(".raft"), "{} reaches into it", path.display());
+    }
+}
+
+#[test]
+fn only_one_crate_of_the_peer_knows_the_operating_system() {
+    for folder in ["store", "client", "node"] {
+        for (path, text) in sources_under(&crates().join(folder).join("src")) {
+            let code = text.split("#[cfg(test)]\nmod tests {").next().filter(|_| !path.ends_with("tests.rs"));
+            for sign in ["std::os", "::unix", "rustix", "cfg(unix", "cfg(windows", "target_os", "\"/proc", "\"/dev"] {
+                assert!(
+                    !code.unwrap_or_default().contains(sign),
+                    "{} has {sign}, which belongs in `os`",
+                    path.display()
+                );
+            }
+        }
     }
 }
 

@@ -1,12 +1,11 @@
 //! The one clock of the event loop, which runs on while the machine is suspended.
 //!
-//! [`Instant::now`] stands still in a closed laptop. A peer that went by it would wake to find its dead connections
+//! On Unix, [`Instant::now`] stands still in a closed laptop. A peer that went by it would wake to find its dead connections
 //! fresh and its old view current. With the time asleep added, a suspend looks to the peer just
 //! as SIGSTOP does. So these instants may lie ahead of `Instant::now`, and are never compared with it.
 
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use wire::Time;
 
 pub struct Clock {
@@ -18,7 +17,7 @@ pub struct Clock {
 
 impl Clock {
     pub fn start() -> Self {
-        Self::with(suspended_since_boot)
+        Self::with(os::time_suspended)
     }
 
     pub fn with(suspended: fn() -> Duration) -> Self {
@@ -35,14 +34,6 @@ impl Clock {
     pub fn at(&self, instant: Instant) -> Time {
         Time::default() + (instant - self.start)
     }
-}
-
-/// Neither reading is a system call. In this order, a delay between the two can only make the answer too small.
-///
-/// Only the difference is used, because these readings bypass the C library, where the live lab skews a peer's clock.
-fn suspended_since_boot() -> Duration {
-    let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
-    read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic))
 }
 
 #[cfg(test)]

@@ -10,8 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, bail};
 use client::{Address, URL_FILE};
 use peer::{Boot, Origin, Peer};
-use store::{CounterFile, Disk, Folder, MarkFile, Outside, Profile};
-use tokio::signal::unix::{SignalKind, signal};
+use store::{CounterFile, Disk, Folder, Marks, Outside, Profile};
 use tokio::sync::{mpsc, oneshot};
 use wire::{Admission, Contact, Hash, Identity, Invite, Map, PeerId, Planted, ProviderTable, RulesId, World};
 
@@ -37,14 +36,13 @@ pub enum Start {
     Run,
 }
 
-/// Hosts in the foreground, until a signal.
+/// Hosts in the foreground, until it is asked to stop.
 pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Result<()> {
     let rules = app.game.id();
     let options = options.or(Options::in_folder(dir)?);
     let log = options.log_format.unwrap_or_default();
     log.install();
-    // A write past `ulimit -f` then fails like one to a full disk, where the signal would end the process.
-    let _ignored = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    os::prepare_to_host()?;
     if matches!(start, Start::Run) && !dir.join(store::PROFILE_FILE).exists() {
         bail!(no_world(dir));
     }
@@ -86,7 +84,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let address = Address { http, token };
 
     let (mail, mailbox) = mail::mailbox();
-    let marks = options.marks.or_else(MarkFile::default_dir);
+    let marks = options.marks.map_or_else(Marks::default, Marks::Dir);
     once_there_is_room(|| folder.save_identity(&identity))?;
     let providers = match &start {
         Start::New { providers, .. } => providers.clone(),
@@ -95,7 +93,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     };
     if let Start::Refound(refounding) = start {
         let founder = Contact::new(identity.id(), addr);
-        let report = refounding.write(folder.path(), &identity, &profile, founder, marks.as_deref())?;
+        let report = refounding.write(folder.path(), &identity, &profile, founder, &marks)?;
         let _ = writeln!(std::io::stdout(), "{report}");
     }
     let state = options.state.or_else(CounterFile::default_dir);
@@ -136,7 +134,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         upload_kbit: options.max_upload.map(|upload| upload.kbit().get()),
     });
 
-    let out_of_time = tokio::spawn(event_loop::leave_on_signal(mail.clone())?);
+    let out_of_time = tokio::spawn(event_loop::leave_on_request(mail.clone(), options.leave_with_input)?);
     greet(app.name, dir, &identity, &profile.world, addr, &address);
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
@@ -186,24 +184,17 @@ fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, mail:
     }));
 }
 
-fn open_outside(
-    folder: &Folder,
-    peer: PeerId,
-    world: &World,
-    marks: Option<PathBuf>,
-    state: Option<PathBuf>,
-) -> Result<Outside> {
-    let mark = marks.map(|marks| {
-        let unusable = || format!("cannot keep a mark in {}. Name another folder with --marks", marks.display());
-        MarkFile::open(&marks, peer, folder.path()).with_context(unusable)
-    });
+fn open_outside(folder: &Folder, peer: PeerId, world: &World, marks: Marks, state: Option<PathBuf>) -> Result<Outside> {
+    let place = if let Marks::Dir(dir) = &marks { dir.display().to_string() } else { "memory".into() };
+    let unusable = || format!("cannot keep a mark in {place}. Name another folder with --marks");
+    let mark = marks.open(peer, folder.path()).with_context(unusable)?;
     // A service may have no home to write in, and the other witnesses still stand.
     let counter = state.and_then(|state| {
         let advice = "so a restored backup is less sure to be noticed. Name another folder with --state";
         let warn = |error: &_| tracing::warn!(%error, "cannot keep a counter in {}, {advice}", state.display());
         CounterFile::open(&state, peer, world.id()).inspect_err(warn).ok()
     });
-    Ok(Outside { mark: mark.transpose()?, counter })
+    Ok(Outside { mark: Some(mark), counter })
 }
 
 fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {

@@ -56,12 +56,16 @@ pub struct Options {
     /// The most that the data folder may take, such as 500MB or 2GB [default: what the world needs]
     #[arg(long, value_name = "SIZE")]
     pub max_disk: Option<Size>,
-    /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: /dev/shm]
+    /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: the system's memory]
     #[arg(long, value_name = "DIR", env = "DRIFTMOOR_MARKS")]
     pub marks: Option<PathBuf>,
-    /// A directory that outlives a reboot and is left out of backups, for a counter that shows an old backup up [default: ~/.local/state/driftmoor]
+    /// A directory that outlives a reboot and is left out of backups, for a counter that shows an old backup up [default: one of this user's own]
     #[arg(long, value_name = "DIR", env = "DRIFTMOOR_STATE")]
     pub state: Option<PathBuf>,
+    /// Say goodbye when standard input ends, as it does when the program that started this one is gone
+    #[arg(long)]
+    #[serde(skip)]
+    pub leave_with_input: bool,
     /// The form of the log on standard error [default: text]
     #[arg(long, value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -100,6 +104,7 @@ impl Options {
             max_disk: self.max_disk.or(others.max_disk),
             marks: self.marks.or(others.marks),
             state: self.state.or(others.state),
+            leave_with_input: self.leave_with_input,
             log_format: self.log_format.or(others.log_format),
         }
     }

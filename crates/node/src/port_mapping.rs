@@ -107,8 +107,7 @@ struct Router {
 
 impl Router {
     fn of_default_route(listen: SocketAddr) -> Result<Self> {
-        let routes = std::fs::read_to_string("/proc/net/route")?;
-        let gateway = default_gateway(&routes).context("there is no default route")?;
+        let gateway = os::default_gateway().context("there is no default route")?;
         let Some(SocketAddr::V4(inside)) = crate::sockets::source(listen, (gateway, crab_nat::GATEWAY_PORT).into())
         else {
             bail!("this peer does not listen on IPv4");
@@ -151,16 +150,6 @@ impl Router {
         router.add_port(PortMappingProtocol::UDP, port, self.inside.into(), seconds, "Driftmoor")?;
         Ok(((router.get_external_ip()?, port).into(), LEASE))
     }
-}
-
-/// Reads the kernel's table, which lists the preferred route first and spells an address as a native number in hex.
-fn default_gateway(routes: &str) -> Option<Ipv4Addr> {
-    routes.lines().find_map(|line| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [_, "00000000", gateway, ..] if gateway != "00000000" => {
-            Some(u32::from_str_radix(gateway, 16).ok()?.to_ne_bytes().into())
-        }
-        _ => None,
-    })
 }
 
 #[cfg(test)]
@@ -311,12 +300,5 @@ mod tests {
             asker.send((reach, (ip, 7470).into())).unwrap();
         }
         assert_eq!(next_mapping(&mut mailbox).await, Some((internet, 7471).into()));
-    }
-
-    #[test]
-    fn the_gateway_is_that_of_the_default_route() {
-        let gateway = u32::from_ne_bytes([192, 168, 1, 1]);
-        let routes = format!("Iface Destination Gateway\neth0 0001A8C0 00000000 1\neth0 00000000 {gateway:08X} 3\n");
-        assert_eq!(default_gateway(&routes), Some(Ipv4Addr::new(192, 168, 1, 1)));
     }
 }

@@ -3,9 +3,9 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, RawFd};
 
 use anyhow::{Result, anyhow};
+use socket2::{Domain, Socket, Type};
 
 /// Ports chosen for the player are remembered, so they come from below the range that the kernel hands out to any
 /// program that happens to want one while the peer is away.
@@ -15,26 +15,30 @@ const SOCKET_BUFFER: usize = 2 << 20;
 
 /// The one UDP socket for all other peers.
 pub struct Udp {
-    socket: UdpSocket,
+    socket: mio::net::UdpSocket,
     pub addr: SocketAddr,
 }
 
 impl Udp {
     pub fn bind(addr: SocketAddr) -> Result<Self> {
-        let (socket, addr) = bind(addr, "--listen", UdpSocket::bind)?;
+        let (socket, addr) = bind(addr, "--listen", bind_udp)?;
         socket.set_nonblocking(true)?;
         let options = socket2::SockRef::from(&socket);
         let _ = options.set_recv_buffer_size(SOCKET_BUFFER).and(options.set_send_buffer_size(SOCKET_BUFFER));
-        Ok(Self { socket, addr })
+        os::ignore_icmp_errors(&socket);
+        Ok(Self { socket: mio::net::UdpSocket::from_std(socket), addr })
     }
 
-    pub fn descriptor(&self) -> RawFd {
-        self.socket.as_raw_fd()
+    pub fn source(&mut self) -> &mut impl mio::event::Source {
+        &mut self.socket
     }
 
-    /// The next datagram's sender and length, if one is waiting.
+    /// The next datagram's sender and length, if one is waiting. One that could not be read is given as empty.
     pub fn receive(&self, buffer: &mut [u8]) -> Option<(SocketAddr, usize)> {
-        let (len, mut from) = self.socket.recv_from(buffer).ok()?;
+        let (len, mut from) = match self.socket.recv_from(buffer) {
+            Err(error) if os::is_about_one_datagram(&error) => (0, self.addr),
+            received => received.ok()?,
+        };
         from.set_ip(from.ip().to_canonical());
         Some((from, len))
     }
@@ -63,9 +67,18 @@ impl Udp {
 
 /// Any address and port, in both families if the machine has IPv6.
 pub fn anywhere() -> SocketAddr {
-    let takes_both = |socket| socket2::SockRef::from(&socket).only_v6().is_ok_and(|only| !only);
     let both = SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0));
-    if UdpSocket::bind(both).is_ok_and(takes_both) { both } else { (Ipv4Addr::UNSPECIFIED, 0).into() }
+    if bind_udp(both).is_ok() { both } else { (Ipv4Addr::UNSPECIFIED, 0).into() }
+}
+
+/// `[::]` takes IPv4 too, which on Windows has to be asked for.
+fn bind_udp(addr: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(addr), Type::DGRAM, None)?;
+    if addr.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.bind(&addr.into())?;
+    Ok(socket.into())
 }
 
 /// The address from which a socket that is bound to `listen` would send, if there is a route.
@@ -74,7 +87,8 @@ pub fn source(listen: SocketAddr, towards: SocketAddr) -> Option<SocketAddr> {
         return Some(listen);
     }
     // Connecting a UDP socket only looks up a route.
-    let probe = UdpSocket::bind((listen.ip(), 0)).ok()?;
+    let any = if towards.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { listen.ip() };
+    let probe = UdpSocket::bind((any, 0)).ok()?;
     let ip = probe.connect(towards).and(probe.local_addr()).ok()?.ip();
     Some((ip.to_canonical(), listen.port()).into())
 }
@@ -94,6 +108,12 @@ fn bind<S>(wanted: SocketAddr, flag: &str, open: fn(SocketAddr) -> io::Result<S>
         addr.set_port(if wanted.port() == 0 { any } else { wanted.port() });
         return match open(addr) {
             Ok(socket) => Ok((socket, addr)),
+            // Windows sets whole ranges of ports aside, and denies access to them.
+            Err(error)
+                if error.kind() == io::ErrorKind::PermissionDenied && wanted.port() == 0 && tries.next().is_some() =>
+            {
+                continue;
+            }
             Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
                 Err(anyhow!("cannot listen on {addr}: {error}. Choose another address with {flag}"))
             }

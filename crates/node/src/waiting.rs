@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
-use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use tokio::sync::mpsc::Receiver;
 
@@ -37,9 +36,9 @@ impl Wake for Bell {
 
 impl Waiting {
     /// Only a datagram's arrival wakes it, so the socket must be read until it is empty.
-    pub fn on(udp: &Udp, mailbox: Receiver<Mail>) -> io::Result<Self> {
+    pub fn on(udp: &mut Udp, mailbox: Receiver<Mail>) -> io::Result<Self> {
         let poll = Poll::new()?;
-        poll.registry().register(&mut SourceFd(&udp.descriptor()), DATAGRAMS, Interest::READABLE)?;
+        poll.registry().register(udp.source(), DATAGRAMS, Interest::READABLE)?;
         let bell = Arc::new(Bell(mio::Waker::new(poll.registry(), MAIL)?)).into();
         Ok(Self { poll, events: Events::with_capacity(2), mailbox, bell, may_have_mail: true })
     }

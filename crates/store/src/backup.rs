@@ -10,9 +10,9 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use os::Positioned;
 use peer::backup::Snapshot;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, ChunkRef, DISK_VERSION, Hash, RulesId, World};
@@ -146,8 +146,8 @@ impl Draft {
         let mut finish = || {
             self.file.write_all(&[&manifest[..], &length, &hash.0].concat())?;
             self.file.sync_all()?;
-            fs::rename(&self.draft, &self.path)?;
-            files::sync_dir(std::path::absolute(&self.path)?.parent().unwrap_or(Path::new("/")))?;
+            os::rename(&self.draft, &self.path)?;
+            os::sync_dir(std::path::absolute(&self.path)?.parent().unwrap_or(Path::new("/")))?;
             Ok(self.file.metadata()?.len())
         };
         finish().at(&self.path)

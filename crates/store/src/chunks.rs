@@ -8,9 +8,6 @@ use wire::{Bytes, ChunkRef, Hash};
 
 use crate::{CHUNKS_DIR, files};
 
-/// The error number of a failing medium.
-const EIO: i32 = 5;
-
 #[derive(Clone, Debug)]
 pub struct Chunks(PathBuf);
 
@@ -45,7 +42,7 @@ impl Chunks {
         let mut bytes = Vec::with_capacity(len as usize);
         match file.take(len).read_to_end(&mut bytes) {
             Ok(_) => Ok((Hash::of(&bytes) == hash).then(|| bytes.into())),
-            Err(error) if error.raw_os_error() == Some(EIO) => Ok(None),
+            Err(error) if os::is_bad_medium(&error) => Ok(None),
             Err(error) => Err(error),
         }
     }
@@ -56,7 +53,7 @@ impl Chunks {
     }
 
     pub fn create_dir(&self) -> io::Result<()> {
-        files::create_dir(&self.0)
+        os::create_private_dir(&self.0)
     }
 
     /// Clears away what a crash left half written, and makes durable the names that it left whole.
@@ -68,12 +65,12 @@ impl Chunks {
                 fs::remove_file(path)?;
             }
         }
-        files::sync_dir(&self.0)
+        os::sync_dir(&self.0)
     }
 
     pub(crate) fn store(&self, hash: Hash, bytes: &[u8]) -> io::Result<()> {
         files::replace(&self.path(hash), bytes)?;
-        files::sync_dir(&self.0)
+        os::sync_dir(&self.0)
     }
 
     pub(crate) fn erase(&self, hash: Hash) -> io::Result<()> {

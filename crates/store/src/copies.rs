@@ -87,7 +87,7 @@ impl Copies {
         self.remove(&draft)?;
         self.quota.resize(0, size)?;
         let replaced = taken_by(path);
-        let written = write(&draft).and_then(|()| fs::rename(&draft, path));
+        let written = write(&draft).and_then(|()| os::rename(&draft, path));
         if written.is_err() {
             let _ = fs::remove_file(&draft);
         }

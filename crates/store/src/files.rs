@@ -1,8 +1,7 @@
 //! Private files, replaced atomically, and small ones that mend themselves.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use serde::{Serialize, de::DeserializeOwned};
@@ -14,36 +13,21 @@ use crate::error::{At, Error};
 /// Ends the name of a file that is still being written.
 pub const DRAFT: &str = "draft";
 
-/// Options for a file that only its owner can read.
-pub fn private() -> OpenOptions {
-    let mut options = File::options();
-    options.read(true).write(true).create(true).mode(0o600);
-    options
-}
-
-pub fn create_dir(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
-}
-
 /// Writes a file without waiting for the disk.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<File> {
-    let mut file = private().truncate(true).open(path)?;
+    let mut file = os::create_private(path)?;
     file.write_all(bytes)?;
     Ok(file)
 }
 
-/// Gives `path` all of these contents or leaves it alone. The new name is durable after [`sync_dir`].
+/// Gives `path` all of these contents or leaves it alone. The new name is durable after [`os::sync_dir`].
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension(DRAFT);
-    let replaced = write(&draft, bytes).and_then(|file| file.sync_data()).and_then(|()| fs::rename(&draft, path));
+    let replaced = write(&draft, bytes).and_then(|file| file.sync_data()).and_then(|()| os::rename(&draft, path));
     if replaced.is_err() {
         let _ = fs::remove_file(&draft);
     }
     replaced
-}
-
-pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
 }
 
 pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

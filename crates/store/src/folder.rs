@@ -60,9 +60,9 @@ pub struct Folder {
 impl Folder {
     /// Creates the folder if need be.
     pub fn lock(path: &Path) -> Result<Self, Error> {
-        files::create_dir(path).at(path)?;
+        os::create_private_dir(path).at(path)?;
         let path = path.canonicalize().at(path)?;
-        let lock = files::private().open(path.join("lock")).at(&path)?;
+        let lock = os::open_private(&path.join("lock")).at(&path)?;
         match lock.try_lock() {
             Ok(()) => Ok(Self { path, _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse(path)),
@@ -77,7 +77,7 @@ impl Folder {
     pub fn save_identity(&self, identity: &Identity) -> Result<(), Error> {
         self.save(KEY_FILE, &files::triplicate(&identity.secret()))?;
         // The folder may be new, and a key is only as durable as the folder's own name.
-        self.path.parent().map_or(Ok(()), |parent| files::sync_dir(parent).at(parent))
+        self.path.parent().map_or(Ok(()), |parent| os::sync_dir(parent).at(parent))
     }
 
     pub fn save_profile(&self, profile: &Profile) -> Result<(), Error> {
@@ -91,7 +91,7 @@ impl Folder {
             return Ok(());
         }
         guard::notice_a_move(&self.path).at(&self.path)?;
-        files::replace(&path, bytes).and_then(|()| files::sync_dir(&self.path)).at(&path)
+        files::replace(&path, bytes).and_then(|()| os::sync_dir(&self.path)).at(&path)
     }
 }
 
@@ -109,8 +109,6 @@ pub fn read_profile(folder: &Path, rules: RulesId) -> Result<Option<Profile>, Er
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use super::*;
 
     #[test]
@@ -123,6 +121,6 @@ mod tests {
         drop(folder);
         Folder::lock(dir.path()).unwrap();
         assert_eq!(read_identity(dir.path()).unwrap().unwrap().id(), identity.id());
-        assert_eq!(dir.path().join(KEY_FILE).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(os::cure_for_exposure(&dir.path().join(KEY_FILE)).unwrap(), None);
     }
 }

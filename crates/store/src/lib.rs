@@ -35,7 +35,7 @@ pub use copies::Copies;
 pub use disk::{Contents, Disk};
 pub use error::Error;
 pub use folder::{Dht, Discovery, Folder, Profile, read_identity, read_profile};
-pub use guard::{CounterFile, MarkFile, Outside};
+pub use guard::{CounterFile, MarkFile, Marks, Outside};
 pub use log::{Log, News, Tail};
 pub use records::Records;
 pub use seed::Seed;

@@ -4,16 +4,16 @@ use peer::{Key, Mark};
 use wire::{Bytes, Identity};
 
 use crate::error::{At, Error};
-use crate::{Chunks, KEY_FILE, LOG_FILE, MarkFile, PROFILE_FILE, Profile, files, guard, log};
+use crate::{Chunks, KEY_FILE, LOG_FILE, Marks, PROFILE_FILE, Profile, files, guard, log};
 
 /// A folder to be written from outside, ready for `driftmoor run`. Add its chunks with [`Chunks::seed`].
 pub struct Seed<'a> {
     pub identity: &'a Identity,
     pub profile: &'a Profile,
     pub records: Vec<(Key, Bytes)>,
-    /// The directory that the peer will be given as `--marks`, and the mark to leave there. Without
+    /// Where the peer will look for its mark, and the mark to leave there. Without
     /// one the folder gets no anchor either, and counts as a copy.
-    pub mark: Option<(&'a Path, Mark)>,
+    pub mark: Option<(&'a Marks, Mark)>,
 }
 
 impl Seed<'_> {
@@ -32,6 +32,6 @@ impl Seed<'_> {
             files::write(&folder.join(name), &bytes).at(folder)?;
         }
         let Some((marks, mark)) = self.mark else { return Ok(()) };
-        MarkFile::open(marks, self.identity.id(), folder).and_then(|file| file.keep(mark)).at(marks)
+        marks.open(self.identity.id(), folder).and_then(|file| file.keep(mark)).at(folder)
     }
 }

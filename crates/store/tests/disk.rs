@@ -1,14 +1,13 @@
 //! A folder as a running peer uses it.
 
-use std::fs::{self, File};
-use std::io;
+use std::fs;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 
-use driftmoor_store::{Chunks, Contents, Disk, Folder, MarkFile, Outside, Profile, Seed};
+use driftmoor_store::{Chunks, Contents, Disk, Folder, MarkFile, Marks, Outside, Profile, Seed};
 use peer::{Batch, Boot, Edit, Effect, Input, Key, Mark, Origin, Peer};
 use tempfile::tempdir;
-use wire::{Blob, Bytes, ChunkRef, Hash, Identity, Planted, Time, World};
+use wire::{Blob, Bytes, Hash, Identity, Planted, Time, World};
 
 const KEY: Key = Key { shelf: 4, slot: 2 };
 
@@ -27,7 +26,9 @@ fn seed(dir: &Path, marks: &Path) {
     };
     let records = vec![(KEY, "seeded".into())];
     let identity = &Identity::from_secret([5; 32]);
-    Seed { identity, profile: &profile, records, mark: Some((marks, Mark([1; 16]))) }.write(dir).unwrap();
+    Seed { identity, profile: &profile, records, mark: Some((&Marks::Dir(marks.into()), Mark([1; 16]))) }
+        .write(dir)
+        .unwrap();
 }
 
 fn open(dir: &Path, marks: &Path) -> (Disk, Contents, Receiver<Input>) {
@@ -94,19 +95,20 @@ fn a_chunk_that_cannot_be_stored_holds_up_only_itself_until_it_can() {
     assert!(matches!(done.recv(), Ok(Input::ChunkRead(_, Some(Blob::Bytes(bytes)))) if bytes == stuck));
 }
 
+#[cfg(target_os = "linux")]
 #[test]
 fn a_chunk_write_that_stalls_and_then_fails_its_fsync_holds_up_no_batch_and_is_made_again() {
     let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
     seed(dir.path(), marks.path());
     let (disk, _, done) = open(dir.path(), marks.path());
-    let (chunks, bytes) = (Chunks::of(dir.path()), Bytes::from(vec![7; ChunkRef::MAX_LEN as usize]));
+    let (chunks, bytes) = (Chunks::of(dir.path()), Bytes::from(vec![7; wire::ChunkRef::MAX_LEN as usize]));
     let hash = Hash::of(&bytes);
     // A pipe blocks a write that is bigger than its buffer, and cannot be synced.
     let draft = chunks.path(hash).with_extension("draft");
     rustix::fs::mkfifoat(rustix::fs::CWD, &draft, rustix::fs::Mode::RWXU).unwrap();
 
     disk.store_chunk(hash, bytes.clone());
-    let mut pipe = File::open(draft).unwrap();
+    let mut pipe = fs::File::open(draft).unwrap();
     disk.write(vec![Batch {
         seq: 1,
         edits: vec![Edit::Put(KEY, "meanwhile".into())],
@@ -115,7 +117,7 @@ fn a_chunk_write_that_stalls_and_then_fails_its_fsync_holds_up_no_batch_and_is_m
     }]);
     assert!(matches!(done.recv(), Ok(Input::Written { seq: 1 })));
 
-    assert_eq!(io::copy(&mut pipe, &mut io::sink()).unwrap(), bytes.len() as u64);
+    assert_eq!(std::io::copy(&mut pipe, &mut std::io::sink()).unwrap(), bytes.len() as u64);
     assert!(matches!(done.recv(), Ok(Input::ChunkStored(_))));
     assert!(chunks.read(hash).unwrap() == Some(bytes));
 }

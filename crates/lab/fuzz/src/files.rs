@@ -18,7 +18,7 @@ const SALT: u64 = 7;
 
 thread_local! {
     static FOLDER: TempDir =
-        TempDir::with_prefix_in("driftmoor-fuzz-", MarkFile::default_dir().unwrap_or_else(std::env::temp_dir)).unwrap();
+        TempDir::with_prefix_in("driftmoor-fuzz-", os::memory_dir().unwrap_or_else(std::env::temp_dir)).unwrap();
     /// One file under three names.
     static SMALL: (File, MarkFile) = FOLDER.with(|folder| {
         let (folder, peer) = (folder.path(), contact(0).id);

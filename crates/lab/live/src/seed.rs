@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use stage::{Director, NoGroups, Order, Page, PeerNo, Population, StartingWorld};
-use store::{Chunks, Profile, Seed};
+use store::{Chunks, Marks, Profile, Seed};
 use wire::{Blob, CellId, Invite, Time};
 
 use crate::machine::{Places, Scratch, load};
@@ -64,7 +64,7 @@ pub fn write_world(world: &StartingWorld, population: &Population, plan: &Plan, 
     here.into_par_iter().try_for_each(|peer| {
         let (disk, places) = (world.disk(peer), Places::of(scratch, peer));
         let (identity, profile) = (population.identity(peer), profile(population, plan, peer, None));
-        let mark = Some((&*places.marks, disk.mark));
+        let mark = Some((&Marks::Dir(places.marks), disk.mark));
         Seed { identity: &identity, profile: &profile, records: disk.records, mark }.write(&places.folder)?;
         let chunks = Chunks::of(&places.folder);
         for (chunk, page) in disk.chunks {

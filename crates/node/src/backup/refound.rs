@@ -1,13 +1,12 @@
 //! `driftmoor new --from FILE...`.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use game::Game;
 use peer::backup::{Losses, NewWorld, Survey};
-use store::{Chunks, Profile, Seed, Source};
+use store::{Chunks, Marks, Profile, Seed, Source};
 use wire::{Admission, Bytes, Contact, Hash, Identity, Secrets, World};
 
 use super::some_of;
@@ -65,12 +64,12 @@ impl Refounding {
         identity: &Identity,
         profile: &Profile,
         founder: Contact,
-        marks: Option<&Path>,
+        marks: &Marks,
     ) -> Result<String> {
         let (mut records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&random::<32>()));
         let unwritable =
             || format!("cannot write the world into {}. Make room, and use another --dir", folder.display());
-        let (store, sync) = (Chunks::of(folder), || Ok::<_, std::io::Error>(rustix::fs::syncfs(File::open(folder)?)?));
+        let (store, sync) = (Chunks::of(folder), || os::sync_tree(folder));
         store.create_dir().with_context(unwritable)?;
         for chunk in chunks {
             let contents =
@@ -81,7 +80,7 @@ impl Refounding {
         sync().with_context(unwritable)?;
         let (own, mark) = peer::genesis::first_records(u64::from_le_bytes(random()));
         records.extend(own);
-        Seed { identity, profile, records, mark: marks.map(|marks| (marks, mark)) }.write(folder)?;
+        Seed { identity, profile, records, mark: Some((marks, mark)) }.write(folder)?;
         sync().with_context(unwritable)?;
 
         let (mut sheet, new, old) = (Sheet::default(), &self.new, self.sources[0].world.id());

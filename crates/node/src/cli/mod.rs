@@ -114,14 +114,14 @@ pub fn main<P: Play>(app: App) -> ExitCode {
 }
 
 fn grammar<P: Play>(app: App) -> clap::Command {
-    let folder =
-        format!("The data folder: your key, and your share of the world [default: ~/.local/share/{}]", app.name);
+    let usual = os::data_dir(app.name).unwrap_or_default();
+    let folder = format!("The data folder: your key, and your share of the world [default: {}]", usual.display());
     Cli::<P>::command().name(app.name).about(app.about).long_about(None).mut_arg("dir", |dir| dir.help(folder))
 }
 
 async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode> {
     let dir =
-        dir.or_else(|| default_dir(app.name)).context("there is no home directory. Name a data folder with --dir")?;
+        dir.or_else(|| os::data_dir(app.name)).context("there is no home directory. Name a data folder with --dir")?;
     match command {
         Command::New { cells, local, sandbox, from, providers, options } => {
             let providers = providers.as_deref().map(crate::providers::read).transpose()?;
@@ -156,11 +156,6 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn default_dir(name: &str) -> Option<PathBuf> {
-    let data = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from).filter(|dir| dir.is_absolute());
-    Some(data.or_else(|| Some(std::env::home_dir()?.join(".local/share")))?.join(name))
 }
 
 /// Unlike `println!`, does not panic when the reader has gone, as `head` does.

@@ -28,7 +28,7 @@ pub(super) async fn search(listen: SocketAddr, keys: Keys, peer: PeerHandle) -> 
 
 fn open() -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-    socket.set_reuse_address(true)?;
+    os::share_port(&socket)?;
     socket.set_broadcast(true)?;
     socket.set_nonblocking(true)?;
     socket.bind(&SocketAddr::from((Ipv4Addr::UNSPECIFIED, PORT)).into())?;

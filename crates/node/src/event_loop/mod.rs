@@ -9,9 +9,9 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use os::{Stop, StopRequests};
 use peer::{ClientId, Effect, Input, MAX_DATAGRAM, Peer};
 use store::Disk;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep_until;
 use wire::{Blob, Map};
@@ -38,8 +38,8 @@ pub struct EventLoop {
 
 impl EventLoop {
     /// Runs on a thread of its own. The future ends when the peer has said goodbye, and fails if that thread does.
-    pub fn start(self, mailbox: mpsc::Receiver<Mail>) -> Result<oneshot::Receiver<()>> {
-        let (waiting, (end, ended)) = (Waiting::on(&self.udp, mailbox)?, oneshot::channel());
+    pub fn start(mut self, mailbox: mpsc::Receiver<Mail>) -> Result<oneshot::Receiver<()>> {
+        let (waiting, (end, ended)) = (Waiting::on(&mut self.udp, mailbox)?, oneshot::channel());
         std::thread::Builder::new().name("peer".into()).spawn(move || {
             self.run(waiting);
             let _ = end.send(());
@@ -73,7 +73,9 @@ impl EventLoop {
         while count < MAX_TURN
             && let Some((from, len)) = self.udp.receive(&mut buffer)
         {
-            self.peer.receive(self.clock.at(now), from, &buffer[..len]);
+            if len > 0 {
+                self.peer.receive(self.clock.at(now), from, &buffer[..len]);
+            }
             count += 1;
         }
         count
@@ -117,24 +119,22 @@ impl EventLoop {
     }
 }
 
-/// On SIGTERM, Ctrl-C or a closed terminal, asks the peer to leave. Ends when its time to do so is up, or at a second
-/// Ctrl-C.
-pub fn leave_on_signal(mail: mpsc::Sender<Mail>) -> Result<impl Future<Output = ()>> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut hangup = (!ignores_hangups()).then(|| signal(SignalKind::hangup())).transpose()?;
+/// Asks the peer to leave when the user or the system asks the process to stop, or `with_input` when standard input
+/// ends. Ends when its time to do so is up, or at a second Ctrl-C.
+pub fn leave_on_request(mail: mpsc::Sender<Mail>, with_input: bool) -> Result<impl Future<Output = ()>> {
+    let (mut requests, (end, input_ended)) = (StopRequests::listen()?, oneshot::channel());
+    if with_input {
+        let drain = || std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        std::thread::Builder::new().name("input".into()).spawn(move || end.send(drain()))?;
+    }
     Ok(async move {
-        let hung_up = async { hangup.as_mut()?.recv().await };
-        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {}, Some(()) = hung_up => {} }
+        let mut interrupted =
+            tokio::select! { stop = requests.next() => stop == Stop::Interrupt, Ok(_) = input_ended => false };
         let deadline = Instant::now() + LEAVE_WITHIN;
         tracing::info!("handing over to other peers, and leaving");
         let _ = mail.send(Mail::Input(Input::Leave)).await;
-        tokio::select! { () = sleep_until(deadline.into()) => {}, _ = interrupt.recv() => {} }
+        let insisted =
+            async { while requests.next().await != Stop::Interrupt || !std::mem::replace(&mut interrupted, true) {} };
+        tokio::select! { () = sleep_until(deadline.into()) => {}, () = insisted => {} }
     })
-}
-
-/// Whether the process was started under `nohup`, to outlive its terminal.
-fn ignores_hangups() -> bool {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let ignored = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
-    ignored.is_some_and(|signals| signals >> (SignalKind::hangup().as_raw_value() - 1) & 1 == 1)
 }

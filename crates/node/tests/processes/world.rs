@@ -24,6 +24,8 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 pub struct World {
     peers: Vec<Peer>,
     root: TempDir,
+    /// These peers run the Windows program, under Wine.
+    pub windows: BTreeSet<usize>,
 }
 
 struct Peer {
@@ -41,7 +43,7 @@ pub struct Ran {
 
 impl World {
     pub fn empty() -> Self {
-        Self { peers: Vec::new(), root: TempDir::with_prefix("driftmoor-").unwrap() }
+        Self { peers: Vec::new(), root: TempDir::with_prefix("driftmoor-").unwrap(), windows: BTreeSet::new() }
     }
 
     /// A founder and its guests, all in play in one cell.
@@ -71,8 +73,11 @@ impl World {
         peer
     }
 
-    /// Each peer has a loopback address of its own, so nobody takes its ports while it is down.
+    /// Each peer has a loopback address of its own, so nobody takes its ports while it is down. Wine has only one.
     fn ip(&self, peer: usize) -> Ipv4Addr {
+        if self.windows.contains(&peer) {
+            return Ipv4Addr::LOCALHOST;
+        }
         let [a, b, ..] = wire::Hash::of(self.root.path().as_os_str().as_encoded_bytes()).0;
         Ipv4Addr::new(127, a | 128, b, peer as u8 + 1)
     }
@@ -105,9 +110,14 @@ impl World {
 
     fn command(&self, peer: usize, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_driftmoor"));
+        command.env("DRIFTMOOR_MARKS", self.root.path().join("marks"));
+        if self.windows.contains(&peer) {
+            command = Command::new("wine");
+            command.arg(std::env::var_os("DRIFTMOOR_EXE").expect("run this with `cargo xtask test-windows`"));
+        }
         command.arg(arguments[0]).arg("--dir").arg(self.folder(peer)).args(&arguments[1..]);
         command.env("DRIFTMOOR_SANDBOX", "true").env("DRIFTMOOR_STATE", self.root.path().join("state"));
-        command.env("DRIFTMOOR_MARKS", self.root.path().join("marks")).stdin(Stdio::null()).kill_on_drop(true);
+        command.stdin(Stdio::null()).kill_on_drop(true);
         command
     }
 
@@ -141,6 +151,10 @@ impl World {
 
     pub async fn stop(&mut self, peer: usize, signal: Signal) -> ExitStatus {
         kill_process(self.pid(peer), signal).unwrap();
+        self.ended(peer).await
+    }
+
+    pub async fn ended(&mut self, peer: usize) -> ExitStatus {
         within("a peer to leave", self.peers[peer].process.take().unwrap().wait()).await.unwrap()
     }
 

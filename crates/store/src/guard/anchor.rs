@@ -10,7 +10,6 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use super::os;
 use crate::files;
 
 const PREFIX: &str = "anchor-";
@@ -25,18 +24,18 @@ impl Anchor {
     /// It must be [synced](Self::sync) before a log names it.
     pub fn create(folder: &Path) -> io::Result<Self> {
         let number = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-        let file = files::write(&folder.join(name(number)), b"This file shows that the folder is no copy.\n")?;
-        Ok(Self { number, fingerprint: os::fingerprint(&file.metadata()?) })
+        let path = folder.join(name(number));
+        drop(files::write(&path, b"This file shows that the folder is no copy.\n")?);
+        Ok(Self { number, fingerprint: os::fingerprint(&path)? })
     }
 
     pub fn sync(&self, folder: &Path) -> io::Result<()> {
-        files::private().open(folder.join(name(self.number)))?.sync_all()?;
-        files::sync_dir(folder)
+        os::open_private(&folder.join(name(self.number)))?.sync_all()?;
+        os::sync_dir(folder)
     }
 
     pub fn holds(&self, folder: &Path) -> io::Result<bool> {
-        let file = files::if_found(folder.join(name(self.number)).metadata())?;
-        Ok(file.is_some_and(|file| os::fingerprint(&file) == self.fingerprint))
+        Ok(files::if_found(os::fingerprint(&folder.join(name(self.number))))? == Some(self.fingerprint))
     }
 
     /// Removes every anchor but `kept`.

@@ -7,18 +7,15 @@
 //! | [`anchor`] | in the folder | a copy | the whole disk is rolled back |
 
 mod anchor;
-mod os;
 mod outside;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
 pub(crate) use anchor::Anchor;
-pub use outside::{CounterFile, MarkFile};
+pub use outside::{CounterFile, MarkFile, Marks};
 use peer::{Counter, Edit, Guard, Key, Mark, stored};
 use wire::{Bytes, decode, encode};
-
-use crate::files;
 
 /// The files outside the folder, as far as this machine has a place for them.
 #[derive(Clone, Debug, Default)]
@@ -78,9 +75,9 @@ impl Witnesses {
 /// A folder that was set aside and renamed back has its anchor intact. The only trace is one that the next new file in
 /// it wipes out, so this must come first, and removes the anchor.
 pub(crate) fn notice_a_move(folder: &Path) -> io::Result<()> {
-    if os::has_moved(&folder.metadata()?) {
+    if os::has_moved(folder)? {
         Anchor::clear(folder, None)?;
-        files::sync_dir(folder)?;
+        os::sync_dir(folder)?;
     }
     Ok(())
 }

@@ -5,46 +5,80 @@ use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use os::Volatile;
 use peer::{Counter, Mark};
 use wire::{Hash, PeerId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::os;
-use crate::files;
+/// Where a machine's marks are kept. A reboot must empty it, and no backup may hold it.
+#[derive(Clone, Debug)]
+pub enum Marks {
+    Dir(PathBuf),
+    /// For systems that have no directory in memory.
+    Volatile,
+}
+
+impl Default for Marks {
+    fn default() -> Self {
+        os::memory_dir().map_or(Self::Volatile, Self::Dir)
+    }
+}
+
+impl Marks {
+    /// The mark of this peer's `folder`, which must hold its key.
+    pub fn open(&self, peer: PeerId, folder: &Path) -> io::Result<MarkFile> {
+        match self {
+            Self::Dir(marks) => MarkFile::open(marks, peer, folder),
+            Self::Volatile => Ok(MarkFile(Arc::new(Place::Volatile(Volatile::open(&mark_name(peer, folder)?)?)))),
+        }
+    }
+}
+
+fn mark_name(peer: PeerId, folder: &Path) -> io::Result<String> {
+    let name = Hash::of(&[&peer.0, folder.canonicalize()?.as_os_str().as_encoded_bytes()].concat());
+    Ok(format!("driftmoor-{name:.32}.mark"))
+}
 
 /// One folder's mark.
 #[derive(Clone, Debug)]
-pub struct MarkFile(Arc<File>);
+pub struct MarkFile(Arc<Place>);
+
+#[derive(Debug)]
+enum Place {
+    File(File),
+    Volatile(Volatile),
+}
 
 impl MarkFile {
-    pub fn default_dir() -> Option<PathBuf> {
-        os::memory_dir()
-    }
-
     /// Where the mark of this peer's `folder`, which must exist, is kept inside `marks`. Removing it is a reboot.
     pub fn path(marks: &Path, peer: PeerId, folder: &Path) -> io::Result<PathBuf> {
-        let name = Hash::of(&[&peer.0, folder.canonicalize()?.as_os_str().as_encoded_bytes()].concat());
-        Ok(marks.join(format!("driftmoor-{name:.32}.mark")))
+        Ok(marks.join(mark_name(peer, folder)?))
     }
 
     pub fn open(marks: &Path, peer: PeerId, folder: &Path) -> io::Result<Self> {
-        files::create_dir(marks)?;
+        os::create_private_dir(marks)?;
         let path = Self::path(marks, peer, folder)?;
-        let file = files::private().open(&path)?;
+        let file = os::open_private(&path)?;
         // Anyone can create names in `/dev/shm`.
-        let found = path.symlink_metadata()?;
-        if !found.is_file() || !os::have_one_owner(&found, &folder.join(crate::KEY_FILE).metadata()?) {
+        if !os::has_owner_of(&path, &folder.join(crate::KEY_FILE))? {
             return Err(io::Error::other(format!("{} belongs to somebody else", path.display())));
         }
-        Ok(Self(file.into()))
+        Ok(Self(Arc::new(Place::File(file))))
     }
 
     pub fn read(&self) -> Option<Mark> {
-        read(&self.0).map(Mark)
+        match &*self.0 {
+            Place::File(file) => read(file),
+            Place::Volatile(memory) => checked(memory.read().ok()?),
+        }
+        .map(Mark)
     }
 
     pub fn keep(&self, mark: Mark) -> io::Result<()> {
-        write(&self.0, mark.0)
+        match &*self.0 {
+            Place::File(file) => write(file, mark.0),
+            Place::Volatile(memory) => memory.write(checksummed(mark.0)),
+        }
     }
 }
 
@@ -57,12 +91,12 @@ pub struct CounterFile {
 
 impl CounterFile {
     pub fn default_dir() -> Option<PathBuf> {
-        os::state_dir()
+        os::state_dir("driftmoor")
     }
 
     pub fn open(state: &Path, peer: PeerId, world: Hash) -> io::Result<Self> {
-        files::create_dir(state)?;
-        let file = files::private().open(state.join(format!("{world:.16}-{peer:.16}.counter")))?;
+        os::create_private_dir(state)?;
+        let file = os::open_private(&state.join(format!("{world:.16}-{peer:.16}.counter")))?;
         Ok(Self { file: file.into(), synced_run: None })
     }
 
@@ -84,14 +118,18 @@ impl CounterFile {
 fn read(mut file: &File) -> Option<[u8; 16]> {
     let mut bytes = [0; 24];
     file.rewind().and_then(|()| file.read_exact(&mut bytes)).ok()?;
-    let value = *bytes.first_chunk()?;
-    (bytes[..] == checksummed(value)).then_some(value)
+    checked(bytes)
 }
 
 fn write(mut file: &File, value: [u8; 16]) -> io::Result<()> {
     file.rewind().and_then(|()| file.write_all(&checksummed(value)))
 }
 
-fn checksummed(value: [u8; 16]) -> Vec<u8> {
-    [&value[..], &xxh3_64(&value).to_le_bytes()].concat()
+fn checksummed(value: [u8; 16]) -> [u8; 24] {
+    let checksum = xxh3_64(&value).to_le_bytes();
+    std::array::from_fn(|at| if at < value.len() { value[at] } else { checksum[at - value.len()] })
+}
+
+fn checked(bytes: [u8; 24]) -> Option<[u8; 16]> {
+    bytes.first_chunk().copied().filter(|value| bytes == checksummed(*value))
 }

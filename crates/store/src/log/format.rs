@@ -10,8 +10,8 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
+use os::Positioned;
 use wire::DISK_VERSION;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

@@ -20,11 +20,11 @@ mod tests;
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
 use format::{HEAD, Header, START, Salt};
+use os::Positioned;
 use peer::{Edit, Key, Limits};
 use read::Cursor;
 pub(crate) use read::read_whole;
@@ -48,13 +48,20 @@ pub struct Log {
     segment: Segment,
     compact_at: u64,
     compaction: Option<JoinHandle<io::Result<Compacted>>>,
-    /// False from a rename until the folder has been synced.
-    name_is_durable: bool,
+    name: Name,
     quota: Quota,
     /// What it has taken of the quota.
     share: u64,
     /// Whether a compaction could make it any smaller.
     has_waste: bool,
+}
+
+/// How far the file that is being written is from being the log that a start would find. Nothing is committed until it is.
+#[derive(Clone, Copy, PartialEq)]
+enum Name {
+    Draft,
+    Renamed,
+    Durable,
 }
 
 /// One log file, open for writing.
@@ -87,7 +94,7 @@ impl Log {
             };
             if found.is_none() {
                 let aside = folder.join(DAMAGED_LOG_FILE);
-                fs::rename(&path, &aside).at(&path)?;
+                os::rename(&path, &aside).at(&path)?;
                 tracing::error!(aside = %aside.display(), "the log is damaged; starting without it, to catch up from others");
             }
         }
@@ -95,11 +102,11 @@ impl Log {
             Some(found) => found,
             None => {
                 let segment = Segment::draft(folder, Records::default()).at(&path)?;
-                fs::rename(draft_path(folder), &path).at(&path)?;
+                os::rename(&draft_path(folder), &path).at(&path)?;
                 (segment, Records::default())
             }
         };
-        files::sync_dir(folder).at(folder)?;
+        os::sync_dir(folder).at(folder)?;
         let compact_at = 2 * records.0.values().map(|value| value.len() as u64).sum::<u64>() + SLACK;
         let log = Self {
             folder: folder.to_owned(),
@@ -107,7 +114,7 @@ impl Log {
             segment,
             compact_at,
             compaction: None,
-            name_is_durable: true,
+            name: Name::Durable,
             quota: Quota::default(),
             has_waste: true,
         };
@@ -127,14 +134,41 @@ impl Log {
             let _ = fs::remove_file(draft_path(&self.folder));
             self.has_waste = true;
         }
-        if !self.name_is_durable {
-            files::sync_dir(&self.folder)?;
-            self.name_is_durable = true;
-        }
+        self.settle_name()?;
         let body = wire::encode(edits);
         self.take_room(body.len())?;
         self.has_waste = true;
         self.segment.append(&body)
+    }
+
+    fn settle_name(&mut self) -> io::Result<()> {
+        if self.name == Name::Draft {
+            os::rename(&draft_path(&self.folder), &self.folder.join(LOG_FILE))?;
+            self.name = Name::Renamed;
+        }
+        if self.name == Name::Renamed {
+            os::sync_dir(&self.folder)?;
+            self.name = Name::Durable;
+        }
+        Ok(())
+    }
+
+    /// Windows replaces no file that is open, so the old log is closed first. If another program has it open too, such as
+    /// one that makes backups, commits go on in the old log.
+    fn switch_to(&mut self, compacted: Segment) -> io::Result<()> {
+        let (path, compact_at) = (self.folder.join(LOG_FILE), 2 * compacted.end + SLACK);
+        let Segment { file, salt, end, room } = std::mem::replace(&mut self.segment, compacted);
+        drop(file);
+        self.name = Name::Renamed;
+        if let Err(error) = os::rename(&draft_path(&self.folder), &path) {
+            if let Ok(file) = File::options().read(true).write(true).open(&path) {
+                self.segment = Segment { file, salt, end, room };
+                return Err(error);
+            }
+            self.name = Name::Draft;
+        }
+        self.compact_at = compact_at;
+        Ok(())
     }
 
     fn take_room(&mut self, body_len: usize) -> io::Result<()> {
@@ -155,15 +189,13 @@ impl Log {
     fn compact(&mut self) -> io::Result<()> {
         if let Some(compaction) = self.compaction.take_if(|compaction| compaction.is_finished()) {
             let Compacted { mut segment, mut rest } = compaction.join().map_err(|_| io::ErrorKind::Other)??;
-            let compact_at = 2 * segment.end + SLACK;
             let mut edits = Vec::new();
             read_exactly(&mut rest, &self.segment.file, self.segment.end, &mut edits)?;
             if !edits.is_empty() {
                 segment.append(&wire::encode(&edits))?;
             }
-            fs::rename(draft_path(&self.folder), self.folder.join(LOG_FILE))?;
-            (self.segment, self.compact_at, self.name_is_durable) = (segment, compact_at, false);
-        } else if self.compaction.is_none() && self.segment.end >= self.compact_at {
+            self.switch_to(segment)?;
+        } else if self.compaction.is_none() && self.name != Name::Draft && self.segment.end >= self.compact_at {
             let (folder, end) = (self.folder.clone(), self.segment.end);
             self.compact_at = end + SLACK;
             let (file, mut rest) = (self.segment.file.try_clone()?, Cursor::start(self.segment.salt));

@@ -69,6 +69,7 @@ fn a_log_of_another_version_is_refused_and_left_alone() {
     assert_eq!(fs::read(dir.path().join(LOG_FILE)).unwrap(), bytes);
 }
 
+#[cfg(target_os = "linux")]
 /// Commits while `device` stands in for the log's file, which must fail, and then again with the file back.
 fn a_commit_fails_and_is_made_again_on(device: &str) {
     let dir = tempdir().unwrap();
@@ -82,12 +83,14 @@ fn a_commit_fails_and_is_made_again_on(device: &str) {
     assert_eq!(slots(&Log::open(dir.path()).unwrap().1), [0, 1, 2]);
 }
 
+#[cfg(target_os = "linux")]
 #[test]
 fn a_commit_to_a_full_disk_fails_and_can_be_made_again() {
     a_commit_fails_and_is_made_again_on("/dev/full");
 }
 
 /// Like a failing disk's page cache, the null device takes the write, forgets it, and fails the fsync.
+#[cfg(target_os = "linux")]
 #[test]
 fn a_commit_whose_fsync_failed_is_written_afresh_and_not_merely_synced_again() {
     a_commit_fails_and_is_made_again_on("/dev/null");
@@ -109,6 +112,26 @@ fn a_compaction_that_fails_holds_up_no_commit_and_is_tried_again() {
     assert_eq!(write_twice_the_slack(), salt);
     fs::remove_dir(draft_path(dir.path())).unwrap();
     assert_ne!(write_twice_the_slack(), salt);
+}
+
+#[cfg(windows)]
+#[test]
+fn commits_go_on_in_the_old_log_while_another_program_keeps_it_from_being_replaced() {
+    const SHARE_ALL_BUT_DELETING: u32 = 3;
+    let dir = tempdir().unwrap();
+    let (mut log, _) = Log::open(dir.path()).unwrap();
+    let (salt, mut options) = (log.segment.salt, File::options());
+    std::os::windows::fs::OpenOptionsExt::share_mode(&mut options, SHARE_ALL_BUT_DELETING);
+    let mut reader = Some(options.read(true).open(dir.path().join(LOG_FILE)).unwrap());
+    for slot in 0..40 {
+        log.commit(&[put(0, SLACK as usize / 10), put(slot, 10)]).unwrap();
+        await_compaction(&log);
+        assert_eq!(slots(&read_whole(dir.path()).unwrap()), Vec::from_iter(0..=slot));
+        if slot == 20 {
+            assert!(reader.take().is_some() && log.segment.salt == salt);
+        }
+    }
+    assert_ne!(log.segment.salt, salt);
 }
 
 fn await_compaction(log: &Log) {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use protocol::{Role, Status};
@@ -54,8 +54,8 @@ impl Finding {
 pub struct Storage {
     pub free: u64,
     pub sync: io::Result<Duration>,
-    /// The key's file, if other users may read it.
-    pub exposed_key: Option<PathBuf>,
+    /// If other users may read the key, the command that stops them.
+    pub exposed_key: Option<String>,
 }
 
 /// For friends to compare. A folder of another release never gets this far.
@@ -78,9 +78,10 @@ pub fn disk(storage: &Storage) -> Vec<Finding> {
         ),
         Ok(sync) => (Fine, format!("{free} free, and a write is safe in {sync:.1?}.")),
     };
-    let key = storage.exposed_key.as_ref().map(|key| {
-        Finding::problem("Key", format!("Other users of this machine may read it. Run: chmod 600 {}", key.display()))
-    });
+    let key = storage
+        .exposed_key
+        .as_ref()
+        .map(|cure| Finding::problem("Key", format!("Other users of this machine may read it. Run: {cure}")));
     [Finding::about("Disk", disk)].into_iter().chain(key).collect()
 }
 

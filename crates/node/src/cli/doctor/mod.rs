@@ -4,7 +4,6 @@ mod diagnosis;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
@@ -45,12 +44,10 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
     store::read_identity(dir)?
         .context("the key is gone. Restore it from a backup, or join afresh in another folder")?;
     Options::in_folder(dir)?;
-    let key = dir.join(store::KEY_FILE);
-    let room = rustix::fs::statvfs(dir)?;
     let storage = Storage {
-        free: room.f_bavail.saturating_mul(room.f_frsize),
+        free: os::free_space(dir)?,
         sync: time_syncs(dir),
-        exposed_key: (key.metadata()?.permissions().mode() & 0o077 != 0).then_some(key),
+        exposed_key: os::cure_for_exposure(&dir.join(store::KEY_FILE))?,
     };
     let written = dir.join(store::LOG_FILE).metadata().and_then(|log| log.modified());
     let set_back = written.ok().and_then(|written| written.duration_since(SystemTime::now()).ok());

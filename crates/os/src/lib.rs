@@ -1,0 +1,217 @@
+//! All that differs between operating systems. No other crate of the peer has a `cfg` for one, or any `unsafe`.
+//!
+//! | | Linux | macOS | Windows |
+//! | --- | --- | --- | --- |
+//! | [`Volatile`] memory | a file in `/dev/shm` | POSIX shared memory | a volatile registry key |
+//! | [`fingerprint`] | inode and change time | the same | file id and change time |
+//! | private files | mode 600 | the same | an access list of the user and the system |
+//! | [`sync_dir`] | `fsync` | `F_FULLFSYNC` | `FlushFileBuffers` |
+//! | [`time_suspended`] | boot time less monotonic time | continuous time less uptime | already in `Instant` |
+//! | a [`StopRequests`] | SIGTERM, SIGINT, SIGHUP | the same | Ctrl-C, a closed console, log-off, shutdown |
+//!
+//! Each function here states what its caller may rely on, and the system's own module says how that is met.
+
+#[cfg(unix)]
+mod unix;
+#[cfg(windows)]
+mod windows;
+
+use std::fs::File;
+use std::io;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+#[cfg(unix)]
+use unix as system;
+#[cfg(windows)]
+use windows as system;
+
+/// Opens a file to read and write. One that has to be created can be read by its owner alone, from its first moment.
+pub fn open_private(path: &Path) -> io::Result<File> {
+    system::open_private(path, false)
+}
+
+/// Like [`open_private`], and empties the file.
+pub fn create_private(path: &Path) -> io::Result<File> {
+    system::open_private(path, true)
+}
+
+/// Creates a directory and its parents, as far as they are missing, for their owner alone.
+pub fn create_private_dir(path: &Path) -> io::Result<()> {
+    system::create_private_dir(path)
+}
+
+/// If other users may read the file, a command that stops them.
+pub fn cure_for_exposure(path: &Path) -> io::Result<Option<String>> {
+    system::cure_for_exposure(path)
+}
+
+/// Whether `file` is a plain file, and no link, of the user who owns `other`.
+pub fn has_owner_of(file: &Path, other: &Path) -> io::Result<bool> {
+    Ok(file.symlink_metadata()?.is_file() && system::have_one_owner(file, other)?)
+}
+
+/// Reading and writing at an offset, which threads may do at once. The file's own position is left undefined.
+pub trait Positioned {
+    fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+}
+
+/// Atomically replaces `to`, which the caller must not have open. It is durable after [`sync_dir`].
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    system::rename(from, to)
+}
+
+/// Makes durable the names that were added to a directory, or removed from it.
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    system::sync_dir(dir)
+}
+
+/// Makes durable a directory and everything under it.
+pub fn sync_tree(dir: &Path) -> io::Result<()> {
+    system::sync_tree(dir)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn sync_file_by_file(dir: &Path) -> io::Result<()> {
+    for entry in std::fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.is_dir() { sync_file_by_file(&path)? } else { File::options().write(true).open(path)?.sync_all()? }
+    }
+    sync_dir(dir)
+}
+
+/// Whether a read failed because the disk has lost those bytes, and not for a reason that may pass.
+pub fn is_bad_medium(error: &io::Error) -> bool {
+    error.raw_os_error().is_some_and(|code| system::BAD_MEDIUM.contains(&code))
+}
+
+/// The bytes that this user may still write on the disk that holds `dir`.
+pub fn free_space(dir: &Path) -> io::Result<u64> {
+    system::free_space(dir)
+}
+
+/// What a closed file keeps through a reboot, and what no copy of it has. The number of its device is left out, since
+/// that may differ from boot to boot.
+pub fn fingerprint(file: &Path) -> io::Result<[u64; 3]> {
+    system::fingerprint(file)
+}
+
+/// Whether a directory has been renamed, or given another owner or permissions, since an entry was last added to it or
+/// removed. Those set both its change time and its modification time, and a rename sets only the first.
+pub fn has_moved(dir: &Path) -> io::Result<bool> {
+    system::has_moved(dir)
+}
+
+/// This user's place for a program's data.
+pub fn data_dir(program: &str) -> Option<PathBuf> {
+    system::data_dir(program)
+}
+
+/// This user's place for what should outlive a reboot, and is not worth a backup.
+pub fn state_dir(program: &str) -> Option<PathBuf> {
+    system::state_dir(program)
+}
+
+/// A directory in memory, on a system that has one.
+pub fn memory_dir() -> Option<PathBuf> {
+    system::memory_dir()
+}
+
+/// A few bytes under a name, which outlive the process but not a reboot, and which no backup holds. It is for systems
+/// that have no [`memory_dir`].
+#[derive(Debug)]
+pub struct Volatile(system::Volatile);
+
+impl Volatile {
+    pub const LEN: usize = 24;
+
+    /// Only the first 30 bytes of the name may count.
+    pub fn open(name: &str) -> io::Result<Self> {
+        system::Volatile::open(name).map(Self)
+    }
+
+    /// Zeros, if nothing has been written since the last reboot.
+    pub fn read(&self) -> io::Result<[u8; Self::LEN]> {
+        self.0.read()
+    }
+
+    pub fn write(&self, bytes: [u8; Self::LEN]) -> io::Result<()> {
+        self.0.write(bytes)
+    }
+}
+
+/// The time since boot that `Instant` has left out, because the machine was asleep. A reading may be a little low.
+pub fn time_suspended() -> Duration {
+    system::time_suspended()
+}
+
+/// Keeps an ICMP error about one datagram from being reported in the place of another's arrival.
+pub fn ignore_icmp_errors(socket: &UdpSocket) {
+    system::ignore_icmp_errors(socket)
+}
+
+/// Whether a failed receive has only used up one datagram or ICMP error, so that more may be waiting behind it.
+pub fn is_about_one_datagram(error: &io::Error) -> bool {
+    error.raw_os_error().is_some_and(|code| system::ABOUT_ONE_DATAGRAM.contains(&code))
+}
+
+/// Lets other processes bind the same port, so that each hears the broadcasts to it.
+pub fn share_port(socket: &socket2::Socket) -> io::Result<()> {
+    #[cfg(target_os = "macos")]
+    socket.set_reuse_port(true)?;
+    socket.set_reuse_address(true)
+}
+
+/// The router of the default IPv4 route.
+pub fn default_gateway() -> Option<Ipv4Addr> {
+    system::default_gateway()
+}
+
+/// Readies this process to be a peer: a write past a limit on file sizes fails as on a full disk, timers are good to a
+/// millisecond, and the terminal takes colours. Call it within a Tokio runtime.
+pub fn prepare_to_host() -> io::Result<()> {
+    system::prepare_to_host()
+}
+
+/// The ways in which the user or the system asks this process to end. While this exists, none of them ends it at once.
+pub struct StopRequests(system::StopRequests);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Ctrl-C.
+    Interrupt,
+    /// The terminal, the session or the machine is closing, or a service manager asks. A few seconds are left.
+    Terminate,
+}
+
+impl StopRequests {
+    /// Call it once, within a Tokio runtime.
+    pub fn listen() -> io::Result<Self> {
+        system::StopRequests::listen().map(Self)
+    }
+
+    /// Loses nothing if it is cancelled.
+    pub async fn next(&mut self) -> Stop {
+        self.0.next().await
+    }
+}
+
+/// Opens a page in the program that `BROWSER` names, or else in the user's default browser.
+pub fn open_in_browser(url: &str) -> io::Result<()> {
+    match std::env::var_os("BROWSER").filter(|browser| !browser.is_empty()) {
+        Some(browser) => start(Command::new(browser).arg(url)),
+        None => system::open_in_browser(url),
+    }
+}
+
+/// Starts a program that may outlive this one.
+fn start(command: &mut Command) -> io::Result<()> {
+    // Ctrl-C in our terminal is not meant for it.
+    #[cfg(unix)]
+    std::os::unix::process::CommandExt::process_group(command, 0);
+    let mut child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    std::thread::Builder::new().spawn(move || child.wait()).map(drop)
+}

@@ -1,0 +1,65 @@
+use std::fs::File;
+use std::io;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+pub fn sync_tree(dir: &Path) -> io::Result<()> {
+    Ok(rustix::fs::syncfs(File::open(dir)?)?)
+}
+
+pub fn data_dir(program: &str) -> Option<PathBuf> {
+    Some(xdg("XDG_DATA_HOME", ".local/share")?.join(program))
+}
+
+pub fn state_dir(program: &str) -> Option<PathBuf> {
+    Some(xdg("XDG_STATE_HOME", ".local/state")?.join(program))
+}
+
+fn xdg(variable: &str, at_home: &str) -> Option<PathBuf> {
+    let named = std::env::var_os(variable).map(PathBuf::from).filter(|dir| dir.is_absolute());
+    named.or_else(|| Some(std::env::home_dir()?.join(at_home)))
+}
+
+/// `/dev/shm` comes first because it is the same in a terminal and in a service, and what two runs kept in different
+/// places would be out of date in one of them.
+pub fn memory_dir() -> Option<PathBuf> {
+    let shared = Some(PathBuf::from("/dev/shm")).filter(|dir| dir.is_dir());
+    shared.or_else(|| std::env::var_os("XDG_RUNTIME_DIR").map(PathBuf::from))
+}
+
+/// Neither reading is a system call. In this order, a delay between the two can only make the answer too small.
+///
+/// Only the difference is used, because these readings bypass the C library, where the live lab skews a peer's clock.
+pub fn time_suspended() -> Duration {
+    let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
+    read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic))
+}
+
+pub fn default_gateway() -> Option<Ipv4Addr> {
+    gateway_in(&std::fs::read_to_string("/proc/net/route").ok()?)
+}
+
+/// Reads the kernel's table, which lists the preferred route first and spells an address as a native number in hex.
+fn gateway_in(routes: &str) -> Option<Ipv4Addr> {
+    routes.lines().find_map(|line| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, "00000000", gateway, ..] if gateway != "00000000" => {
+            Some(u32::from_str_radix(gateway, 16).ok()?.to_ne_bytes().into())
+        }
+        _ => None,
+    })
+}
+
+pub fn open_in_browser(url: &str) -> io::Result<()> {
+    crate::start(Command::new("xdg-open").arg(url))
+}
+
+#[test]
+fn the_gateway_is_that_of_the_default_route() {
+    let gateway = u32::from_ne_bytes([192, 168, 1, 1]);
+    let routes = format!("Iface Destination Gateway\neth0 0001A8C0 00000000 1\neth0 00000000 {gateway:08X} 3\n");
+    assert_eq!(gateway_in(&routes), Some(Ipv4Addr::new(192, 168, 1, 1)));
+}

@@ -1,0 +1,45 @@
+use std::io;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+pub fn sync_tree(dir: &Path) -> io::Result<()> {
+    crate::sync_file_by_file(dir)
+}
+
+pub fn data_dir(program: &str) -> Option<PathBuf> {
+    Some(std::env::home_dir()?.join("Library/Application Support").join(program))
+}
+
+/// Time Machine leaves this one out.
+pub fn state_dir(program: &str) -> Option<PathBuf> {
+    Some(std::env::home_dir()?.join("Library/Caches").join(program))
+}
+
+pub fn memory_dir() -> Option<PathBuf> {
+    None
+}
+
+/// Both clocks count the same ticks, and the second, which is `Instant`'s, stops in sleep. In this order, a delay
+/// between the two readings can only make the answer too small.
+pub fn time_suspended() -> Duration {
+    read(libc::CLOCK_MONOTONIC_RAW).saturating_sub(read(libc::CLOCK_UPTIME_RAW))
+}
+
+#[expect(unsafe_code)]
+fn read(clock: libc::clockid_t) -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes to `time`.
+    unsafe { libc::clock_gettime(clock, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+pub fn default_gateway() -> Option<Ipv4Addr> {
+    let route = Command::new("/sbin/route").args(["-n", "get", "default"]).output().ok()?.stdout;
+    String::from_utf8_lossy(&route).lines().find_map(|line| line.trim().strip_prefix("gateway:")?.trim().parse().ok())
+}
+
+pub fn open_in_browser(url: &str) -> io::Result<()> {
+    crate::start(Command::new("/usr/bin/open").arg(url))
+}

@@ -1,0 +1,108 @@
+//! What Linux and macOS have in common.
+
+#[cfg_attr(target_os = "macos", path = "macos.rs")]
+#[cfg_attr(not(target_os = "macos"), path = "linux.rs")]
+mod flavour;
+mod shared_memory;
+
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::net::UdpSocket;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+pub use flavour::*;
+pub use shared_memory::Volatile;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::{Positioned, Stop};
+
+pub const BAD_MEDIUM: [i32; 1] = [libc::EIO];
+pub const ABOUT_ONE_DATAGRAM: [i32; 1] = [libc::ECONNREFUSED];
+
+pub fn open_private(path: &Path, truncate: bool) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(truncate).mode(0o600).open(path)
+}
+
+pub fn create_private_dir(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+pub fn cure_for_exposure(path: &Path) -> io::Result<Option<String>> {
+    Ok((path.metadata()?.mode() & 0o077 != 0).then(|| format!("chmod 600 {}", path.display())))
+}
+
+pub fn have_one_owner(file: &Path, other: &Path) -> io::Result<bool> {
+    Ok(file.symlink_metadata()?.uid() == other.metadata()?.uid())
+}
+
+impl Positioned for File {
+    fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        FileExt::read_exact_at(self, bytes, offset)
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        FileExt::write_all_at(self, bytes, offset)
+    }
+}
+
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    std::fs::rename(from, to)
+}
+
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+pub fn free_space(dir: &Path) -> io::Result<u64> {
+    let room = rustix::fs::statvfs(dir)?;
+    Ok(room.f_bavail.saturating_mul(room.f_frsize))
+}
+
+pub fn fingerprint(file: &Path) -> io::Result<[u64; 3]> {
+    file.metadata().map(|file| [file.ino(), file.ctime() as u64, file.ctime_nsec() as u64])
+}
+
+pub fn has_moved(dir: &Path) -> io::Result<bool> {
+    dir.metadata().map(|dir| (dir.ctime(), dir.ctime_nsec()) != (dir.mtime(), dir.mtime_nsec()))
+}
+
+/// A socket that is not connected hears of none.
+pub fn ignore_icmp_errors(_: &UdpSocket) {}
+
+pub fn prepare_to_host() -> io::Result<()> {
+    // Tokio's handler stays for good, and the signal would otherwise end the process.
+    signal(SignalKind::from_raw(libc::SIGXFSZ)).map(drop)
+}
+
+pub struct StopRequests {
+    interrupt: Signal,
+    terminate: Signal,
+    hangup: Option<Signal>,
+}
+
+impl StopRequests {
+    pub fn listen() -> io::Result<Self> {
+        let hangup = (!ignores_hangups()).then(|| signal(SignalKind::hangup())).transpose()?;
+        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())?, hangup })
+    }
+
+    pub async fn next(&mut self) -> Stop {
+        let hung_up = async { self.hangup.as_mut()?.recv().await };
+        tokio::select! {
+            _ = self.interrupt.recv() => Stop::Interrupt,
+            _ = self.terminate.recv() => Stop::Terminate,
+            Some(()) = hung_up => Stop::Terminate,
+        }
+    }
+}
+
+/// Whether the process was started under `nohup`, to outlive its terminal.
+#[expect(unsafe_code)]
+fn ignores_hangups() -> bool {
+    // SAFETY: zeros are a valid `sigaction`, and with no new action the call only fills in the old one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
+}

@@ -1,0 +1,79 @@
+//! Testing the Windows build on Linux, under Wine.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::cross::{self, MINGW, WINDOWS};
+use crate::tools::{need, on_path};
+use crate::{cargo, root, run, target_dir};
+
+/// Runs the tests of the crates that touch the system as Windows programs, and then worlds of Windows and Linux peers.
+pub fn test() -> Result<()> {
+    // Both builds name the same packages and some tests, so that every library gets the same features, and is built once.
+    let which =
+        "--package=driftmoor-os --package=driftmoor-store --package=driftmoor --test=system --test=disk".split(' ');
+    run(cross::cargo(None, "build", WINDOWS)?.args(which.clone()).arg("--bins"))?;
+    let wine = Wine::prepare()?;
+    let mut tests = cross::cargo(None, "test", WINDOWS)?;
+    // Each imitation of a router needs a loopback address of its own, and Wine has only one.
+    tests.args(which).args("--lib --no-fail-fast -- --skip port_mapping".split(' '));
+    run(wine.lend(&mut tests).env("CARGO_TARGET_X86_64_PC_WINDOWS_GNU_RUNNER", "wine"))?;
+
+    let program = cross::output_dir().join(WINDOWS).join("debug/driftmoor.exe");
+    run(&mut cargo("clippy --locked --workspace --test windows -- -D warnings"))?;
+    run(wine.lend(&mut cargo("test --locked --workspace --test windows")).env("DRIFTMOOR_EXE", program))
+}
+
+/// A Windows machine of our own, with no screen. It is switched off when this is dropped.
+pub struct Wine {
+    prefix: PathBuf,
+}
+
+impl Wine {
+    pub fn prepare() -> Result<Self> {
+        need("Wine", "wine wine64", || on_path("wine").is_some())?;
+        let wine = Self { prefix: target_dir().join("wine") };
+        let system = wine.prefix.join("drive_c/windows/system32");
+        if !system.join("close-console.exe").exists() {
+            run(wine.command("wineboot").arg("--init"))?;
+            run(wine.command("reg").args([
+                r"add",
+                r"HKCU\Software\Wine\Drivers",
+                "/v",
+                "Graphics",
+                "/d",
+                "null",
+                "/f",
+            ]))?;
+            run(wine.lend(&mut Command::new("wineserver")).arg("--wait"))?;
+            if !system.join("bcryptprimitives.dll").exists() {
+                compile("process-prng.c", &system.join("bcryptprimitives.dll"), &["-shared"])?;
+            }
+            compile("close-console.c", &system.join("close-console.exe"), &[])?;
+        }
+        Ok(wine)
+    }
+
+    pub fn command(&self, program: impl AsRef<Path>) -> Command {
+        let mut command = Command::new("wine");
+        self.lend(&mut command).arg(program.as_ref());
+        command
+    }
+
+    /// Without Mono and Gecko, which Wine would offer to download.
+    fn lend<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command.env("WINEPREFIX", &self.prefix).env("WINEDEBUG", "-all").env("WINEDLLOVERRIDES", "mscoree,mshtml=")
+    }
+}
+
+impl Drop for Wine {
+    fn drop(&mut self) {
+        let _ = self.lend(&mut Command::new("wineserver")).arg("--kill").status();
+    }
+}
+
+fn compile(source: &str, output: &Path, flags: &[&str]) -> Result<()> {
+    run(Command::new(MINGW).arg(root().join("xtask/src/wine").join(source)).args(flags).arg("-o").arg(output))
+}
