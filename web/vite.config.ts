@@ -9,7 +9,7 @@ export default defineConfig({
     // The page's content security policy allows no inline fonts.
     assetsInlineLimit: 0,
     chunkSizeWarningLimit: 800,
-    rolldownOptions: { input: ["index.html", "atlas.html"] },
+    rolldownOptions: { input: ["index.html", "atlas.html", "launcher.html"] },
   },
   server: {
     proxy: peer

@@ -1,5 +1,12 @@
-//! Builds nothing, so that the peer compiles without Node. It only notices when the game's page has been built.
+//! Builds nothing, so that the peer compiles without Node. It only notices where the game's page is, and when that changes.
 
 fn main() {
-    println!("cargo::rerun-if-changed=../../web/dist");
+    println!("cargo::rustc-check-cfg=cfg(packaged)");
+    // `cargo xtask package` puts a copy inside the crate.
+    if std::path::Path::new("Cargo.toml.orig").exists() {
+        println!("cargo::rustc-cfg=packaged");
+        println!("cargo::rerun-if-changed=page");
+    } else {
+        println!("cargo::rerun-if-changed=../../web/dist");
+    }
 }

@@ -3,6 +3,7 @@
 mod cross;
 mod dist;
 mod launcher;
+mod package;
 mod play;
 mod results;
 mod tools;
@@ -33,6 +34,8 @@ enum Task {
     Build,
     /// Build the archives that players download, and their checksums, in target/dist
     Dist(dist::Options),
+    /// Pack the crates and the TypeScript client for their registries, in target/package
+    Package,
     /// Generate the TypeScript types, catalog and limits from the Rust ones
     Types,
     /// Renew the records of the formats and the rules, after raising their version
@@ -61,6 +64,7 @@ fn main() -> ExitCode {
         Task::TestWindows => wine::test(),
         Task::Build => web::build().and_then(|()| build_peer()).map(|program| println!("{}", program.display())),
         Task::Dist(options) => dist::dist(options),
+        Task::Package => package::package(),
         Task::Types => typescript::write(),
         Task::Formats => renew_formats(),
         Task::Fuzz { arguments } => run(cargo("run --package driftmoor-fuzz --").args(arguments)),

@@ -18,7 +18,8 @@ const BROWSERS: [&str; 3] = ["chromium", "chromium-browser", "google-chrome"];
 pub fn build() -> Result<()> {
     typescript::write()?;
     let web = root().join("web");
-    let sources = ["src", "client/src", "index.html", "atlas.html", "vite.config.ts", "package-lock.json"];
+    let sources =
+        ["src", "client/src", "index.html", "atlas.html", "launcher.html", "vite.config.ts", "package-lock.json"];
     if sources.iter().any(|source| modified(&web.join(source)) > modified(&web.join("dist/page/index.html"))) {
         install()?;
         run(&mut npm("run build"))?;

@@ -12,7 +12,7 @@ pub struct App {
     /// The first line of `--help`.
     pub about: &'static str,
     pub game: &'static dyn Game,
-    /// The web page's file at a path, such as `/`.
+    /// The web page's file at a path, such as `/`. A game that has a `/launcher.html` gets a launcher.
     pub page: fn(&str) -> Option<File>,
     pub json: Json,
 }

@@ -11,6 +11,8 @@ use wire::{Invite, is_local};
 use crate::cli::text::wrap;
 use crate::port_mapping::{Mapping, SecondRouter};
 
+/// Every verdict has these words, by which the launcher finds it.
+pub const VERDICT: &str = "reach you";
 const CHECK: &str = "If a friend cannot join, look at this machine's firewall, and run `driftmoor doctor`.";
 
 /// What is known of the way in from the internet.

@@ -20,6 +20,7 @@ mod event_loop;
 mod founder;
 mod host;
 mod http;
+mod launcher;
 mod logging;
 mod mail;
 mod options;

@@ -14,7 +14,7 @@ use wire::{BadHostName, HostName};
 use crate::logging::LogFormat;
 use crate::port_mapping::MapPort;
 
-const CONFIG_FILE: &str = "config.toml";
+pub const CONFIG_FILE: &str = "config.toml";
 /// Repair alone takes about 200 kbit/s on an ordinary evening, and a peer gives it only half of its uplink.
 const LEAST_UPLOAD_KBIT: f64 = 400.0;
 /// The log alone may take 5 MB, and a peer should have room for a few cells.

@@ -7,10 +7,11 @@ use anyhow::Result;
 
 use crate::cross::{self, MINGW, WINDOWS};
 use crate::tools::{need, on_path};
-use crate::{cargo, root, run, target_dir};
+use crate::{cargo, root, run, target_dir, web};
 
 /// Runs the tests of the crates that touch the system as Windows programs, and then worlds of Windows and Linux peers.
 pub fn test() -> Result<()> {
+    web::build()?;
     // Both builds name the same packages and some tests, so that every library gets the same features, and is built once.
     let which =
         "--package=driftmoor-os --package=driftmoor-store --package=driftmoor --test=system --test=disk".split(' ');

@@ -16,11 +16,11 @@ use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 pub use self::plain::Plain;
-use crate::App;
 use crate::backup::refound::Refounding;
 use crate::backup::save::save;
 use crate::host::{Start, host};
 use crate::options::Options;
+use crate::{App, launcher};
 
 /// For questions about the peer, which are the same in every game.
 pub(crate) type Client = client::Client<protocol::Opaque>;
@@ -36,11 +36,13 @@ struct Cli<P: Play> {
     #[arg(long, global = true, value_name = "D", env = "DRIFTMOOR_DIR")]
     dir: Option<PathBuf>,
     #[command(subcommand)]
-    command: Command<P>,
+    command: Option<Command<P>>,
 }
 
 #[derive(Subcommand)]
 enum Command<P: Play> {
+    /// Open the page where you found, join and come back to worlds. This is what it does with no command
+    Launcher(launcher::Options),
     /// Found a world, and host it in the foreground
     New {
         /// How many cells it has. One that nobody has entered costs nothing
@@ -65,6 +67,7 @@ enum Command<P: Play> {
     /// Join a world, and host it in the foreground
     Join {
         /// What `driftmoor invite` printed for a player of that world
+        #[arg(env = "DRIFTMOOR_INVITE", hide_env_values = true)]
         invite: String,
         #[command(flatten)]
         options: Options,
@@ -116,13 +119,23 @@ pub fn main<P: Play>(app: App) -> ExitCode {
 fn grammar<P: Play>(app: App) -> clap::Command {
     let usual = os::data_dir(app.name).unwrap_or_default();
     let folder = format!("The data folder: your key, and your share of the world [default: {}]", usual.display());
-    Cli::<P>::command().name(app.name).about(app.about).long_about(None).mut_arg("dir", |dir| dir.help(folder))
+    let has_launcher = (app.page)(launcher::PAGE).is_some();
+    Cli::<P>::command()
+        .name(app.name)
+        .about(app.about)
+        .long_about(None)
+        .mut_arg("dir", |dir| dir.help(folder))
+        .subcommand_required(!has_launcher)
+        .arg_required_else_help(!has_launcher)
+        .mut_subcommand("launcher", |launcher| launcher.hide(!has_launcher))
 }
 
 async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode> {
     let dir =
         dir.or_else(|| os::data_dir(app.name)).context("there is no home directory. Name a data folder with --dir")?;
+    let command = command.unwrap_or_else(|| Command::Launcher(launcher::Options::parse_from([app.name])));
     match command {
+        Command::Launcher(options) => launcher::run(app, &dir, options).await?,
         Command::New { cells, local, sandbox, from, providers, options } => {
             let providers = providers.as_deref().map(crate::providers::read).transpose()?;
             let admission = if local { wire::Admission::Relaxed } else { wire::Admission::Guarded };

@@ -1,13 +1,14 @@
 //! What the peer serves on loopback: the client API, the game's page, `/healthz` and `/metrics`.
 
 mod clients;
-mod guard;
+pub mod guard;
 mod health;
-mod page;
+pub mod page;
 mod socket;
 
 use std::sync::Arc;
 
+use axum::http::Uri;
 use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Router, middleware};
@@ -23,7 +24,7 @@ pub async fn serve(app: App, listener: TcpListener, token: String, mail: mpsc::S
         .route("/api", get(socket::upgrade).layer(middleware::from_fn_with_state(token.into(), guard::token)))
         .route("/healthz", get(health::healthz))
         .route("/metrics", get(health::metrics))
-        .fallback(page::file)
+        .fallback(async move |uri: Uri| page::respond(app, uri.path()))
         .layer(middleware::from_fn(guard::same_origin))
         .with_state(Arc::new(Clients::new(app, mail)));
     let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));

@@ -4,6 +4,7 @@
 #[allow(dead_code)]
 #[path = "../processes/belongings.rs"]
 mod belongings;
+mod launcher;
 #[allow(dead_code)]
 #[path = "../processes/scribe.rs"]
 mod scribe;

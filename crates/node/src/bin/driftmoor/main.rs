@@ -57,8 +57,8 @@ impl Play for Command {
 
 /// The game and the atlas, out of the binary itself.
 #[derive(rust_embed::Embed)]
-#[folder = "../../web/dist/page"]
-#[allow_missing = true]
+#[cfg_attr(packaged, folder = "page")]
+#[cfg_attr(not(packaged), folder = "../../web/dist/page", allow_missing = true)]
 struct Built;
 
 fn page(path: &str) -> Option<File> {

@@ -1,0 +1,125 @@
+//! The player's data folders, and the settings that the page keeps in each.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use serde::{Deserialize, Serialize};
+use store::{Folder, Profile};
+use toml::{Table, Value};
+use wire::{RulesId, World};
+
+use crate::options::{CONFIG_FILE, Options};
+
+/// What this player calls the world. Others never see it.
+const TITLE_FILE: &str = "title";
+
+/// Which of the player's worlds. The first is 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Number(pub u32);
+
+pub struct Folders {
+    parent: PathBuf,
+    first: String,
+}
+
+impl Folders {
+    pub fn beside(first: &Path) -> Result<Self> {
+        let first = std::path::absolute(first)?;
+        let parts = first.parent().zip(first.file_name().and_then(|name| name.to_str()));
+        let (parent, name) = parts.with_context(|| format!("{} cannot be a data folder", first.display()))?;
+        Ok(Self { parent: parent.to_owned(), first: name.to_owned() })
+    }
+
+    pub fn own(&self) -> PathBuf {
+        self.parent.join(format!("{}-launcher", self.first))
+    }
+
+    pub fn path(&self, Number(number): Number) -> PathBuf {
+        self.parent.join(if number == 1 { self.first.clone() } else { format!("{}-{number}", self.first) })
+    }
+
+    /// Those that hold a world.
+    pub fn list(&self) -> Vec<Number> {
+        let number = |name: &str| name.strip_prefix(&self.first)?.strip_prefix('-')?.parse().ok();
+        let entries = fs::read_dir(&self.parent).into_iter().flatten().flatten();
+        let later = entries.filter_map(|entry| number(entry.file_name().to_str()?));
+        let all = std::collections::BTreeSet::from_iter(later.chain([1]).map(Number));
+        all.into_iter().filter(|number| self.holds_a_world(*number)).collect()
+    }
+
+    pub fn holds_a_world(&self, number: Number) -> bool {
+        self.path(number).join(store::PROFILE_FILE).exists()
+    }
+
+    pub fn find(&self, world: World, rules: RulesId) -> Option<Number> {
+        let holds = |profile: Option<Profile>| profile.is_some_and(|profile| profile.world == world);
+        self.list().into_iter().find(|number| store::read_profile(&self.path(*number), rules).is_ok_and(holds))
+    }
+
+    /// The first under whose name there is nothing at all.
+    pub fn unused(&self) -> Number {
+        (1..).map(Number).find(|number| self.path(*number).symlink_metadata().is_err()).expect("numbers do not run out")
+    }
+}
+
+/// An empty text means that there is no such setting.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Settings {
+    title: String,
+    max_upload: String,
+    max_disk: String,
+    advertise: String,
+    always_on: bool,
+}
+
+impl Settings {
+    pub fn read(dir: &Path) -> Result<Self> {
+        let config = read_config(dir)?;
+        let text = |key| config.get(key).and_then(Value::as_str).unwrap_or_default().to_owned();
+        Ok(Self {
+            title: fs::read_to_string(dir.join(TITLE_FILE)).unwrap_or_default(),
+            max_upload: text("max-upload"),
+            max_disk: text("max-disk"),
+            advertise: text("advertise"),
+            always_on: config.get("always-on").and_then(Value::as_bool).unwrap_or_default(),
+        })
+    }
+
+    /// The folder's `config.toml` with these settings in it, unless a peer would refuse that.
+    pub fn config(&self, dir: &Path) -> Result<String> {
+        let mut config = read_config(dir)?;
+        let texts = [("max-upload", &self.max_upload), ("max-disk", &self.max_disk), ("advertise", &self.advertise)];
+        for (key, text) in texts {
+            if text.trim().is_empty() {
+                config.remove(key)
+            } else {
+                config.insert(key.into(), text.trim().into())
+            };
+        }
+        config.insert("always-on".into(), self.always_on.into());
+        let config = toml::to_string(&config)?;
+        Options::from_config(&config).map(|_| config).map_err(|(_, why)| anyhow!(why))
+    }
+
+    pub fn write(&self, folder: &Folder, rules: RulesId) -> Result<()> {
+        let was_advertised = !Self::read(folder.path())?.advertise.is_empty();
+        // A peer remembers that address, and would otherwise go on using it.
+        if was_advertised && let Some(mut profile) = store::read_profile(folder.path(), rules)? {
+            (profile.advertise, profile.discovery.host_name) = (None, None);
+            folder.save_profile(&profile)?;
+        }
+        folder.save(CONFIG_FILE, self.config(folder.path())?.as_bytes())?;
+        Ok(folder.save(TITLE_FILE, self.title.trim().as_bytes())?)
+    }
+}
+
+fn read_config(dir: &Path) -> Result<Table> {
+    let path = dir.join(CONFIG_FILE);
+    match fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Table::new()),
+        read => read?.parse().with_context(|| format!("correct {}", path.display())),
+    }
+}

@@ -1,0 +1,97 @@
+//! The launcher: what the program is when it is started with no arguments, as by a double click.
+//!
+//! It serves a page on which a player founds or joins worlds, and it runs a peer for each as a child process. It knows
+//! nothing that the command line does not: each button is a command, and each setting a line of `config.toml`.
+//!
+//! ```text
+//! DIR/             the first world, which commands use unless they are given another --dir
+//! DIR-2/, DIR-3/   later worlds
+//! DIR-launcher/    its lock and address, the peers' logs, and a backup on its way to or from the browser
+//! ```
+
+mod access;
+mod api;
+mod folders;
+mod peers;
+mod worlds;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use store::Folder;
+use tokio::sync::{Mutex, Notify};
+
+use self::access::Access;
+use self::folders::Folders;
+use self::peers::Peers;
+use crate::cli::print;
+use crate::{App, sockets};
+
+/// The page that a game must have in order to have a launcher.
+pub const PAGE: &str = "/launcher.html";
+const ADDRESS_FILE: &str = "address";
+
+#[derive(clap::Parser)]
+pub struct Options {
+    /// Where the peer of each new world listens for other peers [default: a free port on every address]
+    #[arg(long, value_name = "ADDR", env = "DRIFTMOOR_LISTEN")]
+    listen: Option<SocketAddr>,
+}
+
+struct Launcher {
+    app: App,
+    listen: Option<SocketAddr>,
+    access: Access,
+    folders: Folders,
+    peers: Peers,
+    /// Held by whoever starts a peer or writes to a world's folder.
+    turn: Mutex<()>,
+    quit: Notify,
+}
+
+/// Runs until the player quits. If another launcher is running, it only opens that one's page.
+pub async fn run(app: App, dir: &Path, options: Options) -> Result<()> {
+    (app.page)(PAGE).context("this program was built without the launcher's page. See --help for its commands")?;
+    let folders = Folders::beside(dir)?;
+    let own = match Folder::lock(&folders.own()) {
+        Err(store::Error::InUse(own)) => {
+            let addr = std::fs::read_to_string(own.join(ADDRESS_FILE)).context("it is starting already. Try again")?;
+            return show(&own, &addr);
+        }
+        locked => locked?,
+    };
+    let mut stop_requests = os::StopRequests::listen()?;
+    os::prepare_to_host()?;
+    let (listener, addr) = sockets::bind_http((Ipv4Addr::LOCALHOST, 0).into())?;
+    own.save(ADDRESS_FILE, addr.to_string().as_bytes())?;
+    let launcher = Arc::new(Launcher {
+        app,
+        listen: options.listen,
+        access: Access::new(own.path())?,
+        peers: Peers::new(own.path())?,
+        folders,
+        turn: Mutex::default(),
+        quit: Notify::new(),
+    });
+    show(own.path(), &addr.to_string())?;
+    print("Leave this running while you play. Quit on the page, or close this window, to hand over and leave.");
+
+    let asked = launcher.clone();
+    let server = axum::serve(listener, api::router(launcher.clone()))
+        .with_graceful_shutdown(async move { asked.quit.notified().await });
+    tokio::select! {
+        served = server => served?,
+        _ = stop_requests.next() => {}
+    }
+    launcher.peers.stop_all().await;
+    Ok(())
+}
+
+fn show(own: &Path, addr: &str) -> Result<()> {
+    let page = format!("http://{addr}/#ticket={}", access::issue_ticket(own)?);
+    print(&format!("If your browser does not open, go to {page}"));
+    let _ = os::open_in_browser(&page);
+    Ok(())
+}

@@ -1,0 +1,198 @@
+//! What a player can do with their worlds.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use client::Address;
+use protocol::{Restored, Role, Status};
+use serde::{Deserialize, Serialize};
+use store::{Folder, Source};
+use tokio::process::Command;
+use tokio::time::timeout;
+use wire::{Identity, Invite};
+
+use super::Launcher;
+use super::folders::{Number, Settings};
+use super::peers::Life;
+use crate::cli::{Client, key, waiting};
+use crate::founder::VERDICT;
+
+/// The page asks again soon.
+const STATUS_WITHIN: Duration = Duration::from_secs(2);
+
+/// A world, as the page lists it.
+#[derive(Serialize)]
+pub struct Listing {
+    number: Number,
+    folder: String,
+    settings: Settings,
+    life: Life,
+    /// Why the folder cannot be used, or the peer has failed.
+    trouble: Option<String>,
+    about: Option<About>,
+    hosting: Option<Hosting>,
+}
+
+#[derive(Serialize)]
+struct About {
+    world: String,
+    is_founder: bool,
+    port: u16,
+}
+
+#[derive(Serialize)]
+struct Hosting {
+    page: String,
+    cells: usize,
+    peers: u32,
+    /// Whether friends can reach a founder.
+    verdict: Option<String>,
+    waiting: Vec<String>,
+    disk_stalled: bool,
+    unconfirmed: bool,
+    restored: Option<Restored>,
+}
+
+#[derive(Deserialize)]
+pub struct NewWorld {
+    origin: Origin,
+    /// The player's.
+    name: String,
+    /// An exported key, whose avatar to play.
+    key: Option<String>,
+    settings: Settings,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Origin {
+    Found,
+    Invite(String),
+    /// The backup that was last uploaded.
+    Backup,
+}
+
+impl Launcher {
+    pub async fn list(&self) -> Vec<Listing> {
+        futures_util::future::join_all(self.folders.list().into_iter().map(|number| self.listing(number))).await
+    }
+
+    async fn listing(&self, number: Number) -> Listing {
+        let (dir, life) = (self.folders.path(number), self.peers.life(number));
+        let (profile, settings) = (store::read_profile(&dir, self.app.game.id()), Settings::read(&dir));
+        let trouble = (profile.as_ref().err().map(ToString::to_string))
+            .or(settings.as_ref().err().map(|error| format!("{error:#}")))
+            .or((life == Life::Failed).then(|| self.peers.last_words(number)));
+        let about = profile.ok().flatten().map(|profile| About {
+            world: format!("{:.8}", profile.world.id()),
+            is_founder: profile.invite.is_none(),
+            port: profile.listen.port(),
+        });
+        let hosting =
+            if life == Life::Running { timeout(STATUS_WITHIN, self.hosting(number)).await.ok() } else { None };
+        let (folder, settings) = (dir.display().to_string(), settings.unwrap_or_default());
+        Listing { number, folder, settings, life, trouble, about, hosting: hosting.and_then(Result::ok) }
+    }
+
+    async fn hosting(&self, number: Number) -> Result<Hosting> {
+        let dir = self.folders.path(number);
+        let (status, output): (Status, _) = (Client::in_folder(&dir).await?.status().await?, self.peers.output(number));
+        Ok(Hosting {
+            page: Address::in_folder(&dir)?.page(),
+            cells: status.hosted.len(),
+            peers: status.partners.saturating_sub(status.partners_down),
+            verdict: output.split("\n\n").find(|words| words.contains(VERDICT)).map(|it| it.replace('\n', " ")),
+            waiting: waiting::sentences(&status).collect(),
+            disk_stalled: status.disk_stalled,
+            unconfirmed: status.hosted.iter().any(|cell| cell.role == Role::Unconfirmed),
+            restored: status.restored,
+        })
+    }
+
+    /// Founds or joins. An invite to a world that the player is in already leads back to the same folder and avatar.
+    pub async fn add(&self, new: NewWorld) -> Result<Number> {
+        let (_turn, rules) = (self.turn.lock().await, self.app.game.id());
+        let mut identity = new.key.as_deref().map(key::parse).transpose()?;
+        let mut command = self.peers.command();
+        match &new.origin {
+            Origin::Found => _ = command.arg("new"),
+            Origin::Invite(pasted) => {
+                // It may come with the command in front of it.
+                let invite = pasted.split_whitespace().last().context("paste the invite that your friend sent")?;
+                // Other users of the machine can read a command's arguments, but not its environment.
+                command.arg("join").env("DRIFTMOOR_INVITE", invite);
+                if let Some(number) = self.folders.find(invite.parse::<Invite>()?.world, rules) {
+                    self.peers.stop(number).await;
+                    return self.peers.start(number, &self.folders.path(number), &mut command).await.map(|()| number);
+                }
+            }
+            Origin::Backup => {
+                command.args(["new", "--from"]).arg(self.upload());
+                let old = self.folders.find(Source::open(&self.upload(), rules)?.world, rules);
+                identity = identity.or(old.and_then(|old| store::read_identity(&self.folders.path(old)).ok()?));
+            }
+        }
+        command.arg(format!("--name={}", new.name.trim()));
+        command.args(self.listen.map(|addr| format!("--listen={addr}")));
+
+        let number = self.folders.unused();
+        let started = self.start_new(number, &new.settings, identity, &mut command).await;
+        let _ = std::fs::remove_file(self.upload());
+        if started.is_err() && self.peers.life(number) != Life::Running && !self.folders.holds_a_world(number) {
+            let _ = std::fs::remove_dir_all(self.folders.path(number));
+        }
+        started.map(|()| number)
+    }
+
+    async fn start_new(
+        &self,
+        number: Number,
+        settings: &Settings,
+        key: Option<Identity>,
+        command: &mut Command,
+    ) -> Result<()> {
+        let dir = self.folders.path(number);
+        let folder = Folder::lock(&dir)?;
+        settings.write(&folder, self.app.game.id())?;
+        key.map_or(Ok(()), |key| folder.save_identity(&key))?;
+        drop(folder);
+        self.peers.start(number, &dir, command).await
+    }
+
+    /// Hosts the world, unless a peer does so already, and returns the address of the game's page.
+    pub async fn play(&self, number: Number) -> Result<String> {
+        let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
+        if self.peers.life(number) != Life::Running && !matches!(Folder::lock(&dir), Err(store::Error::InUse(_))) {
+            self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
+        }
+        Ok(Address::in_folder(&dir)?.page())
+    }
+
+    /// A peer reads its settings when it starts, so one that is running says goodbye and comes back.
+    pub async fn change(&self, number: Number, settings: Settings) -> Result<()> {
+        let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
+        settings.config(&dir)?;
+        let was_running = self.peers.life(number) == Life::Running;
+        self.peers.stop(number).await;
+        let written =
+            Folder::lock(&dir).map_err(Into::into).and_then(|folder| settings.write(&folder, self.app.game.id()));
+        if was_running {
+            self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
+        }
+        written
+    }
+
+    pub fn folder(&self, number: Number) -> Result<PathBuf> {
+        ensure!(self.folders.holds_a_world(number), "there is no such world. Reload the page");
+        Ok(self.folders.path(number))
+    }
+
+    pub fn upload(&self) -> PathBuf {
+        self.folders.own().join("uploaded.backup")
+    }
+
+    pub fn download(&self, Number(number): Number) -> PathBuf {
+        self.folders.own().join(format!("world-{number}.backup"))
+    }
+}

@@ -1,0 +1,85 @@
+/** The launcher's API, whose other end is `crates/node/src/launcher/api.rs`. */
+
+export interface Settings {
+  title: string;
+  "max-upload": string;
+  "max-disk": string;
+  advertise: string;
+  "always-on": boolean;
+}
+
+export interface World {
+  number: number;
+  folder: string;
+  settings: Settings;
+  life: "stopped" | "running" | "failed";
+  trouble: string | null;
+  about: { world: string; is_founder: boolean; port: number } | null;
+  hosting: {
+    page: string;
+    cells: number;
+    peers: number;
+    verdict: string | null;
+    waiting: string[];
+    disk_stalled: boolean;
+    unconfirmed: boolean;
+    restored: "copied" | "outdated" | null;
+  } | null;
+}
+
+export interface NewWorld {
+  origin: "found" | "backup" | { invite: string };
+  name: string;
+  key: string | null;
+  settings: Settings;
+}
+
+export type Question = "invite" | "doctor" | "backup" | "key" | "not-a-copy" | "accept-loss";
+
+export interface Output {
+  succeeded: boolean;
+  out: string;
+  err: string;
+}
+
+/** The launcher has ended, or this page was not opened by it. */
+export class Gone extends Error {}
+
+async function send(method: string, path: string, body?: BodyInit): Promise<Response> {
+  const headers = {
+    authorization: `Bearer ${localStorage.getItem("launcher token")}`,
+    "content-type": "application/json",
+  };
+  const response = await fetch(`/api/${path}`, { method, headers, body }).catch(() => null);
+  if (!response || response.status === 401) throw new Gone("Driftmoor is not running any more. Start it again");
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+async function post<T>(path: string, body: unknown = null): Promise<T> {
+  return (await send("POST", path, JSON.stringify(body))).json();
+}
+
+/** Trades the ticket in the page's address, which is good once, for the token. */
+export async function enter(): Promise<void> {
+  const ticket = new URLSearchParams(location.hash.slice(1)).get("ticket");
+  history.replaceState(null, "", location.pathname);
+  const token = ticket && (await post<string>("token", ticket).catch(() => null));
+  if (token) localStorage.setItem("launcher token", token);
+}
+
+export const list = async (): Promise<World[]> => (await send("GET", "worlds")).json();
+export const add = (world: NewWorld) => post<number>("worlds", world);
+export const upload = (backup: File) => send("PUT", "upload", backup);
+export const play = (number: number) => post<string>(`worlds/${number}/play`);
+export const leave = (number: number) => post<null>(`worlds/${number}/leave`);
+export const change = (number: number, settings: Settings) => post<null>(`worlds/${number}/settings`, settings);
+export const download = async (number: number) => (await send("POST", `worlds/${number}/download`)).blob();
+export const quit = () => post<null>("quit");
+
+/** A command that fails may still have much to say, as a check-up does. One that says nothing else is an error. */
+export async function ask(number: number, question: Question): Promise<Output> {
+  const output = await post<Output>(`worlds/${number}/ask`, question);
+  if (!output.out) throw new Error(output.err.replace(/^error: /, ""));
+  return output;
+}

@@ -1,0 +1,148 @@
+/** One of the player's worlds, and all that can be done with it. */
+
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import * as api from "./api";
+import { WorldSettings } from "./forms";
+import { Copyable, Dialog, Failure, sentence, titleOf, useWork } from "./parts";
+import { islandPicture } from "./pictures";
+
+export function Card({ world, refresh }: { world: api.World; refresh: () => Promise<void> }) {
+  const { number, hosting, about } = world;
+  const { busy, error, attempt } = useWork();
+  const [shown, show] = useState<{ title: string; body: ComponentChildren } | "settings" | null>(null);
+  const close = () => (show(null), void refresh());
+  const act = (work: () => Promise<unknown>) => () => attempt(() => work().finally(refresh));
+
+  async function play() {
+    // A browser opens a tab only during the click, and the peer may have yet to start.
+    const tab = window.open("", `world ${number}`);
+    const page = await api.play(number).catch((failure) => (tab?.close(), Promise.reject(failure)));
+    (tab ?? window).location.href = page;
+  }
+
+  async function invite() {
+    const { out, err } = await api.ask(number, "invite");
+    const body = (
+      <>
+        <p class="about">Send this to somebody you trust. They start Driftmoor, and paste it into “Join a world”.</p>
+        <Copyable label="Invite" text={out} />
+        {err && (
+          <p class="note">{sentence(err.replace(/^note: /, "").replace("`driftmoor doctor`", "the check-up"))}</p>
+        )}
+      </>
+    );
+    show({ title: "Invite a friend", body });
+  }
+
+  async function backUp() {
+    const { out, succeeded } = await api.ask(number, "backup");
+    const link = document.createElement("a");
+    link.href = URL.createObjectURL(await api.download(number));
+    link.download = `${titleOf(world)} ${new Date().toISOString().slice(0, 10)}.driftmoor`;
+    link.click();
+    const body = (
+      <>
+        <p class="about">Keep it on another disk. Whoever has it can read the whole world.</p>
+        <pre>{out}</pre>
+      </>
+    );
+    show({ title: succeeded ? "Backed up" : "Backed up, in part", body });
+  }
+
+  async function checkUp() {
+    const { out, succeeded } = await api.ask(number, "doctor");
+    show({ title: succeeded ? "All is well" : "Something needs mending", body: <pre>{out}</pre> });
+  }
+
+  async function showKey() {
+    const body = (
+      <>
+        <p class="about">
+          Whoever has this key can play as you. On the other machine, join with any invite, and paste it under “More”.
+        </p>
+        <Copyable label="Secret key" text={(await api.ask(number, "key")).out} />
+      </>
+    );
+    show({ title: "Your secret key", body });
+  }
+
+  function vouch() {
+    const isOld = hosting?.restored === "outdated";
+    const give = async () => {
+      const { out } = await api.ask(number, isOld ? "accept-loss" : "not-a-copy");
+      show({ title: "Your word", body: <p>{out}</p> });
+    };
+    const body = (
+      <>
+        <p>{isOld ? ACCEPT_LOSS : NOT_A_COPY}</p>
+        <button class="plain danger" onClick={act(give)}>
+          {isOld ? "Go on, and lose what was saved since" : "It is no old copy: go on"}
+        </button>
+      </>
+    );
+    show({ title: "Go on without waiting?", body });
+  }
+
+  const button = (words: string, work: () => Promise<unknown>, kind = "plain") => (
+    <button class={kind} disabled={busy} onClick={act(work)}>
+      {words}
+    </button>
+  );
+  return (
+    <li class="card" aria-label={titleOf(world)}>
+      <img src={islandPicture(about?.world ?? "")} alt="" class={hosting ? "" : "asleep"} />
+      <div>
+        <h2>{titleOf(world)}</h2>
+        <p class={`state ${hosting ? "hosting" : world.life}`}>{stateOf(world)}</p>
+        {hosting?.verdict && (
+          <p class={/^Friends can /.test(hosting.verdict) ? "note good" : "note"}>{hosting.verdict}</p>
+        )}
+        {hosting?.waiting.map((words) => (
+          <p class="note">{words}</p>
+        ))}
+        {hosting?.disk_stalled && <Failure words="the disk is full or stalled, so nothing is saved here. Make room" />}
+        {hosting && (hosting.restored || (hosting.unconfirmed && hosting.waiting.length > 0)) && (
+          <p class="note">
+            This machine cannot prove that its copy of the world is the latest, so it waits for a friend’s.{" "}
+            <button class="link" onClick={vouch}>
+              What if nobody comes?
+            </button>
+          </p>
+        )}
+        <Failure words={error || world.trouble} />
+        <footer>
+          {about && button("Play", play, "primary")}
+          {hosting && button("Invite", invite)}
+          {about && button("Back up", backUp)}
+          {hosting && button("Check-up", checkUp)}
+          {about && button("Settings", async () => show("settings"))}
+          {world.life === "running" && button("Leave", () => api.leave(number))}
+        </footer>
+      </div>
+      {shown === "settings" ? (
+        <WorldSettings world={world} close={close} showKey={act(showKey)} />
+      ) : (
+        shown && (
+          <Dialog title={shown.title} close={close}>
+            {shown.body}
+          </Dialog>
+        )
+      )}
+    </li>
+  );
+}
+
+const NOT_A_COPY = `You can give your word that this world's data folder is just as Driftmoor last left it: not restored from
+  a backup or a snapshot, and with no copy that has run elsewhere. If that is false, other players may lose what they have
+  saved, and things may be duplicated, for good. Waiting is always safe.`;
+const ACCEPT_LOSS = `This world's data folder is an old copy, and a later one has run. Put that one back if you can, or wait for
+  a friend who has played since. Go on from this copy only if every later one is gone for good: all that was saved since is lost.`;
+
+function stateOf({ life, hosting, about }: api.World): string {
+  const count = (count: number, thing: string) => `${count} ${thing}${count === 1 ? "" : "s"}`;
+  if (!hosting)
+    return { running: "Starting…", failed: "Stopped", stopped: about ? "Not hosting" : "Cannot be opened" }[life];
+  if (!hosting.cells) return "Online, and hosting nothing yet";
+  return `Hosting ${count(hosting.cells, "island")}, ${hosting.peers ? `with ${count(hosting.peers, "other")}` : "alone"}`;
+}

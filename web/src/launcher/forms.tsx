@@ -1,0 +1,201 @@
+/** Founding, joining, and a world's settings. */
+
+import { limits } from "@driftmoor/client";
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import * as api from "./api";
+import { Dialog, Failure, Field, titleOf, useWork } from "./parts";
+
+export type Way = "found" | "join" | "backup";
+
+const WAYS: Record<Way, { title: string; verb: string; about: string }> = {
+  found: {
+    title: "Found a world",
+    verb: "Found it",
+    about: "It will live on your machine, and on those of all who join.",
+  },
+  join: {
+    title: "Join a world",
+    verb: "Join",
+    about: "You start beside your friend, and host your share while you play.",
+  },
+  backup: {
+    title: "Found a world from a backup",
+    verb: "Found it",
+    about: "For when a world cannot go on. This is a new world with the old one's things, so friends need new invites.",
+  },
+};
+const UPLOADS = {
+  "": "What my line allows",
+  "500kbit": "0.5 Mbit/s",
+  "1mbit": "1 Mbit/s",
+  "2mbit": "2 Mbit/s",
+  "5mbit": "5 Mbit/s",
+};
+const DISKS = { "": "What the world needs", "100MB": "100 MB", "500MB": "500 MB", "2GB": "2 GB", "10GB": "10 GB" };
+const UNSET: api.Settings = { title: "", "max-upload": "", "max-disk": "", advertise: "", "always-on": false };
+
+export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]; close: () => void }) {
+  const [avatar, setAvatar] = useState("");
+  async function add(form: FormData) {
+    const name = String(form.get("name")).trim();
+    if (!name || new TextEncoder().encode(name).length > limits.MAX_NAME) {
+      throw new Error(`a name has 1 to ${limits.MAX_NAME} letters, and fewer if they are not plain ones`);
+    }
+    localStorage.setItem("name", name);
+    if (way === "backup") await api.upload(form.get("backup") as File);
+    const key = avatar === "key" ? String(form.get("key")) : avatar ? (await api.ask(Number(avatar), "key")).out : null;
+    const origin = way === "join" ? { invite: String(form.get("invite")) } : way;
+    await api.add({ origin, name, key, settings: settingsIn(form) });
+  }
+  return (
+    <Form {...WAYS[way]} close={close} submit={add}>
+      {way === "join" && (
+        <Field label="Invite">
+          <input
+            name="invite"
+            required
+            autocomplete="off"
+            spellcheck={false}
+            placeholder="Paste what your friend sent"
+          />
+        </Field>
+      )}
+      {way === "backup" && (
+        <Field label="Backup">
+          <input name="backup" type="file" required />
+        </Field>
+      )}
+      <Field label="Your name" hint="What others see you as.">
+        <input name="name" required maxLength={limits.MAX_NAME} defaultValue={localStorage.getItem("name") ?? ""} />
+      </Field>
+      <SettingsFields settings={UNSET}>
+        {way !== "found" && (
+          <Field label="Avatar" hint="A world that was founded from a backup knows you by your key in the old one.">
+            <select value={avatar} onChange={({ currentTarget }) => setAvatar(currentTarget.value)}>
+              <option value="">{way === "join" ? "A new one" : "Mine, if I played that world here"}</option>
+              {worlds.map((world) => (
+                <option value={world.number}>The one I had in {titleOf(world)}</option>
+              ))}
+              <option value="key">One from another machine</option>
+            </select>
+          </Field>
+        )}
+        {avatar === "key" && (
+          <Field label="Secret key" hint="It is in that machine's settings for the world.">
+            <input name="key" required autocomplete="off" spellcheck={false} />
+          </Field>
+        )}
+      </SettingsFields>
+    </Form>
+  );
+}
+
+export function WorldSettings({ world, close, showKey }: { world: api.World; close: () => void; showKey: () => void }) {
+  const about = world.life === "running" ? "Saving hands over and rejoins, which takes a few seconds." : "";
+  const save = (form: FormData) => api.change(world.number, settingsIn(form));
+  return (
+    <Form title={`Settings for ${titleOf(world)}`} verb="Save" about={about} close={close} submit={save}>
+      <SettingsFields settings={world.settings} port={world.about?.port}>
+        <p>
+          <small>Its data folder is {world.folder}</small>
+        </p>
+        <button type="button" class="plain" onClick={showKey}>
+          Move my avatar to another machine
+        </button>
+      </SettingsFields>
+    </Form>
+  );
+}
+
+interface FormProps {
+  title: string;
+  verb: string;
+  about: string;
+  close: () => void;
+  submit: (form: FormData) => Promise<unknown>;
+  children: ComponentChildren;
+}
+
+function Form({ title, verb, about, close, submit, children }: FormProps) {
+  const { busy, error, attempt } = useWork();
+  function onSubmit(event: SubmitEvent) {
+    event.preventDefault();
+    const form = new FormData(event.currentTarget as HTMLFormElement);
+    void attempt(() => submit(form).then(close));
+  }
+  return (
+    <Dialog title={title} close={close}>
+      {about && <p class="about">{about}</p>}
+      <form onSubmit={onSubmit}>
+        {children}
+        <Failure words={error} />
+        <button class="primary" disabled={busy}>
+          {busy ? "One moment…" : verb}
+        </button>
+      </form>
+    </Dialog>
+  );
+}
+
+function SettingsFields({
+  settings,
+  port,
+  children,
+}: {
+  settings: api.Settings;
+  port?: number;
+  children: ComponentChildren;
+}) {
+  const forwarded = port ? `UDP port ${port}` : "a port";
+  return (
+    <>
+      <Field label="World's title" hint="Only for your own list.">
+        <input name="title" maxLength={40} defaultValue={settings.title} autocomplete="off" />
+      </Field>
+      <div class="pair">
+        <Choice label="Upload at most" name="max-upload" choices={UPLOADS} first={settings["max-upload"]} />
+        <Choice label="Disk at most" name="max-disk" choices={DISKS} first={settings["max-disk"]} />
+      </div>
+      <details>
+        <summary>More</summary>
+        <label class="check">
+          <input type="checkbox" name="always-on" defaultChecked={settings["always-on"]} />
+          This machine stays on, and keeps the world open for friends
+        </label>
+        <Field
+          label="Public address (--advertise)"
+          hint={`Only if you have forwarded ${forwarded} in your router yourself.`}
+        >
+          <input name="advertise" defaultValue={settings.advertise} placeholder={`home.example.org:${port ?? 7470}`} />
+        </Field>
+        {children}
+      </details>
+    </>
+  );
+}
+
+/** A value that was written into `config.toml` by hand is offered too. */
+function Choice({ label, name, choices, first }: { label: string; name: string; choices: object; first: string }) {
+  const [value, setValue] = useState(first);
+  return (
+    <Field label={label}>
+      <select name={name} value={value} onChange={({ currentTarget }) => setValue(currentTarget.value)}>
+        {Object.entries(first in choices ? choices : { ...choices, [first]: first }).map(([value, words]) => (
+          <option value={value}>{words}</option>
+        ))}
+      </select>
+    </Field>
+  );
+}
+
+function settingsIn(form: FormData): api.Settings {
+  const text = (name: string) => String(form.get(name) ?? "");
+  return {
+    title: text("title"),
+    "max-upload": text("max-upload"),
+    "max-disk": text("max-disk"),
+    advertise: text("advertise"),
+    "always-on": form.has("always-on"),
+  };
+}

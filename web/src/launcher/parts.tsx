@@ -1,0 +1,73 @@
+/** What the launcher's cards and forms are made of. */
+
+import type { ComponentChildren } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import type { World } from "./api";
+
+export function titleOf({ settings, about, number }: World): string {
+  return settings.title || `World ${about?.world ?? number}`;
+}
+
+/** The program's messages begin in lower case and have no full stop, as on a command line. */
+export function sentence(words: string): string {
+  return words.replace(/^./, (first) => first.toUpperCase()).replace(/[^.!?]$/, "$&.");
+}
+
+/** Runs one piece of work at a time, and keeps why the last one failed. */
+export function useWork() {
+  const [busy, setBusy] = useState(false);
+  const [error, setError] = useState("");
+  async function attempt(work: () => Promise<unknown>) {
+    setBusy(true);
+    setError("");
+    await work().catch((failure: Error) => setError(failure.message));
+    setBusy(false);
+  }
+  return { busy, error, attempt };
+}
+
+export function Failure({ words }: { words: string | null }) {
+  return words ? (
+    <p class="note bad" role="alert">
+      {sentence(words)}
+    </p>
+  ) : null;
+}
+
+export function Dialog({ title, close, children }: { title: string; close: () => void; children: ComponentChildren }) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  useEffect(() => dialog.current!.showModal(), []);
+  return (
+    <dialog ref={dialog} onClose={close} aria-label={title}>
+      <h2>{title}</h2>
+      {children}
+      <button class="close" aria-label="Close" onClick={close}>
+        ×
+      </button>
+    </dialog>
+  );
+}
+
+export function Field({ label, hint, children }: { label: string; hint?: string; children: ComponentChildren }) {
+  return (
+    <div class="field">
+      <label>
+        <span>{label}</span>
+        {children}
+      </label>
+      {hint && <small>{hint}</small>}
+    </div>
+  );
+}
+
+export function Copyable({ label, text }: { label: string; text: string }) {
+  const [copied, setCopied] = useState(false);
+  return (
+    <footer>
+      <input readOnly aria-label={label} value={text} onFocus={({ currentTarget }) => currentTarget.select()} />
+      <button class="primary" onClick={() => navigator.clipboard.writeText(text).then(() => setCopied(true))}>
+        {copied ? "Copied" : "Copy"}
+      </button>
+    </footer>
+  );
+}

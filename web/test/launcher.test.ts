@@ -1,0 +1,344 @@
+/** The program with no arguments, driven only through its page, as a player who never opens a terminal would. */
+
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import {
+  existsSync,
+  mkdirSync,
+  mkdtempSync,
+  readdirSync,
+  readFileSync,
+  renameSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
+import { createServer, request } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import type { Browser, Page } from "playwright-core";
+import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
+import { inFolder, isSaved } from "@driftmoor/client/node";
+import { button, launch, newPage } from "./browser";
+import { built } from "./repo";
+
+let browser: Browser, root: string;
+const faults: string[] = [];
+const programs: ChildProcess[] = [];
+
+beforeAll(async () => void (browser = await launch()));
+afterAll(() => browser.close());
+beforeEach(() => void (root = mkdtempSync(join(tmpdir(), "driftmoor-"))));
+afterEach(async () => {
+  await Promise.all(browser.contexts().map((context) => context.close()));
+  await Promise.all(programs.splice(0).map((program) => program.kill() && once(program, "exit")));
+  rmSync(root, { recursive: true });
+  expect(faults.splice(0)).toEqual([]);
+});
+
+/** A player's machine: a home directory, a loopback address, and a "browser" that notes what it is asked to open. */
+class Machine {
+  readonly home: string;
+  program!: ChildProcess;
+  page!: Page;
+
+  constructor(private readonly number: number) {
+    this.home = join(root, `machine-${number}`);
+    mkdirSync(this.home);
+    writeFileSync(join(this.home, "browser"), `#!/bin/sh\necho "$1" > ~/opening && mv ~/opening ~/opened`, {
+      mode: 0o700,
+    });
+  }
+
+  /** Returns the process, and the address that it opened. */
+  async doubleClick(): Promise<[ChildProcess, string]> {
+    const opened = join(this.home, "opened");
+    rmSync(opened, { force: true });
+    const env = {
+      PATH: process.env.PATH,
+      HOME: this.home,
+      BROWSER: join(this.home, "browser"),
+      DRIFTMOOR_MARKS: join(this.home, "marks"),
+      DRIFTMOOR_LISTEN: `127.0.${this.number}.1:0`,
+    };
+    const program = spawn(built("driftmoor"), { env, stdio: ["ignore", "ignore", "inherit"] });
+    programs.push(program);
+    await expect.poll(() => existsSync(opened)).toBe(true);
+    return [program, readFileSync(opened, "utf8").trim()];
+  }
+
+  async start(): Promise<this> {
+    const [program, address] = await this.doubleClick();
+    [this.program, this.page] = [program, await newPage(browser, faults, { width: 1280, height: 720 })];
+    await this.page.goto(address);
+    await button(this.page, "Quit").waitFor();
+    return this;
+  }
+
+  folder(suffix = ""): string {
+    return join(this.home, `.local/share/driftmoor${suffix}`);
+  }
+
+  card(title: string) {
+    return this.page.getByRole("listitem", { name: title, exact: true });
+  }
+
+  press(title: string, name: string) {
+    return this.card(title).getByRole("button", { name, exact: true }).click();
+  }
+
+  async fill(way: string, fields: Record<string, string>): Promise<void> {
+    await this.page.getByRole("button", { name: way }).first().click();
+    for (const [label, value] of Object.entries(fields)) await this.page.getByLabel(label).last().fill(value);
+  }
+
+  async submit(): Promise<void> {
+    await this.page.locator("dialog form .primary").click();
+    await this.page.locator("dialog").waitFor({ state: "detached" });
+  }
+
+  async found(title: string): Promise<this> {
+    await this.fill("Found a world", { "Your name": "Ada", "World's title": title });
+    await this.submit();
+    await this.card(title).getByText("alone").waitFor();
+    return this;
+  }
+
+  async invite(title: string): Promise<string> {
+    await this.press(title, "Invite");
+    const invite = await this.page.getByRole("textbox", { name: "Invite" }).inputValue();
+    await this.screenshot("invite");
+    await button(this.page, "Close").click();
+    return invite;
+  }
+
+  /** Opens the game from the launcher, and waits until it shows these players. */
+  async play(title: string, names: string[]): Promise<void> {
+    const [game] = await Promise.all([this.page.waitForEvent("popup"), this.press(title, "Play")]);
+    for (const name of names) await game.locator(".tag", { hasText: name }).waitFor({ state: "attached" });
+    await game.close();
+  }
+
+  /** Saves a line of chat, and returns who said it and all that has been said. */
+  async say(text: string, suffix = "") {
+    const client = inFolder(this.folder(suffix));
+    await expect.poll(async () => isSaved(await client.act({ say: { text } }))).toBe(true);
+    const { view } = await client.look();
+    client.close();
+    return { player: client.hello?.player, chat: view.chat.map((line) => line.text) };
+  }
+
+  async screenshot(name: string): Promise<void> {
+    if (process.env.SCREENS) await this.page.screenshot({ path: join(process.env.SCREENS, `launcher-${name}.png`) });
+  }
+}
+
+/** Ada's machine is always on, so it has the only vote: without its goodbye, Bo could save nothing. */
+async function twoFriends(): Promise<[Machine, Machine]> {
+  const [ada, bo] = [await new Machine(1).start(), await new Machine(2).start()];
+  await ada.screenshot("welcome");
+  await ada.fill("Found a world", { "Your name": "Ada", "World's title": "Skyhaven" });
+  await ada.page.getByLabel("Upload at most").selectOption("2 Mbit/s");
+  await ada.page.getByText("More").click();
+  await ada.page.getByLabel("This machine stays on").check();
+  await ada.screenshot("found");
+  await ada.submit();
+  await ada.card("Skyhaven").getByText("Only this machine can reach you").waitFor();
+  const invite = ` driftmoor join ${await ada.invite("Skyhaven")} `;
+  await bo.fill("Join a world", { Invite: invite, "Your name": "--Bo", "World's title": "Ada's" });
+  await bo.screenshot("join");
+  await bo.submit();
+  await bo.play("Ada's", ["--Bo"]);
+  await bo.card("Ada's").getByText("with 1 other").waitFor();
+  const client = inFolder(bo.folder());
+  await expect
+    .poll(async () => (await client.look()).voters)
+    .toSatisfy((v: string[]) => v.length === 1 && v[0] !== client.hello?.player);
+  await expect.poll(async () => (await client.status()).copying).toEqual([]);
+  client.close();
+  return [ada, bo];
+}
+
+test("friends found and join a world, and one quits with a goodbye and comes back to it", async () => {
+  const [ada, bo] = await twoFriends();
+  expect(readFileSync(join(ada.folder(), "config.toml"), "utf8")).toContain(`max-upload = "2mbit"`);
+  const { player } = await ada.say("hello");
+  const ended = once(ada.program, "exit");
+  await button(ada.page, "Quit").click();
+  await ada.page.getByText("Fair winds").waitFor();
+  await ada.screenshot("goodbye");
+  expect(await ended).toEqual([0, null]);
+  await bo.say("alone");
+
+  await ada.start();
+  await ada.card("Skyhaven").getByText("Not hosting").waitFor();
+  await ada.play("Skyhaven", ["Ada"]);
+  expect(await ada.say("back")).toEqual({ player, chat: ["hello", "alone", "back"] });
+
+  // A new invite leads to the same avatar, and to no second folder.
+  await bo.fill("Join a world", { Invite: await ada.invite("Skyhaven"), "Your name": "Bo" });
+  await bo.submit();
+  expect([(await bo.say("again")).chat.length, existsSync(bo.folder("-2"))]).toEqual([4, false]);
+});
+
+test("a launcher that is killed leaves no peer behind, and no friend waiting", async () => {
+  const [ada, bo] = await twoFriends();
+  const address = readFileSync(join(ada.folder(), "api.url"), "utf8").replace("ws:", "http:");
+  ada.program.kill("SIGKILL");
+  await ada.page.getByText("Start Driftmoor").waitFor();
+  await expect.poll(() => fetch(address).then(Boolean, () => false)).toBe(false);
+  await bo.say("alone");
+});
+
+test("a backup is downloaded, and founds a second world in which the player has their avatar", async () => {
+  const ada = await (await new Machine(1).start()).found("Skyhaven");
+  const { player } = await ada.say("remember me");
+  const [download] = await Promise.all([ada.page.waitForEvent("download"), ada.press("Skyhaven", "Back up")]);
+  expect(download.suggestedFilename()).toMatch(/^Skyhaven \d{4}-\d\d-\d\d\.driftmoor$/);
+  await ada.page.getByRole("dialog", { name: "Backed up", exact: true }).waitFor();
+  await ada.screenshot("backup");
+  await button(ada.page, "Close").click();
+  await ada.press("Skyhaven", "Leave");
+  await ada.card("Skyhaven").getByText("Not hosting").waitFor();
+
+  await ada.fill("Found a world from a backup", { "World's title": "New Skyhaven" });
+  await ada.page.locator("input[type=file]").setInputFiles(await download.path());
+  await ada.submit();
+  expect(await ada.say("I do", "-2")).toEqual({ player, chat: ["remember me", "I do"] });
+  await ada.card("New Skyhaven").getByText("alone").waitFor();
+  await ada.screenshot("worlds");
+  await ada.press("New Skyhaven", "Check-up");
+  await ada.page.locator("dialog pre", { hasText: "Disk" }).waitFor();
+  await ada.screenshot("check-up");
+  expect(readdirSync(ada.folder("-launcher")).filter((name) => name.endsWith(".backup"))).toEqual([]);
+});
+
+test("settings change while a world runs, and an avatar moves to another machine by its key", async () => {
+  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  const config = join(ada.folder(), "config.toml");
+  writeFileSync(config, `${readFileSync(config)}lan = "off"\n`);
+  await ada.press("Skyhaven", "Settings");
+  await ada.page.getByLabel("Disk at most").selectOption("500 MB");
+  await ada.page.getByText("More").click();
+  await ada.page.getByLabel("Public address").fill("no address");
+  await button(ada.page, "Save").click();
+  await ada.page.getByRole("alert").waitFor();
+  await ada.screenshot("settings");
+  await ada.page.getByLabel("Public address").fill("");
+  await ada.submit();
+  expect(readFileSync(config, "utf8")).toMatch(/lan = "off"\n[^]*max-disk = "500MB"/);
+  const { player } = await ada.say("still here");
+
+  await ada.press("Skyhaven", "Settings");
+  await ada.page.getByText("More").click();
+  await button(ada.page, "Move my avatar to another machine").click();
+  const key = await ada.page.getByRole("textbox", { name: "Secret key" }).inputValue();
+  await button(ada.page, "Close").click();
+  await laptop.fill("Join a world", { Invite: await ada.invite("Skyhaven"), "Your name": "Ada" });
+  await laptop.page.getByText("More").click();
+  await laptop.page.getByLabel("Avatar").selectOption("One from another machine");
+  await laptop.page.getByLabel("Secret key").fill(key);
+  await laptop.submit();
+  const client = inFolder(laptop.folder());
+  expect((await client.status()).peer).toBe(player);
+  client.close();
+});
+
+test("a folder that was moved waits for its owner's word, which the page takes", async () => {
+  const ada = await (await new Machine(1).start()).found("Skyhaven");
+  await ada.say("before");
+  await ada.press("Skyhaven", "Leave");
+  await ada.card("Skyhaven").getByText("Not hosting").waitFor();
+  renameSync(ada.folder(), ada.folder("-7"));
+  await ada.page.reload();
+  // Saving settings adds a file, which must not wipe out the trace of the move.
+  await ada.press("Skyhaven", "Settings");
+  await ada.page.getByLabel("Disk at most").selectOption("2 GB");
+  await ada.submit();
+  await ada.play("Skyhaven", []);
+  await ada.press("Skyhaven", "What if nobody comes?");
+  await ada.page.getByText("Waiting is always safe").waitFor();
+  await ada.screenshot("vouch");
+  await button(ada.page, "It is no old copy: go on").click();
+  await ada.page.getByText("took your word").waitFor();
+  expect((await ada.say("after", "-7")).chat).toEqual(["before", "after"]);
+});
+
+test("a damaged invite or backup is refused in words, and leaves no folder behind", async () => {
+  const ada = await new Machine(1).start();
+  await ada.fill("Join a world", { Invite: "--help", "Your name": "Ada" });
+  await button(ada.page, "Join").click();
+  await ada.page.getByRole("alert").getByText("invite").waitFor();
+  await button(ada.page, "Close").click();
+  await ada.fill("Found a world from a backup", {});
+  await ada.page
+    .locator("input[type=file]")
+    .setInputFiles({ name: "a.txt", mimeType: "text/plain", buffer: Buffer.from("no") });
+  await button(ada.page, "Found it").click();
+  await ada.page.getByRole("alert").getByText("neither a backup").waitFor();
+  expect(existsSync(ada.folder())).toBe(false);
+});
+
+test("a second start opens the first one's page, by an address that is good only once", async () => {
+  const ada = await (await new Machine(1).start()).found("Skyhaven");
+  const [second, address] = await ada.doubleClick();
+  await expect.poll(() => second.exitCode).toBe(0);
+  for (const shown of ["Skyhaven", "Start Driftmoor"]) {
+    const page = await newPage(browser, faults);
+    await page.goto(address);
+    await page.getByText(shown).waitFor();
+  }
+});
+
+test("a page of another origin can neither drive it nor frame it, even with its token", async () => {
+  const ada = await (await new Machine(1).start()).found("Skyhaven");
+  const [origin, token] = await ada.page.evaluate(
+    () => [location.origin, localStorage.getItem("launcher token")!] as const,
+  );
+  const server = createServer((_, response) => response.end("<!doctype html>")).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const hostile = await ada.page.context().newPage();
+  await hostile.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  const got = await hostile.evaluate(
+    async ([origin, token]) => {
+      const headers = { authorization: `Bearer ${token}` };
+      await fetch(`${origin}/api/quit`, { method: "POST", mode: "no-cors", credentials: "include", headers }).catch(
+        () => {},
+      );
+      const frame = Object.assign(document.createElement("iframe"), { src: origin });
+      await new Promise((loaded) => (document.body.appendChild(frame).onload = loaded));
+      const tries = [
+        fetch(`${origin}/api/quit`, { method: "POST", headers }),
+        fetch(`${origin}/api/worlds`, { headers }),
+      ];
+      return (await Promise.allSettled(tries)).map(({ status }) => status);
+    },
+    [origin, token] as const,
+  );
+  expect(got).toEqual(["rejected", "rejected"]);
+  expect(hostile.frames().filter((frame) => frame.url().startsWith(origin))).toEqual([]);
+  expect(
+    faults.splice(0).filter((fault) => !fault.includes("frame-ancestors") && !fault.startsWith("chrome-error")),
+  ).toEqual([]);
+  server.close();
+
+  // The same without a browser's own checks, and by a name that has been pointed at loopback.
+  const status = (path: string, headers: Record<string, string>) =>
+    new Promise((resolve) =>
+      request(origin + path, { method: "POST", headers }, (it) => resolve(it.resume().statusCode)).end(),
+    );
+  const authorization = `Bearer ${token}`;
+  for (const path of [
+    "/api/quit",
+    "/api/worlds",
+    ...["play", "leave", "settings", "ask", "download"].map((verb) => `/api/worlds/1/${verb}`),
+  ]) {
+    expect(await status(path, { authorization, origin: "http://127.0.0.1:1" })).toBe(403);
+    expect(await status(path, { authorization, origin: "null" })).toBe(403);
+    expect(await status(path, { authorization, host: "rebound.example" })).toBe(403);
+    expect(await status(path, { origin })).toBe(401);
+    expect(await status(path, { origin, authorization: "Bearer null" })).toBe(401);
+  }
+  await ada.say("undisturbed");
+  expect(await status("/api/worlds/1/leave", { origin, authorization })).toBe(200);
+});
