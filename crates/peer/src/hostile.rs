@@ -96,7 +96,7 @@ impl Peer {
             Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
             Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),
             Lie::Invite => {
-                Message::Seat(cell, SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], tick: Tick(0) })
+                Message::Seat(cell, SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], ahead: 1, tick: Tick(0) })
             }
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell }),
             Lie::Wake(child, voters) => Message::Seat(child, SeatTalk::Wake { parent: cell, voters }),
@@ -132,7 +132,7 @@ impl Peer {
             Demand::Events => {
                 Message::Feed(cell, FeedTalk::Tap { have: Some(Version(1)), attachment: None, relay: true, pass: None })
             }
-            Demand::Chunk(hash) => Message::Chunk(hash, ChunkTalk::Want { urgent: true }),
+            Demand::Chunk(hash) => Message::Chunk(hash, ChunkTalk::Want { ahead: 0 }),
         };
         net.shout(&victim, &message);
     }

@@ -11,6 +11,8 @@ use crate::cell::Mail;
 use crate::env::{Env, Net};
 use crate::message::{ChunkTalk, Message, Petition, RouteTalk};
 
+/// A player's read is served like the repair of a group that is down to this many voters.
+const URGENCY: usize = crate::sizes::SHED_FLOOR;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 const DEADLINE: Duration = Duration::from_secs(12);
 const MAX_OPEN: usize = 256;
@@ -143,13 +145,13 @@ impl Inquiries {
                 }
                 Subject::Chunk(hash) if env.chunks.has(hash) => {
                     let me = env.net.me;
-                    env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { urgent: true }));
+                    env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY }));
                 }
                 Subject::Glimpse => {}
                 Subject::Chunk(_) if unknown => {}
                 Subject::Chunk(hash) => {
                     let holder = voters[(hash.short() as usize).wrapping_add(inquiry.tries) % voters.len()];
-                    env.net.send(&holder, Message::Chunk(hash, ChunkTalk::Want { urgent: true }));
+                    env.net.send(&holder, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY }));
                 }
             }
             match inquiry.subject {

@@ -312,10 +312,11 @@ pub(crate) struct Sealed {
 /// To a peer that might take a seat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SeatTalk {
-    /// Would you? `sample` is one of the cell's chunks, and `voters` how many it has left.
-    Canvass { sample: Option<Hash>, voters: usize },
+    /// Would you? `sample` is one of the cell's chunks, and `ahead` is how many running members and
+    /// recruits it has before you. The fewer, the more urgent is your copy.
+    Canvass { sample: Option<Hash>, ahead: usize },
     /// Copy these from the voters. Repeated for as long as it stands.
-    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, tick: Tick },
+    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick },
     /// Keep a seat on disk in a cell that `parent` may beget.
     Prepare { parent: CellId },
     /// The parent has committed this founding roster.
@@ -330,6 +331,10 @@ pub(crate) enum OfferTalk {
         burden: u32,
     },
     Unwilling,
+    /// Not just now: too many cells are being copied for one with so many `ahead`.
+    Busy {
+        ahead: usize,
+    },
     Copying,
     Ready(MemberId),
     Prepared {
@@ -349,8 +354,9 @@ pub(crate) enum OfferTalk {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum ChunkTalk {
+    /// `ahead` is how many copies there are, or will be before the asker's.
     Want {
-        urgent: bool,
+        ahead: usize,
     },
     /// In the body.
     Have,

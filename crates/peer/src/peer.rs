@@ -121,6 +121,7 @@ impl Peer {
             identity,
             world,
             rng: rng.fork(),
+            backlog: Default::default(),
             quests: Default::default(),
             signals: Default::default(),
             effects: Vec::new(),
@@ -627,8 +628,8 @@ impl Peer {
                     self.inquiries.on_chunk(&mut env.net, hash, &body);
                 }
                 match talk {
-                    ChunkTalk::Want { urgent } => {
-                        env.chunks.serve(&mut env.net, from, hash, host.class_of_copy(hash, urgent))
+                    ChunkTalk::Want { ahead } => {
+                        env.chunks.serve(&mut env.net, from, hash, host.class_of_copy(hash, ahead), ahead)
                     }
                     answer => env.chunks.on_answer(&mut env.net, from, hash, answer, &body),
                 }

@@ -12,6 +12,7 @@ use wire::{Blob, CellId, ChunkRef, Contact, Hash, Map, PackedMap, PeerId, Time};
 
 use super::{Net, Signal};
 use crate::message::{ChunkTalk, Message};
+use crate::sizes::{ENDANGERED, GROUP_SIZE};
 use crate::{Effect, Limits, Note};
 
 /// Chunks asked for at once. With 64 KB pages this fills about half of a 50 Mbit/s downlink.
@@ -41,7 +42,7 @@ pub(crate) struct Chunks {
     /// Whether a chunk that a copy lacks may have been unpinned. Looking at them all is most of the work in a storm.
     recount: bool,
     asked: Vec<Ask>,
-    shunned: Vec<(PeerId, Time)>,
+    shunned: Vec<Shun>,
     wake: Option<Time>,
 }
 
@@ -69,11 +70,34 @@ pub(crate) enum Reader {
     Nobody,
 }
 
+/// Where a cell's chunks are to be had.
+pub(crate) struct Source {
+    pub holders: Vec<Contact>,
+    /// How many copies there are, or will be before this one. The fewer, the more urgent it is.
+    pub ahead: usize,
+}
+
+impl FromIterator<Contact> for Source {
+    fn from_iter<I: IntoIterator<Item = Contact>>(holders: I) -> Self {
+        let holders: Vec<_> = holders.into_iter().collect();
+        Self { ahead: holders.len(), holders }
+    }
+}
+
 struct Copy {
     cell: CellId,
     missing: Vec<ChunkRef>,
     holders: Vec<Contact>,
+    ahead: usize,
     turn: usize,
+}
+
+/// A holder that is left alone for a while.
+struct Shun {
+    holder: PeerId,
+    until: Time,
+    /// Otherwise it lacked the chunk, or did not answer.
+    is_only_busy: bool,
 }
 
 struct Ask {
@@ -109,6 +133,11 @@ impl Chunks {
     /// How many cells' chunks are being fetched.
     pub fn copies(&self) -> usize {
         self.copies.len()
+    }
+
+    /// How many of those would be served before a copy with so many `ahead`, or beside it.
+    pub fn copies_before(&self, ahead: usize) -> usize {
+        self.copies.partition_point(|copy| copy.ahead <= ahead)
     }
 
     pub fn stored_bytes(&self) -> u64 {
@@ -246,24 +275,27 @@ impl Chunks {
     }
 
     /// Fetches those of a cell's pinned `chunks` that are missing. [`Signal::Copied`] follows.
-    pub fn fetch(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], mut holders: Vec<Contact>) {
+    pub fn fetch(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], source: Source) {
+        let Source { mut holders, ahead } = source;
         let earlier = self.copies.iter().position(|copy| copy.cell == cell).map(|at| self.copies.remove(at));
         let mut missing = earlier.map_or(Vec::new(), |copy| copy.missing);
         missing.extend(chunks.iter().filter(|chunk| !self.has(chunk.hash)));
         missing.sort();
         missing.dedup();
         holders.retain(|holder| holder.id != net.me.id);
-        let copy = Copy { cell, missing, turn: net.rng.usize(..=holders.len()), holders };
+        let copy = Copy { cell, missing, turn: net.rng.usize(..=holders.len()), holders, ahead };
         // Among equals, what is nearly done is finished first.
-        let need = |copy: &Copy| (copy.holders.len(), copy.missing.len());
+        let need = |copy: &Copy| (copy.ahead, copy.missing.len());
         self.copies.insert(self.copies.partition_point(|other| need(other) <= need(&copy)), copy);
         self.recount = true;
         self.tend(net);
     }
 
     /// Sends a chunk in this class, or says why not.
-    pub fn serve(&mut self, net: &mut Net, to: Contact, hash: Hash, class: Class) {
-        let is_slow = net.links.wait(net.now, class) > BUSY;
+    pub fn serve(&mut self, net: &mut Net, to: Contact, hash: Hash, class: Class, ahead: usize) {
+        // The more urgent may queue for longer, and so keep the less urgent of their class out.
+        let least_urgent = if class == Class::Rescue { ENDANGERED - 1 } else { GROUP_SIZE - 1 };
+        let is_slow = net.links.wait(net.now, class) > BUSY * (1 + least_urgent.saturating_sub(ahead).min(3) as u32);
         let busy = to.id != net.me.id && (is_slow || net.condition() == Condition::Leaving);
         if busy || !self.read(net, hash, Reader::Peer(to, class)) {
             net.send(&to, Message::Chunk(hash, if self.has(hash) { ChunkTalk::Busy } else { ChunkTalk::Lack }));
@@ -279,7 +311,11 @@ impl Chunks {
                 net.note(Note::Copied { cell, bytes: body.len() as u64 });
                 self.store(net, chunk, body.clone());
             }
-            _ if asked => self.shunned.push((from.id, net.now + SHUN)),
+            _ if asked => self.shunned.push(Shun {
+                holder: from.id,
+                until: net.now + SHUN,
+                is_only_busy: matches!(talk, ChunkTalk::Busy),
+            }),
             _ => return,
         }
         self.tend(net);
@@ -291,14 +327,14 @@ impl Chunks {
 
     pub fn tend(&mut self, net: &mut Net) {
         let now = net.now;
-        self.shunned.retain(|&(_, until)| until > now);
+        self.shunned.retain(|shun| shun.until > now);
         for ask in self
             .asked
             .extract_if(.., |ask| now >= ask.due || net.standing(ask.holder.id) == Standing::Down)
             .collect::<Vec<_>>()
         {
             net.check(ask.holder);
-            self.shunned.push((ask.holder.id, now + ASK_PATIENCE));
+            self.shunned.push(Shun { holder: ask.holder.id, until: now + ASK_PATIENCE, is_only_busy: false });
         }
 
         let known = &self.known;
@@ -312,14 +348,17 @@ impl Chunks {
         });
 
         for copy in self.copies.iter_mut().filter(|_| net.condition() == Condition::Well).collect::<Vec<_>>() {
-            let urgent = copy.holders.len() <= crate::sizes::SHED_FLOOR + 1;
             // A copy through a forwarder costs a third peer as much as it costs the holder.
             let is_good = |net: &Net, holder: &Contact| {
                 net.links.seems_direct(holder)
                     && net.standing(holder.id) == Standing::Up
                     && !net.vitals(holder.id).is_strained()
             };
-            let is_shunned = |holder: &Contact| self.shunned.iter().any(|&(shunned, _)| shunned == holder.id);
+            let is_shunned = |holder: &Contact| self.shunned.iter().any(|shun| shun.holder == holder.id);
+            let has_failed =
+                |holder: &Contact| self.shunned.iter().any(|it| it.holder == holder.id && !it.is_only_busy);
+            // Forwarders are the very peers that everybody can reach, so a detour round a busy one only makes it busier.
+            let stays_direct = copy.holders.iter().any(|holder| is_good(net, holder) && !has_failed(holder));
             let good = copy.holders.iter().filter(|holder| is_good(net, holder) && !is_shunned(holder)).count();
             let is_choosy = good > copy.holders.len() / 3;
             // Holders are taken in turn, so that one who lacks a chunk is not always asked for the same.
@@ -328,7 +367,8 @@ impl Chunks {
                 copy.holders.iter().cycle().skip(copy.turn % copy.holders.len().max(1)).take(copy.holders.len())
             {
                 let engaged = self.asked.iter().any(|ask| ask.holder.id == holder.id) || is_shunned(holder);
-                let engaged = engaged || is_choosy && !is_good(net, holder);
+                let engaged =
+                    engaged || is_choosy && !is_good(net, holder) || stays_direct && !net.links.seems_direct(holder);
                 if self.asked.len() >= MAX_ASKED || engaged || net.standing(holder.id) != Standing::Up {
                     continue;
                 }
@@ -337,7 +377,7 @@ impl Chunks {
                 };
                 let Some(&chunk) = copy.missing.iter().find(wanted) else { break };
                 self.asked.push(Ask { chunk, holder: *holder, due: now + ASK_PATIENCE });
-                net.send(holder, Message::Chunk(chunk.hash, ChunkTalk::Want { urgent }));
+                net.send(holder, Message::Chunk(chunk.hash, ChunkTalk::Want { ahead: copy.ahead }));
             }
         }
         self.wake = (!self.copies.is_empty()).then(|| now + SHUN);

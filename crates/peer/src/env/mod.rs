@@ -1,6 +1,7 @@
 //! What all parts of a peer share: the network, the disk, and what is known of other cells.
 
 mod alarms;
+mod backlog;
 mod chunks;
 mod claims;
 mod crowd;
@@ -14,7 +15,8 @@ mod providers;
 mod routes;
 mod witnesses;
 
-pub(crate) use chunks::{Chunks, Reader};
+pub(crate) use backlog::Backlog;
+pub(crate) use chunks::{Chunks, Reader, Source};
 pub(crate) use crowd::Company;
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
 pub(crate) use feed::sign_pass;
@@ -73,6 +75,7 @@ impl Net {
             links,
             overlay,
             providers: Providers::default(),
+            backlog: Backlog::default(),
             quests,
             signals,
             effects,

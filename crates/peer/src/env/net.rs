@@ -9,7 +9,7 @@ use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
 
-use super::Providers;
+use super::{Backlog, Providers};
 use crate::message::{Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
 use crate::placement::{Candidate, Domains, WIDER_NEIGHBOURHOOD};
 use crate::sizes::CROWD;
@@ -60,6 +60,7 @@ pub(crate) struct Net {
     pub links: Links,
     pub overlay: Overlay<Hint>,
     pub providers: Providers,
+    pub backlog: Backlog,
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,

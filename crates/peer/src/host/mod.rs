@@ -33,9 +33,9 @@ use self::replica::{Fate, Replica};
 pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, Instance, State, tree};
-use crate::env::{Env, Net, Peers, Quest, Reader, Waiter};
+use crate::env::{Env, Net, Peers, Quest, Reader, Source, Waiter};
 use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
-use crate::sizes::{CROWD, GROUP_SIZE};
+use crate::sizes::{CROWD, ENDANGERED, GROUP_SIZE};
 use crate::waiting::Stalled;
 use crate::{Key, Unreadable};
 
@@ -47,6 +47,8 @@ const ORPHANED: Duration = Duration::from_secs(30);
 const OVERDUE: Duration = Duration::from_secs(5);
 /// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
 const COPYING_WEIGHT: u32 = 5;
+/// A group in danger goes where it will be copied soonest, however many seats are there.
+const URGENT_WEIGHT: u32 = 100;
 /// A candidate that already holds the chunks wins over any that does not.
 const WITHOUT_CHUNKS: u32 = 100_000;
 /// Chunks read back in a round of chores to find damage: a whole disk in about an hour, or in a minute or two after a
@@ -302,23 +304,25 @@ impl Host {
             && !self.replicas.contains_key(&cell)
             && env.net.world.contains(cell);
         match talk {
-            SeatTalk::Canvass { sample, voters }
-                if willing && self.seats.has_room_for(env, cell, voters) && self.may_consider(env, cell) =>
+            SeatTalk::Canvass { ahead, .. } | SeatTalk::Invite { ahead, .. }
+                if willing && !self.seats.has_room_for(env, cell, ahead) =>
             {
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
+            }
+            SeatTalk::Canvass { sample, ahead } if willing && self.may_consider(env, cell) => {
                 let lacking = sample.is_some_and(|hash| !env.chunks.has(hash))
                     && self.seats.copying().all(|copying| copying != cell);
                 let seats = self.replicas.len() + self.seats.copying().count();
-                let load = seats as u32 + COPYING_WEIGHT * env.chunks.copies() as u32;
+                let weight = if ahead < ENDANGERED { URGENT_WEIGHT } else { COPYING_WEIGHT };
+                let load = seats as u32 + weight * env.chunks.copies_before(ahead) as u32;
                 env.net.send(
                     &from,
                     Message::Offer(cell, OfferTalk::Willing { burden: load + WITHOUT_CHUNKS * u32::from(lacking) }),
                 );
             }
-            SeatTalk::Invite { chunks, mut voters, tick }
-                if willing && self.seats.has_room_for(env, cell, voters.len()) && self.may_copy(env, cell, &chunks) =>
-            {
+            SeatTalk::Invite { chunks, mut voters, ahead, tick } if willing && self.may_copy(env, cell, &chunks) => {
                 voters.truncate(Roster::MAX);
-                self.seats.on_invite(env, cell, from, chunks, voters, tick);
+                self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);
             }
             SeatTalk::Canvass { .. } | SeatTalk::Invite { .. } => {
                 // If we have a replica, the group seems not to count it. Or it is another group.
@@ -444,11 +448,11 @@ impl Host {
     }
 
     /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So a follower may fill its line.
-    pub fn class_of_copy(&self, chunk: Hash, is_endangered: bool) -> Class {
+    pub fn class_of_copy(&self, chunk: Hash, ahead: usize) -> Class {
         let mut crowded = self.replicas.values().filter(|replica| replica.crowd() >= CROWD && replica.keeper.is_none());
         match crowded.any(|replica| replica.chunks().iter().any(|it| it.hash == chunk)) {
             true => Class::View,
-            false if is_endangered => Class::Rescue,
+            false if ahead < ENDANGERED => Class::Rescue,
             false => Class::Repair,
         }
     }

@@ -14,7 +14,7 @@ use wire::{CellId, Contact, MemberId, PeerId, Tick, Time};
 use super::votes::loss;
 use crate::env::{Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
-use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread};
+use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOURHOOD};
 use crate::sizes::{ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
 
 /// The candidates have just answered a lookup, so their connections are open.
@@ -125,7 +125,7 @@ impl Recruiter {
     }
 
     /// The slow round: is the group still near its key, and as well spread as it can be? The second is not asked if
-    /// `strong_seats` are so many that they alone may be over a quota.
+    /// `strong_seats` are so many that they alone may be over a quota, or while repairs wait.
     pub fn look_in(&mut self, net: &mut Net, group: &Group, strong_seats: usize) {
         self.rounds += 1;
         if !self.recruits.is_empty()
@@ -137,7 +137,7 @@ impl Recruiter {
         }
         let closest = net.overlay.closest(net.key(self.cell), overlay::CLOSEST);
         let due = self.rounds.is_multiple_of(ROUNDS_BETWEEN_LOOKUPS) || self.may_be_outgrown(net, group);
-        self.may_spread = strong_seats <= PROVIDER_QUOTA;
+        self.may_spread = strong_seats <= PROVIDER_QUOTA && !net.backlog.exists(net.now);
         if due || self.has_drifted(net, group, &closest) || self.could_spread(net, group, &closest) {
             self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
         }
@@ -213,15 +213,19 @@ impl Recruiter {
             None => candidates = spread.shortlist(candidates, nearest, vacancies),
         }
         let sample = group.checkpoint().chunks.to_vec().first().map(|chunk| chunk.hash);
-        let voters = group.roster().voters().count();
+        let ahead = serving(net, group) + self.recruits.len();
+        candidates.retain(|it| !net.backlog.is_busy(net.now, it.peer.id, ahead));
         for candidate in &candidates {
-            net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::Canvass { sample, voters }));
+            net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::Canvass { sample, ahead }));
         }
         self.search = Search::Canvassing { until: net.now + CANVASS, unanswered: candidates, willing: Vec::new() };
     }
 
     pub fn on_offer(&mut self, net: &mut Net, from: Contact, offer: OfferTalk) {
         let now = net.now;
+        if let OfferTalk::Busy { ahead } = offer {
+            net.backlog.note(now, from.id, ahead);
+        }
         // One that had to give up an old replica first.
         if net.is_small_world() && matches!((&self.search, &offer), (Search::NotBefore(_), OfferTalk::Willing { .. })) {
             self.hurry(now);
@@ -238,7 +242,7 @@ impl Recruiter {
         self.recruits[at].heard = now;
         match offer {
             OfferTalk::Ready(seat) => self.recruits[at].seat = Some(seat),
-            OfferTalk::Unwilling => net.release(self.recruits.remove(at).contact.id),
+            OfferTalk::Unwilling | OfferTalk::Busy { .. } => net.release(self.recruits.remove(at).contact.id),
             _ => {}
         }
     }
@@ -270,10 +274,9 @@ impl Recruiter {
     }
 
     fn vacancies(&self, net: &Net, group: &Group) -> usize {
-        let serving = group.roster().members.iter().filter(|member| loss(net, group, member).is_none()).count();
         let admitted = usize::from(!group.can_change() && group.is_admitting());
         (GROUP_SIZE + usize::from(self.swap.is_some() || self.retiring.is_some()))
-            .saturating_sub(serving + admitted + self.recruits.len())
+            .saturating_sub(serving(net, group) + admitted + self.recruits.len())
     }
 
     fn search(&mut self, net: &mut Net, group: &Group) -> Time {
@@ -297,6 +300,13 @@ impl Recruiter {
                 // A lookup would find nobody else, and would wait for all who have left.
                 if has_outsider && net.is_small_world() {
                     self.canvass(net, group, &net.overlay.closest(net.key(self.cell), GROUP_SIZE));
+                    return net.now + CANVASS;
+                }
+                // In a backlog it is room that is lacking, not candidates. A lookup for each try would take half the uplinks.
+                let key = net.key(self.cell);
+                if has_outsider && net.backlog.exists(net.now) && net.overlay.is_among_closest(key, WIDER_NEIGHBOURHOOD)
+                {
+                    self.canvass(net, group, &net.overlay.closest(key, overlay::CLOSEST));
                     return net.now + CANVASS;
                 }
                 if has_outsider {
@@ -340,7 +350,7 @@ impl Recruiter {
 
     fn tend_recruits(&mut self, net: &mut Net, group: &Group, tick: Tick) -> Time {
         let now = net.now;
-        let before = self.recruits.len();
+        let (before, mut place) = (self.recruits.len(), 0);
         self.recruits.retain_mut(|recruit| {
             let lost = net.standing(recruit.contact.id) == Standing::Down
                 || net.vitals(recruit.contact.id).condition == Condition::Leaving
@@ -351,15 +361,21 @@ impl Recruiter {
                 net.release(recruit.contact.id);
             } else if now >= recruit.invite_at {
                 recruit.invite_at = now + INVITE_AGAIN;
-                let voters = net.hint_of(group).voters;
-                let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, tick };
+                let (voters, ahead) = (net.hint_of(group).voters, serving(net, group) + place);
+                let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick };
                 net.send(&recruit.contact, Message::Seat(self.cell, invite));
             }
+            place += usize::from(!lost);
             !lost
         });
         let replace = if self.recruits.len() < before { now } else { Time::NEVER };
         self.recruits.iter().map(|recruit| recruit.invite_at).fold(replace, Time::min)
     }
+}
+
+/// How many members are staying.
+fn serving(net: &Net, group: &Group) -> usize {
+    group.roster().members.iter().filter(|member| loss(net, group, member).is_none()).count()
 }
 
 fn may_look(net: &Net, group: &Group) -> bool {

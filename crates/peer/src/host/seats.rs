@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, ChunkRef, Contact, MemberId, Tick, Time, encode};
 
 use crate::cell::Clock;
-use crate::env::{Env, Waiter};
+use crate::env::{Env, Source, Waiter};
 use crate::message::{Message, OfferTalk};
 use crate::sizes::{ENDANGERED, SHED_FLOOR};
 use crate::{Edit, Key};
@@ -71,8 +71,8 @@ impl Seats {
         self.invited.keys().copied()
     }
 
-    pub fn has_room_for(&self, env: &Env, cell: CellId, voters: usize) -> bool {
-        let shortage = (ENDANGERED + 1).saturating_sub(voters.max(SHED_FLOOR));
+    pub fn has_room_for(&self, env: &Env, cell: CellId, ahead: usize) -> bool {
+        let shortage = (ENDANGERED + 1).saturating_sub(ahead.max(SHED_FLOOR - 1));
         let room = env.chunks.copies() < MAX_COPYING * (1 + shortage) && self.invited.len() < MAX_INVITED;
         room || self.invited.contains_key(&cell)
     }
@@ -91,7 +91,7 @@ impl Seats {
         cell: CellId,
         inviter: Contact,
         chunks: Vec<ChunkRef>,
-        holders: Vec<Contact>,
+        source: Source,
         tick: Tick,
     ) {
         let now = env.net.now;
@@ -103,7 +103,7 @@ impl Seats {
         if !env.chunks.has_all(&chunks) {
             env.net.send(&inviter, Message::Offer(cell, OfferTalk::Copying));
         }
-        env.chunks.fetch(&mut env.net, cell, &chunks, holders);
+        env.chunks.fetch(&mut env.net, cell, &chunks, source);
         self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until: now + INVITATION });
     }
 
