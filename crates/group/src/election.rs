@@ -10,6 +10,7 @@ use std::time::Duration;
 use wire::{Epoch, MemberId, PeerId, Time};
 
 use crate::group::Phase;
+use crate::handover::Handover;
 use crate::log::Tip;
 use crate::message::Body;
 use crate::replication::Reign;
@@ -27,10 +28,8 @@ const ASK_AROUND: Duration = Duration::from_secs(5);
 pub(crate) struct Candidacy {
     /// `None` while there is a coordinator.
     adrift: Option<Adrift>,
-    /// The epoch in which the coordinator asked us to take over.
-    invited: Option<Epoch>,
-    /// When a coordinator's heartbeat last came, which dates an order to take over.
-    pub heartbeat_at: Option<Time>,
+    /// The last that this member was told of.
+    pub handover: Option<Handover>,
 }
 
 struct Adrift {
@@ -41,6 +40,12 @@ struct Adrift {
     in_reach: bool,
     /// What `next` was made when it was last put off for the voters' lateness.
     stretched: Time,
+}
+
+impl Adrift {
+    fn until(now: Time, next: Time, in_reach: bool) -> Self {
+        Self { since: now, attempts: 0, next, in_reach, stretched: Time::NEVER }
+    }
 }
 
 impl Candidacy {
@@ -118,14 +123,15 @@ impl Group {
         let (leading, epoch) = (self.node.is_leader(), self.epoch());
         match &self.phase {
             Phase::Member(candidacy) if leading => {
-                let handover = candidacy.invited.is_some_and(|invited| invited.next() == epoch);
+                let handover = candidacy.handover.is_some_and(|handover| handover.epoch.next() == epoch);
                 self.draw_opening();
                 self.outputs.push(Output::Elected { epoch, handover });
-                self.phase = Phase::Coordinating(Box::new(Reign::new(now)));
+                self.phase = Phase::Coordinating(Box::new(Reign::new(now, epoch)));
             }
-            Phase::Coordinating(_) if !leading => {
+            Phase::Coordinating(reign) if !leading => {
                 self.outputs.push(Output::SteppedDown);
-                self.phase = Phase::Member(Candidacy::default());
+                let handover = reign.resigns_at.map(|_| Handover::of(reign.epoch));
+                self.phase = Phase::Member(Candidacy { adrift: None, handover });
                 // Whoever deposed us is probably about to win.
                 self.give_way(now);
             }
@@ -137,9 +143,11 @@ impl Group {
         if self.coordinator().is_none_or(|coordinator| peers.standing(coordinator.id) == Standing::Down) {
             self.node.set_leader(None);
         }
-        let following = self.node.leader().is_some();
+        self.take_over(now);
+        let has_abdicated = self.has_abdicated();
+        let following = self.node.leader().is_some() && !has_abdicated;
         let in_reach = !following && self.can_stand(peers);
-        let place = if in_reach { self.place_in_line(peers) } else { 0 };
+        let place = if in_reach { self.place_in_line(peers) + u32::from(has_abdicated) } else { 0 };
         let (turn, lateness) = (TURN * place, if in_reach { self.lateness(peers) } else { Duration::ZERO });
         let Phase::Member(candidacy) = &mut self.phase else { return };
         if following {
@@ -147,13 +155,7 @@ impl Group {
             return;
         }
 
-        let adrift = candidacy.adrift.get_or_insert(Adrift {
-            since: now,
-            attempts: 0,
-            next: now + turn,
-            in_reach,
-            stretched: Time::NEVER,
-        });
+        let adrift = candidacy.adrift.get_or_insert(Adrift::until(now, now + turn, in_reach));
         if in_reach && !adrift.in_reach {
             (adrift.attempts, adrift.next) = (0, now + turn);
         }
@@ -223,28 +225,10 @@ impl Group {
     pub(crate) fn give_way(&mut self, now: Time) {
         let Phase::Member(candidacy) = &mut self.phase else { return };
         let next = now + CAMPAIGN + CAMPAIGN * self.rng.u32(..100) / 100;
-        let adrift = candidacy.adrift.get_or_insert(Adrift {
-            since: now,
-            attempts: 0,
-            next,
-            in_reach: true,
-            stretched: Time::NEVER,
-        });
+        let adrift = candidacy.adrift.get_or_insert(Adrift::until(now, next, true));
         if adrift.in_reach {
             adrift.next = adrift.next.max(next);
         }
-    }
-
-    pub(crate) fn accept_handover(&mut self, now: Time) {
-        let epoch = self.epoch();
-        if let Phase::Member(candidacy) = &mut self.phase {
-            candidacy.invited = Some(epoch);
-        }
-        if self.node.is_follower() {
-            let roster = self.roster().clone();
-            self.node.count_by(&roster);
-        }
-        self.give_way(now);
     }
 
     pub(crate) fn turns_down_trial(
@@ -254,6 +238,9 @@ impl Group {
         tip: Tip,
         peers: &impl Liveness,
     ) -> bool {
+        if self.has_abdicated() {
+            return false;
+        }
         if self.node.is_leader() {
             self.heartbeat(candidate);
             return true;

@@ -126,7 +126,7 @@ impl Group {
         if !self.reconcile_lives(now, &message) {
             return;
         }
-        if let Body::Hail { committed } | Body::Vouch { committed, .. } = message.body {
+        if let Body::Hail { committed } | Body::Vouch { committed, .. } | Body::HandOver { committed, .. } = message.body {
             self.learn_committed(committed);
         }
         let from = message.from;
@@ -148,9 +148,7 @@ impl Group {
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
             Body::Canvass { trial: true, tip, .. } if self.turns_down_trial(from, message.epoch, tip, peers) => {}
-            Body::TakeOver { last }
-                if (message.epoch, last) != (self.epoch(), self.tip().index)
-                    || !self.is_timely_order(now, from, peers) => {}
+            Body::HandOver { successor, last, .. } => self.on_handover(message.epoch, successor, last),
             _ => self.step_raft(now, message),
         }
     }
@@ -433,14 +431,8 @@ impl Group {
                 self.outbox.extend(self.contact(from).map(|to| (to, answer)));
                 return;
             }
-            Body::Heartbeat { .. } if message.epoch >= self.epoch() => {
-                if let Phase::Member(candidacy) = &mut self.phase {
-                    candidacy.heartbeat_at = Some(now);
-                }
-            }
-            Body::HeartbeatReply { .. } if message.epoch == self.epoch() => self.on_heartbeat_reply(now, from),
-            Body::Canvass { .. } => self.give_way(now),
-            Body::TakeOver { .. } => self.accept_handover(now),
+            // One with a shorter log cannot have our vote.
+            Body::Canvass { tip, .. } if *tip >= self.tip() => self.give_way(now),
             _ => {}
         }
         self.node.step(message);

@@ -61,10 +61,6 @@ pub trait Liveness {
     fn queue(&self) -> std::time::Duration {
         std::time::Duration::ZERO
     }
-    /// As far as it is known.
-    fn round_trip(&self, _peer: PeerId) -> std::time::Duration {
-        std::time::Duration::ZERO
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -53,11 +53,14 @@ pub(crate) enum Body {
         granted: bool,
         committed: Tip,
     },
-    TakeOver {
-        last: Index,
-    },
     Install(Box<Image>),
 
+    /// The coordinator proposes nothing after `last`, and `successor` is to stand at once.
+    HandOver {
+        successor: MemberId,
+        last: Index,
+        committed: Tip,
+    },
     /// Do you coordinate? Answered by a heartbeat or by `NotCoordinating`.
     Hail {
         committed: Tip,
@@ -97,10 +100,13 @@ impl Message {
 
     /// Whether it belongs to an election, and so should never wait behind entries.
     pub fn is_urgent(&self) -> bool {
-        !matches!(
-            self.body,
-            Body::Append { .. } | Body::Heartbeat { .. } | Body::TakeOver { .. } | Body::Removed { .. }
-        ) && self.image().is_none()
+        !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::Removed { .. })
+            && self.image().is_none()
+    }
+
+    /// Whether the whole cell waits for it, and nothing follows it that would show its loss.
+    pub fn is_handover(&self) -> bool {
+        matches!(self.body, Body::HandOver { .. })
     }
 
     /// Whether it is the everyday business of replication, which a majority can finish without any one member.

@@ -6,7 +6,6 @@ use wire::{Epoch, Index, MemberId, Time};
 
 use crate::change::Spacing;
 use crate::group::Phase;
-use crate::handover::Handover;
 use crate::message::Body;
 use crate::node::MAX_IN_FLIGHT;
 use crate::{Group, Image, Liveness, Output, Standing};
@@ -35,7 +34,9 @@ const CATCHING_UP: usize = 2;
 pub(crate) struct Reign {
     pub wake: Time,
     pub spacing: Spacing,
-    pub handover: Option<Handover>,
+    pub epoch: Epoch,
+    /// Set once it is handing over.
+    pub resigns_at: Option<Time>,
     since: Time,
     /// The commit index, while entries wait behind it, and since when.
     waiting: Option<(u64, Time)>,
@@ -56,9 +57,9 @@ struct Debt {
 }
 
 impl Reign {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, epoch: Epoch) -> Self {
         let (spacing, debts, vacant) = Default::default();
-        Self { wake: now, spacing, since: now, waiting: None, handover: None, debts, vacant }
+        Self { wake: now, spacing, since: now, waiting: None, epoch, resigns_at: None, debts, vacant }
     }
 
     fn debt(&mut self, now: Time, member: MemberId) -> &mut Debt {
@@ -110,7 +111,6 @@ impl Group {
 
     pub(crate) fn mind_members(&mut self, now: Time, peers: &impl Liveness) {
         self.resume_change();
-        let handover_ends = self.mind_handover(now, peers);
         let in_reach = self.has_majority_up(peers);
         let (last, committed) = (self.node.last_index().0, self.node.commit_index().0);
         let is_stalled = self.reign().and_then(|reign| reign.waiting).is_some_and(|(_, since)| now - since >= STALLED);
@@ -123,10 +123,10 @@ impl Group {
             _ => Some((committed, now)),
         };
         reign.wake = reign.waiting.map_or(Time::NEVER, |(_, since)| since + patience);
+        reign.wake = reign.wake.min(reign.resigns_at.unwrap_or(Time::NEVER));
         if !in_reach || now >= reign.wake {
             return self.resign();
         }
-        reign.wake = reign.wake.min(handover_ends);
 
         let roster = &self.node.store().roster;
         reign.debts.retain(|debt| roster.get(debt.member).is_some());
@@ -177,12 +177,8 @@ impl Group {
     }
 
     pub(crate) fn heartbeat(&mut self, member: MemberId) {
-        self.heartbeat_for(member).into_iter().for_each(|heartbeat| self.tell(member, heartbeat));
-    }
-
-    pub(crate) fn heartbeat_for(&self, member: MemberId) -> Option<Body> {
-        let progress = self.node.progress(member)?;
-        Some(Body::Heartbeat { committed: progress.matched.min(self.node.commit_index()) })
+        let Some(progress) = self.node.progress(member) else { return };
+        self.tell(member, Body::Heartbeat { committed: progress.matched.min(self.node.commit_index()) });
     }
 
     /// Sends an image that Raft has not asked for.

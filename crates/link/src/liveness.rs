@@ -84,13 +84,6 @@ impl Links {
         self.inquire(now, slot, Cause::Doubt);
     }
 
-    /// Has `peer` tell its vitals afresh, unless it has just been asked.
-    pub fn ask_vitals(&mut self, now: Time, peer: PeerId) {
-        if let Some(slot) = self.table.find(peer).filter(|&slot| now - self.table[slot].pinged_at >= FRESH_ANSWER) {
-            self.ping(now, slot);
-        }
-    }
-
     /// Tells others who know `suspect` to check on it. They are also the first to be asked to forward.
     ///
     /// It does nothing unless `suspect` is [`Suspect`](crate::Health::Suspect), and tells nobody twice.

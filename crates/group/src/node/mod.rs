@@ -145,6 +145,14 @@ impl Node {
         self.raw_mut().campaign().expect("a campaign can always be begun");
     }
 
+    /// The same without a trial.
+    pub fn campaign_at_once(&mut self) {
+        let raft = &self.raw().raft;
+        let (to, term, msg_type) = (raft.id, raft.term, MessageType::MsgTimeoutNow);
+        let order = eraftpb::Message { to, term, msg_type, ..Default::default() };
+        self.raw_mut().raft.step(order).expect("a follower takes an order of its own epoch");
+    }
+
     pub fn heartbeat_all(&mut self) {
         self.raw_mut().ping();
     }

@@ -74,7 +74,6 @@ impl Message {
                 (m.reject, m.commit, m.commit_term) = (!granted, committed.index.0, committed.epoch.0);
                 if trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
             }
-            Body::TakeOver { .. } => MessageType::MsgTimeoutNow,
             _ => return None,
         };
         Some(m)

@@ -29,44 +29,42 @@ fn a_coordinator_that_restarts_unnoticed_with_a_shorter_log_is_replaced() {
 }
 
 #[test]
-fn a_handover_to_a_silent_voter_is_called_off() {
+fn after_a_handover_to_a_silent_voter_the_cell_is_open_again_within_a_second() {
     let mut crew = Crew::of("ABC");
     crew.hold(|letter| letter.to == 'B');
     crew.hand_over('A', 'B');
-    assert!(crew.group('A').is_handing_over());
+    assert_eq!(crew.propose('A', "too late"), None);
     crew.run_for(Duration::from_secs(1));
-    assert!(!crew.group('A').is_handing_over());
-    crew.save("A", "still open");
-}
-
-#[test]
-fn a_handover_to_a_voter_that_answers_and_falls_silent_is_called_off() {
-    let mut crew = Crew::of("ABC");
-    crew.hold(|letter| letter.to == 'B' && !letter.is("Heartbeat"));
-    crew.hand_over('A', 'B');
-    crew.run_for(Duration::from_millis(100));
-    assert_eq!(crew.propose('A', "too soon"), None);
-    crew.hold(|letter| letter.to == 'B');
-    crew.run_for(Duration::from_millis(900));
-    assert!(crew.propose('A', "open again").is_some());
+    let next = "AC".chars().find(|&it| crew.role(it) == Role::Coordinator).expect("somebody has taken over");
+    assert!(crew.propose(next, "open again").is_some());
     crew.until("it is saved", |crew| crew.is_saved("open again"));
 }
 
 #[test]
-fn an_order_to_take_over_that_comes_after_it_was_called_off_deposes_nobody() {
+fn a_handover_that_nobody_hears_of_ends_in_an_election() {
     let mut crew = Crew::of("ABC");
-    let epoch = crew.group('A').epoch();
-    crew.hold(|letter| letter.to == 'B' && letter.is("TakeOver"));
+    crew.hold(|letter| letter.is("HandOver"));
     crew.hand_over('A', 'B');
-    crew.run_for(Duration::from_millis(300));
+    crew.run_for(Duration::from_secs(1));
+    let next = "ABC".chars().find(|&it| crew.role(it) == Role::Coordinator).expect("somebody has taken over");
+    assert!(crew.propose(next, "open again").is_some());
+    crew.assert_agreed("ABC");
+}
+
+#[test]
+fn a_handover_that_reaches_the_successor_late_deposes_nobody_and_costs_no_entry() {
+    let mut crew = Crew::of("ABC");
     crew.hold(|letter| letter.to == 'B');
-    crew.run_for(Duration::from_millis(700));
-    crew.save("A", "without B");
+    crew.hand_over('A', 'B');
+    crew.run_for(Duration::from_secs(1));
+    let next = crew.coordinator_among("AC");
+    let epoch = crew.group(next).epoch();
+    crew.save("AC", "without B");
     let late = crew.release();
-    assert!(late[0].is("TakeOver"));
+    assert!(late.iter().any(|letter| letter.is("HandOver")));
     late.into_iter().for_each(|letter| crew.deliver(letter));
     crew.assert_agreed("ABC");
-    assert_eq!((crew.role('A'), crew.group('A').epoch()), (Role::Coordinator, epoch));
+    assert_eq!((crew.role(next), crew.group(next).epoch()), (Role::Coordinator, epoch));
 }
 
 #[test]
@@ -99,35 +97,13 @@ fn a_coordinator_that_knows_itself_unfit_hands_over_without_an_answer() {
 }
 
 #[test]
-fn a_handover_that_arrives_late_costs_no_entry() {
-    let mut crew = Crew::of("ABC");
-    crew.hold(|letter| letter.to == 'B' && !letter.is("Heartbeat"));
-    crew.hand_over('A', 'B');
-    crew.until("the order is given", |crew| !crew.group('A').can_change());
-    crew.save("A", "without B");
-    // The heartbeat that chases it makes the order look new.
-    crew.run_for(Duration::from_millis(500));
-    let late = crew.release().into_iter().find(|letter| letter.is("TakeOver")).unwrap();
-    let epoch = crew.group('B').epoch();
-    crew.deliver(late);
-    assert!(crew.group('B').epoch() > epoch);
-    assert_ne!(crew.role('B'), Role::Coordinator);
-    crew.run_for(Duration::from_secs(1));
-    crew.assert_agreed("ABC");
-}
-
-#[test]
-fn proposals_are_taken_until_the_successor_answers_and_the_order_follows_the_last_of_them() {
+fn a_handover_takes_one_trip_from_the_coordinator_and_saves_its_last_entry() {
     let mut crew = Crew::of("ABC");
     crew.rest();
+    // Nothing reaches A, so it never learns that B has that entry.
     crew.hold(|letter| letter.to == 'A');
-    crew.hand_over('A', 'B');
-    crew.run_for(Duration::from_millis(100));
     assert!(crew.propose('A', "just in time").is_some());
-    let answers = crew.release();
-    // Nothing more reaches A, so it never learns that B has that entry.
-    crew.hold(|letter| letter.to == 'A');
-    answers.into_iter().for_each(|letter| crew.deliver(letter));
+    crew.hand_over('A', 'B');
     assert_eq!(crew.propose('A', "too late"), None);
     crew.run_for(Duration::from_millis(300));
     assert_eq!(crew.role('B'), Role::Coordinator);
@@ -135,7 +111,7 @@ fn proposals_are_taken_until_the_successor_answers_and_the_order_follows_the_las
 }
 
 #[test]
-fn an_order_that_arrives_ahead_of_the_last_entry_is_given_again() {
+fn a_successor_waits_for_the_last_entry() {
     let mut crew = Crew::of("ABC");
     crew.rest();
     let epoch = crew.group('B').epoch();

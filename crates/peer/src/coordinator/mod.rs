@@ -533,10 +533,6 @@ impl Coordinator {
         if !desk.group.is_open() || desk.group.backlog() >= MAX_BACKLOG {
             return Time::NEVER;
         }
-        // More entries would only hold up the handover that is to relieve the uplink. Its end brings us back too.
-        if desk.group.is_handing_over() && desk.env.net.is_backed_up() {
-            return Time::NEVER;
-        }
         if now < self.next_proposal(desk) {
             return self.next_proposal(desk);
         }

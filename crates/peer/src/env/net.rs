@@ -84,7 +84,11 @@ impl Net {
         let head = encode(&message);
         let longest = if matches!(message, Message::Group(..)) { LONGEST_FOR_GROUP } else { LONGEST_PROMPT };
         let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
-        let care = if let Message::Petition(_, Petition::Act { .. }) = message { Care::Twice } else { Care::Reliable };
+        let care = match &message {
+            Message::Petition(_, Petition::Act { .. }) => Care::Twice,
+            Message::Group(_, message) if message.is_handover() => Care::Twice,
+            _ => Care::Reliable,
+        };
         self.links.send_with(self.now, to, class, care, head, body);
     }
 
@@ -283,10 +287,6 @@ impl Peers<'_> {
 }
 
 impl Liveness for Peers<'_> {
-    fn round_trip(&self, peer: PeerId) -> Duration {
-        self.net.links.rtt(peer).unwrap_or_default()
-    }
-
     fn standing(&self, peer: PeerId) -> Standing {
         self.net.standing(peer)
     }

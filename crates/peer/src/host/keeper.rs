@@ -227,7 +227,6 @@ impl Keeper {
         if let Some((_, voter, contact)) = best.filter(|&(cost, ..)| good_enough(cost)) {
             let (ours, theirs) = (net.links.own_vitals(), net.vitals(contact.id));
             tracing::debug!(cell = self.cell.0, crowd, ?ours, ?theirs, "handing over");
-            net.links.ask_vitals(net.now, contact.id);
             group.hand_over(net.now, voter);
         }
     }
