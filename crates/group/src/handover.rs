@@ -43,6 +43,7 @@ impl Group {
         }
         reign.resigns_at = Some(now + PATIENCE);
         self.node.set_successor(Some(successor));
+        self.stop_batching();
         let order = Body::HandOver { successor, last: self.tip().index, committed: self.committed() };
         let voters: Vec<_> = self.roster().voters().map(|voter| voter.id).filter(|&id| id != self.me).collect();
         voters.into_iter().for_each(|voter| self.tell_at_once(voter, order.clone()));

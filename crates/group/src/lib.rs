@@ -36,6 +36,7 @@ pub mod records;
 mod replication;
 mod restart;
 mod roster;
+mod thrift;
 
 pub use checkpoint::{Checkpoint, ChunkList};
 pub use group::{Group, Role};

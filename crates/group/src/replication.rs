@@ -8,6 +8,7 @@ use crate::change::Spacing;
 use crate::group::Phase;
 use crate::message::Body;
 use crate::node::MAX_IN_FLIGHT;
+use crate::thrift::Thrift;
 use crate::{Group, Image, Liveness, Output, Standing};
 
 /// A member that owes an acknowledgment for this long is probed. Well over a round trip and a slow fsync.
@@ -34,6 +35,7 @@ const CATCHING_UP: usize = 2;
 pub(crate) struct Reign {
     pub wake: Time,
     pub spacing: Spacing,
+    pub thrift: Thrift,
     pub epoch: Epoch,
     /// Set once it is handing over.
     pub resigns_at: Option<Time>,
@@ -58,8 +60,13 @@ struct Debt {
 
 impl Reign {
     pub fn new(now: Time, epoch: Epoch) -> Self {
-        let (spacing, debts, vacant) = Default::default();
-        Self { wake: now, spacing, since: now, waiting: None, epoch, resigns_at: None, debts, vacant }
+        let (spacing, thrift, debts, vacant) = Default::default();
+        Self { wake: now, spacing, thrift, since: now, waiting: None, epoch, resigns_at: None, debts, vacant }
+    }
+
+    /// Since when entries have waited without any being committed.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.waiting.map(|(_, since)| since)
     }
 
     fn debt(&mut self, now: Time, member: MemberId) -> &mut Debt {
@@ -127,6 +134,9 @@ impl Group {
         if !in_reach || now >= reign.wake {
             return self.resign();
         }
+        let batches_due = self.mind_thrift(now, peers);
+        let Phase::Coordinating(reign) = &mut self.phase else { return };
+        reign.wake = reign.wake.min(batches_due);
 
         let roster = &self.node.store().roster;
         reign.debts.retain(|debt| roster.get(debt.member).is_some());
@@ -137,7 +147,7 @@ impl Group {
             let Some(progress) = self.node.progress(member.id) else { continue };
             let reached = (progress.matched.0, progress.committed.0);
             let window = if last - reached.0.min(last) > FAR_BEHIND { CATCHING_UP } else { MAX_IN_FLIGHT };
-            let settled = reached.0 == last && reached.1 >= committed;
+            let settled = reached.0 == last && reached.1 >= committed || reign.thrift.explains(member.id, progress.matched);
             // One that is down is greeted when it comes back.
             if settled || peers.standing(member.contact.id) == Standing::Down || reign.vacant.contains(&member.id) {
                 reign.debts.retain(|debt| debt.member != member.id);

@@ -55,7 +55,9 @@ impl Heir {
         if net.now < self.step_at {
             return;
         }
-        self.step_at = (self.step_at + STEP).max(net.now);
+        // A follower that is sent its entries in batches comes here less often.
+        let steps = 1 + (net.now - self.step_at).min(BURIED).div_duration_f32(STEP) as usize;
+        self.step_at = (self.step_at + STEP * steps as u32).max(net.now);
         // Two strong voters differ by less than their figures waver, so either may turn out to be first.
         if !group.is_among_next(if crowd >= THRONG { 2 } else { 1 }, &Peers { net, crowd }) {
             return;
@@ -65,7 +67,7 @@ impl Heir {
             self.round = state.present().map(|player| player.id).collect();
             self.stride = crowd.div_ceil(ROUND.div_duration_f32(STEP) as usize);
         }
-        let due = self.round.split_off(self.round.len().saturating_sub(self.stride));
+        let due = self.round.split_off(self.round.len().saturating_sub(steps * self.stride));
         due.into_iter().filter_map(|player| state.contact(player)).for_each(|player| net.check(player));
     }
 

@@ -1,0 +1,159 @@
+//! Thrifty replication: sending each entry at once only to the followers that a commit will wait for.
+//!
+//! An entry and its answer are a packet each, for each follower, and a commit needs only the quickest majority. So now and
+//! then an entry goes to all, as a *race*. Its winners are then sent every entry at once, and so is one spare: the voter who
+//! would be first to stand, since it needs the whole log to win. The others get their entries in batches, each of which is the
+//! next race.
+//!
+//! Raft knows nothing of this. To it, the appends that wait here are merely slow on their way.
+
+use std::time::Duration;
+
+use wire::{Index, MemberId, Time};
+
+use crate::group::Phase;
+use crate::message::Body;
+use crate::{Group, Liveness, Payload, Standing};
+
+/// A group with fewer voters has too few to spare.
+const LEAST_VOTERS: usize = 7;
+/// A batch goes with the entry that makes it this long, this large or this old.
+const BATCH_ENTRIES: usize = 8;
+const BATCH_BYTES: usize = 800;
+const BATCH_AGE: Duration = Duration::from_millis(2500);
+/// Or by itself, if no entry has come for this long. A cell with players has one every second.
+const IDLE: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(crate) enum Thrift {
+    /// Every follower is sent every entry.
+    #[default]
+    Off,
+    Racing {
+        entry: Index,
+        began: Time,
+        finishers: Vec<MemberId>,
+    },
+    On(Box<Batching>),
+}
+
+pub(crate) struct Batching {
+    prompt: Vec<MemberId>,
+    /// A commit that takes longer has met a loss or a death, and needs the others.
+    patience: Duration,
+    /// For each of the other voters, all its appends as one.
+    batches: Vec<(MemberId, Option<Body>)>,
+    since: Time,
+    last_entry: Time,
+}
+
+impl Thrift {
+    /// Whether `member` has acknowledged all that it was sent, up to `matched`, and lacks only its batch.
+    pub fn explains(&self, member: MemberId, matched: Index) -> bool {
+        let Self::On(batching) = self else { return false };
+        let batch = batching.batches.iter().find(|(id, _)| *id == member);
+        matches!(batch, Some((_, Some(Body::Append { after, .. }))) if after.index <= matched)
+    }
+}
+
+impl Group {
+    /// Takes an append into its receiver's batch, or else gives it back to be sent.
+    pub(crate) fn batch(&mut self, now: Time, to: MemberId, append: Body) -> Option<Body> {
+        let Phase::Coordinating(reign) = &mut self.phase else { return Some(append) };
+        let Body::Append { after, entries, committed } = &append else { return Some(append) };
+        let last = Index(after.index.0 + entries.len() as u64);
+        let is_routine = !entries.is_empty() && entries.iter().all(|it| matches!(it.payload, Payload::Data(_)));
+        let is_new = is_routine && last == self.node.last_index();
+        let race = Thrift::Racing { entry: last, began: now, finishers: Vec::new() };
+        let Thrift::On(batching) = &mut reign.thrift else {
+            if is_new && matches!(reign.thrift, Thrift::Off) && reign.resigns_at.is_none() {
+                reign.thrift = race;
+            }
+            return Some(append);
+        };
+        let Some((_, batch)) = batching.batches.iter_mut().find(|(id, _)| *id == to) else { return Some(append) };
+        batching.last_entry = now;
+        match batch {
+            Some(Body::Append { after: start, entries: waiting, committed: told })
+                if is_new && start.index.0 + waiting.len() as u64 == after.index.0 =>
+            {
+                waiting.extend_from_slice(entries);
+                *told = *committed;
+                None
+            }
+            None if is_new => batch.replace(append),
+            // A change of the roster, or a repair, which must not pass the batch.
+            _ => {
+                self.stop_batching();
+                Some(append)
+            }
+        }
+    }
+
+    /// Sends the batches, and from now on every entry to all.
+    pub(crate) fn stop_batching(&mut self) {
+        let Phase::Coordinating(reign) = &mut self.phase else { return };
+        if let Thrift::On(batching) = std::mem::take(&mut reign.thrift) {
+            for (member, batch) in batching.batches {
+                batch.into_iter().for_each(|batch| self.tell_at_once(member, batch));
+            }
+        }
+    }
+
+    /// Judges a race, or ends the batching if it is time to. Returns when to look again.
+    pub(crate) fn mind_thrift(&mut self, now: Time, peers: &impl Liveness) -> Time {
+        let Some(reign) = self.reign() else { return Time::NEVER };
+        let batching = match &reign.thrift {
+            Thrift::Off => return Time::NEVER,
+            Thrift::Racing { .. } => {
+                self.judge_race(now, peers);
+                return Time::NEVER;
+            }
+            Thrift::On(batching) => batching,
+        };
+        let waiting = batching.batches.iter().find_map(|(_, batch)| match batch {
+            Some(Body::Append { entries, .. }) => Some(entries),
+            _ => None,
+        });
+        let Some(waiting) = waiting else { return Time::NEVER };
+        let is_up = |&id: &MemberId| self.contact(id).is_some_and(|it| peers.standing(it.id) == Standing::Up);
+        let is_full = waiting.len() >= BATCH_ENTRIES
+            || waiting.iter().map(|entry| entry.size()).sum::<usize>() >= BATCH_BYTES
+            || batching.last_entry - batching.since >= BATCH_AGE;
+        let overdue = reign.waiting_since().map_or(Time::NEVER, |since| since + batching.patience);
+        let due = overdue.min(batching.last_entry + IDLE);
+        if !is_full && now < due && batching.prompt.iter().all(is_up) {
+            return due;
+        }
+        // Only a batch that leaves with the entry makes a fair race.
+        let is_fair = batching.last_entry == now;
+        self.stop_batching();
+        if let (true, Phase::Coordinating(reign)) = (is_fair, &mut self.phase) {
+            reign.thrift = Thrift::Racing { entry: self.node.last_index(), began: now, finishers: Vec::new() };
+        }
+        Time::NEVER
+    }
+
+    fn judge_race(&mut self, now: Time, peers: &impl Liveness) {
+        let Phase::Coordinating(reign) = &mut self.phase else { return };
+        let Thrift::Racing { entry, began, finishers } = &mut reign.thrift else { return };
+        let (roster, me) = (&self.node.store().roster, self.me);
+        let followers = || roster.voters().filter(move |voter| voter.id != me);
+        for follower in followers().filter(|it| self.node.progress(it.id).is_some_and(|it| it.matched >= *entry)) {
+            if !finishers.contains(&follower.id) {
+                finishers.push(follower.id);
+            }
+        }
+        if roster.voters().count() < LEAST_VOTERS {
+            reign.thrift = Thrift::Off;
+        } else if finishers.len() >= roster.majority() {
+            let up = followers().filter(|voter| peers.standing(voter.contact.id) == Standing::Up);
+            let standby = up.min_by_key(|voter| (peers.cost(voter.contact.id), voter.id)).map(|voter| voter.id);
+            let mut prompt = finishers[..roster.majority() - 1].to_vec();
+            prompt.push(standby.filter(|it| !prompt.contains(it)).unwrap_or(finishers[roster.majority() - 1]));
+            let batches = followers().filter(|it| !prompt.contains(&it.id)).map(|it| (it.id, None)).collect();
+            let patience = (now - *began) * 3 / 2;
+            reign.thrift = Thrift::On(Box::new(Batching { prompt, patience, batches, since: now, last_entry: now }));
+        }
+    }
+}
