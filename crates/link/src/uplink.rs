@@ -35,6 +35,9 @@ const ROUND: Duration = Duration::from_millis(250);
 /// Shares of the capacity up to which copies may fill it, in percent. The share is halved by a queue and regained slowly.
 const SHARE: std::ops::RangeInclusive<f32> = 10.0..=70.0;
 const SHARE_A_SECOND: f32 = 12.0;
+/// A line may have sagged unseen while it was idle. So copies begin at this rate, and go no faster than twice what has lately
+/// left without meeting a queue, as measured over that span.
+const SLOW_START: (u32, Duration) = (600, Duration::from_millis(80));
 /// The span over which our own sending is compared with the capacity.
 const LATELY: Duration = Duration::from_secs(1);
 /// A delay is owned up to at once and forgotten over this long, so that duties do not come back in every lull.
@@ -57,6 +60,10 @@ pub struct Uplink {
     /// The median excess while there is no queue.
     noise: Duration,
     share: f32,
+    /// The highest rate that has lately met no queue, and when it was sent at.
+    proven: (u32, Time),
+    /// When the queue that we last waited for will have drained.
+    drained_at: Time,
     /// How long packets have lately had to wait behind our own, in the router or for the scheduler, and behind others'.
     pub own_delay: Peak,
     pub foreign_delay: Peak,
@@ -111,6 +118,8 @@ impl Uplink {
             samples: VecDeque::new(),
             noise: Duration::ZERO,
             share: *SHARE.end(),
+            proven: (0, Time(0)),
+            drained_at: Time(0),
             own_delay: Peak::default(),
             foreign_delay: Peak::default(),
         }
@@ -168,9 +177,22 @@ impl Uplink {
             Queue::Seen { .. } => Pace { kbit, copying_kbit: 0 },
             Queue::Ours => Pace { kbit: self.kbit / 4 * 3, copying_kbit: 0 },
             Queue::None | Queue::Foreign => {
-                Pace { kbit, copying_kbit: (self.cautious_kbit() as f32 * self.share / 100.0) as u32 }
+                let share = (self.cautious_kbit() as f32 * self.share / 100.0) as u32;
+                Pace { kbit, copying_kbit: share.min(SLOW_START.0.max(2 * self.proven_kbit(now))) }
             }
         }
+    }
+
+    fn proven_kbit(&self, now: Time) -> u32 {
+        if now - self.proven.1 <= SAMPLE_LIFE { self.proven.0 } else { 0 }
+    }
+
+    /// How long to send nothing, so that a queue of our own making drains. Sending a little less than the line carries would
+    /// take seconds, during which the router would go on dropping votes and copies alike.
+    pub fn take_drain(&mut self, now: Time) -> Option<Duration> {
+        let least = self.samples.iter().min_by_key(|sample| sample.excess)?;
+        let is_news = self.queue == Queue::Ours && self.samples.iter().all(|sample| sample.sent > self.drained_at);
+        is_news.then_some(least.excess).inspect(|&excess| self.drained_at = now + excess)
     }
 
     /// Takes a probe's reading, and returns whether the estimate now rests on three that agree. If it `is_noisy` they are the
@@ -216,6 +238,12 @@ impl Uplink {
         self.samples.retain(|other| other.peer != sample.peer && now - other.answered <= SAMPLE_LIFE);
         self.samples.drain(..self.samples.len().saturating_sub(WITNESSES - 1));
         self.samples.push_back(sample);
+        if !self.is_late(sample.excess) {
+            let rate = meter.kbit_over(sample.sent, SLOW_START.1);
+            if rate >= self.proven_kbit(now) {
+                self.proven = (rate, sample.sent);
+            }
+        }
         if self.queue == Queue::None {
             // Equal steps towards each sample settle on their median. They go by the clock, or a queue that is only just
             // building up would pass for noise before it was noticed.
@@ -246,7 +274,7 @@ impl Uplink {
                 }
                 return is_plausible;
             }
-            Queue::Seen { at } if now - at < ROUND => return false,
+            Queue::Seen { at } if (now - at).max(least.excess) < ROUND => return false,
             _ if self.suspected_kbit < self.kbit / 2 || meter.kbit_over(now, LATELY) > self.kbit / 2 => {
                 self.queue = Queue::Ours
             }

@@ -35,8 +35,10 @@ impl Meter {
         kbit(recent.map(|step| u64::from(step.prompt_bytes)).sum(), MEMORY)
     }
 
-    pub fn kbit_over(&self, now: Time, span: Duration) -> u32 {
-        let recent = self.0.iter().rev().take_while(|step| now - step.began <= span);
+    /// The rate in the `span` up to `end`.
+    pub fn kbit_over(&self, end: Time, span: Duration) -> u32 {
+        let until_then = self.0.iter().rev().skip_while(|step| step.began > end);
+        let recent = until_then.take_while(|step| end - step.began <= span);
         kbit(recent.map(|step| u64::from(step.bytes)).sum(), span)
     }
 

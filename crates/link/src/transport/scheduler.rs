@@ -135,6 +135,11 @@ impl<T> Scheduler<T> {
         self.router.pour(now, Duration::ZERO, longest);
     }
 
+    /// The router has turned out to hold this much.
+    pub fn drain(&mut self, now: Time, level: Duration) {
+        self.router.pour(now, level, level);
+    }
+
     /// How long a datagram sent now would wait in the router, if the pace is right and nobody else uses the line.
     pub fn router_level(&self, now: Time) -> Duration {
         self.router.level(now)
