@@ -248,6 +248,11 @@ impl Links {
         self.transport.scheduler.wait(now, class)
     }
 
+    /// How long a question to a stranger is kept from leaving. Its handshake waits in that lane twice, and then the question.
+    pub fn lookup_delay(&self, now: Time) -> Duration {
+        3 * self.transport.scheduler.age(now, Class::Lookup).min(transport::HANDSHAKE_TIMEOUT)
+    }
+
     pub fn usage(&self) -> Usage {
         Usage { sessions: self.transport.sessions(), ..self.transport.usage }
     }

@@ -98,6 +98,11 @@ impl<V: Serialize> Overlay<V> {
         }
     }
 
+    /// Says how long what is sent now will wait before it leaves. No query is repeated or given up for that.
+    pub fn set_send_delay(&mut self, delay: std::time::Duration) {
+        self.queries.delay = delay;
+    }
+
     pub fn tick(&mut self, now: Time) {
         if self.queries.next_due() <= now {
             for query in self.queries.overdue(now) {

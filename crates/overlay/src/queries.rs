@@ -60,6 +60,8 @@ impl Query {
 pub(crate) struct Queries {
     open: Vec<Query>,
     earliest: Time,
+    /// How long queries wait for this peer's own uplink, which is no fault of those who are asked.
+    pub delay: Duration,
     /// TCP's estimator, over all peers at once: most are asked only once, so there is nothing to know about each.
     mean: Duration,
     deviation: Duration,
@@ -67,7 +69,7 @@ pub(crate) struct Queries {
 
 impl Queries {
     pub fn new() -> Self {
-        Self { open: Vec::new(), earliest: Time::NEVER, mean: FIRST_GUESS, deviation: FIRST_GUESS / 2 }
+        Self { open: Vec::new(), earliest: Time::NEVER, delay: Duration::ZERO, mean: FIRST_GUESS, deviation: FIRST_GUESS / 2 }
     }
 
     pub fn open(&self) -> &[Query] {
@@ -75,7 +77,7 @@ impl Queries {
     }
 
     pub fn next_due(&self) -> Time {
-        self.earliest
+        if self.open.is_empty() { Time::NEVER } else { self.earliest + self.delay }
     }
 
     /// How long an answer may take before its query is slow.
@@ -105,7 +107,7 @@ impl Queries {
         let mut overdue = Vec::new();
         let give_up = now + GRACE + 2 * self.patience();
         self.open.retain_mut(|query| {
-            if query.due <= now {
+            if query.due + self.delay <= now {
                 query.stage = if query.stage == Stage::Fresh { Stage::Slow } else { Stage::Failed };
                 query.due = give_up;
                 overdue.push(*query);

@@ -330,6 +330,7 @@ impl Peer {
         if now >= net.links.next_wake() {
             net.links.tick(now);
         }
+        net.overlay.set_send_delay(net.links.lookup_delay(now));
         if now >= net.overlay.next_wake() {
             net.overlay.tick(now);
         }

@@ -155,8 +155,9 @@ pub enum Item {
         addr: SocketAddr,
         datagram: Bytes,
     },
-    /// Confirms an indirect probe: whatever else is wrong, the prober can send and hear.
-    Witness,
+    /// Confirms an indirect probe: whatever else is wrong, the prober can send and hear. It names the probe's receiver if
+    /// the forwarder has a session with that peer.
+    Witness(Option<PeerId>),
 }
 
 /// Protects one session's items. The connection has a key for each direction, and the serial is the nonce.

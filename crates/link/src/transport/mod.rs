@@ -43,6 +43,7 @@ pub use meter::{Meter, kbit};
 use quinn::QuinnEndpoint;
 pub use scheduler::{Pace, Scheduler};
 use sending::Parcel;
+pub use session::HANDSHAKE_TIMEOUT;
 use session::{Handshake, Load, Session, Stage};
 use smallvec::{SmallVec, smallvec};
 use wire::{
@@ -208,7 +209,7 @@ impl Transport {
         }
         let connection = self.endpoint.dial(now, id, self.credentials.first_connection_id(id), to.id)?;
         let paths = vec![Path::Direct(to.addr)];
-        let how = Handshake { paths, is_hidden: to.via.is_some(), last_sent: Vec::new() };
+        let how = Handshake { paths, is_hidden: to.via.is_some(), is_introduced: false, last_sent: Vec::new() };
         let mut session = Session::new(now, id, connection, to.addr, how);
         session.peer = Some(to.id);
         self.sessions.insert(id, session);
@@ -278,6 +279,12 @@ impl Transport {
     /// Whether we have yet to get round to dialling this peer.
     pub fn is_undialled(&self, peer: PeerId) -> bool {
         self.peers.get(&peer).is_some_and(|sessions| sessions.iter().all(|id| self.sessions[id].is_unsent()))
+    }
+
+    /// Whether our call has been passed on to this peer, which has yet to answer.
+    pub fn is_introduced(&self, peer: PeerId) -> bool {
+        let dial = self.peers.get(&peer).and_then(|sessions| sessions.last()).map(|id| &self.sessions[id].stage);
+        matches!(dial, Some(Stage::Handshake(handshake)) if handshake.is_introduced)
     }
 
     /// Whether we may ourselves have opened our router to this peer, so that its getting in proves nothing.
@@ -352,6 +359,12 @@ impl Transport {
                 Item::Forwarded { from: sender, addr, datagram } => {
                     self.receive_from(now, Source { path: Path::Via(from.id), addr, claimed: Some(sender) }, &datagram)
                 }
+                Item::Witness(Some(peer)) => {
+                    let dial = self.peers.get(&peer).and_then(|sessions| sessions.last().copied());
+                    if let Some(Stage::Handshake(handshake)) = dial.map(|id| &mut self.session(id).stage) {
+                        handshake.is_introduced = true;
+                    }
+                }
                 item => self.forward(now, from, item),
             }
         }
@@ -380,8 +393,8 @@ impl Transport {
             let (lane, head) = match item {
                 Item::Packet(head) => (Lane::Probe, head),
                 Item::Copy { class, number, head } if session.takes_copy(class, number) => (class.lane(), head),
-                Item::Copy { .. } | Item::Witness => continue,
-                Item::Forward { .. } | Item::Forwarded { .. } => {
+                Item::Copy { .. } | Item::Witness(None) => continue,
+                Item::Forward { .. } | Item::Forwarded { .. } | Item::Witness(_) => {
                     others.push(item);
                     continue;
                 }

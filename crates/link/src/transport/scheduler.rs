@@ -44,7 +44,8 @@ pub struct Scheduler<T> {
 }
 
 struct Lane<T> {
-    turns: VecDeque<T>,
+    /// Each with the time since which it has waited. One that is put in front takes that of the turn behind it.
+    turns: VecDeque<(Time, T)>,
     bytes: usize,
     /// Since when it has had something to send and no turn.
     since: Time,
@@ -62,11 +63,19 @@ impl<T> Scheduler<T> {
         if lane.turns.is_empty() {
             lane.since = now;
         }
-        if in_front { lane.turns.push_front(turn) } else { lane.turns.push_back(turn) }
+        match lane.turns.front() {
+            Some(&(since, _)) if in_front => lane.turns.push_front((since, turn)),
+            _ => lane.turns.push_back((now, turn)),
+        }
     }
 
     pub fn turns(&self, class: Class) -> usize {
         self.lanes[class as usize].turns.len()
+    }
+
+    /// How long the oldest turn in a lane has waited.
+    pub fn age(&self, now: Time, class: Class) -> Duration {
+        self.lanes[class as usize].turns.front().map_or(Duration::ZERO, |&(since, _)| now - since)
     }
 
     /// Notes that some sender in this lane, which had `before` bytes ready, has `after`.
@@ -82,7 +91,7 @@ impl<T> Scheduler<T> {
         let class = starved.or_else(|| waiting.clone().find(|&class| self.opens_at(class, Duration::ZERO) <= now))?;
         let lane = &mut self.lanes[class as usize];
         lane.since = now;
-        Some((class, lane.turns.pop_front()?))
+        Some((class, lane.turns.pop_front()?.1))
     }
 
     /// The least urgent class that may share a datagram whose turn was that of `class`.

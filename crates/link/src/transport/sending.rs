@@ -145,7 +145,8 @@ impl Transport {
     pub(super) fn forward(&mut self, now: Time, from: Contact, item: Item) {
         let Item::Forward { to, class, probe, datagram } = item else { return };
         if let Some((sender, _)) = self.direct_session(from.id).filter(|_| probe.is_some()) {
-            self.queue_item(now, sender, Class::Event, &Item::Witness);
+            let is_known = self.direct_session(to).is_some_and(|(id, _)| self.sessions[&id].is_open());
+            self.queue_item(now, sender, Class::Event, &Item::Witness(is_known.then_some(to)));
         }
         // Our own group's business goes first. A forwarder that is half full takes on no more pairs.
         let class = class.max(Class::Event);

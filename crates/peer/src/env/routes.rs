@@ -66,6 +66,8 @@ struct Route {
 
 struct Search {
     round: u32,
+    /// When the last round was, and the next will be.
+    asked: Time,
     next: Time,
     until: Time,
     lookup: Lookup,
@@ -431,7 +433,7 @@ impl Routes {
         let route = self.route(net, cell);
         let idle = route.search.is_none();
         let lookup = Lookup::NotBefore(now);
-        let fresh = Search { round, next: now + ROUND * round, until: now, lookup, needed, answered: 0, seconded: 0 };
+        let fresh = Search { round, asked: now, next: now + ROUND * round, until: now, lookup, needed, answered: 0, seconded: 0 };
         let search = route.search.get_or_insert(fresh);
         (search.until, search.needed) = (now + INTEREST, search.needed || needed);
         if idle {
@@ -454,7 +456,8 @@ impl Routes {
             return self.end_search(net, cell);
         }
         // The questions would only wait, and each would be a handshake more.
-        if net.now >= search.next && search.round > 0 && net.is_backed_up() {
+        let is_unsent = net.now - search.asked < net.links.lookup_delay(net.now);
+        if net.now >= search.next && search.round > 0 && (net.is_backed_up() || is_unsent) {
             search.next = net.now + ROUND;
         }
         let due = net.now >= search.next;
@@ -482,7 +485,7 @@ impl Routes {
                 search.lookup = Lookup::Running(net.look_up(Quest::Route(cell)));
             }
             search.next = net.now + (ROUND + ROUND * search.round / 4).min(SLOWEST_ROUND);
-            search.round += 1;
+            (search.asked, search.round) = (net.now, search.round + 1);
         }
         self.wake = Some(self.wake.map_or(search.next, |wake| wake.min(search.next)));
         if due {
