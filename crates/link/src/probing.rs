@@ -88,6 +88,13 @@ impl Links {
         }
     }
 
+    /// Sends nothing for as long as the router needs to empty, and then measures the line.
+    pub(crate) fn drain(&mut self, now: Time, level: Duration) {
+        tracing::debug!(?level, kbit = self.uplink.known_kbit(), "draining the router");
+        self.transport.scheduler.drain(now, level);
+        (self.probing.burst, self.probing.aim_kbit, self.probing.wake) = (None, None, now + level);
+    }
+
     pub(crate) fn tend_probing(&mut self, now: Time) {
         if let Some(burst) = self.probing.burst.take() {
             self.conclude_probe(now, burst);
@@ -159,7 +166,7 @@ impl Links {
         let was_lost = std::mem::replace(&mut self.probing.was_lost, arrived.is_none());
         let Some(arrived) = arrived else {
             self.probing.aim_kbit = Some(aimed / 2);
-            return self.uplink.take_lost_probe();
+            return self.uplink.take_lost_probe(now, &self.transport.meter);
         };
         gaps.sort_unstable();
         let took = (gaps[gaps.len() / 2] + gaps[(gaps.len() - 1) / 2]) / 2;
