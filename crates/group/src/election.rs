@@ -214,6 +214,13 @@ impl Group {
         self.can_stand(peers) && self.place_in_line(peers) < so_many
     }
 
+    /// Whether the coordinator is going or may be gone, and this member is likely to take its place.
+    pub fn may_soon_take_over(&self, peers: &impl Liveness) -> bool {
+        let is_in_doubt = || self.coordinator().is_none_or(|it| peers.standing(it.id) != Standing::Up);
+        matches!(self.phase, Phase::Member(_))
+            && (self.node.is_campaigning() || is_in_doubt() && self.is_among_next(1, peers))
+    }
+
     fn place_in_line(&self, peers: &impl Liveness) -> u32 {
         let order = |member: &Member| (peers.cost(member.contact.id), member.id);
         let mine = self.roster().get(self.me).map(order);

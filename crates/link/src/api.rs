@@ -108,9 +108,13 @@ impl Vitals {
         (self.uplink_kbit / 10 * 9).saturating_sub(self.spare_kbit)
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.delay_ms >= Self::STRAINED_MS
+    }
+
     /// Whether its line is in no state to carry others' traffic.
     pub fn is_strained(&self) -> bool {
-        self.delay_ms >= Self::STRAINED_MS || self.uplink_kbit > 0 && self.spare_kbit < Self::STRAINED_KBIT
+        self.is_slow() || self.uplink_kbit > 0 && self.spare_kbit < Self::STRAINED_KBIT
     }
 
     /// Whether the uplink is known, and further from `kbit` than two measurements of one line would be.

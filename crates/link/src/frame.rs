@@ -27,6 +27,8 @@ pub enum Frame {
     Pong(Card),
     /// "This peer does not answer me. See for yourself."
     Alarm(PeerId),
+    /// "Nor did it answer any of my indirect probes."
+    Verdict(PeerId),
     /// The four parts of a bandwidth probe. See `probing`.
     Mark,
     Padding,

@@ -3,6 +3,9 @@
 //! An inquiry is a ping, and if that is missed a few quick [`ROUNDS`] more: direct pings against loss, and indirect probes
 //! through third peers against a cut. Any sign of life ends it.
 //!
+//! The partners of a dead peer begin their inquiries at different times. The first to finish tells those whom it has alarmed,
+//! and they need only miss two pings of their own to agree.
+//!
 //! The fault may be ours, and a peer that accuses everybody does more harm than one that is late. So, after
 //! Lifeguard, a verdict is put off if we have only just woken, if our router is full, or if none of the third peers
 //! answered us either. It is put off a few times only: a peer that is really cut off must find out. Where
@@ -10,8 +13,9 @@
 
 use std::time::Duration;
 
-use wire::{PeerId, Time};
+use wire::{Lane, PeerId, Time};
 
+use crate::frame::Frame;
 use crate::link::Watch;
 use crate::table::Slot;
 use crate::{Class, Health, Links, Output};
@@ -57,6 +61,8 @@ pub struct Inquiry {
     /// Our router was full when a ping left, since the last adjournment.
     met_full_router: bool,
     rounds: usize,
+    /// Another peer has found it down.
+    is_seconded: bool,
     adjournments: u8,
     /// Peers that know the suspect too.
     acquaintances: Vec<PeerId>,
@@ -105,6 +111,7 @@ impl Links {
                 excuses: u8::from(is_lossy && !is_cold),
                 met_full_router: false,
                 rounds: 0,
+                is_seconded: false,
                 adjournments: 0,
                 acquaintances: Vec::new(),
                 forwarders: Vec::new(),
@@ -148,6 +155,7 @@ impl Links {
         let indirect = patience + 2 * self.line.typical_round_trip();
         let is_router_full = self.queue(now) > FULL_ROUTER;
         let is_unsent = self.transport.is_undialled(self.table[slot].id());
+        let is_introduced = self.transport.is_introduced(now, self.table[slot].id());
         let Watch::Asking(inquiry) = &mut self.table[slot].watch else { return };
         if is_unsent {
             return inquiry.next = now + patience;
@@ -165,6 +173,8 @@ impl Links {
         } else if inquiry.excuses > 0 {
             inquiry.excuses -= 1;
             (patience, 0)
+        } else if inquiry.is_seconded && inquiry.rounds > 0 && !inquiry.is_cold && !inquiry.met_full_router {
+            return self.convict(now, slot);
         } else if let Some(&probes) = if inquiry.acquaintances.is_empty() && inquiry.rounds > 0 || inquiry.is_cold {
             ROUNDS_FOR_A_STRANGER
         } else {
@@ -179,9 +189,13 @@ impl Links {
                 self.report(now, slot, Health::Suspect);
             }
             (if is_last { last_gap } else { gap }, probes)
+        } else if may_adjourn && is_introduced {
+            inquiry.adjournments += 1;
+            (MIN_COLD_TRIAL, 0)
         } else if may_adjourn && self.adjourn(now, slot) {
             (indirect, ROUNDS[0])
         } else {
+            self.announce_verdict(now, slot);
             return self.convict(now, slot);
         };
 
@@ -222,6 +236,33 @@ impl Links {
             inquiry.met_full_router = is_router_full;
         }
         is_adjourned
+    }
+
+    fn announce_verdict(&mut self, now: Time, slot: Slot) {
+        let link = &self.table[slot];
+        let Watch::Asking(inquiry) = &link.watch else { return };
+        // One that seemed cut off itself, or never could reach the suspect directly, has no news for others.
+        if inquiry.is_cold || inquiry.is_adjourned() || !link.is_direct() {
+            return;
+        }
+        let verdict = Frame::Verdict(link.id()).alone(Lane::Probe);
+        for told in inquiry.acquaintances.clone() {
+            if let Some(told) = self.table.find(told).filter(|&told| !self.table[told].is_cold(now)) {
+                self.transmit(now, told, Class::Commit, verdict.clone());
+            }
+        }
+    }
+
+    pub(crate) fn take_verdict(&mut self, now: Time, suspect: PeerId) {
+        self.take_alarm(now, suspect);
+        let Some(slot) = self.table.find(suspect) else { return };
+        if let Watch::Asking(inquiry) = &mut self.table[slot].watch {
+            inquiry.is_seconded = true;
+            if inquiry.rounds > 2 && !inquiry.is_cold && !inquiry.met_full_router {
+                inquiry.next = now;
+                self.rearm(now, slot);
+            }
+        }
     }
 
     fn convict(&mut self, now: Time, slot: Slot) {

@@ -132,6 +132,7 @@ impl Links {
                 }
                 Frame::Pong(card) => self.take_pong(now, slot, path, card),
                 Frame::Alarm(suspect) => self.take_alarm(now, suspect),
+                Frame::Verdict(suspect) => self.take_verdict(now, suspect),
                 Frame::Mark => self.table[slot].probed = Some((now, 0)),
                 Frame::Padding => {
                     self.table[slot].probed.iter_mut().for_each(|(_, count)| *count = count.saturating_add(1))

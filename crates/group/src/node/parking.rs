@@ -73,6 +73,10 @@ impl Node {
         self.ask(|node| node.raft.state == StateRole::Leader, |_| false)
     }
 
+    pub fn is_campaigning(&self) -> bool {
+        self.ask(|node| matches!(node.raft.state, StateRole::PreCandidate | StateRole::Candidate), |_| false)
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.ask(|node| Epoch(node.raft.term), |parked| parked.log.epoch)
     }

@@ -209,7 +209,7 @@ impl Transport {
         }
         let connection = self.endpoint.dial(now, id, self.credentials.first_connection_id(id), to.id)?;
         let paths = vec![Path::Direct(to.addr)];
-        let how = Handshake { paths, is_hidden: to.via.is_some(), is_introduced: false, last_sent: Vec::new() };
+        let how = Handshake { paths, is_hidden: to.via.is_some(), introduced: None, last_sent: Vec::new() };
         let mut session = Session::new(now, id, connection, to.addr, how);
         session.peer = Some(to.id);
         self.sessions.insert(id, session);
@@ -281,10 +281,10 @@ impl Transport {
         self.peers.get(&peer).is_some_and(|sessions| sessions.iter().all(|id| self.sessions[id].is_unsent()))
     }
 
-    /// Whether our call has been passed on to this peer, which has yet to answer.
-    pub fn is_introduced(&self, peer: PeerId) -> bool {
+    /// Whether this peer has yet to answer our call, and a forwarder has just said that it is there.
+    pub fn is_introduced(&self, now: Time, peer: PeerId) -> bool {
         let dial = self.peers.get(&peer).and_then(|sessions| sessions.last()).map(|id| &self.sessions[id].stage);
-        matches!(dial, Some(Stage::Handshake(handshake)) if handshake.is_introduced)
+        matches!(dial, Some(Stage::Handshake(handshake)) if handshake.introduced.is_some_and(|at| now - at < HANDSHAKE_TIMEOUT / 2))
     }
 
     /// Whether we may ourselves have opened our router to this peer, so that its getting in proves nothing.
@@ -362,7 +362,7 @@ impl Transport {
                 Item::Witness(Some(peer)) => {
                     let dial = self.peers.get(&peer).and_then(|sessions| sessions.last().copied());
                     if let Some(Stage::Handshake(handshake)) = dial.map(|id| &mut self.session(id).stage) {
-                        handshake.is_introduced = true;
+                        handshake.introduced = Some(now);
                     }
                 }
                 item => self.forward(now, from, item),

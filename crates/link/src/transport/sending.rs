@@ -23,6 +23,9 @@ const MAX_READY: usize = 2048;
 const FORWARD_PARTS: u32 = 4;
 const FORWARD_DEPTH: Duration = Duration::from_millis(500);
 
+/// Partners hear from each other more often than this.
+const IN_TOUCH: Duration = Duration::from_secs(4);
+
 /// A datagram, and the way that it is to go.
 pub struct Parcel {
     pub path: Path,
@@ -145,16 +148,18 @@ impl Transport {
     pub(super) fn forward(&mut self, now: Time, from: Contact, item: Item) {
         let Item::Forward { to, class, probe, datagram } = item else { return };
         if let Some((sender, _)) = self.direct_session(from.id).filter(|_| probe.is_some()) {
-            let is_known = self.direct_session(to).is_some_and(|(id, _)| self.sessions[&id].is_open());
+            let is_known = self.direct_session(to).is_some_and(|(id, _)| {
+ let session = &self.sessions[&id]; session.is_open() && now - session.heard < IN_TOUCH });
             self.queue_item(now, sender, Class::Event, &Item::Witness(is_known.then_some(to)));
         }
         // Our own group's business goes first. A forwarder that is half full takes on no more pairs.
         let class = class.max(Class::Event);
         let depth = if probe.is_some() { FORWARD_DEPTH / 2 } else { FORWARD_DEPTH };
         let cost = time_to_send(datagram.len() + 2 * datagram::OVERHEAD, self.scheduler.pace.kbit) * FORWARD_PARTS;
+        // A datagram that is kept until its sender repeats it would be forwarded twice.
         let fits = datagram.len() <= usize::from(quic::MTU) + datagram::OVERHEAD && to != from.id;
         if !fits
-            || self.scheduler.wait(now, class) > 2 * FORWARD_DEPTH
+            || self.scheduler.age(now, class) > if class.is_paced() { 2 * FORWARD_DEPTH } else { quic::INITIAL_RTT * 2 }
             || class == Class::Event && !self.forwarding.admit(now, cost, depth)
         {
             return self.usage.dropped += 1;

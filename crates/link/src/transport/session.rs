@@ -71,8 +71,8 @@ pub struct Handshake {
     pub paths: Vec<Path>,
     /// The peer is behind a router that lets no stranger in, so nobody but its go-between should dial it for us.
     pub is_hidden: bool,
-    /// A forwarder has said that it passed our call on.
-    pub is_introduced: bool,
+    /// When a forwarder last said that it is in touch with the peer.
+    pub introduced: Option<Time>,
     /// QUIC's latest packet, for a path that is added later.
     pub last_sent: Vec<u8>,
 }

@@ -76,7 +76,8 @@ impl Audience {
             relays: Map::default(),
             tree: Tree::new(),
             roll: state.present().map(|player| player.id).collect(),
-            growth: (0, 0),
+            // Those whom a new coordinator inherits are no growth.
+            growth: (state.present().count(), 0),
             complaints: Vec::new(),
             reviewed: now,
             reviews: 0,
@@ -125,8 +126,13 @@ impl Audience {
 
     /// How many watchers to prepare for. A few who happen to come together are no crowd yet.
     pub fn forecast(&self) -> usize {
-        let newcomers = self.growth.1.max(0) as usize * FORESIGHT / 16;
+        let newcomers = self.growth_now().max(self.growth.1).max(0) as usize * FORESIGHT / 16;
         self.len() + newcomers.min(self.len() * self.len() / 2)
+    }
+
+    /// What the smoothed growth would be if the review were now.
+    fn growth_now(&self) -> isize {
+        self.growth.1 * 7 / 8 + 2 * (self.len() as isize - self.growth.0 as isize)
     }
 
     pub fn is_swamped(&self, net: &Net) -> bool {
@@ -254,9 +260,7 @@ impl Audience {
         let (relays, complaints) = (self.tree.relays().len(), self.complaints.len());
         tracing::debug!(cell = self.cell.0, watchers = self.len(), direct = self.direct(), relays, complaints, kbit, usage = ?net.links.usage());
         self.complaints.clear();
-        // Those whom a new coordinator inherits are no growth.
-        let grown = if self.reviews > 1 { self.len() as isize - self.growth.0 as isize } else { 0 };
-        self.growth = (self.len(), self.growth.1 * 7 / 8 + 2 * grown);
+        self.growth = (self.len(), self.growth_now());
         // Until the roll has been called, the relays look idle. And a cell that has been slowed down looks cheap.
         if self.roll.is_empty() {
             roster.members.iter().for_each(|member| self.tree.excuse(member.contact.id));

@@ -284,8 +284,10 @@ impl Coordinator {
             Recall::New => {}
         }
 
+        // After a failover every player sends what has piled up, and that is no overload.
+        let crowded = CROWDED_QUEUE + 2 * self.audience.len();
         let allowance = [RECORDED_ACTIONS, 2, 0]
-            [usize::from(self.queue.len() >= CROWDED_QUEUE) + usize::from(self.queue.len() >= FULL_QUEUE)];
+            [usize::from(self.queue.len() >= crowded.min(FULL_QUEUE)) + usize::from(self.queue.len() >= FULL_QUEUE)];
         let undecided = self.undecided.get(&badge).map_or(&[][..], Vec::as_slice);
         if undecided.contains(&id) {
             return;

@@ -207,6 +207,18 @@ impl Feed {
         self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), attachment);
     }
 
+    /// Taps a new coordinator without waiting to be assigned to it, if its predecessor fed us itself. That saves a round trip.
+    pub fn tap_ahead(&self, net: &mut Net, coordinator: Contact, attachment: Option<Hash>) {
+        let was_direct = |parent: Contact| self.signers.iter().any(|&(_, signer)| signer == parent.id);
+        if let Some(mirror) = &self.mirror
+            && self.parent.is_some_and(|parent| parent.id != coordinator.id && was_direct(parent))
+            && coordinator.id != net.me.id
+        {
+            let tap = FeedTalk::Tap { have: Some(mirror.version), attachment, relay: self.relay, pass: None };
+            net.send(&coordinator, Message::Feed(self.cell, tap));
+        }
+    }
+
     fn tap(&mut self, net: &mut Net, have: Option<Version>, attachment: Option<Hash>) {
         if let Some(parent) = self.parent {
             self.tapped = net.now;

@@ -151,6 +151,11 @@ impl Feeds {
         }
     }
 
+    /// The player has just asked `coordinator` to let it in.
+    pub fn tap_ahead(&self, net: &mut Net, cell: CellId, coordinator: Contact) {
+        self.feeds.get(&cell).inspect(|feed| feed.tap_ahead(net, coordinator, self.kept_attachment(cell)));
+    }
+
     fn kept_attachment(&self, cell: CellId) -> Option<Hash> {
         self.attachments.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash)
     }

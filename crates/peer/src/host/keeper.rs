@@ -156,6 +156,16 @@ impl Keeper {
         // any line when it moves, and is reviewed every second anyway.
         let is_strained =
             net.links.own_vitals().is_strained() && crowd < CROWD && (watchers > 0 || !net.is_backed_up());
+        if is_strained && watchers > 0 && group.is_established() && !group.is_handing_over() {
+            // Before any change of the roster, which would have to pass the same queue.
+            self.seek_relief(net, group, (watchers, crowd), own_cost);
+        }
+        // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
+        let has_slow_watcher = || {
+            let is_slow = |(it, _): (wire::Contact, _)| net.vitals(it.id).is_slow();
+            crowd < CROWD && coordinator.is_some_and(|it| it.candidates().any(is_slow))
+        };
+        self.compare = self.compare && !has_slow_watcher();
         let mut wake = Time::NEVER;
         if group.can_change() && !group.is_handing_over() {
             match self.next_change(net, group, crowd) {
@@ -170,7 +180,6 @@ impl Keeper {
                     wake = env.empty_handover_at
                 }
                 None if (is_strained || self.compare && net.now >= self.handover_at)
-                    && group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER
                     && (crowd >= CROWD || is_strained || self.recruiter.coming(net, group).next().is_none()) =>
                 {
                     // A handover would only put off the coming of a recruit that is better still, so it must halve the cost.
@@ -180,7 +189,7 @@ impl Keeper {
                         .filter(|_| !is_strained)
                         .map(|it| Peers { net, crowd }.cost(it));
                     let to_beat = awaited.fold(own_cost, u32::min).max(own_cost / 2);
-                    self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
+                    self.seek_relief(net, group, (watchers, crowd), to_beat);
                     self.compare = false;
                     if group.is_handing_over() && watchers == 0 {
                         env.empty_handover_at = net.now + EMPTY_HANDOVER_GAP;
@@ -201,9 +210,17 @@ impl Keeper {
         self.recruiter.coming(net, group).any(|peer| uplink(peer) / MUCH_STRONGER >= uplink(net.me.id).max(1))
     }
 
+    /// Hands over if somebody's cost is well under `to_beat`.
+    fn seek_relief(&self, net: &mut Net, group: &mut Group, (watchers, crowd): (usize, usize), to_beat: u32) {
+        if group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER {
+            self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
+        }
+    }
+
     pub fn hand_over(&self, net: &mut Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
         let peers = Peers { net, crowd };
-        let must_go = crowd >= THRONG && net.condition() != Condition::Well;
+        // Behind a full queue of our own, everybody seems to lag.
+        let must_go = net.condition() != Condition::Well || net.links.own_vitals().is_strained();
         let lag = |voter: &Member| match group.keeps_up(net.now, voter.id) {
             true => Some(0),
             false => must_go.then_some(BEHIND_COST),

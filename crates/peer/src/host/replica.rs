@@ -5,7 +5,7 @@ use std::time::Duration;
 use group::{ChunkList, Group, Notable, Output, Payload, Role};
 use link::Condition;
 use protocol::{Hosted, Scene, Staleness, Trouble};
-use wire::{CellId, ChunkRef, Contact, Index, PeerId, Time, prefetch};
+use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 
 use super::consistency::{Consistency, Finding};
 use super::heir::Heir;
@@ -14,6 +14,7 @@ use crate::cell::{Applied, Clock, Digest, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
 use crate::env::{Env, Peers, Waiter};
 use crate::message::{Answer, Comparison, Message};
+use crate::sizes::NEEDS_AN_HEIR;
 use crate::{Edit, Key, Note, Rare};
 
 /// A cell in which nothing has happened for this long is put to sleep. A player who strays is often back sooner.
@@ -58,6 +59,8 @@ pub(super) struct Replica {
     partners: Vec<PeerId>,
     pinned: ChunkList,
     hail_at: Time,
+    /// The last epoch in which the players were called ahead of an election.
+    called_in: Epoch,
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
     pub dirty: bool,
@@ -105,6 +108,7 @@ impl Replica {
             partners: Vec::new(),
             pinned: ChunkList::default(),
             hail_at: now + HAIL_EVERY + HAIL_EVERY * env.net.rng.u32(..100) / 100,
+            called_in: Epoch(0),
             wake: Time::NEVER,
             dirty: false,
         };
@@ -384,6 +388,7 @@ impl Replica {
             }
             let vigil = self.awake.as_mut().map_or(Time::NEVER, |it| it.heir.keep_vigil(env.net.now, &mut self.group));
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
+            self.call_players_ahead(env);
             let wake = self.tend(env).min(self.group.next_wake()).min(vigil);
             if !self.group.has_news() {
                 if !self.is_awake() {
@@ -391,6 +396,19 @@ impl Replica {
                 }
                 return Fate::WakeAt(wake);
             }
+        }
+    }
+
+    /// Opens sessions to the players while the election runs, and not after it. A crowd's standby has them open already.
+    fn call_players_ahead(&mut self, env: &mut Env) {
+        let (crowd, epoch) = (self.crowd(), self.group.epoch());
+        if (1..NEEDS_AN_HEIR).contains(&crowd)
+            && self.called_in < epoch
+            && self.group.may_soon_take_over(&Peers { net: &env.net, crowd })
+        {
+            self.called_in = epoch;
+            let Some(awake) = self.rouse(env, self.group.applied()) else { return };
+            awake.state.present().for_each(|player| env.net.check(player));
         }
     }
 

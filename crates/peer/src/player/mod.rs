@@ -526,7 +526,11 @@ impl Player {
         self.seen.on_knock(cell, self.asked, shown.map(|visit| visit.version));
         let seen = self.seen.position(cell);
         let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, roster, start, seen };
-        env.petition(cell, Petition::Enter(Box::new(entrance)));
+        if env.petition(cell, Petition::Enter(Box::new(entrance)))
+            && let Some(coordinator) = env.routes.coordinator(cell)
+        {
+            env.feeds.tap_ahead(&mut env.net, cell, coordinator);
+        }
         self.spoke = env.net.now;
     }
 
