@@ -126,7 +126,9 @@ impl Group {
         if !self.reconcile_lives(now, &message) {
             return;
         }
-        if let Body::Hail { committed } | Body::Vouch { committed, .. } | Body::HandOver { committed, .. } = message.body {
+        if let Body::Hail { committed } | Body::Vouch { committed, .. } | Body::HandOver { committed, .. } =
+            message.body
+        {
             self.learn_committed(committed);
         }
         let from = message.from;

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use wire::{Epoch, Index, MemberId, Time};
 
+use crate::Group;
 use crate::group::Phase;
 use crate::message::Body;
-use crate::Group;
 
 /// Time for the successor to stand. After it the coordinator resigns, and may stand again like any other voter.
 const PATIENCE: Duration = Duration::from_millis(600);

@@ -147,7 +147,8 @@ impl Group {
             let Some(progress) = self.node.progress(member.id) else { continue };
             let reached = (progress.matched.0, progress.committed.0);
             let window = if last - reached.0.min(last) > FAR_BEHIND { CATCHING_UP } else { MAX_IN_FLIGHT };
-            let settled = reached.0 == last && reached.1 >= committed || reign.thrift.explains(member.id, progress.matched);
+            let settled =
+                reached.0 == last && reached.1 >= committed || reign.thrift.explains(member.id, progress.matched);
             // One that is down is greeted when it comes back.
             if settled || peers.standing(member.contact.id) == Standing::Down || reign.vacant.contains(&member.id) {
                 reign.debts.retain(|debt| debt.member != member.id);

@@ -17,12 +17,11 @@ use crate::{Group, Liveness, Payload, Standing};
 
 /// A group with fewer voters has too few to spare.
 const LEAST_VOTERS: usize = 7;
-/// A batch goes with the entry that makes it this long, this large or this old.
+/// A batch goes with the entry that makes it this long, this large or this old. It goes by itself if no entry has come for as
+/// long: a cell with players has one every second.
 const BATCH_ENTRIES: usize = 8;
 const BATCH_BYTES: usize = 800;
-const BATCH_AGE: Duration = Duration::from_millis(2500);
-/// Or by itself, if no entry has come for this long. A cell with players has one every second.
-const IDLE: Duration = Duration::from_millis(1500);
+const BATCH_AGE: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(crate) enum Thrift {
@@ -121,7 +120,7 @@ impl Group {
             || waiting.iter().map(|entry| entry.size()).sum::<usize>() >= BATCH_BYTES
             || batching.last_entry - batching.since >= BATCH_AGE;
         let overdue = reign.waiting_since().map_or(Time::NEVER, |since| since + batching.patience);
-        let due = overdue.min(batching.last_entry + IDLE);
+        let due = overdue.min(batching.last_entry + BATCH_AGE);
         if !is_full && now < due && batching.prompt.iter().all(is_up) {
             return due;
         }

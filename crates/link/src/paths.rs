@@ -137,7 +137,8 @@ impl Links {
     pub(crate) fn seek(&mut self, now: Time, slot: Slot) {
         let link = &self.table[slot];
         // If the way is right, the peer is only slow. Its neighbours often are too, and the search would make them slower.
-        let is_way_lost = link.contact.via.is_some() && link.heard_at.is_none() && !self.transport.is_introduced(now, link.id());
+        let is_way_lost =
+            link.contact.via.is_some() && link.heard_at.is_none() && !self.transport.is_introduced(now, link.id());
         if is_way_lost && self.seeking.admit(now, SEEK_COST, SEEK_DEPTH) {
             self.outputs.push_back(Output::Seek(link.id()));
         }

@@ -88,13 +88,6 @@ impl Links {
         }
     }
 
-    /// Sends nothing for as long as the router needs to empty, and then measures the line.
-    pub(crate) fn drain(&mut self, now: Time, level: Duration) {
-        tracing::debug!(?level, kbit = self.uplink.known_kbit(), "draining the router");
-        self.transport.scheduler.drain(now, level);
-        (self.probing.burst, self.probing.aim_kbit, self.probing.wake) = (None, None, now + level);
-    }
-
     pub(crate) fn tend_probing(&mut self, now: Time) {
         if let Some(burst) = self.probing.burst.take() {
             self.conclude_probe(now, burst);

@@ -192,19 +192,7 @@ impl Uplink {
     pub fn take_drain(&mut self, now: Time) -> Option<Duration> {
         let least = self.samples.iter().min_by_key(|sample| sample.excess)?;
         let is_news = self.queue == Queue::Ours && self.samples.iter().all(|sample| sample.sent > self.drained_at);
-        let excess = is_news.then_some(least.excess)?;
-        self.drained_at = now + excess;
-        // The router may be dropping most of what we send, and then nothing that we know bounds the capacity.
-        if excess >= ROUND {
-            self.cut_to(SLOW_START.0);
-        }
-        Some(excess)
-    }
-
-    /// Lowers the estimate without a reading. Probes raise it again within a few round trips if that was wrong.
-    fn cut_to(&mut self, kbit: u32) {
-        self.kbit = self.kbit.min(kbit).max(*KBIT.start());
-        (self.readings, self.suspected_kbit) = (vec![self.kbit], self.kbit);
+        is_news.then_some(least.excess).inspect(|&excess| self.drained_at = now + excess)
     }
 
     /// Takes a probe's reading, and returns whether the estimate now rests on three that agree. If it `is_noisy` they are the
@@ -237,7 +225,8 @@ impl Uplink {
     /// A probe did not get through. If that was for a queue which may be ours, the estimate is cut without it.
     pub fn take_lost_probe(&mut self, now: Time, meter: &Meter) {
         if self.queue == Queue::Ours || self.is_shared() && meter.kbit_over(now, LATELY) > *KBIT.start() {
-            self.cut_to((self.kbit / 2).min(self.suspected_kbit.max(2 * KBIT.start())));
+            self.kbit = (self.kbit / 2).min(self.suspected_kbit.max(2 * KBIT.start())).max(*KBIT.start());
+            (self.readings, self.suspected_kbit) = (vec![self.kbit], self.kbit);
         }
     }
 

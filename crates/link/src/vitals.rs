@@ -74,7 +74,7 @@ impl Links {
         if self.uplink.take_sample(sample, witnesses.len(), &self.transport.meter) {
             self.probe_now(now);
         }
-        self.uplink.take_drain(now).into_iter().for_each(|level| self.drain(now, level));
+        self.uplink.take_drain(now).inspect(|&level| self.transport.scheduler.drain(now, level));
         let gap = SECOND_OPINIONS * if self.uplink.is_shared() { 4 } else { 1 };
         if is_late && now - self.line.asked_at >= gap {
             self.line.asked_at = now;

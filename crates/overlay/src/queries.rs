@@ -69,7 +69,13 @@ pub(crate) struct Queries {
 
 impl Queries {
     pub fn new() -> Self {
-        Self { open: Vec::new(), earliest: Time::NEVER, delay: Duration::ZERO, mean: FIRST_GUESS, deviation: FIRST_GUESS / 2 }
+        Self {
+            open: Vec::new(),
+            earliest: Time::NEVER,
+            delay: Duration::ZERO,
+            mean: FIRST_GUESS,
+            deviation: FIRST_GUESS / 2,
+        }
     }
 
     pub fn open(&self) -> &[Query] {

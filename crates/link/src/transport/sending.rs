@@ -149,7 +149,9 @@ impl Transport {
         let Item::Forward { to, class, probe, datagram } = item else { return };
         if let Some((sender, _)) = self.direct_session(from.id).filter(|_| probe.is_some()) {
             let is_known = self.direct_session(to).is_some_and(|(id, _)| {
- let session = &self.sessions[&id]; session.is_open() && now - session.heard < IN_TOUCH });
+                let session = &self.sessions[&id];
+                session.is_open() && now - session.heard < IN_TOUCH
+            });
             self.queue_item(now, sender, Class::Event, &Item::Witness(is_known.then_some(to)));
         }
         // Our own group's business goes first. A forwarder that is half full takes on no more pairs.

@@ -215,7 +215,9 @@ impl Session {
             if (ready > 0 || self.quic_due == Some(class)) && !std::mem::replace(&mut lane.has_turn, true) {
                 let first = self.outbox.iter().find(|outgoing| outgoing.class == class);
                 let is_awaited = !is_open && self.outbox.front().is_some_and(|first| first.class < Class::Lookup);
-                scheduler.push(now, class, Turn::Session(self.id), is_awaited || first.is_some_and(Outgoing::is_begun));
+                // A message is finished before another is begun, unless its receiver has fallen silent.
+                let goes_on = first.is_some_and(Outgoing::is_begun) && now - self.heard < 3 * self.quic.rtt();
+                scheduler.push(now, class, Turn::Session(self.id), is_awaited || goes_on);
             }
         }
         let taken = self.memory();

@@ -433,7 +433,16 @@ impl Routes {
         let route = self.route(net, cell);
         let idle = route.search.is_none();
         let lookup = Lookup::NotBefore(now);
-        let fresh = Search { round, asked: now, next: now + ROUND * round, until: now, lookup, needed, answered: 0, seconded: 0 };
+        let fresh = Search {
+            round,
+            asked: now,
+            next: now + ROUND * round,
+            until: now,
+            lookup,
+            needed,
+            answered: 0,
+            seconded: 0,
+        };
         let search = route.search.get_or_insert(fresh);
         (search.until, search.needed) = (now + INTEREST, search.needed || needed);
         if idle {
