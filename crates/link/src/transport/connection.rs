@@ -72,6 +72,8 @@ pub trait Connection: Send + Sync {
 
     fn rtt(&self) -> Duration;
 
+    fn lost_packets(&self) -> u64;
+
     /// Encrypts what goes beside QUIC, once the connection is open. No serial may be used twice.
     fn encrypt(&self, serial: u32, header: &[u8], text: &mut [u8]) -> [u8; TAG];
 

@@ -15,6 +15,7 @@
 //!
 //! Nothing is ever closed politely. A session that has been forgotten is reset when the other side next uses it.
 
+mod backoff;
 mod callers;
 pub mod connection;
 mod datagram;
@@ -306,8 +307,10 @@ impl Transport {
             if session.deadline() <= now {
                 self.forget(id);
             } else {
-                session.quic.tick(now);
-                session.stir_quic();
+                if session.quic.next_wake() <= now {
+                    session.quic.tick(now);
+                    session.stir_quic();
+                }
                 self.settle(now, id);
             }
         }
@@ -485,7 +488,7 @@ impl Transport {
         let is_refused = matches!(session.stage, Stage::Refused);
         let timer = if is_refused { Time::NEVER } else { session.quic.next_wake() };
         // One that has just fired must not fire again at this instant, and one that is due must not be put off.
-        let timer = timer.max(Time(now.0 + 1).min(session.timer)).min(session.deadline());
+        let timer = timer.max(Time(now.0 + 1).min(session.timer)).min(session.deadline()).min(session.resumes_at(now));
         if timer != session.timer {
             self.timers.remove(&(std::mem::replace(&mut session.timer, timer), id));
             self.timers.extend((timer != Time::NEVER).then_some((timer, id)));

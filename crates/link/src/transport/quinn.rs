@@ -214,6 +214,10 @@ impl Connection for QuinnConnection {
         self.quic.current_mtu().into()
     }
 
+    fn lost_packets(&self) -> u64 {
+        self.quic.stats().path.lost_packets
+    }
+
     fn rtt(&self) -> Duration {
         self.quic.rtt()
     }

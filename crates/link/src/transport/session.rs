@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use wire::{Bytes, Malformed, Packet, PeerId, Time};
 
+use super::backoff::Backoff;
 use super::connection::Connection;
 use super::datagram::{Cipher, Header, Item, SessionId, Stamp};
 use super::scheduler::Scheduler;
@@ -56,6 +57,7 @@ pub struct Session {
     counted: usize,
     /// The least urgent class of the datagrams that may still be on their way, and until when.
     in_flight: (Class, Time),
+    backoff: Backoff,
 }
 
 pub enum Stage {
@@ -145,6 +147,7 @@ impl Session {
             lanes: Default::default(),
             counted: 0,
             in_flight: (Class::Vote, now),
+            backoff: Backoff::default(),
         })
     }
 
@@ -154,6 +157,11 @@ impl Session {
 
     pub fn deadline(&self) -> Time {
         if self.is_open() || self.is_unsent() { Time::NEVER } else { self.heard + HANDSHAKE_TIMEOUT }
+    }
+
+    /// When bulk that is being held back may go on.
+    pub fn resumes_at(&self, now: Time) -> Time {
+        if now < self.backoff.next { self.backoff.next } else { Time::NEVER }
     }
 
     /// Whether it is a handshake whose first packet still waits for its turn.
@@ -210,9 +218,10 @@ impl Session {
     pub fn enlist(&mut self, now: Time, scheduler: &mut Scheduler<Turn>, memory: &mut usize) {
         let is_open = self.is_open();
         for (class, lane) in Class::ALL.into_iter().zip(&mut self.lanes) {
-            let ready = if is_open && !lane.is_blocked { lane.queued } else { 0 };
+            let may_send = !class.is_paced() || now >= self.backoff.next;
+            let ready = if is_open && may_send && !lane.is_blocked { lane.queued } else { 0 };
             scheduler.recount(class, std::mem::replace(&mut lane.counted, ready), ready);
-            if (ready > 0 || self.quic_due == Some(class)) && !std::mem::replace(&mut lane.has_turn, true) {
+            if (ready > 0 || may_send && self.quic_due == Some(class)) && !std::mem::replace(&mut lane.has_turn, true) {
                 let first = self.outbox.iter().find(|outgoing| outgoing.class == class);
                 let is_awaited = !is_open && self.outbox.front().is_some_and(|first| first.class < Class::Lookup);
                 // A message is finished before another is begun, unless its receiver has fallen silent.
@@ -250,6 +259,9 @@ impl Session {
             let carries = if is_handshake { Class::Lookup } else { class };
             if (is_handshake || has_written) && carries >= self.class_in_flight(now) {
                 self.in_flight = (carries, now + 2 * self.quic.rtt());
+            }
+            if class.is_paced() {
+                self.backoff.count(now, self.quic.lost_packets(), self.quic.rtt());
             }
             // A handshake's flight fits one datagram, and QUIC would send each repeat of it twice.
             let has_more = load.quic.len() >= FULL_PACKET && self.is_open();

@@ -248,6 +248,10 @@ impl Connection for Modelled {
         MTU.into()
     }
 
+    fn lost_packets(&self) -> u64 {
+        self.sent.lost
+    }
+
     fn rtt(&self) -> Duration {
         self.sent.round_trip()
     }

@@ -100,6 +100,7 @@ pub struct Sent {
     /// Probe timeouts since the last acknowledgment.
     timeouts: u32,
     measured: Option<RoundTrip>,
+    pub lost: u64,
 }
 
 struct InFlight {
@@ -194,6 +195,7 @@ impl Sent {
 
     fn detect_losses(&mut self, now: Time, streams: &mut Streams) {
         while self.in_flight.front().and_then(|oldest| self.lost_at(oldest)).is_some_and(|at| at <= now) {
+            self.lost += 1;
             self.in_flight.pop_front().and_then(|lost| lost.piece).into_iter().for_each(|piece| streams.queue(piece));
         }
         if self.in_flight.is_empty() {
