@@ -92,6 +92,12 @@ impl Net {
         self.links.send_with(self.now, to, class, care, head, body);
     }
 
+    /// A crowd's image is a megabyte. It takes only what the players leave over, unless they wait for its receiver to take over.
+    pub fn send_image(&mut self, to: &Contact, message: Message, is_awaited: bool) {
+        let is_copy = !is_awaited && wire::encoded_len(&message) > LONGEST_FOR_GROUP;
+        self.send_as(if is_copy { Class::Rescue } else { Class::Commit }, to, message, Blob::default());
+    }
+
     /// For a message that can be spared: the transport need not repeat it if it is lost.
     pub fn send_once(&mut self, to: &Contact, message: Message) {
         let head = encode(&message);

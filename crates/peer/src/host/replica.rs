@@ -485,6 +485,10 @@ impl Replica {
                 {
                     env.net.send_once(&to, Message::Group(cell, message));
                 }
+                Output::Send(to, message) if message.image().is_some() => {
+                    let is_awaited = self.coordinator().is_some_and(|coordinator| coordinator.awaits_relief);
+                    env.net.send_image(&to, Message::Group(cell, message), is_awaited);
+                }
                 Output::Send(to, message) => env.net.send(&to, Message::Group(cell, message)),
                 Output::Put(slot, value) => env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value)),
                 Output::Erase(slots) => env.disk.edit(Edit::Erase { shelf: cell.0, slots }),
