@@ -4,6 +4,9 @@
 //! coordinator's last events, and a handshake with every player. So each follower of a crowd keeps the last few seconds
 //! of events, and the first in line keeps a connection open to every player, and its figure for its uplink fresh.
 //!
+//! A crowd's group is drawn from its players, so it may share no member with the coordinator's other groups, and get none of their
+//! alarms. But its log moves all the time, and a follower probes the coordinator as soon as that pauses.
+//!
 //! A crowd can also bury its coordinator alive: an uplink that has shrunk is filled by the mere acknowledgments of the
 //! players' repeats. It then still answers a probe now and then, but nothing gets out to say that it has resigned. So the
 //! followers count on a crowd's log to move, and *disown* a coordinator under whom it has stopped.
@@ -24,6 +27,8 @@ const ROUND: Duration = Duration::from_secs(10);
 const STEP: Duration = Duration::from_millis(100);
 /// Twice the longest that a watched cell goes without an entry, and less than a crowd waits before it asks around.
 const BURIED: Duration = Duration::from_secs(2);
+/// A pause is four times the usual gap between entries, within these bounds.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// Any word from it makes us follow it again. This often is enough for an election, and is no burden if the fault is ours.
 const DISOWN_AGAIN: Duration = Duration::from_millis(500);
 
@@ -37,6 +42,9 @@ pub(super) struct Heir {
     step_at: Time,
     /// The epoch in which the log last moved, and when to disown its coordinator.
     vigil: Option<(Epoch, Time)>,
+    /// When the log last moved, and the usual gap. When to probe the coordinator.
+    moved: (Time, Duration),
+    probe_at: Time,
 }
 
 impl Heir {
@@ -51,6 +59,8 @@ impl Heir {
         self.recent.push_back(Batch::new(Epoch::default(), before, tick, events));
 
         self.vigil = Some((group.epoch(), net.now + BURIED + 4 * group.lateness(&Peers { net, crowd })));
+        let gap = (3 * self.moved.1 + (net.now - self.moved.0).min(PAUSE.1)) / 4;
+        (self.moved, self.probe_at) = ((net.now, gap), net.now + (4 * gap).clamp(PAUSE.0, PAUSE.1));
 
         if net.now < self.step_at {
             return;
@@ -72,14 +82,19 @@ impl Heir {
     }
 
     /// Returns when to look again.
-    pub fn keep_vigil(&mut self, now: Time, group: &mut Group) -> Time {
+    pub fn keep_vigil(&mut self, net: &mut Net, group: &mut Group) -> Time {
+        let now = net.now;
         let Some((_, due)) = self.vigil.as_mut().filter(|(epoch, _)| *epoch == group.epoch()) else {
             return Time::NEVER;
         };
+        if now >= self.probe_at {
+            self.probe_at = Time::NEVER;
+            group.coordinator().inspect(|&coordinator| net.check(coordinator));
+        }
         if now >= *due {
             *due = now + DISOWN_AGAIN;
             group.disown_coordinator();
         }
-        *due
+        self.probe_at.min(*due)
     }
 }

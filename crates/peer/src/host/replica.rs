@@ -386,7 +386,7 @@ impl Replica {
                     env.disk.wait(Waiter::Replica(self.cell));
                 }
             }
-            let vigil = self.awake.as_mut().map_or(Time::NEVER, |it| it.heir.keep_vigil(env.net.now, &mut self.group));
+            let vigil = self.awake.as_mut().map_or(Time::NEVER, |it| it.heir.keep_vigil(&mut env.net, &mut self.group));
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
             self.call_players_ahead(env);
             let wake = self.tend(env).min(self.group.next_wake()).min(vigil);
