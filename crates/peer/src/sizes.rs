@@ -13,18 +13,9 @@ pub const NEIGHBOURHOOD: usize = 16;
 /// names, and keeps a copy of the whole world.
 pub const SMALL_WORLD: usize = 40;
 
-// What changes as the players in one cell grow in number.
-
-/// The coordinator is chosen for its strength and place, from the players' own ranks if need be.
-pub(crate) const CROWD: usize = 24;
-/// The first relay may soon be needed. So batches are signed, to have some to hand, and watchers report their uplinks.
-pub(crate) const NEEDS_RELAYS_SOON: usize = 32;
-/// The players wait to be called by a new coordinator, since their asking after it would swamp the members.
-pub(crate) const PATIENT_CROWD: usize = 40;
-/// The followers get ready to take over. Fewer can be greeted, and shown the cell afresh, in a fraction of a second.
-pub(crate) const NEEDS_AN_HEIR: usize = 48;
-/// The players behind relays hold back their probes, which would bury a coordinator that is only slow: each brings
-/// scouts, and a scout is a stranger who has to dial it.
-pub(crate) const BURYING_CROWD: usize = 100;
-/// The group keeps several strong voters, since a weak coordinator would be buried before it could recruit a better one.
-pub const THRONG: usize = 200;
+/// From this many players a cell is a *crowd*, a little before its coordinator needs relays. The coordinator is chosen for its strength,
+/// from the players' own ranks if need be. Batches are signed for relays. A standby keeps sessions open to the players, who wait
+/// to be called by it. Fewer can all be greeted, and shown the cell afresh, in a fraction of a second.
+pub(crate) const CROWD: usize = 32;
+/// The group keeps several strong voters, since a weak coordinator would be overrun before it could recruit a better one.
+pub const LARGE_CROWD: usize = 200;

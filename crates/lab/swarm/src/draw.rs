@@ -15,7 +15,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use peer::genesis::{GROUP_SIZE, THRONG};
+use peer::genesis::{GROUP_SIZE, LARGE_CROWD};
 use stage::scenario::{
     Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Mix, Nat, Offset, Pool, Session, Span, Start,
     Week, Who,
@@ -176,7 +176,7 @@ impl Dice {
     /// Grows the world, and calls most of it into one cell before the faults begin. Those that were aimed at the most
     /// popular cell now hit the crowd's.
     fn gather_large_crowd(&mut self, scenario: &mut Scenario) {
-        let (cells, players) = (scenario.cells(), THRONG as u32 + self.0.u32(20..=40));
+        let (cells, players) = (scenario.cells(), LARGE_CROWD as u32 + self.0.u32(20..=40));
         scenario.peers.online = players + self.0.u32(..=20);
         scenario.world.cells_per_peer = f64::from(cells) / f64::from(scenario.peers.online);
         scenario.players.actions_per_s = scenario.players.actions_per_s.min(1.0);
@@ -299,7 +299,8 @@ mod tests {
             populations.filter(|all| all.first().any(|peer| all.traits(peer).nat == nat)).count()
         };
         assert!(has(Nat::Cone) > 120 && has(Nat::Symmetric) > 70 && has(Nat::Open) == 300);
-        let is_large = |event: &Event| matches!(event.kind, Kind::Crowd { players, .. } if players as usize > THRONG);
+        let is_large =
+            |event: &Event| matches!(event.kind, Kind::Crowd { players, .. } if players as usize > LARGE_CROWD);
         let crowded: Vec<_> = (1..=150).filter(|seed| draw(*seed).events.iter().any(is_large)).collect();
         assert_eq!(crowded, [50, 100, 150]);
     }
@@ -319,7 +320,7 @@ mod tests {
         let mut sim = sim::Sim::new(&scenario, setup, sim::Options::default()).unwrap();
         sim.run_to(scenario.timed_from() + GATHERING);
         let cell = sim.population().popularity().ranked().last().copied();
-        assert!(sim.peers().filter(|peer| sim.cell_of(*peer) == cell).count() > THRONG);
+        assert!(sim.peers().filter(|peer| sim.cell_of(*peer) == cell).count() > LARGE_CROWD);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use super::tree::{Parent, Tree};
 use crate::cell::{Post, State};
 use crate::env::{Net, sign_pass};
 use crate::message::{Answer, FeedTalk, Message, WATCH_LEASE};
-use crate::sizes::NEEDS_RELAYS_SOON;
+use crate::sizes::CROWD;
 
 const REVIEW: Duration = Duration::from_secs(1);
 /// Relays are reminded of their duty every so many reviews, which keeps their feeds alive.
@@ -161,7 +161,7 @@ impl Audience {
     }
 
     pub fn needs_signatures(&self) -> bool {
-        self.len() >= NEEDS_RELAYS_SOON || self.has_relays()
+        self.len() >= CROWD || self.has_relays()
     }
 
     pub fn candidates(&self) -> impl Iterator<Item = (Contact, Vitals)> {

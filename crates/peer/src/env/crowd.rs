@@ -8,7 +8,7 @@ use std::time::Duration;
 use wire::{CellId, Time};
 
 use super::Net;
-use crate::sizes::{BURYING_CROWD, PATIENT_CROWD};
+use crate::sizes::CROWD;
 
 /// A crowd waits to be called for a while, and a while more for each player, which differs from peer to peer within
 /// these bounds, in microseconds.
@@ -49,7 +49,7 @@ impl Crowd {
         let newly = Self { cell, size, doubts: None, heard, hitched: heard, is_relayed };
         let was = former.filter(|former| former.cell == cell).unwrap_or(newly);
         let hitched = if heard - was.heard >= HITCH { heard } else { was.hitched };
-        (size >= PATIENT_CROWD).then_some(Self { size, heard, hitched, is_relayed, ..was })
+        (size >= CROWD).then_some(Self { size, heard, hitched, is_relayed, ..was })
     }
 
     /// The coordinator itself has spoken.
@@ -59,7 +59,7 @@ impl Crowd {
 
     pub fn would_bury(&self, now: Time, cell: CellId) -> bool {
         let is_smooth = now - self.heard < HITCH && now - self.hitched >= SMOOTH_FOR;
-        self.cell == cell && self.size >= BURYING_CROWD && self.is_relayed && !is_smooth
+        self.cell == cell && self.is_relayed && !is_smooth
     }
 
     /// Takes another doubt, and says whether we have waited long enough to be called.

@@ -10,7 +10,7 @@ use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Signature, Tick, T
 use super::mirror::Reach;
 use super::{Batch, Mirror, Net};
 use crate::message::{FeedTalk, Message, Sealed};
-use crate::sizes::NEEDS_RELAYS_SOON;
+use crate::sizes::CROWD;
 
 const SIGNED_BATCH: &str = "driftmoor events";
 const SIGNED_PASS: &str = "driftmoor place in a feed";
@@ -124,8 +124,7 @@ impl Feed {
     }
 
     pub fn is_in_a_crowd(&self) -> bool {
-        self.parent.is_some()
-            && self.mirror.as_ref().is_some_and(|mirror| mirror.view.population() >= NEEDS_RELAYS_SOON)
+        self.parent.is_some() && self.mirror.as_ref().is_some_and(|mirror| mirror.view.population() >= CROWD)
     }
 
     pub fn due(&self) -> Time {

@@ -20,7 +20,7 @@ use wire::{Epoch, PlayerId, Time, Version};
 
 use crate::cell::State;
 use crate::env::{Batch, Net, PARENT_TICKS, Peers};
-use crate::sizes::{NEEDS_AN_HEIR, THRONG};
+use crate::sizes::{CROWD, LARGE_CROWD};
 
 /// Each player is probed once in this long, which is a little less than a connection lasts unused.
 const ROUND: Duration = Duration::from_secs(10);
@@ -51,7 +51,7 @@ impl Heir {
     /// Takes the `events` that have just led from version `before` to `state`.
     pub fn follow(&mut self, net: &mut Net, group: &Group, state: &State, before: Version, events: Vec<Committed>) {
         let (crowd, tick) = (state.game.present_count(), state.game.tick());
-        if crowd < NEEDS_AN_HEIR {
+        if crowd < CROWD {
             *self = Self::default();
             return;
         }
@@ -69,7 +69,7 @@ impl Heir {
         let steps = 1 + (net.now - self.step_at).min(BURIED).div_duration_f32(STEP) as usize;
         self.step_at = (self.step_at + STEP * steps as u32).max(net.now);
         // Two strong voters differ by less than their figures waver, so either may turn out to be first.
-        if !group.is_among_next(if crowd >= THRONG { 2 } else { 1 }, &Peers { net, crowd }) {
+        if !group.is_among_next(if crowd >= LARGE_CROWD { 2 } else { 1 }, &Peers { net, crowd }) {
             return;
         }
         if self.round.is_empty() {

@@ -16,7 +16,7 @@ use super::votes::{self, loss};
 use crate::coordinator::Coordinator;
 use crate::env::{Env, Net, Peers};
 use crate::message::OfferTalk;
-use crate::sizes::{CROWD, GROUP_SIZE, NEEDS_AN_HEIR, THRONG};
+use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
 
 /// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
 /// and one more for every so many players who would have to find it.
@@ -31,9 +31,9 @@ const SMALL_KBIT: u32 = 5;
 const BUSY_COST: u32 = 25;
 /// A crowd gets a coordinator from its own ranks if that would save this much more than a handover must.
 const WORTH_A_SEAT: u32 = 4;
-/// A throng keeps this many strong voters, since the next may go before the last has been replaced.
-const THRONGS_SEATS: usize = 4;
-/// What it counts against a successor to a throng that it is a little behind. A weak one would cost more.
+/// A large crowd keeps this many strong voters, since the next may go before the last has been replaced.
+const LARGE_CROWDS_SEATS: usize = 4;
+/// What it counts against a successor to a large crowd that it is a little behind. A weak one would cost more.
 const BEHIND_COST: u32 = 50;
 /// So many times another's uplink.
 const MUCH_STRONGER: u32 = 3;
@@ -289,7 +289,7 @@ impl Keeper {
 
 /// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its heirs'.
 fn strong_seats(crowd: usize) -> usize {
-    if crowd >= THRONG { THRONGS_SEATS } else { usize::from(crowd >= CROWD) + usize::from(crowd >= NEEDS_AN_HEIR) }
+    if crowd >= LARGE_CROWD { LARGE_CROWDS_SEATS } else { 2 * usize::from(crowd >= CROWD) }
 }
 
 /// What a handover must save, with so many players watching.

@@ -14,7 +14,7 @@ use crate::cell::{Applied, Clock, Digest, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
 use crate::env::{Env, Peers, Waiter};
 use crate::message::{Answer, Comparison, Message};
-use crate::sizes::NEEDS_AN_HEIR;
+use crate::sizes::CROWD;
 use crate::{Edit, Key, Note, Rare};
 
 /// A cell in which nothing has happened for this long is put to sleep. A player who strays is often back sooner.
@@ -402,7 +402,7 @@ impl Replica {
     /// Opens sessions to the players while the election runs, and not after it. A crowd's standby has them open already.
     fn call_players_ahead(&mut self, env: &mut Env) {
         let (crowd, epoch) = (self.crowd(), self.group.epoch());
-        if (1..NEEDS_AN_HEIR).contains(&crowd)
+        if (1..CROWD).contains(&crowd)
             && self.called_in < epoch
             && self.group.may_soon_take_over(&Peers { net: &env.net, crowd })
         {
