@@ -8,4 +8,5 @@ mod random;
 mod reconfiguration;
 mod restarts;
 mod strangers;
+mod thrift;
 mod traps;

@@ -246,3 +246,16 @@ fn a_seed_repeats_exactly() {
     };
     assert_eq!(story(), story());
 }
+
+#[test]
+fn partners_agree_on_a_death_soon_after_the_first_of_them() {
+    let spreads = (0..11).map(|seed| {
+        let mut net = Net::settled(29, seed);
+        net.kill(0);
+        net.run(ms(2000));
+        let verdicts = || (1..29).map(|n| net.reported(n, 0, Health::Down).unwrap());
+        verdicts().max().unwrap() - verdicts().min().unwrap()
+    });
+    let median = quantile(spreads.collect(), 0.5);
+    assert!(median < ms(100), "{median:?}");
+}

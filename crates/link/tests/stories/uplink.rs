@@ -178,3 +178,27 @@ fn a_message_that_is_sent_twice_arrives_once_and_in_order_and_is_seldom_delayed_
     });
     assert!(delayed[1] < delayed[0] / 4, "{delayed:?}");
 }
+
+#[test]
+fn a_copy_does_not_overflow_a_router_whose_line_sagged_while_it_was_idle() {
+    let mut net = with_uplink(10_000, 29);
+    (net.nodes[0].kbit, net.nodes[0].queue) = (500, ms(500));
+    (1..5).for_each(|to| start_copying(&mut net, to));
+    net.run(ms(1500));
+    assert!(net.nodes[0].router_wait(0.5) < ms(250), "{:?}", net.nodes[0].router_wait(0.5));
+}
+
+#[test]
+fn a_copy_through_a_thin_forwarder_is_not_sent_many_times_over() {
+    let mut net = Net::strangers(3, 5);
+    (net.nodes[0].kbit, net.nodes[2].kbit) = (20_000, 1000);
+    net.cut(0, 1);
+    net.form(vec![0, 1, 2]);
+    net.run(ms(10_000));
+    net.forget();
+    net.send(0, 1, Class::View, "image", stand_in(1 << 20));
+    net.run(ms(30_000));
+    assert_eq!(net.inbox(1).len(), 1);
+    let sent: usize = net.nodes[0].sent.iter().map(|(_, bytes, _)| bytes).sum();
+    assert!(sent < 2 << 20, "{sent}");
+}

@@ -1,0 +1,84 @@
+//! Groups of nine, whose slower followers get their entries in batches.
+
+use std::time::Duration;
+
+use driftmoor_group::Role;
+
+use crate::crew::Crew;
+
+const FOLLOWERS: &str = "BCDEFGHI";
+const A_MOMENT: Duration = Duration::from_millis(100);
+
+/// A group that has just saved "last", and the followers who have yet to be sent that entry.
+fn batching() -> (Crew, String) {
+    let mut crew = Crew::of("ABCDEFGHI");
+    for text in ["first", "second", "last"] {
+        crew.save("A", text);
+        crew.run_for(A_MOMENT);
+    }
+    let behind: String = FOLLOWERS.chars().filter(|&it| !has_all(&crew, it)).collect();
+    assert_eq!(behind.len(), 3);
+    (crew, behind)
+}
+
+fn has_all(crew: &Crew, follower: char) -> bool {
+    crew.group(follower).last_index() == crew.group('A').last_index()
+}
+
+#[test]
+fn a_busy_group_sends_a_quarter_fewer_appends() {
+    let (mut crew, _) = batching();
+    crew.sent.clear();
+    for n in 0..90 {
+        crew.save("A", &format!("entry {n}"));
+        crew.run_for(A_MOMENT);
+    }
+    let appends = crew.sent.iter().filter(|letter| letter.from == 'A').count();
+    assert!(appends <= 90 * 6, "{appends}");
+}
+
+#[test]
+fn every_follower_has_the_last_entry_within_two_seconds() {
+    let (mut crew, _) = batching();
+    crew.run_for(Duration::from_secs(2) - A_MOMENT);
+    assert!(FOLLOWERS.chars().all(|it| has_all(&crew, it)));
+}
+
+#[test]
+fn a_commit_does_not_wait_for_a_batch_when_all_the_quick_followers_fall_silent() {
+    let (mut crew, behind) = batching();
+    // One is spared, since three are too few for a majority.
+    let silent: String = FOLLOWERS.chars().filter(|&it| !behind.contains(it)).skip(1).collect();
+    crew.hold(move |letter| silent.contains(letter.to));
+    crew.propose('A', "urgent");
+    crew.run_for(A_MOMENT);
+    assert!(crew.is_saved("urgent"));
+}
+
+#[test]
+fn what_is_saved_survives_the_death_of_four_of_the_six_who_have_it() {
+    let (mut crew, behind) = batching();
+    let last = crew.group('A').last_index();
+    let dead: String = "ABCDEFGHI".chars().filter(|&it| !behind.contains(it)).take(4).collect();
+    crew.crash(&dead);
+    let alive: String = FOLLOWERS.chars().filter(|&it| !dead.contains(it)).collect();
+    crew.assert_agreed(&alive);
+    assert!(crew.is_saved("last") && alive.chars().all(|it| crew.group(it).applied() > last));
+}
+
+#[test]
+fn the_first_in_line_has_the_whole_log_and_wins_at_once() {
+    let (mut crew, _) = batching();
+    crew.crash("A");
+    crew.run_for(A_MOMENT);
+    assert!(FOLLOWERS.chars().any(|it| crew.role(it) == Role::Coordinator));
+}
+
+#[test]
+fn a_follower_that_waits_for_its_batch_can_be_handed_the_group() {
+    let (mut crew, behind) = batching();
+    let successor = behind.chars().next().unwrap();
+    crew.hand_over('A', successor);
+    crew.run_for(A_MOMENT);
+    assert_eq!(crew.role(successor), Role::Coordinator);
+}
