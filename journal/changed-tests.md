@@ -155,6 +155,12 @@ messages that arrive is now 2%. quinn's five sets now give 200 to 204.
 
 **Checked by a second reader:** sound, with one gap. A lost handshake with messages queued behind it is no longer compared.
 
+## Handovers that are never called off
+
+Five stories in `group/tests/stories/elections.rs` asserted that a coordinator calls a handover off and goes on. It no longer can, so they were replaced by four that demand the same
+of the cell: that it is open again within the same second when the successor is silent, or when nobody hears of the handover; that a late order deposes nobody and costs no entry;
+and that one trip from the coordinator is enough and saves its last entry. They no longer demand that the *same* peer coordinates afterwards, in the same epoch.
+
 ## Still looser than the promises
 
 - In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its

@@ -41,7 +41,13 @@ Before and after, simulated, with one fault at the coordinator of 500 players an
 We did not trace the last. 300 peers with 3% loss and sessions of 8 minutes had no needless election either way, so they show no gain. Their `cross_ms.p99` was
 842 and 926 before, and 1,014 and 978 after, on two seeds.
 
-## What is left
+## One message, never called off
 
-An unrelated heartbeat can still make an old order look new. Only a number that the answer and the order both repeat would rule that out. And a successor
-ignores most orders from a peer that is older than this change, whose goodbye then ends in an ordinary election.
+Dating the order cost a trip through the coordinator's uplink, and the usual reason for a handover is that this uplink has half a second of queue and drops
+packets. Traces of `households` showed the heartbeat or the order lost, the handover called off after 600 ms, and a second try to a worse successor.
+
+The harm of a late order came from *going on* after giving it. So the coordinator now never goes on (`group/src/handover.rs`). It tells all voters at once, the successor
+stands when it has the last entry, and the others stand in their turns if it does not. The heartbeat, the four stages and the check of the successor's cost are gone.
+A silent successor now costs an election's turn, where it cost 600 ms of a closed cell.
+
+**Wrong guess:** that this would end the stalls. By itself it did little, since nine packets in ten were being dropped: see [stalls.md](stalls.md).
