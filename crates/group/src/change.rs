@@ -7,7 +7,12 @@
 //! Either majority will do, because those of neighbouring rosters overlap. Rosters that are two changes apart must then
 //! never be in use at once, and a change needs no commit to come into use. So between two changes of voters a
 //! coordinator commits an entry. Whoever has that entry knows the first change to be committed, and whoever lacks it can
-//! no longer be elected. An admission serves, and so a plain repair costs no more.
+//! no longer be elected. An admission serves.
+//!
+//! Half of an even group is a majority of the roster without one of the other half. So a coordinator that had just lost
+//! that half could log a removal, be elected ahead, and go on saving. Asking who is alive would not do, since one death
+//! is always noticed before the other. An even group therefore first commits an entry that was proposed *after* the
+//! change was chosen, which only a whole majority can.
 
 use wire::{Bytes, Index, Time};
 
@@ -19,9 +24,15 @@ use crate::{Change, Entry, Group, Output, Payload, Roster};
 /// What keeps a coordinator's changes of voters apart.
 #[derive(Default)]
 pub(crate) struct Spacing {
-    /// The end of the log when the last was applied. The next waits for a later entry to be committed.
+    /// The end of the log when the last was applied or, in an even group, when the next was chosen. That one waits for a
+    /// later entry to be committed.
     fence: Index,
     waiting: Option<Box<Change>>,
+}
+
+/// Two voters never do: the restart rule counts on their needing each other.
+fn can_go_ahead(applied: &Roster) -> bool {
+    applied.voters().count() > 2
 }
 
 impl Group {
@@ -37,7 +48,11 @@ impl Group {
         let allowed = self.can_change() && !change.unseats(self.me);
         let Some(next) = self.roster().after(Index(0), change).filter(|_| allowed) else { return false };
         let (applied, tip, same_voters) = (self.applied(), self.tip().index, next.has_voters_of(self.roster()));
+        let half_could_finish = can_go_ahead(self.roster()) && self.roster().voters().count().is_multiple_of(2);
         let Phase::Coordinating(reign) = &mut self.phase else { return false };
+        if half_could_finish && !same_voters {
+            reign.spacing.fence = tip;
+        }
         if same_voters || applied > reign.spacing.fence {
             return self.node.propose_change(change);
         }
@@ -52,8 +67,10 @@ impl Group {
         }
         let applied = self.applied();
         let Phase::Coordinating(reign) = &mut self.phase else { return };
-        if let Some(change) = reign.spacing.waiting.take_if(|_| applied > reign.spacing.fence) {
-            self.change(*change);
+        if let Some(change) = reign.spacing.waiting.take_if(|_| applied > reign.spacing.fence)
+            && self.can_change()
+        {
+            self.node.propose_change(*change);
         }
     }
 
@@ -85,11 +102,11 @@ impl Group {
         rosters
     }
 
-    /// The other voters that this member may go by. Two never do: the restart rule counts on their needing each other.
+    /// The other voters that this member may go by.
     pub(crate) fn roster_ahead(&self) -> Option<Roster> {
         let [applied, logged] = <[Roster; 2]>::try_from(self.rosters()).ok()?;
         let is_stored = self.node.unstored().1.len() == 0;
-        (is_stored && applied.voters().count() > 2 && !logged.has_voters_of(&applied)).then_some(logged)
+        (is_stored && can_go_ahead(&applied) && !logged.has_voters_of(&applied)).then_some(logged)
     }
 
     /// The roster that a new coordinator has just committed, until its disk has that. Nothing is applied meanwhile, so that

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftmoor_group::records::{ROSTER, read_roster};
-use driftmoor_group::{Change, Notable, Role};
+use driftmoor_group::{Change, Group, Notable, Payload, Role};
 use wire::{MemberId, Time};
 
 use crate::crew::{Crew, name, seat};
@@ -246,11 +246,18 @@ fn a_coordinator_whose_disk_lags_behind_a_change_saves_nothing_under_the_roster_
     crew.assert_agreed("ABCD");
 }
 
+/// A appends this change. In an even group another entry is committed first.
+fn log(crew: &mut Crew, change: Change) {
+    assert!(crew.with_group('A', |group| group.change(change)));
+    let is_logged = |group: &Group| matches!(group.entries().last().map(|it| &it.payload), Some(Payload::Change(it)) if **it == change);
+    crew.until("A has logged it", |crew| is_logged(crew.group('A')));
+}
+
 /// A commits this change, and goes for good before anybody has heard so.
 fn die_having_committed(crew: &mut Crew, change: Change) {
     crew.rest();
     let before = crew.group('A').roster().index;
-    assert!(crew.with_group('A', |group| group.change(change)));
+    log(crew, change);
     crew.hold(|letter| letter.from == 'A');
     crew.until("A has applied it", |crew| crew.group('A').roster().index > before);
     crew.run_for(Duration::from_millis(100));
@@ -307,11 +314,34 @@ fn a_second_removal_waits_until_the_first_can_no_longer_be_overlooked() {
 }
 
 #[test]
+fn half_of_a_group_cannot_make_itself_a_majority() {
+    for (voters, dead) in [("ABCD", "CD"), ("ABCDEF", "DEF")] {
+        for change in [Change::Remove(seat('D')), Change::Demote(seat('D')), Change::Promote(seat('G'))] {
+            let mut crew = Crew::of(voters);
+            let admission = crew.invite('G', seat('G'));
+            crew.change('A', admission);
+            crew.rest();
+            // They have died together, and the coordinator has yet to notice them all.
+            crew.hold(move |letter| dead.contains(letter.to));
+            assert!(crew.with_group('A', |group| group.change(change)));
+            crew.propose('A', "by half");
+            crew.run_for(Duration::from_millis(100));
+            crew.crash(dead);
+            crew.release();
+            crew.run_for(Duration::from_secs(30));
+            assert!(!crew.is_saved("by half") && crew.voters('A') == voters, "{change:?} of {voters}");
+            crew.restart("D");
+            crew.assert_agreed("ABD");
+        }
+    }
+}
+
+#[test]
 fn half_of_a_group_finishes_a_logged_removal_and_says_nothing_until_that_is_on_disk() {
     let mut crew = Crew::of("ABCD");
-    crew.hold(|letter| letter.to >= 'C');
+    log(&mut crew, Change::Remove(seat('D')));
+    crew.hold(|letter| letter.from >= 'C' || letter.to >= 'C');
     crew.propose('A', "by two of three");
-    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('D')))));
     crew.run_for(Duration::from_millis(100));
     crew.crash("CD");
     crew.until("it is saved", |crew| crew.is_saved("by two of three"));

@@ -152,6 +152,22 @@ fn an_always_on_peer_that_is_cut_off_from_two_friends_has_no_say() {
 }
 
 #[test]
+fn half_of_the_voters_save_nothing_when_the_other_half_dies_at_once() {
+    for (peers, seed) in [4, 6, 8].into_iter().flat_map(|peers| (1..=4).map(move |seed| (peers, seed))) {
+        let mut sim = Sim::story(&format!("seed = {seed}\npeers.online = {peers}\nworld.cells_per_peer = 2"));
+        sim.run_for(secs(25));
+        let (dead, left): (Vec<_>, Vec<_>) = sim.peers().partition(|peer| peer.0 % 2 == 0);
+        dead.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+        sim.run_for(secs(10));
+        assert!(cells(&sim).all(|cell| sim.voters(cell).len() == peers), "{peers} voters, seed {seed}");
+        assert!(left.iter().all(|peer| !is_saved(sim.say(*peer, "by half"))));
+        sim.restart(dead[0]);
+        left.iter().for_each(|peer| sim.gets_through(10, *peer));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
 fn a_large_world_keeps_five_voters_whoever_is_suspected() {
     let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 0.025");
     let cell = CellId(0);
