@@ -177,7 +177,10 @@ impl Player {
     /// Knocks anew, so that the welcome is later than anything saved so far.
     fn ask(&mut self, now: Time) -> u32 {
         (self.is_wanted, self.asked, self.asked_at) = (true, self.asked + 1, now);
-        self.knock_at(now);
+        // The count leads to the avatar's home, so an impatient client must not keep it from rising.
+        let is_lost = matches!(self.place, Place::Seeking { landed: false, .. });
+        let unanswered = self.knock.as_ref().filter(|_| is_lost).map_or(0, |knock| knock.unanswered);
+        (self.knock, self.wake) = (Some(Knock { at: now, unanswered }), self.wake.min(now));
         self.asked
     }
 
@@ -274,6 +277,12 @@ impl Player {
                 // In a cell that still sends events, the departure is among those to come.
                 if !matches!(&self.place, Place::In(visit) if now - visit.heard < TRIMMINGS) {
                     self.follow_lead(env, lead, now);
+                }
+            }
+            // The cell that was remembered has forgotten the avatar, which it does once the home knows better.
+            Answer::Elsewhere(None) if self.cell() == Some(cell) && !self.logged_in => {
+                if let Some(knock) = self.knock.as_mut().filter(|knock| knock.unanswered < KNOCKS_A_HOME) {
+                    *knock = Knock { at: now, unanswered: KNOCKS_A_HOME - 1 };
                 }
             }
             Answer::Fenced(login) if concerned && login.fences(self.login) && self.logged_in => {

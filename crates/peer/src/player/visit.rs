@@ -139,3 +139,38 @@ impl Visit {
 pub(super) fn has_attachment(feeds: &Feeds, mirror: &Mirror) -> bool {
     mirror.view.attachment().is_none_or(|attachment| feeds.attachment(attachment.hash).is_some())
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::Epoch;
+
+    use super::*;
+
+    /// A successor's events may come before any word of who it is.
+    #[test]
+    fn a_scene_never_names_the_coordinator_of_an_earlier_epoch() {
+        let (net, cell, feeds) = (Net::of_a_lone_peer(), CellId(0), Feeds::new(&rules::Driftmoor));
+        let (version, tick, now) = (Version(0), Tick(0), net.now);
+        let mirror = Mirror::new(Box::new(rules::Cell::new(&net.world, cell).view()), version, tick, Epoch(5));
+        let private = Bytes::new();
+        let visit = Visit {
+            cell,
+            version,
+            tick,
+            welcomed: tick,
+            present: true,
+            private,
+            fresh: 1,
+            heard: now,
+            moved: now,
+            stale: None,
+        };
+        let named_by_a_route_of = |epoch| {
+            let scene = visit.scene(&feeds, Some(&Hint::of_coordinator(Epoch(epoch), net.me)), &mirror, ActionId(0));
+            (scene.epoch, scene.coordinator)
+        };
+        assert_eq!(named_by_a_route_of(4), (Epoch(5), None));
+        assert_eq!(named_by_a_route_of(5), (Epoch(5), Some(net.me.id)));
+        assert_eq!(named_by_a_route_of(6), (Epoch(6), Some(net.me.id)));
+    }
+}

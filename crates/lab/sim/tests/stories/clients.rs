@@ -38,6 +38,29 @@ fn position(sim: &Sim, player: PeerNo) -> Position {
 }
 
 #[test]
+fn an_impatient_client_does_not_keep_its_peer_from_asking_the_avatars_home() {
+    let mut sim = Sim::story("peers.online = 5\nworld.cells_per_peer = 2");
+    let (player, world) = (PeerNo(0), *sim.population().world());
+    let home = peer::genesis::home_of(&world, sim.id(player));
+    let [left, reached] = [1, 2].map(|further| wire::CellId((home.0 + further) % world.cells));
+    if sim.cell_of(player) != Some(left) {
+        sim.travel(player, left);
+    }
+    sim.run_for(secs(10));
+    sim.back_up(player);
+    sim.travel(player, reached);
+    // Once the home knows where the avatar went, the cell that it left forgets.
+    sim.run_for(secs(10));
+    sim.crash(player, DiskFate::Old);
+    sim.restart(player);
+    for _ in 0..10 {
+        sim.request(player, Request::Subscribe { resume: None, seen: Vec::new() });
+        sim.run_for(secs(1) / 2);
+    }
+    assert!(sim.is_in_play(player) && sim.cell_of(player) == Some(reached));
+}
+
+#[test]
 fn a_client_goes_forward_through_failovers_crossings_reconnections_and_its_own_peers_restarts() {
     let mut sim = busy_world("peers.online = 16");
     let (player, home, _) = sim.guest();
