@@ -34,6 +34,7 @@ pub(crate) enum Measure {
     Failover,
     Shed,
     Repair,
+    Fragile,
     Ticks,
     Uplink,
     OwnQueue,

@@ -4,6 +4,7 @@
 //! runs, how long repairs take, and whether an election was needed. Its facts are few, so it runs on one thread.
 
 mod cuts;
+mod fragility;
 mod group;
 mod majority;
 mod pace;
@@ -14,6 +15,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cuts::Cuts;
+use fragility::Fragility;
 use group::{Group, Holder, Reign};
 pub(crate) use majority::{Ack, BLUR};
 use pace::Pace;
@@ -65,6 +67,7 @@ pub(crate) struct Hosts {
     cuts: Cuts,
     meters: Meters,
     blows: Blows,
+    fragility: Fragility,
     /// When the latest fact was.
     last: At,
     running: usize,
@@ -135,6 +138,7 @@ impl Hosts {
                 self.meters.read(at, peer.into(), usage, replicas, tally);
             }
         }
+        self.fragility.follow(at, self.running, tally);
     }
 
     pub fn gauge(&self, at: At, tally: &mut Tally) {
@@ -147,6 +151,7 @@ impl Hosts {
     pub fn finish(&mut self, tally: &mut Tally) -> (BTreeSet<CellId>, BTreeSet<CellId>) {
         self.convict(At::NEVER, tally);
         self.meters.finish(tally);
+        self.fragility.end(self.last, tally);
         for (&cell, group) in &mut self.groups {
             end_repairs(At::NEVER, cell, group, tally);
             group.peril.finish(self.last, cell, tally);
@@ -297,6 +302,7 @@ impl Hosts {
             self.repairing -= 1;
             end_repairs(at, cell, group, tally);
         }
+        self.fragility.note(cell, group.spare_voters());
         let was_frozen = group.frozen_since.is_some();
         count_freeze(group.track_majority(at, self.reads_late), tally);
         let mut peril = std::mem::take(&mut group.peril);

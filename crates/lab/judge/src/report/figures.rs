@@ -59,6 +59,7 @@ impl<'a> Sheet<'a> {
             "failover_ms": self.of_measure(Measure::Failover),
             "shed_s": self.of_measure(Measure::Shed),
             "repair_s": self.of_measure(Measure::Repair),
+            "fragile_s": self.of_measure(Measure::Fragile),
             "saved_within_1s": ratio(self.count(Count::Prompt), judged),
             "stalled_players": ratio(self.count(Count::StalledPlayers), self.count(Count::Players)),
             "actions": {
