@@ -108,6 +108,7 @@ impl Transport {
                 // Answering a forwarded call directly too punches a hole, since the caller has opened its own router.
                 let paths =
                     [Path::Direct(source.addr)].into_iter().chain(source.claimed.map(|_| source.path)).collect();
+                self.holes.extend(source.claimed.map(|peer| (peer, now)));
                 let how = Handshake { paths, is_hidden: true, introduced: None, last_sent: Vec::new() };
                 let mut session = Session::new(now, id, connection, source.addr, how);
                 session.peer = source.claimed;

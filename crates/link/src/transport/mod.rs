@@ -59,7 +59,7 @@ pub const MAX_DATAGRAM: usize = 1440;
 /// A silent session is not used after this long. It is kept for a sweep or two more, in case the other side still does.
 /// Home routers forget a mapping after 30 s.
 pub const IDLE: Duration = Duration::from_secs(22);
-/// A dial, or an answer that came to nothing, has left a hole in our router for up to this long after it began.
+/// A dial, or an answer that was forwarded or came to nothing, has left a hole in our router for up to this long after it began.
 const HOLE: Duration = Duration::from_secs(35);
 const SWEEP: Duration = Duration::from_secs(5);
 /// Four times what the coordinator of the largest planned crowd has.
