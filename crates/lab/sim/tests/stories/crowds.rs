@@ -224,6 +224,13 @@ fn a_throng_on_weak_hosts_keeps_several_strong_voters() {
 
 #[test]
 fn nobody_is_fed_by_a_coordinator_or_a_relay_that_they_were_not_assigned_to() {
+    // The tree may move a watcher in that very second, so the measure is the same world without the demands.
+    let [usual, under_demand] = [false, true].map(most_fed);
+    assert!(under_demand[0] <= usual[0] && under_demand[1] <= usual[1], "{under_demand:?} for {usual:?}");
+}
+
+/// The most watchers that a crowd's coordinator and one of its relays feed within a second.
+fn most_fed(with_demands: bool) -> [u32; 2] {
     let mut sim = crowd();
     let (coordinator, relays) = (sim.coordinator(SQUARE).unwrap(), relays(&mut sim));
     let (voters, parents) = (sim.voters(SQUARE), [coordinator, relays[0]]);
@@ -231,16 +238,16 @@ fn nobody_is_fed_by_a_coordinator_or_a_relay_that_they_were_not_assigned_to() {
     let strangers = &leaves[..20];
     strangers.iter().for_each(|&leaf| sim.travel(leaf, CellId(1)));
     sim.run_for(secs(15));
-    let before = parents.map(|parent| sim.status(parent).feeding);
+    let mut most = parents.map(|parent| sim.status(parent).feeding);
     // Those who are still in the crowd have places, and mostly not under the root.
-    for (parent, intruders) in parents.into_iter().zip([&leaves[..], strangers]) {
+    for (parent, intruders) in parents.into_iter().zip([&leaves[..], strangers]).filter(|_| with_demands) {
         let victim = sim.contact(parent);
         intruders.iter().for_each(|&leaf| sim.tamper(leaf, |peer| peer.demand(victim, SQUARE, Demand::Events)));
     }
     // These peers would turn down the first batch, so the count is watched all the time.
     for _ in 0..200 {
         sim.run_for(Duration::from_millis(5));
-        let feeding = parents.map(|parent| sim.status(parent).feeding);
-        assert!(feeding[0] <= before[0] && feeding[1] <= before[1], "from {before:?} to {feeding:?}");
+        most = [0, 1].map(|at| most[at].max(sim.status(parents[at]).feeding));
     }
+    most
 }
