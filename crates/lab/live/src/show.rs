@@ -43,8 +43,7 @@ pub fn perform(
     let over = &*end_on_signal(venue)?;
     thread::scope(|scope| {
         let surveyor = scope.spawn(|| {
-            let surveyed =
-                watch(venue, over, SURVEY_EVERY, || venue.all_seats().iter().try_for_each(|seat| seat.survey()));
+            let surveyed = watch(venue, over, SURVEY_EVERY, || venue.survey());
             over.store(true, Ordering::Relaxed);
             surveyed
         });

@@ -49,6 +49,25 @@ impl Venue {
     pub fn all_seats(&self) -> Vec<Arc<Seat>> {
         self.seats.read().values().cloned().collect()
     }
+
+    /// Reads every disk before it records any, and records older configurations first. A recruit can be admitted and
+    /// promoted between two surveys, and would pass for a voter without a replica until its own disk's turn had come.
+    pub fn survey(&self) -> Result<()> {
+        let (seats, mut changes, mut locks) = (self.all_seats(), Vec::new(), Vec::new());
+        for seat in &seats {
+            let mut shelves = seat.shelves.lock();
+            let found = shelves.as_mut().map_or(Ok(Vec::new()), |shelves| seat.read(shelves))?;
+            // Nothing later may be recorded of this disk meanwhile.
+            locks.extend((!found.is_empty()).then_some(shelves));
+            changes.extend(found.into_iter().map(|change| (seat, change)));
+        }
+        changes.sort_by_key(|(_, change)| match change {
+            Change::Holds(replica) => replica.group.index.0,
+            Change::Dropped(_) => u64::MAX,
+        });
+        changes.into_iter().for_each(|(seat, change)| seat.record(change));
+        Ok(())
+    }
 }
 
 pub struct Seat {
@@ -184,13 +203,18 @@ impl Seat {
     }
 
     fn report(&self, shelves: &mut Shelves) -> Result<()> {
-        for change in shelves.survey().with_context(|| format!("cannot read {}'s folder", self.no))? {
-            self.desk.record(|recorder, now| match change {
-                Change::Holds(replica) => recorder.replica(now, replica),
-                Change::Dropped(cell) => recorder.replica_gone(now, cell),
-            });
-        }
-        Ok(())
+        self.read(shelves).map(|changes| changes.into_iter().for_each(|change| self.record(change)))
+    }
+
+    fn read(&self, shelves: &mut Shelves) -> Result<Vec<Change>> {
+        shelves.survey().with_context(|| format!("cannot read {}'s folder", self.no))
+    }
+
+    fn record(&self, change: Change) {
+        self.desk.record(|recorder, now| match change {
+            Change::Holds(replica) => recorder.replica(now, replica),
+            Change::Dropped(cell) => recorder.replica_gone(now, cell),
+        });
     }
 
     /// Records what the peer has used since this was last done, unless it has run for less than `least`.
