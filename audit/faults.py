@@ -69,7 +69,7 @@ def outage(world, *sides, notice_s=0, voteless=None, cells=None):
     world.recorder.note("outage", sides=[[p.name for p in side] for side in sides], groups=groups, notice_s=notice_s)
     for side in sides:
         for peer in side:
-            peer.player.lure = [c for c, voters in known.items() if len(set(voters) & set(side) - {voteless}) < MAJORITY]
+            peer.player.lure = [c for c, voters in known.items() if len(set(voters) & set(side) - {voteless}) <= len(voters) // 2]
     yield
     world.recorder.note("outage_over")
     for peer in world.peers:

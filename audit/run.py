@@ -22,6 +22,7 @@ import check
 import door
 import proxy
 import shedding  # noqa: F401 (it adds to FAULTS)
+import small
 import ws
 from faults import FAULTS
 from owners import LAST
@@ -104,7 +105,8 @@ async def read_back(players, recorder, cells):
 
 
 async def play(world, options):
-    schedule = options.faults or sorted(random.Random(options.seed).sample(list(FAULTS), len(FAULTS)), key=LAST.__contains__)
+    faults = small.FAULTS if world.is_small else FAULTS
+    schedule = options.faults or sorted(random.Random(options.seed).sample(list(faults), len(faults)), key=LAST.__contains__)
     world.recorder.note("run", seed=options.seed, peers=options.peers, schedule=schedule)
     healed = True
     try:
@@ -120,7 +122,7 @@ async def play(world, options):
         for number, name in enumerate(schedule):
             print(f"{world.recorder.now():7.1f} s  {name}", flush=True)
             world.recorder.note("fault", name=name)
-            await FAULTS[name](world, random.Random(f"{options.seed} {number}"))
+            await faults[name](world, random.Random(f"{options.seed} {number}"))
             await world.settle()
     except Stuck as why:
         world.recorder.note("stuck", why=str(why))
@@ -128,13 +130,13 @@ async def play(world, options):
     players = [peer.player for peer in world.peers]
     await stop_playing(players, world.recorder)
     await read_back(players, world.recorder, options.cells)
-    if healed:
+    if healed and not world.is_small:
         await door.try_everything(world)
 
 
 async def drive(options, root):
     recorder = Recorder(root / "record.jsonl.gz")
-    world = World(options.binary, root, recorder, options.seed, options.rate)
+    world = World(options.binary, root, recorder, options.seed, options.rate, options.peers in small.PEERS)
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         asyncio.get_running_loop().add_signal_handler(number, asyncio.current_task().cancel)
     tasks = [asyncio.create_task(job) for job in (play(world, options), world.watch_processes(), world.watch_machine())]
@@ -153,13 +155,16 @@ async def drive(options, root):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--peers", type=int, default=16, choices=range(14, 41), metavar="14..40")
+    parser.add_argument("--peers", type=int, default=16, choices=[*small.PEERS, *range(14, 41)], metavar="3..8 or 14..40")
     parser.add_argument("--cells", type=int, default=36)
     parser.add_argument("--rate", type=float, default=5, help="what each player does in a second (default 5)")
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, metavar="F", help=f"default: all of {', '.join(FAULTS)}")
+    parser.add_argument("--faults", nargs="+", metavar="F", help=f"default: all of {', '.join(FAULTS)}; "
+                        f"or in a small world {', '.join(small.FAULTS)}")
     parser.add_argument("--binary", help="default: build target/release/driftmoor")
     parser.add_argument("--out", type=Path, help="keep the record and logs here (default: out/audit-SEED, on a violation)")
     options = parser.parse_args()
+    if unknown := set(options.faults or ()) - set(small.FAULTS if options.peers in small.PEERS else FAULTS):
+        parser.error(f"a world of {options.peers} has no fault {', '.join(unknown)}")
     if not options.binary:
         if subprocess.run(["cargo", "build", "--release", "-p", "driftmoor"], cwd=REPOSITORY).returncode:
             return 2

@@ -51,7 +51,7 @@ class Peer:
         self.world, self.name, self.host = world, f"p{number}", f"{world.net}.{number}"
         self.folder, self.marks = world.root / self.name, world.root / f"{self.name}.marks"
         self.log = world.root / "logs" / f"{self.name}.log"
-        self.process, self.advertises = None, True
+        self.process, self.advertises, self.always_on = None, True, world.is_small and number == 1
         self.player = Player(self, world.recorder, world.seed, world.rate)
 
     def url(self):
@@ -97,7 +97,7 @@ class Peer:
         with open(self.log, "a") as log:
             print(f"--- started at {self.world.recorder.now()} s", file=log, flush=True)
             options = [*options, f"--dir={self.folder}", f"--marks={self.marks}", f"--state={self.marks}",
-                       "--log-format=json", "--map-port=never"]
+                       "--log-format=json", "--map-port=never", *["--always-on"] * self.always_on]
             self.process = spawn([self.world.binary, *command, *options], stdout=subprocess.DEVNULL, stderr=log)
 
     def send_signal(self, number):
@@ -154,7 +154,8 @@ class Peer:
 
 
 class World:
-    def __init__(self, binary, root, recorder, seed, rate):
+    def __init__(self, binary, root, recorder, seed, rate, is_small=False):
+        self.is_small = is_small
         self.binary, self.root, self.recorder, self.seed, self.rate = binary, Path(root), recorder, seed, rate
         # Addresses of its own, whatever the seed, so that audits can run side by side.
         self.net = f"127.{random.SystemRandom().randrange(64, 250)}.{random.SystemRandom().randrange(250)}"
@@ -219,7 +220,7 @@ class World:
         by_key = {p.player.key: p for p in self.peers}
         for cell, h in groups.items():
             roles = [hosted.get((voter, cell), {}).get("role") for voter in h["voters"]]
-            if len(roles) != VOTERS or h["learners"] or not set(roles) <= {"coordinator", "follower"}:
+            if len(roles) != min(VOTERS, len(self.peers)) or h["learners"] or not set(roles) <= {"coordinator", "follower"}:
                 why.append(f"cell {cell} has voters that are {roles}, and {len(h['learners'])} learners")
         if not why:
             first = {cell: sorted(h["voters"], key=lambda v: v != h["coordinator"]) for cell, h in groups.items()}
