@@ -1,6 +1,6 @@
 //! A small world's every cell, kept beside the replicas so that a new world can be made from this folder alone.
 //!
-//! The peer never reads them, and a file that does not check is as good as none: it is made again.
+//! The peer never reads the snapshots, and a file that does not check is as good as none: it is made again.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -71,6 +71,17 @@ impl Copies {
             fs::hard_link(&hosted, draft).or_else(|_| fs::copy(&hosted, draft).map(drop))
         });
         files::if_found(linked).map(|linked| linked.is_some())
+    }
+
+    /// Gives the replicas every chunk that they lack, so that a friend who is asked to host the whole world need fetch only
+    /// what is new. It comes before [`Chunks::recover`], which makes the names durable.
+    pub(crate) fn share_chunks(&self) -> io::Result<()> {
+        let (copied, hosted) = (self.chunks(), Chunks::of(&self.folder));
+        for ChunkRef { hash, .. } in copied.list()? {
+            // It is there already, or this file system has no links.
+            let _ = fs::hard_link(copied.path(hash), hosted.path(hash));
+        }
+        Ok(())
     }
 
     pub fn keep_chunk(&self, hash: Hash, contents: &[u8]) -> io::Result<()> {

@@ -57,6 +57,10 @@ impl Disk {
         let mut records = records.0.into_iter().collect();
         let (witnesses, guard) = Witnesses::open(folder, outside, &mut records).at(folder)?;
         let chunks = Chunks::of(folder);
+        // The limit counts a file once for each of its names.
+        if limit.is_none() {
+            chunks.create_dir().and_then(|()| Copies::of(folder).share_chunks()).at(folder)?;
+        }
         let stored = chunks.recover().and_then(|()| chunks.list()).at(folder)?;
         let mut contents = Contents { records, chunks: stored, guard, room: None };
         let mut quota = Quota::default();

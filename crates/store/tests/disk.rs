@@ -64,6 +64,18 @@ fn the_mark_follows_the_log_and_does_not_move_with_the_folder() {
 }
 
 #[test]
+fn a_chunk_in_the_copy_of_the_world_need_not_be_fetched_again_after_a_start() {
+    let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
+    seed(dir.path(), marks.path());
+    let hash = Hash::of(b"mural");
+    open(dir.path(), marks.path()).0.copies().keep_chunk(hash, b"mural").unwrap();
+    let (disk, contents, done) = open(dir.path(), marks.path());
+    assert_eq!(contents.chunks, [wire::ChunkRef { hash, len: 5 }]);
+    disk.read_chunk(hash);
+    assert!(matches!(done.recv(), Ok(Input::ChunkRead(_, Some(_)))));
+}
+
+#[test]
 fn a_damaged_chunk_reads_as_missing_and_is_removed() {
     let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
     seed(dir.path(), marks.path());
