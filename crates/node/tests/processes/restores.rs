@@ -180,6 +180,28 @@ async fn a_whole_disk_that_is_rolled_back_is_caught_by_friends_who_no_longer_vot
     assert_saves_nothing(&friends.world, OUTDATED).await;
 }
 
+#[tokio::test]
+async fn a_whole_disk_that_is_rolled_back_is_caught_by_a_friend_who_no_longer_hosts_anything() {
+    let mut friends = Friends::after_a_backup(Restore::WholeDisk).await;
+    let world = &mut friends.world;
+    let hosts_nothing = async |world: &World| world.client(0).status().await.ok().filter(|it| it.hosted.is_empty());
+    // Whoever leaves a world that can fill its groups is dropped from them, and hears so at the latest on coming back.
+    for _ in 0..8 {
+        world.join(LAST).await;
+    }
+    leave_in_turn(world, &[0]).await;
+    world.settled(LAST).await;
+    world.start(0, &["run"]);
+    eventually("the friend to give up its replicas", async || hosts_nothing(world).await).await;
+    let everybody: Vec<_> = world.running().into_iter().filter(|peer| *peer != LAST).chain([LAST]).collect();
+    leave_in_turn(world, &everybody).await;
+
+    world.start(0, &["run"]);
+    eventually("the friend to start", async || hosts_nothing(world).await).await;
+    friends.restore(Counter::Lost);
+    assert_saves_nothing(&friends.world, OUTDATED).await;
+}
+
 async fn catches_up(how: Restore, counter: Counter, with_a_goodbye: bool) {
     let mut friends = Friends::after_a_backup(how).await;
     match with_a_goodbye {

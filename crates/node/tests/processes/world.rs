@@ -199,7 +199,7 @@ impl World {
             for peer in self.running() {
                 let status = self.client(peer).status().await.ok()?;
                 let steady = |cell: &api::Hosted| {
-                    cell.learners.iter().all(|learner| !alive.contains(learner))
+                    cell.learners.iter().all(|learner| whole < 9 && !alive.contains(learner))
                         && cell.voters.len() == whole
                         && cell.voters.iter().all(|v| alive.contains(v))
                 };
