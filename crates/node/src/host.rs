@@ -129,9 +129,10 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     if options.always_on {
         peer.set_always_on();
     }
+    let max_upload_kbit = options.max_upload.map(|upload| upload.kbit().get());
     peer.set_limits(peer::Limits {
         disk: contents.room,
-        upload_kbit: options.max_upload.map(|upload| upload.kbit().get()),
+        upload_kbit: max_upload_kbit.map(|max| max - discovery::dht_kbit(&profile, max)),
     });
 
     let out_of_time = tokio::spawn(event_loop::leave_on_request(mail.clone(), options.leave_with_input)?);
@@ -140,7 +141,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
     open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), mail.clone());
-    discovery::start(&profile, &mail);
+    discovery::start(&profile, max_upload_kbit, &mail);
     tokio::spawn(http::serve(app, listener, address.token, mail));
     let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log };
     let ended = tokio::select! {

@@ -181,6 +181,11 @@ impl<V: Serialize> Overlay<V> {
         self.table.entries().len()
     }
 
+    /// How many of those have been in touch after `time`, and are not merely remembered.
+    pub fn len_since(&self, time: Time) -> usize {
+        self.table.entries().iter().filter(|entry| entry.checked > time).count()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }

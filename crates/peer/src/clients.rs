@@ -97,7 +97,8 @@ impl Peer {
         let (partners, usage) = (self.host.partners(net, net.me.id), net.links.usage());
         let by_class =
             Class::ALL.into_iter().map(|class| (format!("{class:?}").to_lowercase(), usage.sent[class as usize]));
-        let sent = by_class.chain([("probing".into(), usage.probing), ("forwarded".into(), usage.forwarded)]).collect();
+        let others = [("probing", usage.probing), ("forwarded", usage.forwarded), ("dht", self.dht.sent)];
+        let sent = by_class.chain(others.map(|(kind, sent)| (kind.into(), sent))).collect();
         let (hosted, copying) = self.host.status(&self.env);
         Status {
             peer: net.me.id,
@@ -106,6 +107,7 @@ impl Peer {
             reach: net.links.own_vitals().reach,
             go_between: net.me.via.map(|via| via.id),
             mapped: self.mapped,
+            dht_answers: self.dht.answers,
             cell: self.player.cell(),
             contacts: net.overlay.len() as u32,
             partners: partners.len() as u32,

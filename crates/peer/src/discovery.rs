@@ -7,8 +7,11 @@
 //! The core spreads host names: a peer that has one tells it to everybody whom it meets in the overlay, and they keep
 //! it on disk and put it in their invites. Nobody is believed about another's name, but for an invite.
 
+use std::net::SocketAddr;
+use std::time::Duration;
+
 use overlay::Key;
-use wire::{CellId, Contact, HostName, NamedPeer, PeerId, encode};
+use wire::{CellId, Contact, HostName, NamedPeer, PeerId, Time, encode};
 
 use crate::Peer;
 use crate::env::{Disk, Net, Record};
@@ -32,6 +35,54 @@ pub struct Outlook {
     pub is_announcer: bool,
     /// Those who have a host name, and do not answer where they were.
     pub missing: Vec<NamedPeer>,
+}
+
+/// When a shell searches: soon after the peer starts, moves or is left alone, and then less and less often.
+pub struct SearchSchedule {
+    due: Time,
+    gap: Duration,
+    was_alone: bool,
+    addr: Option<SocketAddr>,
+}
+
+impl SearchSchedule {
+    /// How often the shell reads the [`Outlook`].
+    pub const GLANCE: Duration = Duration::from_secs(1);
+    /// How often a peer that is alone dials again those whom it has found. It is less than a router remembers a packet that
+    /// went out, so when two hidden peers dial each other, one gets through.
+    pub const REDIAL: Duration = Duration::from_secs(10);
+    /// Time for a peer that has just started to get in by the addresses that it remembers, which most do.
+    const HEAD_START: Duration = Duration::from_secs(1);
+    /// A search is repeated after a gap that grows by half, from the first of these to the second.
+    const FIRST_GAP: Duration = Duration::from_secs(2);
+    const LONGEST_GAP: Duration = Duration::from_secs(60);
+
+    pub fn new(now: Time) -> Self {
+        Self { due: now + Self::HEAD_START, gap: Self::FIRST_GAP, was_alone: true, addr: None }
+    }
+
+    pub fn is_due(&mut self, now: Time, outlook: &Outlook) -> bool {
+        let addr = outlook.contacts[0].addr;
+        let has_moved = self.addr.replace(addr).is_some_and(|before| before != addr);
+        let is_deserted = !std::mem::replace(&mut self.was_alone, outlook.is_alone) && outlook.is_alone;
+        if has_moved || is_deserted {
+            (self.due, self.gap) = (self.due.min(now + Self::FIRST_GAP), Self::FIRST_GAP);
+        }
+        now >= self.due
+    }
+
+    /// A search begins. `random` keeps apart two who start together, or each would write over the other's record every time.
+    pub fn put_off(&mut self, now: Time, random: u8) {
+        let jitter = self.gap * u32::from(random) / 1024;
+        (self.due, self.gap) = (now + (self.gap - jitter), Self::LONGEST_GAP.min(self.gap * 3 / 2));
+    }
+}
+
+/// What the shell has reported of its rounds with the DHT.
+#[derive(Default)]
+pub(crate) struct DhtUse {
+    pub answers: Option<bool>,
+    pub sent: u64,
 }
 
 /// Tries a contact that the shell has found.
@@ -103,6 +154,38 @@ impl Peer {
             // Any key will do on which all agree.
             is_announcer: is_alone || overlay.is_among_closest(Key::of_cell(world, CellId(0)), ANNOUNCERS),
             missing: self.host_names.others.iter().filter(|named| !overlay.is_in_touch(named.id)).cloned().collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn searches_slow_down_until_the_peer_moves_or_is_left_alone() {
+        let outlook = |port, is_alone| Outlook {
+            contacts: vec![Contact::new(PeerId([1; 32]), ([127, 0, 0, 1], port).into())],
+            is_alone,
+            is_announcer: true,
+            missing: Vec::new(),
+        };
+        let (mut now, mut rng) = (Time(0), wire::Rng::with_seed(1));
+        let mut schedule = SearchSchedule::new(now);
+        let mut searches_in = |seconds, outlook: &Outlook| {
+            let mut count = 0;
+            for _ in 0..seconds {
+                if schedule.is_due(now, outlook) {
+                    schedule.put_off(now, rng.u8(..));
+                    count += 1;
+                }
+                now += SearchSchedule::GLANCE;
+            }
+            count
+        };
+        for change in [outlook(1, false), outlook(2, false), outlook(2, true)] {
+            assert!(searches_in(9, &change) >= 3);
+            assert!((60..90).contains(&searches_in(3600, &change)));
         }
     }
 }

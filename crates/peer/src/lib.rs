@@ -44,7 +44,7 @@ mod sizes;
 pub mod stored;
 mod waiting;
 
-pub use discovery::Outlook;
+pub use discovery::{Outlook, SearchSchedule};
 pub use io::{Batch, Boot, ClientId, Counter, Edit, Effect, Guard, Input, Key, Limits, Mark, Note, Origin, Rare};
 pub use link::{MAX_DATAGRAM, Usage};
 pub use message::respell;

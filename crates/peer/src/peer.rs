@@ -10,7 +10,7 @@ use wire::{Blob, Bug, CellId, Contact, NamedPeer, Secrets, Time, decode, encode}
 
 use crate::allowance::Allowances;
 use crate::cell::Clocks;
-use crate::discovery::{self, HostNames};
+use crate::discovery::{self, DhtUse, HostNames};
 use crate::env::{
     Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Providers, Quest, Record, Routes, Signal, Stamp, Waiter,
 };
@@ -57,6 +57,7 @@ pub struct Peer {
     date: Duration,
     listening: SocketAddr,
     pub(crate) mapped: Option<SocketAddr>,
+    pub(crate) dht: DhtUse,
     go_betweens: GoBetweens,
     habit: Habit,
     chores_at: Time,
@@ -112,6 +113,7 @@ impl Peer {
         let mut net = Net {
             now,
             booted: now,
+            has_returned: !contacts(Record::Contacts).is_empty(),
             me,
             links: Links::new(&identity, &world, game.id(), rng.fork(), now),
             overlay: Overlay::new(me.id, known, rng.fork(), now)
@@ -176,6 +178,7 @@ impl Peer {
             date,
             listening: addr,
             mapped: None,
+            dht: DhtUse::default(),
             go_betweens: GoBetweens::default(),
             habit,
             chores_at,
@@ -254,6 +257,9 @@ impl Peer {
                 }
             }
             Input::Discovered(contacts) => contacts.into_iter().for_each(|contact| discovery::dial(net, contact)),
+            Input::DhtRound { answered, sent } => {
+                self.dht = DhtUse { answers: Some(answered), sent: self.dht.sent.saturating_add(sent) }
+            }
             Input::Leave if self.course == Course::Running => {
                 self.course = Course::Leaving { since: now };
                 net.links.set_condition(now, Condition::Leaving);
@@ -492,6 +498,10 @@ impl Peer {
                 }
                 link::Output::Message { from, head, body } => match decode(&head) {
                     Ok(message) if self.allowances.admit(net.now, from.id, &message, head.len()) => {
+                        // A friend who returns is needed at once, and its own lookups may be held up by all who have left.
+                        if net.is_small_world() && net.standing(from.id) == group::Standing::Up {
+                            net.overlay.heard(net.now, from);
+                        }
                         self.dispatch(from, message, body)
                     }
                     Ok(_) => tracing::debug!(from = ?from.id, "dropped a message of a flood"),

@@ -69,6 +69,11 @@ pub fn promotion(shelf: &[(Key, Bytes)]) -> Option<PeerId> {
     })
 }
 
+/// Whether a replica knows of two voters who have committed an entry by themselves.
+pub fn is_settled_pair(shelf: &[(Key, Bytes)]) -> bool {
+    read(shelf).is_some_and(|stored| stored.image.roster.voters().count() == 2 && !stored.image.roster.unsettled)
+}
+
 /// The chunks that a replica needs, given the records on its shelf.
 pub fn chunks(shelf: &[(Key, Bytes)]) -> Option<Vec<ChunkRef>> {
     Some(read(shelf)?.image.checkpoint.chunks.to_vec())

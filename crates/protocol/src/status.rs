@@ -17,6 +17,8 @@ pub struct Status {
     pub go_between: Option<PeerId>,
     /// The address that the router forwards to this peer because it asked.
     pub mapped: Option<SocketAddr>,
+    /// Whether BitTorrent's DHT answered when it was last asked. It is not asked if it is off, or if other peers do that.
+    pub dht_answers: Option<bool>,
     /// Where the player is, once known.
     pub cell: Option<CellId>,
     /// Peers in the routing table.

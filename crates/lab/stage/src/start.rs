@@ -152,6 +152,9 @@ impl StartingWorld {
             records.extend(cell.seeded.records(*member));
             chunks.extend(&cell.chunks);
         }
+        if self.population.scenario().week.as_ref().is_some_and(|week| week.copies) {
+            chunks = self.cells.iter().flat_map(|cell| &cell.chunks).copied().collect();
+        }
         records.sort_unstable_by_key(|(key, _)| *key);
         StartingDisk { records, mark, chunks, contacts }
     }

@@ -6,7 +6,6 @@ use api::{Reply, Request, Role, Status};
 use peer::{genesis, stored};
 use sim::Sim;
 use stage::PeerNo;
-use stage::scenario::{DiskFate, Event, Kind};
 use wire::{CellId, MemberId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -80,12 +79,21 @@ fn is_beyond_help(sim: &mut Sim, cell: CellId) -> bool {
         third.is_some_and(|third| !sim.is_running(third) || sim.shelf(third, cell).is_empty())
     };
     let bare = serving.len() == majority && (majority < sim.voters(cell).len() || serving.iter().all(lacks_third));
-    let goes_back = |event: &Event| matches!(event.kind, Kind::Crash { disk: DiskFate::Old | DiskFate::Corrupt, .. });
-    let awaits_owner = sim.voters(cell).len() <= 2 && sim.population().scenario().events.iter().any(goes_back);
     serving.len() < majority
         || bare && serving.iter().any(|voter| unconfirmed(sim, *voter, cell).is_some())
-        || awaits_owner
-            && serving.iter().any(|voter| unconfirmed(sim, *voter, cell).is_some_and(|it| it.restored.is_some()))
+        || serving.iter().any(|voter| awaits_owner(sim, *voter, cell))
+}
+
+/// Whether this very disk went back in time, says so, and has nobody to catch up from: it is the only voter, or one of a
+/// pair whose other may lack what the two of them committed with a third.
+fn awaits_owner(sim: &mut Sim, voter: PeerNo, cell: CellId) -> bool {
+    let voters = sim.voters(cell);
+    let has_no_witness = match voters.len() {
+        1 => true,
+        2 => voters.iter().all(|it| !stored::is_settled_pair(&sim.shelf(*it, cell))),
+        _ => false,
+    };
+    has_no_witness && sim.was_set_back(voter) && unconfirmed(sim, voter, cell).is_some_and(|it| it.restored.is_some())
 }
 
 /// The peer's status, if its replica of the cell is unconfirmed.

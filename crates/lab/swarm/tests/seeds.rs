@@ -20,6 +20,7 @@ fn two_hundred_small_worlds_keep_their_promises_and_recover() {
     let findings = swarm(SMALL_WORLDS..SMALL_WORLDS + 200, Planted::default(), |_| ControlFlow::Continue(()));
     let failures: Vec<_> = findings.failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(findings.waivers.len() <= 35, "recovery was waived in {:?}", findings.waivers);
 }
 
 #[test]

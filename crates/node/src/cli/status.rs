@@ -21,6 +21,10 @@ pub fn describe(status: &Status) -> String {
     let round_trip = status.round_trip_ms.map(|ms| format!(", {ms} ms away")).unwrap_or_default();
     sheet.section("Network", [format!("{contacts} contacts; {partners} partners{round_trip}, {partners_down} down")]);
 
+    let dht =
+        |answers| if answers { "answers" } else { "DOES NOT ANSWER: friends cannot find a new address through it" };
+    sheet.section("DHT", status.dht_answers.map(|answers| dht(answers).to_owned()));
+
     let shared = if status.uplink.is_shared { ", filled by something else in this home" } else { "" };
     let capacity = status.uplink.kbit.map(|kbit| format!("{:.1} Mbit/s{shared}", f64::from(kbit) / 1e3));
     let sent = status.uplink.sent.iter().filter(|(_, sent)| **sent > 0);

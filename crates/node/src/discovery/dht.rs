@@ -8,45 +8,68 @@
 //! - **The key changes daily,** so that nobody can follow a world for long. A peer uses today's and tomorrow's, so two
 //!   clocks that are less than a day apart always share one.
 //! - **A DHT node lives for one round.** It never serves strangers, and costs nothing in between.
+//! - **Under `--max-upload`** it rests after a round until its share has paid for that. The crate has its own socket and
+//!   counts no bytes, so they are estimated from the nodes that were asked.
 
 use std::cmp::Reverse;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use mainline::MutableItem;
 use mainline::async_dht::AsyncDht;
-use tokio::time::{Instant, sleep, timeout};
+use peer::{Input, SearchSchedule};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wire::{Contact, HostName, is_local};
 
-use super::record::Keys;
+use super::record::{Keys, RECORD_LEN};
 use super::{PeerHandle, Schedule, is_loopback, names};
 
 /// DHT nodes drop an item after two hours, and come and go sooner.
 const REFRESH: Duration = Duration::from_secs(15 * 60);
 /// Nodes that lie could lead a lookup on for ever.
 const LONGEST_ROUND: Duration = Duration::from_secs(60);
-/// Less than a router remembers a packet that went out. So when two hidden peers dial each other, one gets through.
-const REDIAL: Duration = Duration::from_secs(10);
 /// Nodes that are kept from one round to enter by in the next, which spares the well-known ones.
 const KEPT_NODES: usize = 8;
 /// A lookup asks about twenty nodes for the item.
 const MAX_VERSIONS: usize = 64;
 
-pub(super) async fn search(listen: SocketAddr, entry: Vec<HostName>, keys: Keys, peer: PeerHandle) -> Option<()> {
+/// With their IP and UDP headers: a query, and a write of the record with its key and signature.
+const QUERY_BYTES: u64 = 150;
+const WRITE_BYTES: u64 = RECORD_LEN as u64 + 300;
+/// A record is written to so many of the closest nodes.
+const HOLDERS: u32 = 20;
+
+pub(super) async fn search(
+    listen: SocketAddr,
+    entry: Vec<HostName>,
+    keys: Keys,
+    max_kbit: Option<u32>,
+    peer: PeerHandle,
+) -> Option<()> {
     let mut rendezvous = Rendezvous::new(listen, entry, keys);
     let (mut schedule, mut named, mut worked) = (Schedule::new(), Vec::new(), true);
+    let mut paid_at = Instant::now();
     loop {
+        let due = async {
+            sleep_until(paid_at).await;
+            schedule.next(&peer, |outlook| outlook.is_announcer).await
+        };
         let outlook = tokio::select! {
-            outlook = schedule.next(&peer, |outlook| outlook.is_announcer) => outlook?,
-            () = sleep(REDIAL), if !named.is_empty() => {
+            outlook = due => outlook?,
+            () = sleep(SearchSchedule::REDIAL), if !named.is_empty() => {
                 if peer.outlook().await?.is_alone { peer.dial(named.clone()).await? } else { named.clear() }
                 continue;
             }
         };
+        let began = Instant::now();
         let round = rendezvous.round(today(), &outlook.contacts, &peer);
         let found = timeout(LONGEST_ROUND, round).await.ok().flatten();
+        let sent = std::mem::take(rendezvous.sent.get_mut());
+        paid_at = began + max_kbit.map_or(Duration::ZERO, |kbit| Duration::from_millis(sent * 8) / kbit.max(1));
+        peer.tell(Input::DhtRound { answered: found.is_some(), sent }).await?;
         if std::mem::replace(&mut worked, found.is_some()) && found.is_none() {
             tracing::info!("the DHT does not answer, so friends cannot find this peer through it. Still trying");
         }
@@ -64,11 +87,13 @@ struct Rendezvous {
     keys: Keys,
     kept_nodes: Vec<SocketAddr>,
     refresh_at: Instant,
+    /// Bytes in this round.
+    sent: AtomicU64,
 }
 
 impl Rendezvous {
     fn new(listen: SocketAddr, entry: Vec<HostName>, keys: Keys) -> Self {
-        Self { listen, entry, keys, kept_nodes: Vec::new(), refresh_at: Instant::now() }
+        Self { listen, entry, keys, kept_nodes: Vec::new(), refresh_at: Instant::now(), sent: AtomicU64::new(0) }
     }
 
     /// `contacts` begin with this peer's own. Returns the others that the records name, if the DHT answers.
@@ -123,7 +148,10 @@ impl Rendezvous {
                 versions.push(version);
             }
         }
-        if lookup.outcome.recv().await.valid_responses() == 0 {
+        let outcome = lookup.outcome.recv().await;
+        // A new node looks itself up too, which takes about as many queries.
+        self.sent.fetch_add(2 * u64::from(outcome.queried) * QUERY_BYTES, Ordering::Relaxed);
+        if outcome.valid_responses() == 0 {
             return None;
         }
         versions.sort_by_key(|(seq, _)| Reverse(*seq));
@@ -133,6 +161,7 @@ impl Rendezvous {
         if is_stale || !own.iter().all(|contact| newest.contains(contact)) {
             // What others say of themselves is better than what we remember of them.
             let record = self.keys.encrypt(&merge([own, named.clone(), contacts.to_vec()]));
+            self.sent.fetch_add(u64::from(outcome.valid_responses().min(HOLDERS)) * WRITE_BYTES, Ordering::Relaxed);
             let _ = node.put_mutable(MutableItem::new(signer, &record, seq.saturating_add(1), None), None).await;
         }
         Some(named.into_iter().filter(|contact| contact.id != me.id).collect())
@@ -159,9 +188,11 @@ fn merge(lists: impl IntoIterator<Item = Vec<Contact>>) -> Vec<Contact> {
 #[cfg(test)]
 mod tests {
     use mainline::Testnet;
+    use peer::Outlook;
     use wire::{PeerId, World};
 
     use super::*;
+    use crate::mail::Mail;
 
     const DAY: u64 = 20_000;
 
@@ -189,6 +220,26 @@ mod tests {
         assert_eq!(round(&net, 1, DAY, contact(1, 2000)).await, []);
         assert_eq!(round(&net, 1, DAY, contact(2, 3000)).await, [contact(1, 2000)]);
         assert_eq!(round(&net, 2, DAY, contact(3, 4000)).await, []);
+    }
+
+    #[tokio::test]
+    async fn a_round_is_paid_for_before_the_next_begins() {
+        let (net, me, (mail, mut mailbox)) = (testnet(), contact(1, 1000), crate::mail::mailbox());
+        let entry = net.bootstrap.iter().map(|node| node.parse().unwrap()).collect();
+        let (began, kbit) = (Instant::now(), 20);
+        tokio::spawn(search(me.addr, entry, Keys::of(&World::new([1; 32], 0, 1)), Some(kbit), PeerHandle(mail)));
+        let (mut rounds, mut first) = (0, 0);
+        while rounds < 2 {
+            match mailbox.recv().await.unwrap() {
+                Mail::Outlook(asker) => {
+                    _ = asker.send(Outlook { contacts: vec![me], is_alone: true, is_announcer: true, missing: vec![] })
+                }
+                Mail::Input(Input::DhtRound { sent, .. }) => (rounds, first) = (rounds + 1, first.max(sent)),
+                _ => {}
+            }
+        }
+        assert!(first > 10 * RECORD_LEN as u64, "two days' records go to five nodes");
+        assert!(began.elapsed() >= Duration::from_millis(first * 8) / kbit);
     }
 
     /// The crate's parser reads what any stranger sends, and in a release build its panic would end the peer.

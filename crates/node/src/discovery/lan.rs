@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use wire::{Contact, PeerId};
 
 use super::record::{Keys, RECORD_LEN};
-use super::{GLANCE, PeerHandle, Schedule};
+use super::{PeerHandle, Schedule};
 
 /// Shared by all peers on a machine, of whatever world.
 const PORT: u16 = 7469;
@@ -56,7 +56,7 @@ async fn hear(socket: &UdpSocket, me: PeerId, keys: &Keys, peer: &PeerHandle) ->
     let (mut buffer, mut last) = ([0; RECORD_LEN], None);
     loop {
         let Ok((len, from)) = socket.recv_from(&mut buffer).await else {
-            sleep(GLANCE).await;
+            sleep(peer::SearchSchedule::GLANCE).await;
             continue;
         };
         // A stranger can repeat a record, but gains nothing by doing so from elsewhere, or in a flood.

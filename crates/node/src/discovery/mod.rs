@@ -17,34 +17,32 @@ pub mod names;
 mod record;
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use peer::{Input, Outlook};
+use peer::{Input, Outlook, SearchSchedule};
 use store::{Dht, Profile};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
-use wire::{Admission, Contact, HostName};
+use wire::{Admission, Contact, HostName, Time};
 
 use crate::mail::Mail;
 use record::Keys;
 
-/// Time for a peer that has just started to get in by the addresses that it remembers, which most do.
-const HEAD_START: Duration = Duration::from_secs(1);
-/// How often the peer is asked whether there is anything to search for.
-const GLANCE: Duration = Duration::from_secs(1);
-/// A search is repeated after a gap that grows by half, from the first of these to the second.
-const FIRST_GAP: Duration = Duration::from_secs(2);
-const LONGEST_GAP: Duration = Duration::from_secs(60);
+/// What the DHT may send, out of the owner's limit on the upload. Its packets do not pass the peer's scheduler, so the
+/// peer is given that much less.
+pub fn dht_kbit(profile: &Profile, max_upload_kbit: u32) -> u32 {
+    const SHARE: u32 = 20;
+    dht_entry(profile).map_or(0, |_| max_upload_kbit / SHARE)
+}
 
 /// Starts every search that the owner allows. They end when the peer does.
-pub fn start(profile: &Profile, mail: &mpsc::Sender<Mail>) {
+pub fn start(profile: &Profile, max_upload_kbit: Option<u32>, mail: &mpsc::Sender<Mail>) {
     let (listen, keys, peer) = (profile.listen, Keys::of(&profile.world), PeerHandle(mail.clone()));
     tokio::spawn(names::search(listen, peer.clone()));
     if profile.discovery.lan && !is_confined(profile) {
         tokio::spawn(lan::search(listen, keys.clone(), peer.clone()));
     }
     if let Some(entry) = dht_entry(profile) {
-        tokio::spawn(dht::search(listen, entry, keys, peer));
+        tokio::spawn(dht::search(listen, entry, keys, max_upload_kbit.map(|max| dht_kbit(profile, max)), peer));
     }
 }
 
@@ -68,7 +66,7 @@ fn dht_entry(profile: &Profile) -> Option<Vec<HostName>> {
     }
 }
 
-/// All that a search has to do with the peer. Both calls give `None` once that has ended.
+/// All that a search has to do with the peer. Each call gives `None` once that has ended.
 #[derive(Clone)]
 struct PeerHandle(mpsc::Sender<Mail>);
 
@@ -80,55 +78,42 @@ impl PeerHandle {
     }
 
     async fn dial(&self, contacts: Vec<Contact>) -> Option<()> {
-        self.0.send(Mail::Input(Input::Discovered(contacts))).await.ok()
+        self.tell(Input::Discovered(contacts)).await
+    }
+
+    async fn tell(&self, input: Input) -> Option<()> {
+        self.0.send(Mail::Input(input)).await.ok()
     }
 }
 
-/// When to search: soon after the peer starts, moves or is left alone, and then less and less often.
+/// A [`SearchSchedule`] on the real clock.
 struct Schedule {
-    due: Instant,
-    gap: Duration,
-    was_alone: bool,
-    addr: Option<SocketAddr>,
+    began: Instant,
+    schedule: SearchSchedule,
 }
 
 impl Schedule {
     fn new() -> Self {
-        Self { due: Instant::now() + HEAD_START, gap: FIRST_GAP, was_alone: true, addr: None }
+        Self { began: Instant::now(), schedule: SearchSchedule::new(Time(0)) }
     }
 
     /// Waits until a search is both due and `wanted`.
     async fn next(&mut self, peer: &PeerHandle, wanted: impl Fn(&Outlook) -> bool) -> Option<Outlook> {
         loop {
             let outlook = peer.outlook().await?;
-            if self.is_due(&outlook) && wanted(&outlook) {
-                self.put_off();
+            let now = Time(0) + self.began.elapsed();
+            if self.schedule.is_due(now, &outlook) && wanted(&outlook) {
+                self.schedule.put_off(now, crate::random::<1>()[0]);
                 return Some(outlook);
             }
-            sleep(GLANCE).await;
+            sleep(SearchSchedule::GLANCE).await;
         }
-    }
-
-    fn is_due(&mut self, outlook: &Outlook) -> bool {
-        let addr = outlook.contacts[0].addr;
-        let has_moved = self.addr.replace(addr).is_some_and(|before| before != addr);
-        let is_deserted = !std::mem::replace(&mut self.was_alone, outlook.is_alone) && outlook.is_alone;
-        if has_moved || is_deserted {
-            (self.due, self.gap) = (self.due.min(Instant::now() + FIRST_GAP), FIRST_GAP);
-        }
-        Instant::now() >= self.due
-    }
-
-    fn put_off(&mut self) {
-        // Two who start together must not stay in step, or each would write over the other's record every time.
-        let jitter = self.gap * u32::from(crate::random::<1>()[0]) / 1024;
-        (self.due, self.gap) = (Instant::now() + self.gap - jitter, LONGEST_GAP.min(self.gap * 3 / 2));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use wire::{PeerId, RulesId, World};
+    use wire::{RulesId, World};
 
     use super::*;
 
@@ -145,32 +130,6 @@ mod tests {
         assert_eq!(entry("[::]:1", Admission::Relaxed, Dht::Public), None);
         for loopback in ["127.9.9.9:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
             assert_eq!(entry(loopback, Admission::Guarded, Dht::Public), None);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn searches_slow_down_until_the_peer_moves_or_is_left_alone() {
-        let outlook = |port, is_alone| Outlook {
-            contacts: vec![Contact::new(PeerId([1; 32]), ([127, 0, 0, 1], port).into())],
-            is_alone,
-            is_announcer: true,
-            missing: Vec::new(),
-        };
-        let mut schedule = Schedule::new();
-        let mut searches_in = async |seconds, outlook: Outlook| {
-            let mut count = 0;
-            for _ in 0..seconds {
-                if schedule.is_due(&outlook) {
-                    schedule.put_off();
-                    count += 1;
-                }
-                sleep(GLANCE).await;
-            }
-            count
-        };
-        for change in [outlook(1, false), outlook(2, false), outlook(2, true)] {
-            assert!(searches_in(9, change.clone()).await >= 3);
-            assert!((60..90).contains(&searches_in(3600, change).await));
         }
     }
 }

@@ -75,3 +75,19 @@ async fn an_invite_outlives_every_address_in_it() {
     say(&world, friend, "found you").await;
     assert!(sees(&world, 0, "found you").await);
 }
+
+#[tokio::test]
+async fn status_and_doctor_say_whether_the_dht_answers() {
+    let ((_net, nodes), mut world) = (testnet(), World::empty());
+    let silent = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    for (nodes, answers) in [(nodes, true), (silent.local_addr().unwrap().to_string(), false)] {
+        let peer = world.add(&["new", "--local", "--dht", &nodes]).await;
+        let asked = async || world.client(peer).status().await.ok().filter(|it| it.dht_answers.is_some());
+        let status = eventually("a round with the DHT", asked).await;
+        assert!(status.dht_answers == Some(answers) && status.uplink.sent["dht"] > 0, "{status:?}");
+        for command in ["status", "doctor"] {
+            let said = world.cli(peer, &[command]).await.out.to_lowercase();
+            assert!(said.contains(if answers { "answers" } else { "does not answer" }), "{said}");
+        }
+    }
+}

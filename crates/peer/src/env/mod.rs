@@ -68,6 +68,7 @@ impl Net {
         Self {
             now,
             booted: now,
+            has_returned: false,
             me,
             identity,
             world,

@@ -7,7 +7,7 @@ use group::{Group, Liveness, Standing};
 use link::{Care, Class, Condition, Health, Links, Vitals};
 use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
-use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Time, World, encode};
+use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
 use super::{Backlog, Providers};
 use crate::message::{Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
@@ -23,6 +23,8 @@ const LONGEST_PROMPT: usize = 6 << 10;
 const LONGEST_FOR_GROUP: usize = 48 << 10;
 /// Longer than one entry takes to reach a whole group.
 const BACKED_UP: Duration = Duration::from_millis(80);
+/// A peer that is cut off from a big world remembers far more contacts than this.
+const FEW_REMEMBERED: usize = 32;
 
 /// News from one part of the peer for the others.
 #[derive(Debug)]
@@ -53,6 +55,8 @@ pub(crate) enum Quest {
 pub(crate) struct Net {
     pub now: Time,
     pub booted: Time,
+    /// An earlier run has left its contacts, so the size of the world is known from the start.
+    pub has_returned: bool,
     pub me: Contact,
     pub identity: Identity,
     pub world: World,
@@ -202,6 +206,14 @@ impl Net {
     /// Whether too few peers are running to fill a group, as far as this one knows. Then it knows them all.
     pub fn is_small_world(&self) -> bool {
         self.overlay.len() + 1 < GROUP_SIZE
+    }
+
+    /// Whether this peer has only ever known a few others, and too few of them have answered to fill a group. Everybody is
+    /// then offered a seat in every cell, so there is nobody to keep out.
+    pub fn is_tiny_world(&self) -> bool {
+        (self.has_returned || self.overlay.is_joined())
+            && self.overlay.len_since(self.booted) < GROUP_SIZE
+            && self.overlay.contacts().iter().map(|it| it.id).collect::<Set<_>>().len() < FEW_REMEMBERED
     }
 
     pub fn condition(&self) -> Condition {

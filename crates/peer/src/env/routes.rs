@@ -18,7 +18,7 @@ use super::crowd::{Company, Crowd};
 use super::witnesses::{self, Testimony, Witnesses};
 use super::{Net, Quest, Signal};
 use crate::cell::tree;
-use crate::message::{Hint, Message, Petition, RouteTalk, Word};
+use crate::message::{Hint, Message, Petition, RouteTalk, SeatTalk, Word};
 
 /// Between rounds of asking, at first. An election takes about this long.
 const ROUND: Duration = Duration::from_millis(300);
@@ -115,7 +115,9 @@ impl Routes {
     /// Gives back a message that speaks for `cell` if its sender may. Otherwise it asks around, and the message comes
     /// back as [`Signal::Proven`] if the sender turns out to be a voter.
     pub fn screen(&mut self, net: &mut Net, cell: CellId, from: Contact, message: Message) -> Option<Message> {
-        if self.is_voter(net, cell, from.id) {
+        // A friend who returns is invited to every cell at once, which is more claims than would be held.
+        let is_open_invitation = matches!(message, Message::Seat(_, SeatTalk::Invite { .. })) && net.is_tiny_world();
+        if is_open_invitation || self.is_voter(net, cell, from.id) {
             return Some(message);
         }
         tracing::debug!(%cell, from = ?from.id, "a claim needs proof");

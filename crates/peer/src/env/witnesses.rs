@@ -12,7 +12,6 @@ use wire::{CellId, Contact, PeerId, Time};
 
 use super::Net;
 use crate::message::Hint;
-use crate::sizes::GROUP_SIZE;
 
 /// Testimony outlasts two lookups and the pause between them.
 const HEARD_FOR: Duration = Duration::from_secs(10);
@@ -20,8 +19,6 @@ const MAX_WITNESSES: usize = 8;
 /// A witness lies within this many times the reach of our own 32 neighbours. Hosts are among the closest 20, so
 /// chance alone never puts a whole group outside.
 const NEAR: u64 = 4;
-/// A peer that is cut off from a big world remembers far more contacts than this.
-const FEW_REMEMBERED: usize = 32;
 /// Lookups that must find nobody to gainsay a lone witness. Between them the cell's parent is asked for its birth, so
 /// that a cell that was unborn has real hosts by the second.
 const LOOKUPS_UNOPPOSED: u8 = 2;
@@ -50,7 +47,7 @@ impl Witnesses {
         let admission = net.world.admission;
         let near = is_near(net, cell, teller.id) && admission.admits(teller.id);
         let new = Testimony { teller, hint, near, until: net.now + HEARD_FOR };
-        if is_tiny(net) {
+        if net.is_tiny_world() {
             return vec![new];
         }
         let same = |old: &Testimony| old.teller.id == teller.id || admission.is_one_home(old.teller.addr, teller.addr);
@@ -99,9 +96,4 @@ impl Testimony {
 pub(super) fn is_near(net: &Net, cell: CellId, peer: PeerId) -> bool {
     let distance = net.key(cell).distance(Key::of_peer(peer));
     net.overlay.radius().is_none_or(|radius| distance.0 / NEAR <= radius.0)
-}
-
-/// In a world no bigger than a group everybody is offered a seat in every cell, so there is nobody to keep out.
-fn is_tiny(net: &Net) -> bool {
-    net.overlay.len() < GROUP_SIZE && net.overlay.is_joined() && net.overlay.contacts().len() < FEW_REMEMBERED
 }

@@ -131,9 +131,9 @@ impl Keeper {
         }
     }
 
-    pub fn on_offer(&mut self, env: &mut Env, from: Contact, offer: OfferTalk) {
+    pub fn on_offer(&mut self, env: &mut Env, group: &Group, from: Contact, offer: OfferTalk) {
         self.strained.hear(env.net.now, from.id, &offer);
-        self.recruiter.on_offer(&mut env.net, from, offer);
+        self.recruiter.on_offer(&mut env.net, group, from, offer);
     }
 
     /// Takes the next step, and returns when there may be another without anything else happening.

@@ -79,6 +79,11 @@ fn newborn(env: &Env, cell: CellId, founders: &[(MemberId, Contact)]) -> Image {
     Image::first(Roster::of_voters(founders), state, chunks)
 }
 
+/// Whether groups have too few peers to do without this one. While it starts, those whom it remembers may pass for running.
+fn is_needed_at_once(net: &Net) -> bool {
+    net.is_small_world() || net.is_tiny_world()
+}
+
 impl Host {
     /// There is no `doubt` if the disk is known to be the one that was last written.
     pub fn load(
@@ -141,6 +146,9 @@ impl Host {
     fn erase(&mut self, env: &mut Env, cell: CellId) {
         if let Some(replica) = self.replicas.remove(&cell) {
             self.former.note(env, cell, replica.group.applied());
+            if let Some(recruiter) = &replica.wanted_by {
+                env.net.send(recruiter, Message::Offer(cell, OfferTalk::Willing { burden: 0 }));
+            }
             replica.erase(env);
         }
     }
@@ -328,7 +336,8 @@ impl Host {
                 // If we have a replica, the group seems not to count it. Or it is another group.
                 if let Some(replica) = self.touch(cell) {
                     replica.group.hail();
-                    if env.net.is_small_world() && replica.group.adrift_since().is_some() {
+                    if is_needed_at_once(&env.net) && replica.group.adrift_since().is_some() {
+                        replica.wanted_by = Some(Box::new(from));
                         env.routes.warm(&mut env.net, cell);
                         env.net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
                     }
@@ -365,7 +374,9 @@ impl Host {
                 replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
             }
             OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.roster().on_peer(from.id).is_none() => {}
-            offer => replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, from, offer.clone())),
+            offer => {
+                replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, &replica.group, from, offer.clone()))
+            }
         }
     }
 
@@ -398,8 +409,8 @@ impl Host {
                 env.net.send(&from, Message::Compare(cell, answer));
             }
             Comparison::Compatible if is_successor => {
+                replica.wanted_by.get_or_insert(Box::new(from));
                 self.erase(env, cell);
-                env.net.send(&from, Message::Offer(cell, OfferTalk::Willing { burden: 0 }));
             }
             Comparison::Compatible => {}
             Comparison::Forked => {
@@ -422,8 +433,8 @@ impl Host {
         let hint = env.routes.vouched(env.net.now, cell)?;
         let left_behind = |replica: &Replica| {
             let voter = replica.group.roster().get(replica.group.me()).is_some_and(|me| me.voter);
-            // In a small world the group needs this peer back at once, and it keeps those whom it may still count on.
-            let is_wanted = env.net.is_small_world() && hint.coordinator.is_some();
+            // A small group keeps those whom it may still count on.
+            let is_wanted = is_needed_at_once(&env.net) && hint.coordinator.is_some();
             let orphaned =
                 replica.group.adrift_since().is_some_and(|since| is_wanted || env.net.now - since >= ORPHANED)
                     || replica.group.needs_poll() && replica.group.doubt() == Some(Doubt::Outdated);
@@ -525,11 +536,7 @@ impl Host {
         if env.net.links.own_vitals().is_strained() {
             self.touch_where(|replica| replica.keeper.is_some(), |_| {});
         }
-        if std::mem::replace(&mut self.known_peers, env.net.overlay.len()) < self.known_peers {
-            let short =
-                |replica: &Replica| replica.keeper.is_some() && replica.group.roster().voters().count() < GROUP_SIZE;
-            self.touch_where(short, |replica| replica.keeper.iter_mut().for_each(|keeper| keeper.recruiter.hurry(now)));
-        }
+        self.welcome_new_peers(&env.net);
         for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {
             let Some(replica) = self.after(self.toured).and_then(|cell| self.touch(cell)) else { break };
             replica.look_in(env);
@@ -541,6 +548,17 @@ impl Host {
         }
         for _ in 0..if self.suspect_disk { SCRUB.1 } else { SCRUB.0 } {
             self.scrub(env);
+        }
+    }
+
+    /// Groups that are short of voters search again.
+    fn welcome_new_peers(&mut self, net: &Net) {
+        if std::mem::replace(&mut self.known_peers, net.overlay.len()) < self.known_peers {
+            let short =
+                |replica: &Replica| replica.keeper.is_some() && replica.group.roster().voters().count() < GROUP_SIZE;
+            self.touch_where(short, |replica| {
+                replica.keeper.iter_mut().for_each(|keeper| keeper.recruiter.hurry(net.now))
+            });
         }
     }
 
@@ -567,6 +585,9 @@ impl Host {
 
     /// Drives every replica that something has happened to, or whose time has come.
     pub fn drive(&mut self, env: &mut Env) {
+        if env.net.is_small_world() {
+            self.welcome_new_peers(&env.net);
+        }
         self.drive_replicas(env);
         if matches!(self.polling, Polling::Wanted) {
             self.begin_poll(env);

@@ -39,6 +39,8 @@ pub(super) struct Recruiter {
     cell: CellId,
     search: Search,
     fruitless: u32,
+    /// Peers have appeared since the search began.
+    is_outdated: bool,
     recruits: Vec<Recruit>,
     /// Why to take a recruit beyond a whole group.
     swap: Option<Swap>,
@@ -80,6 +82,7 @@ impl Recruiter {
             cell,
             search,
             fruitless: 0,
+            is_outdated: false,
             recruits,
             swap: None,
             retiring: None,
@@ -102,8 +105,9 @@ impl Recruiter {
 
     /// New peers have appeared, so a search that found nobody may now succeed.
     pub fn hurry(&mut self, now: Time) {
-        if let Search::NotBefore(time) = &mut self.search {
-            *time = now;
+        match &mut self.search {
+            Search::NotBefore(time) => *time = now,
+            Search::Looking(_) | Search::Canvassing { .. } => self.is_outdated = true,
         }
         self.fruitless = self.fruitless.min(1);
     }
@@ -221,14 +225,15 @@ impl Recruiter {
         self.search = Search::Canvassing { until: net.now + CANVASS, unanswered: candidates, willing: Vec::new() };
     }
 
-    pub fn on_offer(&mut self, net: &mut Net, from: Contact, offer: OfferTalk) {
+    pub fn on_offer(&mut self, net: &mut Net, group: &Group, from: Contact, offer: OfferTalk) {
         let now = net.now;
         if let OfferTalk::Busy { ahead } = offer {
             net.backlog.note(now, from.id, ahead);
         }
-        // One that had to give up an old replica first.
-        if net.is_small_world() && matches!((&self.search, &offer), (Search::NotBefore(_), OfferTalk::Willing { .. })) {
-            self.hurry(now);
+        // A small world has a seat for everybody, also for one who answers late because it had an old replica to give up.
+        let is_wanted = net.is_small_world() && matches!(offer, OfferTalk::Willing { .. });
+        if is_wanted && self.vacancies(net, group) > 0 && self.is_eligible(net, group, from) {
+            self.recruit(net, from);
         }
         if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
             && let Some(at) = unanswered.iter().position(|candidate| candidate.peer.id == from.id)
@@ -329,7 +334,9 @@ impl Recruiter {
                 }
             }
         }
-        let again = net.now + (SEARCH_AGAIN * 2u32.pow(self.fruitless.min(5))).min(SLOWEST_SEARCH);
+        let pause = (SEARCH_AGAIN * 2u32.pow(self.fruitless.min(5))).min(SLOWEST_SEARCH);
+        let again =
+            if std::mem::take(&mut self.is_outdated) && net.is_small_world() { net.now } else { net.now + pause };
         (self.search, self.fruitless) = (Search::NotBefore(again), self.fruitless + 1);
         again
     }
@@ -361,7 +368,7 @@ impl Recruiter {
                 net.release(recruit.contact.id);
             } else if now >= recruit.invite_at {
                 recruit.invite_at = now + INVITE_AGAIN;
-                let (voters, ahead) = (net.hint_of(group).voters, serving(net, group) + place);
+                let (voters, ahead) = (holders(net, group), serving(net, group) + place);
                 let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick };
                 net.send(&recruit.contact, Message::Seat(self.cell, invite));
             }
@@ -376,6 +383,13 @@ impl Recruiter {
 /// How many members are staying.
 fn serving(net: &Net, group: &Group) -> usize {
     group.roster().members.iter().filter(|member| loss(net, group, member).is_none()).count()
+}
+
+/// The voters, and in a small world the running learners too: there may be only one voter, and one uplink to copy through.
+fn holders(net: &Net, group: &Group) -> Vec<Contact> {
+    let helps = |learner: &Member| net.is_small_world() && net.standing(learner.contact.id) == Standing::Up;
+    let members = group.roster().members.iter().filter(|member| member.voter || helps(member));
+    members.map(|member| net.freshen(member.contact)).collect()
 }
 
 fn may_look(net: &Net, group: &Group) -> bool {

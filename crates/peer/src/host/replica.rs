@@ -54,6 +54,8 @@ pub(super) struct Replica {
     awake: Option<Box<Awake>>,
     skimming: Option<Box<Skimming>>,
     pub keeper: Option<Box<Keeper>>,
+    /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
+    pub wanted_by: Option<Box<Contact>>,
     consistency: Consistency,
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
@@ -104,6 +106,7 @@ impl Replica {
             awake: None,
             skimming: None,
             keeper: None,
+            wanted_by: None,
             consistency: Consistency::default(),
             partners: Vec::new(),
             pinned: ChunkList::default(),

@@ -414,6 +414,10 @@ go_between: PeerId | null,
  */
 mapped: string | null,
 /**
+ * Whether BitTorrent's DHT answered when it was last asked. It is not asked if it is off, or if other peers do that.
+ */
+dht_answers: boolean | null,
+/**
  * Where the player is, once known.
  */
 cell: CellId | null,

@@ -167,6 +167,15 @@ impl Host {
         self.react(context);
     }
 
+    pub fn outlook(&self) -> Option<peer::Outlook> {
+        self.process.as_ref().filter(|_| self.is_running()).map(|process| process.peer.outlook())
+    }
+
+    pub fn discover(&mut self, context: &mut Context, contacts: Vec<Contact>) {
+        self.inputs.push(Input::Discovered(contacts));
+        self.react(context);
+    }
+
     /// Gives the peer a packet that no session carried.
     pub fn inject(&mut self, context: &mut Context, from: Contact, packet: Packet) {
         self.inputs.push(Input::Packet { from, packet });

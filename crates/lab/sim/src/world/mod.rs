@@ -3,6 +3,7 @@
 mod audit;
 mod guest;
 mod orders;
+mod rendezvous;
 mod script;
 mod seek;
 
@@ -15,12 +16,13 @@ use stage::scenario::{Nat, Start};
 use stage::{Director, PeerNo, Population, Scenario, StartingWorld, judging};
 use wire::{CellId, Invite, Planted, Time};
 
+use self::rendezvous::Rendezvous;
 use crate::disk::{Contents, Disk};
 use crate::engine::Engine;
 use crate::host::Guest;
 use crate::{address, trace};
 
-/// How often the judge is given what the hosts have recorded.
+/// How often the judge is given what the hosts have recorded, and the rendezvous takes a step.
 const FEED_EVERY: Duration = Duration::from_secs(1);
 /// The span of one reading of each uplink, as the report defines it.
 const METER_EVERY: Duration = Duration::from_secs(10);
@@ -51,6 +53,9 @@ pub struct Sim {
     engine: Engine,
     director: Director,
     judge: Judge,
+    rendezvous: Option<Rendezvous>,
+    /// Those whose disks have been put back to an earlier time, or damaged.
+    set_back: Vec<PeerNo>,
     next_feed: Time,
     next_meter: Time,
     /// Cells whose coordinators have fallen silent since the last feed, and in which nobody probes.
@@ -75,6 +80,8 @@ impl Sim {
             engine: Engine::new(&population),
             director: Director::new(&population),
             judge: Judge::new(setup, options.record.as_deref())?,
+            rendezvous: Rendezvous::new(&population),
+            set_back: Vec::new(),
             next_feed: Time(0) + FEED_EVERY,
             next_meter: Time(scenario.timed_from().0 % METER_EVERY.as_micros() as u64),
             unprobed: Vec::new(),
@@ -123,6 +130,7 @@ impl Sim {
                 self.next_feed += FEED_EVERY;
                 self.feed();
                 self.probe_the_rest();
+                self.rendezvous.iter_mut().for_each(|rendezvous| rendezvous.glance(&mut self.engine));
             }
             let groups = judging::JudgedGroups { judge: &self.judge, numbers: &self.engine.network.numbers };
             self.director.advance(now, &groups).into_iter().for_each(|order| self.obey(order));
@@ -197,6 +205,9 @@ impl Sim {
             host.boot(context, population, Origin::Return, options.planted);
             None::<()>
         });
+        if let Some(rendezvous) = &mut self.rendezvous {
+            population.first().for_each(|peer| rendezvous.on_start(Time(0), peer));
+        }
     }
 
     /// The inviter's own invite, or if it cannot give one just now, what it would have given earlier.

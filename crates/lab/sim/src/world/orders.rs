@@ -26,6 +26,7 @@ impl Sim {
             Order::Vanish(peer) => self.vanish(peer),
             Order::Crash { peer, disk } => {
                 self.probe_cells_of(peer);
+                self.set_back.extend(matches!(disk, DiskFate::Old | DiskFate::Corrupt).then_some(peer));
                 self.engine.with(peer, |host, _| host.kill(now, disk));
             }
             Order::Move(peer) => self.engine.with(peer, |host, _| host.renumber()),
@@ -66,6 +67,7 @@ impl Sim {
             }
             host.boot(context, &self.population, origin, self.options.planted);
         });
+        self.rendezvous.iter_mut().for_each(|rendezvous| rendezvous.on_start(self.engine.now(), peer));
     }
 
     fn vanish(&mut self, peer: PeerNo) {

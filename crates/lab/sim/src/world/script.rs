@@ -288,6 +288,11 @@ impl Sim {
     }
 
     /// Whether the peer, since it last started, has shown its player a cell.
+    /// Whether its disk has ever been put back to an earlier time, or damaged.
+    pub fn was_set_back(&self, peer: PeerNo) -> bool {
+        self.set_back.contains(&peer)
+    }
+
     pub fn is_in_play(&self, peer: PeerNo) -> bool {
         self.engine.host(peer).player.can_act()
     }

@@ -61,7 +61,7 @@ fn a_friend_who_has_missed_a_minute_of_play_votes_again_within_seconds() {
 
 #[test]
 fn friends_whom_the_groups_dropped_while_the_world_was_large_soon_vote_again() {
-    let mut sim = Sim::story("peers.online = 14\npeers.always_on = 1\nworld.cells_per_peer = 2\nworld.cell_kb = 10");
+    let mut sim = Sim::story("peers.online = 14\npeers.always_on = 1\nworld.cells_per_peer = 2\nworld.cell_kb = 100");
     for leaver in sim.players() {
         sim.crash(leaver, DiskFate::UnsyncedLost);
         sim.run_for(secs(5));

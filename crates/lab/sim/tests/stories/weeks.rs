@@ -44,13 +44,22 @@ fn with_an_always_on_peer_every_visit_can_play_and_no_cell_ever_freezes() {
     }
 }
 
-/// Addresses stay, since nothing in the simulator can introduce two peers who have both moved.
+#[test]
+fn friends_who_were_dropped_from_many_groups_make_up_three_voters_before_anybody_else_comes_or_goes() {
+    for seed in 1..=2 {
+        let report = play(week(20, 1, seed, ""), &[("frozen.cells_ever", 0.0)]);
+        assert!(report.figure("fragile_s.max").unwrap() <= APART.as_secs_f64(), "{}", report.summary());
+    }
+}
+
 #[test]
 fn without_one_a_visit_waits_only_while_its_voters_are_away() {
     for (friends, seed) in [2, 3, 5, 10].into_iter().flat_map(|friends| (1..=3).map(move |seed| (friends, seed))) {
         let expected = [("visits.kept_waiting", 0.0), ("frozen.cells_at_end", 0.0)];
-        let report = play(week(friends, 0, seed, "week.moved = 0"), &expected);
-        assert!(report.figure("frozen.cells_ever") > Some(0.0), "nobody ever had to wait");
+        for addresses in ["week.moved = 0\nweek.rendezvous = false", ""] {
+            let report = play(week(friends, 0, seed, addresses), &expected);
+            assert!(report.figure("frozen.cells_ever") > Some(0.0), "nobody ever had to wait");
+        }
     }
 }
 

@@ -134,6 +134,10 @@ pub struct Week {
     pub killed: f64,
     pub rebooted: f64,
     pub moved: f64,
+    /// Whether each friend starts with the chunks of every cell, as a real peer has them after an evening in a small world.
+    pub copies: bool,
+    /// Whether the simulator has a DHT through which those who have moved find each other.
+    pub rendezvous: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -305,7 +309,17 @@ impl Default for Churn {
 impl Default for Week {
     fn default() -> Self {
         let apart = Span(Duration::from_millis(2500));
-        Self { evenings: 7, plays: 0.5, visit: (0.2, 0.6), apart, killed: 0.3, rebooted: 0.7, moved: 0.3 }
+        Self {
+            evenings: 7,
+            plays: 0.5,
+            visit: (0.2, 0.6),
+            apart,
+            killed: 0.3,
+            rebooted: 0.7,
+            moved: 0.3,
+            copies: true,
+            rendezvous: true,
+        }
     }
 }
 

@@ -153,6 +153,18 @@ pub fn reach(status: &Status, others: &[IpAddr], port: u16, invited: bool) -> Fi
     Finding::about("Reach", said)
 }
 
+/// Nothing, unless this peer has asked the DHT.
+pub fn dht(status: &Status) -> Option<Finding> {
+    let said = if status.dht_answers? {
+        let sent = bytes(status.uplink.sent.get("dht").copied().unwrap_or(0));
+        (Fine, format!("It answers, so friends can find this peer at a new address. That has taken about {sent}."))
+    } else {
+        let advice = "Let outgoing UDP through your firewall, or give this peer a host name with --advertise.";
+        (Notable, format!("It does not answer, so friends cannot find a new address through it. {advice}"))
+    };
+    Some(Finding::about("DHT", said))
+}
+
 pub fn uplink(status: &Status) -> Finding {
     let advice = "Actions will be slow. Pause other uploads, or use a cable in place of Wi-Fi.";
     let said = match (status.uplink.kbit, status.round_trip_ms) {
@@ -204,6 +216,7 @@ mod tests {
             reach: Reach::Unknown,
             go_between: None,
             mapped: None,
+            dht_answers: None,
             detours: 0,
             cell: None,
             contacts: 20,

@@ -62,6 +62,7 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
         Ok((status, invite)) => {
             let others: Vec<_> = invite.contacts.iter().skip(1).map(|contact| contact.addr.ip()).collect();
             findings.push(diagnosis::reach(&status, &others, profile.listen.port(), profile.invite.is_some()));
+            findings.extend(diagnosis::dht(&status));
             findings.push(diagnosis::uplink(&status));
             findings.push(diagnosis::hosting(&status));
             findings.extend(waiting::sentences(&status).map(|words| Finding::problem("Waiting", words)));
