@@ -252,14 +252,19 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
 | `vouch --accept-loss` overruled friends who answered that they host the later history. | Two histories of nine cells. | Real processes; `a_loss_is_not_accepted_…`. | Such an answer voids the word. |
 | `doctor` said of any damaged log that others had made up for it, and to delete it. | A lone voter's owner was told to delete the only copy of the world. | Real processes; `the_owner_of_a_damaged_log_…`. | Until the player is in play it is a problem, and says to keep the log. |
 
+## Found in small worlds
+
+| what was wrong | what it caused | what found it | the fix |
+| --- | --- | --- | --- |
+| A coordinator that had lost half of an even group logged a removal, and was elected by the smaller group. | **Half of a group saved,** against promise 4. Nothing was lost or forked. | The outside audit; `half_of_the_voters_save_nothing_…`, `half_of_a_group_cannot_make_itself_a_majority`. | An even group first commits an entry: `roster-ahead.md`. |
+| Each `look` or `subscribe` reset the count of unanswered knocks, and only every fourth goes to the avatar's home. | A friend who had crashed just after a crossing was locked out for 41 s, until its client stopped asking. | The outside audit; `an_impatient_client_…`. | The count stays, and a cell that has forgotten the avatar sends the player home at once. |
+| A friend who returned was invited to every cell at once, and only 16 unproven messages of one sender are held. | Up to 28 s in which three were online and one could not be spared. | `fragile_s` in a week; `friends_who_were_dropped_from_many_groups_…`. | See `votes.md`. |
+| The live lab recorded a new pair from the first disk that it read, half a millisecond before it read the second. | Cells counted as frozen that never were. | A week on real processes. | A survey records older configurations first. |
+| A scene took its epoch from the events and its coordinator from an older route. | The dead coordinator named for its successor's epoch. | The outside audit; `a_scene_never_names_the_coordinator_of_an_earlier_epoch`. | It names nobody meanwhile. |
+| Answering a forwarded call opens the router to the caller, whose next call then passed for a stranger's. | A hidden peer took itself for open, for ten minutes. | `every_peer_finds_out_what_it_is_behind_…`, on a new draw. | Such a call proves nothing. |
+
 ## Open
 
-- **Half of an even group begins a removal after it has lost its majority, and then saves.** GUARANTEES.md lets half finish only one "that was under way", and promise 4 says that such a cell
-  saves nothing. Let four real peers play until all vote, and kill two at the same instant. A cell whose coordinator lives demotes one of the dead, elects, and saves again after 0.9 to 1.8 s, and
-  may go down to one voter. Clients saw it in five trials of ten, and with three of six killed in four of four. `shed` in `host/votes.rs` asks whether a majority still serves neither at four voters nor above five.
-  Nothing was lost or forked, nor in twelve partitions of two against two, since the other half can elect nobody. Asking would not be enough, since one death is always noticed before the other. In a small world such groups are common.
-- **A scene named the dead coordinator for its successor's epoch,** once, among five real peers. It now names nobody while the route is older than the view. That has no test of its own.
-- **The audit does not know small worlds.** It takes 14 peers or more.
 - **A failed relay's children have too little slack under their second.** With 30 orphans on 2 Mbit/s lines most wait 0.8 s, of which 0.4 s is noticing, and in one draw the last waited
   1.02 s. A shorter queue at the new relay did not help it (1.03 s). The two stories that failed on that draw pass now only because a change to the game gave them another. One of them has since failed on one more draw, on the new network layer.
 - **A hidden peer passes for open until it has found out,** so an invite may name nobody who can be called. Invites now prefer those who serve as go-betweens, which mends swarm seed 5404.
@@ -272,7 +277,6 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
   their audit when the players had stopped (`results/starved-live-1200.json`). On 32 cores they meet every line. Players' machines do not share processors, but a
   rung of many peers to a machine must leave room.
 - **A stale host whose fellows never come back** can still speak against a lone voter: see `strangers.md`.
-- **One of five friends could not play for 41 s after all had crashed and come back,** in the outside audit, while the others played in the cell where its avatar was. It may have been crossing. Not traced.
 - **Two cells were frozen at the end of a live festival** (`results/household-festival-live-1000.json`), on machines that were short of processor time. Not traced.
 - **A world in which only a tenth of the peers are open collapses:** see `network-layer.md`.
 - **The hosts of a gathering crowd get a hundred lookups a second,** for no reason that we have found: see `duties.md`.

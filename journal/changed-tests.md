@@ -139,6 +139,28 @@ only the simulator tries one who hosts nothing.
 **The audit's `groups_keep_five` failed on the new rule** (seed 71, 72 times), and now demands five voters or as many as still run, as its reader proposed. A third reader found that as strict as the rule allows. It held a world that dwindles to three to the old floor. In that record
 no group had fewer voters than five or than the peers that ran, whichever is less. That is what it should ask.
 
+### Made strict again
+
+Nobody else has checked these yet.
+
+| the change | why |
+| --- | --- |
+| `friends_whom_the_groups_dropped_…` has cells of 100 KB again, and its plain ten seconds. | It failed so. The friends now copy from each other as well as from the one voter, and it passes. |
+| The swarm's waiver for a disk that went back in time names that very peer, and leaves out a settled pair. Of the 200 small worlds at most 35 may have a waiver. | As the reader asked. 27 have one, and 2,000 seeds pass. |
+| On real processes a rolled-back disk is again caught by a friend who hosts nothing, and `settled` waits for absent learners to be dropped where nine or more run. | As the reader asked. |
+| The week without an always-on peer also runs with new addresses. | The simulator now has a rendezvous. |
+
+### Replaced
+
+Nobody else has checked these yet.
+
+| the change | why the old test was wrong |
+| --- | --- |
+| Four stories of the group let the coordinator log its change before they hold back its messages: three that use `die_having_committed`, and `half_of_a_group_finishes_a_logged_removal_…`. In the last, the entry that must be saved now follows the removal. | They are about a change that is in the log. An even group now commits an entry first, so holding messages at once kept the change from being logged. No assertion was changed. The old timing is now `half_of_a_group_cannot_make_itself_a_majority`, with the opposite outcome, which is the fix. |
+| `nobody_is_fed_by_a_coordinator_or_a_relay_that_they_were_not_assigned_to` compares the most watchers fed with the same world without the demands, not with the moment before. | On a new draw the coordinator itself assigned a watcher to the root 60 ms before the failing count. Where the tree stands still, the two are the same test. |
+| The live lab reads all disks before it records any, and records older configurations first. | `frozen.cells_ever` counted 16 and 6 cells in two weeks. Each that we traced had both of its voters running, and the second disk was read 0.1 to 0.5 ms after the first. The checker is unchanged. |
+| In a `[week]`, each friend starts with every cell's chunks, unless `copies = false`. | Real peers of a small world keep those, and the simulator has no shell to do it. It makes the week lighter, so `votes.md` reports both. |
+
 ## Finding a world
 
 `two_friends_behind_routers_meet_through_the_dht_with_no_open_peer` failed in five runs of eight while its five DHT nodes shared one address. They now have one each.

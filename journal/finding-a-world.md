@@ -70,8 +70,8 @@ It errs towards "cannot": a port that was forwarded by hand is unknown to it unt
 
 ## What is left
 
-- The simulator has no discovery, so its weeks of friends with changing addresses cannot count on it.
-- Traffic to the DHT is outside the scheduler and `--max-upload`, and has not been measured.
+- The simulator's DHT always answers, in 2 s to a read and 5 s to a write. Those are guesses at the public one.
+- Traffic to the DHT is outside the scheduler, since the crate has its own socket. Charging a round to the scheduler afterwards would stall votes for seconds on a low
+  limit, so it gets a twentieth of `--max-upload` on average instead. Its bytes are estimated from the nodes that were asked, not counted.
 - Two hidden friends meet only when the one who waits next reads the record, which can take a minute. A symmetric router defeats the guess of the port.
 - A name is never forgotten, until eight newer ones push it out.
-- `status` and `doctor` do not show whether the DHT answers. The log says so once.

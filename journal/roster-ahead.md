@@ -53,6 +53,19 @@ new coordinator's disk was full for 0.4 s, so its players were answered before a
 change which it has inherited now writes the roster down before it applies anything. The live lab reads disks late, so the checker was changed too: see
 `changed-tests.md`.
 
+That was meant for a removal that was under way. But a coordinator could also *begin* one after two of four had died at once, and clients saw
+half a group save in five trials of ten. Three ways to stop it:
+
+| | |
+| --- | --- |
+| Shed only while a majority seems alive | One death is always noticed before the other. Not built. |
+| Keep the number of voters odd | Every single change passes through an even group, so it needs joint consensus. Not built. |
+| **An even group commits an entry that was proposed after the change was chosen** | It is the fence between two changes, moved. One more commit in a repair, which then has four. **Chosen.** |
+
+Promotions need it too, since two of four and a learner are three of five. An odd group does not: less than half of it is no majority of any
+neighbouring roster. The model is unchanged, since the code now takes fewer of the steps that it allows. What is left is a voter who answers that entry
+and dies within the next round trip. Then a majority has agreed to the change, and the second death is one of the smaller group.
+
 ## Aiming at the window
 
 Ordinary seeds hit it a few times in 100,000, so a clean run of them says little. We took the scenarios that had hit it (seeds 23118, 38388, 61425
