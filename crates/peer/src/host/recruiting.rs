@@ -71,6 +71,9 @@ struct Recruit {
     since: Time,
     heard: Time,
     invite_at: Time,
+    /// It lacks the chunks, in a world that may have only one holder. No more such recruits copy at once than there are
+    /// holders, so that the later ones copy from the earlier and not all through one uplink.
+    takes_turns: bool,
     /// Once it has every chunk.
     seat: Option<MemberId>,
 }
@@ -231,9 +234,13 @@ impl Recruiter {
             net.backlog.note(now, from.id, ahead);
         }
         // A small world has a seat for everybody, also for one who answers late because it had an old replica to give up.
-        let is_wanted = net.is_small_world() && matches!(offer, OfferTalk::Willing { .. });
-        if is_wanted && self.vacancies(net, group) > 0 && self.is_eligible(net, group, from) {
+        if let OfferTalk::Willing { burden } = offer
+            && net.is_small_world()
+            && self.vacancies(net, group) > 0
+            && self.is_eligible(net, group, from)
+        {
             self.recruit(net, from);
+            self.recruits.last_mut().into_iter().for_each(|it| it.takes_turns = burden >= super::WITHOUT_CHUNKS);
         }
         if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
             && let Some(at) = unanswered.iter().position(|candidate| candidate.peer.id == from.id)
@@ -352,13 +359,25 @@ impl Recruiter {
     pub fn recruit(&mut self, net: &mut Net, contact: Contact) {
         tracing::debug!(cell = self.cell.0, vitals = ?net.vitals(contact.id), "recruiting");
         net.hold(contact);
-        self.recruits.push(Recruit { contact, since: net.now, heard: net.now, invite_at: net.now, seat: None });
+        self.recruits.push(Recruit {
+            contact,
+            since: net.now,
+            heard: net.now,
+            invite_at: net.now,
+            takes_turns: false,
+            seat: None,
+        });
     }
 
     fn tend_recruits(&mut self, net: &mut Net, group: &Group, tick: Tick) -> Time {
         let now = net.now;
         let (before, mut place) = (self.recruits.len(), 0);
+        let mut copying = 0;
         self.recruits.retain_mut(|recruit| {
+            copying += usize::from(recruit.takes_turns);
+            if recruit.takes_turns && now >= recruit.invite_at && copying > holders(net, group).len() {
+                (recruit.since, recruit.heard, recruit.invite_at) = (now, now, now + NEXT_TURN);
+            }
             let lost = net.standing(recruit.contact.id) == Standing::Down
                 || net.vitals(recruit.contact.id).condition == Condition::Leaving
                 || now - recruit.heard >= RECRUIT_SILENCE
