@@ -108,8 +108,10 @@ fn a_cell_that_outgrows_most_of_its_hosts_refuses_long_writings_and_keeps_up_wit
             sim.gets_through(2, talker);
             sim.run_for(secs(1));
         }
-        let last = sim.outcome(writer, writings[240]);
-        assert_eq!(last, Some(Outcome::Refused { why: Refusal::Overloaded }));
+        // A checkpoint frees the room of the log before it, so a few are rightly taken now and then.
+        let mut late: Vec<_> = writings[161..=240].iter().map(|id| sim.outcome(writer, *id)).collect();
+        late.retain(|outcome| *outcome != Some(Outcome::Refused { why: Refusal::Overloaded }));
+        assert!(late.len() <= 8 && late.iter().all(|outcome| outcome.is_some_and(is_saved)), "{late:?}");
         sim.assert_promises_kept();
     }
 }
