@@ -1,7 +1,8 @@
-//! Small, exhaustive models of the two protocols whose mistakes could not be undone.
+//! Small, exhaustive models of the three protocols whose mistakes could not be undone.
 //!
 //! - [`transfer`]: an avatar crosses between cells, and is in exactly one of them at every moment.
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
+//! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
 //!
 //! Each model names its *guards*, and can run with any one of them removed. The tests show that it holds with all of
 //! them and fails without each. The models share no code with the peer: they check the rules, and the lab checks the
@@ -22,6 +23,7 @@ pub trait Checkable:
 }
 
 impl Checkable for restart::Restarts {}
+impl Checkable for restart::thaw::Thaws {}
 impl Checkable for transfer::Transfers {}
 
 /// Explores every state, and prints how many there are.

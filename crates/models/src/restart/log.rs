@@ -3,7 +3,7 @@
 /// A seat in the group.
 pub type MemberId = usize;
 pub const MEMBERS: usize = 5;
-const MAX_LEN: usize = 8;
+pub(super) const MAX_LEN: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Members(u8);

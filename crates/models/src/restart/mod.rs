@@ -17,6 +17,7 @@
 mod log;
 mod steps;
 mod symmetry;
+pub mod thaw;
 
 use stateright::{Model, Property};
 

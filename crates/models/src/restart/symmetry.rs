@@ -29,8 +29,15 @@ impl State {
 /// The checker tells states apart by their hashes, so this hashes interchangeable members in a sorted order.
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.hash_tagged([(); MEMBERS], hasher);
+    }
+}
+
+impl State {
+    /// For a model that knows more of each member.
+    pub(super) fn hash_tagged(&self, tags: [impl Copy + Ord + Hash; MEMBERS], hasher: &mut impl Hasher) {
         let mut order: [usize; MEMBERS] = std::array::from_fn(|member| member);
-        let portraits = order.map(|member| (self.kinds[member], self.portrait(member)));
+        let portraits = order.map(|member| (self.kinds[member], self.portrait(member), tags[member]));
         order[X + 1..].sort_unstable_by_key(|&member| portraits[member]);
         for id in order.into_iter().chain([NEW]) {
             let Process { role, .. } = self.processes[id];
@@ -39,10 +46,9 @@ impl Hash for State {
         }
         hasher.write(&self.history.bytes());
         hasher.write(&self.elected);
+        order.iter().for_each(|&member| tags[member].hash(hasher));
     }
-}
 
-impl State {
     /// A member as it is, and as the others regard it, with nobody's number in it.
     fn portrait(&self, member: usize) -> (u128, u32) {
         let regard = |process: &Process| u32::from(process.role.regard_for(member)) << (4 * process.role.rank());

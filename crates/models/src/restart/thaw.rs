@@ -1,0 +1,323 @@
+//! A custodian thaws a group, which may in truth be alive, changing its voters, and have one old disk.
+//!
+//! The group is that of [`Restarts`], with all its rules and faults. Nothing tells a custodian that the group is frozen,
+//! so a thaw may begin in any state, and those who have not promised run on behind their partition.
+//!
+//! A custodian is a cell, so each of its steps is one committed entry. What a voter is told of it may be out of date, and
+//! a promise may arrive at any later time.
+
+use std::hash::{Hash, Hasher};
+
+use stateright::{Model, Property};
+
+use super::log::{Log, MAX_LEN, MEMBERS};
+use super::{MemberId, Members, NEW, Process, ProcessId, Restarts, Role, X};
+
+pub const ONE_SUCCESSOR: &str = "a group has at most one successor";
+pub const NOTHING_LOST: &str = "the successor has all that the group ever commits";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guard {
+    /// A thaw needs more than a minority.
+    Majority,
+    /// And one voter more than a majority, since any one disk may be old.
+    OneToSpare,
+    /// The successor starts from the most up-to-date log.
+    BestLog,
+    /// The voters are those that this log has applied, and not those that the custodian first knew.
+    RosterOfBestLog,
+    /// A voter that has promised takes no further part.
+    Silence,
+    /// It promises nothing to a second custodian.
+    OneCustodian,
+    /// Only the custodian can free it.
+    CommittedRelease,
+    /// A promise counts only in the round in which it was asked for.
+    Rounds,
+    /// The custodian remembers a thaw, and frees nobody whom it has superseded.
+    Superseded,
+}
+
+#[derive(Clone, Copy)]
+pub struct Thaws {
+    pub group: Restarts,
+    /// Without one, a scene can be several times as long.
+    pub has_old_disk: bool,
+    /// One or two.
+    pub custodians: usize,
+    pub promises: Promises,
+    pub without: Option<Guard>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Promises {
+    /// Each is a step of its own, and each custodian may release some so many times.
+    OneByOne { releases: u8 },
+    /// A whole thaw is one step. Without releases that loses nothing: to promise early is only to be idle until then.
+    AtOnce,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Group(super::Step),
+    Promise {
+        process: ProcessId,
+        custodian: usize,
+    },
+    /// The last promise of this process reaches its custodian.
+    Accept(ProcessId),
+    Withdraw {
+        custodian: usize,
+        member: MemberId,
+    },
+    CallOff(usize),
+    /// The process learns that its promise is not held, and never will be.
+    GoOn(ProcessId),
+    Decide(usize),
+    /// A bit for each process that promises.
+    Thaw {
+        custodian: usize,
+        processes: u8,
+    },
+}
+
+/// A log, and how much of it is known to be committed.
+type Replica = (Log, u8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Promise {
+    custodian: usize,
+    round: u8,
+    copy: Replica,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Custodian {
+    round: u8,
+    held: [bool; MEMBERS],
+    best: Option<Replica>,
+    has_thawed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Voter {
+    /// The custodian and the round. It is on the disk, and so in any copy of that.
+    bound: Option<(usize, u8)>,
+    sent: Option<Promise>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct State {
+    group: super::State,
+    voters: [Voter; MEMBERS + 1],
+    custodians: [Custodian; 2],
+    successors: [Option<Log>; 2],
+}
+
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let held = |member| self.custodians.map(|custodian| custodian.held[member]);
+        let tag = |member| fingerprint((self.voters[member], held(member)));
+        self.group.hash_tagged(std::array::from_fn(tag), hasher);
+        (self.voters[NEW], self.custodians.map(|it| (it.round, it.best, it.has_thawed)), self.successors).hash(hasher);
+    }
+}
+
+fn fingerprint(value: impl Hash) -> u64 {
+    let mut hasher = std::hash::DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+fn member(process: ProcessId) -> MemberId {
+    if process == NEW { X } else { process }
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+/// The processes that take part in a step of the group.
+fn actors(step: super::Step) -> Vec<ProcessId> {
+    use super::Step::*;
+    match step {
+        Vote { candidate, voter, .. } => vec![candidate, voter],
+        Append { coordinator, follower, .. } => vec![coordinator, follower],
+        Commit { coordinator, .. } | ProposeChange { coordinator, .. } | ProposeEntry { coordinator } => {
+            vec![coordinator]
+        }
+        Ask(other) | Adopt(other) => vec![NEW, other],
+        CopyDisk | Confirm => Vec::new(),
+    }
+}
+
+impl Thaws {
+    fn has(&self, guard: Guard) -> bool {
+        self.without != Some(guard)
+    }
+
+    fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        match step {
+            Step::Group(step) => {
+                let is_free = |process: ProcessId| state.voters[process].bound.is_none();
+                require(state.group.processes.iter().all(|it| usize::from(it.log.len()) < MAX_LEN))?;
+                require(actors(step).into_iter().all(is_free) || !self.has(Guard::Silence))?;
+                state.group = self.group.next_state(&state.group, step)?;
+                if step == super::Step::CopyDisk {
+                    state.voters[NEW].bound = state.voters[X].bound;
+                }
+            }
+            Step::Promise { process, custodian } => self.promise(state, process, custodian)?,
+            Step::Accept(process) => self.accept(state, process)?,
+            Step::Withdraw { custodian, member } => self.next_round(state, custodian)?.held[member] = false,
+            Step::CallOff(custodian) => self.next_round(state, custodian)?.close(),
+            Step::GoOn(process) => {
+                let (custodian, round) = state.voters[process].bound.take()?;
+                let custodian = state.custodians[custodian];
+                let is_let_go = custodian.round > round && !custodian.held[member(process)];
+                require(is_let_go || !self.has(Guard::CommittedRelease))?;
+                require(!custodian.has_thawed || !self.has(Guard::Superseded))?;
+            }
+            Step::Decide(custodian) => self.decide(state, custodian)?,
+            Step::Thaw { custodian, processes } => {
+                for process in (0..=NEW).filter(|process| processes >> process & 1 == 1) {
+                    self.promise(state, process, custodian)?;
+                    self.accept(state, process)?;
+                }
+                self.decide(state, custodian)?;
+            }
+        }
+        Some(())
+    }
+
+    /// Learners promise too, and so does a member that is unconfirmed.
+    fn promise(&self, state: &mut State, process: ProcessId, custodian: usize) -> Option<()> {
+        let (own, round) = (&mut state.group.processes[process], state.custodians[custodian].round);
+        let is_new = |(bound_to, _)| bound_to != custodian && !self.has(Guard::OneCustodian);
+        require(own.role != Role::Stopped && state.voters[process].bound.is_none_or(is_new))?;
+        if own.takes_part() {
+            own.role = Role::Follower;
+        }
+        let sent = Promise { custodian, round, copy: (own.log, own.commit) };
+        state.voters[process] = Voter { bound: Some((custodian, round)), sent: Some(sent) };
+        Some(())
+    }
+
+    fn accept(&self, state: &mut State, process: ProcessId) -> Option<()> {
+        let Promise { custodian, round, copy } = state.voters[process].sent.take()?;
+        let custodian = &mut state.custodians[custodian];
+        require(round == custodian.round || !self.has(Guard::Rounds))?;
+        custodian.held[member(process)] = true;
+        let rank = |(log, commit): Replica| (log.position(), commit);
+        if custodian.best.is_none_or(|best| rank(copy) > rank(best) && self.has(Guard::BestLog)) {
+            custodian.best = Some(copy);
+        }
+        Some(())
+    }
+
+    fn next_round<'a>(&self, state: &'a mut State, custodian: usize) -> Option<&'a mut Custodian> {
+        let custodian = &mut state.custodians[custodian];
+        require(matches!(self.promises, Promises::OneByOne { releases } if custodian.round < releases))?;
+        custodian.round += 1;
+        Some(custodian)
+    }
+
+    fn decide(&self, state: &mut State, custodian: usize) -> Option<()> {
+        let custodian = &mut state.custodians[custodian];
+        let (log, commit) = custodian.best?;
+        let applied = if self.has(Guard::RosterOfBestLog) { log.at(commit).configuration } else { 0 };
+        let voters: Members = self.group.configurations[usize::from(applied)];
+        let needed = match self.without {
+            Some(Guard::Majority) => voters.len() / 2,
+            Some(Guard::OneToSpare) => voters.len() / 2 + 1,
+            _ => voters.len() / 2 + 2,
+        };
+        require(voters.count(|voter| custodian.held[voter]) >= needed)?;
+        custodian.close();
+        (custodian.round, custodian.has_thawed) = (custodian.round + 1, true);
+        *state.successors.iter_mut().find(|successor| successor.is_none())? = Some(log);
+        Some(())
+    }
+}
+
+impl Custodian {
+    fn close(&mut self) {
+        (self.held, self.best) = Default::default();
+    }
+}
+
+impl Model for Thaws {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let is_wanted = |group: &super::State| self.has_old_disk || group.processes[NEW].role == Role::Stopped;
+        self.group
+            .init_states()
+            .into_iter()
+            .filter(is_wanted)
+            .map(|group| State { group, ..State::default() })
+            .collect()
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let mut own = Vec::new();
+        self.group.actions(&state.group, &mut own);
+        own.retain(|&step| self.has_old_disk || step != super::Step::CopyDisk);
+        steps.extend(own.into_iter().map(Step::Group));
+        for custodian in 0..self.custodians {
+            if self.promises == Promises::AtOnce {
+                let can_promise = |&process: &ProcessId| {
+                    state.voters[process].bound.is_none() && state.group.processes[process].role != Role::Stopped
+                };
+                let all = (0..=NEW).filter(can_promise).fold(0u8, |all, process| all | 1 << process);
+                let least = if self.without.is_none() { 3 } else { 1 };
+                let sets = (1..=all).filter(|set| set & !all == 0 && set.count_ones() >= least);
+                steps.extend(sets.map(|processes| Step::Thaw { custodian, processes }));
+                continue;
+            }
+            steps.extend((0..=NEW).map(|process| Step::Promise { process, custodian }));
+            let held = (0..MEMBERS).filter(|&member| state.custodians[custodian].held[member]);
+            steps.extend(held.map(|member| Step::Withdraw { custodian, member }));
+            steps.extend([Step::CallOff(custodian), Step::Decide(custodian)]);
+        }
+        steps.extend((0..=NEW).flat_map(|process| [Step::Accept(process), Step::GoOn(process)]));
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = *before;
+        self.take(&mut state, step)?;
+        state.group.forget_what_cannot_matter();
+        for voter in state.voters.iter_mut().filter(|_| self.has(Guard::Rounds)) {
+            voter.sent.take_if(|sent| sent.round != state.custodians[sent.custodian].round);
+        }
+        // Whoever is superseded never acts again, so it no longer matters what it held.
+        for (voter, process) in state.voters.iter_mut().zip(&mut state.group.processes) {
+            if self.without.is_none()
+                && voter.bound.is_some_and(|(custodian, _)| state.custodians[custodian].has_thawed)
+                && voter.sent.is_none()
+            {
+                *process = Process { role: Role::Follower, ..Process::default() };
+            }
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let always = Property::<Self>::always;
+        let sometimes = Property::<Self>::sometimes;
+        vec![
+            always(ONE_SUCCESSOR, |_, state| state.successors[1].is_none()),
+            always(NOTHING_LOST, |_, state| {
+                state.successors.iter().flatten().all(|it| it.starts_with(&state.group.history))
+            }),
+            sometimes("a group that has saved something is thawed", |_, state| {
+                state.successors[0].is_some() && state.group.history.len() > 0
+            }),
+            sometimes("the restarted member helps to thaw it", |model, state| {
+                let helps = state.voters[NEW].bound.is_some() && state.voters[X].bound.is_none();
+                state.successors[0].is_some() && helps || !model.has_old_disk
+            }),
+        ]
+    }
+}

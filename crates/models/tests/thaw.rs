@@ -1,0 +1,117 @@
+//! A thaw loses nothing and forks nothing, and needs every one of its guards. Member 0 is the one with an old disk.
+
+use driftmoor_models::restart::thaw::{Guard, NOTHING_LOST, ONE_SUCCESSOR, Promises, Thaws};
+use driftmoor_models::restart::{Appends, Members, ProcessId, Restarts, Step};
+use driftmoor_models::{refute, verify};
+
+const THREE: Members = Members::of(&[0, 1, 2]);
+const FOUR: Members = Members::of(&[0, 1, 2, 3]);
+const FIVE: Members = Members::of(&[0, 1, 2, 3, 4]);
+
+/// Member 1 is the coordinator in every opening.
+const fn vote(voter: ProcessId) -> Step {
+    Step::Vote { candidate: 1, voter, epoch: 1, ahead: false }
+}
+
+const fn append(follower: ProcessId, index: u8) -> Step {
+    Step::Append { coordinator: 1, follower, index }
+}
+
+const fn commit(index: u8) -> Step {
+    Step::Commit { coordinator: 1, index }
+}
+
+/// Any state of the group may be thawed, by any of its members.
+const fn scene(configurations: &'static [Members], opening: &'static [Step], last_epoch: u8) -> Thaws {
+    let group =
+        Restarts { configurations, demotes: false, opening, last_epoch, appends: Appends::Whole, without: None };
+    Thaws { group, has_old_disk: true, custodians: 1, promises: Promises::AtOnce, without: None }
+}
+
+const OF_FIVE: &[Step] = &[vote(2), vote(3), append(0, 1), append(2, 1), append(3, 1), append(4, 1), commit(1)];
+const OF_FOUR: &[Step] = &[vote(2), vote(3), append(0, 1), append(2, 1), append(3, 1), commit(1)];
+const OF_THREE: &[Step] = &[vote(2), append(0, 1), append(2, 1), commit(1)];
+
+/// The least group that can be thawed without all its voters.
+const FIVE_VOTERS: Thaws = scene(&[FIVE], &[vote(2), vote(3)], 2);
+const FIVE_SHED_ONE: Thaws = scene(&[FIVE, FOUR], OF_FIVE, 2);
+const FIVE_SHED_THE_RESTARTED: Thaws = scene(&[FIVE, Members::of(&[1, 2, 3, 4])], OF_FIVE, 2);
+const FIVE_SHED_TWO: Thaws = scene(&[FIVE, FOUR, THREE], OF_FIVE, 2);
+const FIVE_SHED_THREE: Thaws = scene(&[FIVE, FOUR, THREE, Members::of(&[0, 1])], OF_FIVE, 1);
+const FOUR_GAIN_ONE: Thaws = scene(&[FOUR, FIVE], OF_FOUR, 2);
+const THREE_GAIN_TWO: Thaws = scene(&[THREE, FOUR, FIVE], OF_THREE, 2);
+
+const fn without_elections(scene: Thaws) -> Thaws {
+    Thaws { group: Restarts { last_epoch: 1, ..scene.group }, ..scene }
+}
+
+const fn sound_disks(scene: Thaws) -> Thaws {
+    Thaws { has_old_disk: false, ..scene }
+}
+
+const fn releasing(releases: u8, scene: Thaws) -> Thaws {
+    Thaws { promises: Promises::OneByOne { releases }, ..scene }
+}
+
+const RELEASES: Thaws = sound_disks(releasing(2, scene(&[THREE], &[], 2)));
+const RELEASES_WITH_AN_OLD_DISK: Thaws = releasing(1, scene(&[THREE], &[], 1));
+const RELEASES_IN_A_CHANGE: Thaws = sound_disks(releasing(1, scene(&[THREE, FOUR], OF_THREE, 1)));
+const TWO_CUSTODIANS: Thaws = Thaws { custodians: 2, ..sound_disks(releasing(1, scene(&[THREE], &[vote(2)], 1))) };
+/// Member 0 may promise to one, and its old copy to the other.
+const TWO_CUSTODIANS_AND_AN_OLD_DISK: Thaws = Thaws { custodians: 2, ..releasing(0, scene(&[THREE], &[vote(2)], 1)) };
+
+#[test]
+fn a_group_that_may_be_alive_is_thawed_without_loss() {
+    verify(FIVE_VOTERS);
+}
+
+#[test]
+fn so_is_one_whose_coordinator_is_deposed_in_the_middle_of_a_change() {
+    [FIVE_SHED_TWO, FOUR_GAIN_ONE, THREE_GAIN_TWO].map(sound_disks).into_iter().for_each(verify);
+}
+
+#[test]
+fn so_is_one_that_changes_its_voters_and_has_an_old_disk() {
+    [FIVE_SHED_THREE, FIVE_SHED_THE_RESTARTED, THREE_GAIN_TWO].map(without_elections).into_iter().for_each(verify);
+}
+
+#[test]
+#[ignore = "takes many minutes"]
+fn so_is_one_with_all_of_that_at_once() {
+    [FIVE_SHED_ONE, FIVE_SHED_THE_RESTARTED, FOUR_GAIN_ONE].into_iter().for_each(verify);
+}
+
+#[test]
+fn voters_that_are_released_may_go_on_and_promise_again() {
+    [RELEASES, RELEASES_WITH_AN_OLD_DISK, RELEASES_IN_A_CHANGE].into_iter().for_each(verify);
+}
+
+#[test]
+fn two_custodians_never_both_decide() {
+    [TWO_CUSTODIANS, TWO_CUSTODIANS_AND_AN_OLD_DISK].into_iter().for_each(verify);
+}
+
+fn needs(guard: Guard, scene: Thaws, promise: &'static str) {
+    refute(guard, Thaws { without: Some(guard), ..scene }, promise);
+}
+
+#[test]
+fn too_few_promises_lose_a_saved_entry() {
+    needs(Guard::Majority, FIVE_VOTERS, NOTHING_LOST);
+    needs(Guard::OneToSpare, FIVE_VOTERS, NOTHING_LOST);
+}
+
+#[test]
+fn the_best_log_says_what_was_saved_and_who_votes() {
+    needs(Guard::BestLog, FIVE_VOTERS, NOTHING_LOST);
+    needs(Guard::RosterOfBestLog, FIVE_SHED_THREE, NOTHING_LOST);
+}
+
+#[test]
+fn a_promise_binds_until_its_custodian_has_committed_a_release() {
+    needs(Guard::Silence, RELEASES, NOTHING_LOST);
+    needs(Guard::CommittedRelease, RELEASES, NOTHING_LOST);
+    needs(Guard::Rounds, RELEASES, NOTHING_LOST);
+    needs(Guard::Superseded, RELEASES, NOTHING_LOST);
+    needs(Guard::OneCustodian, TWO_CUSTODIANS, ONE_SUCCESSOR);
+}
