@@ -53,7 +53,13 @@ test("a stale island says who must come online, until they have", async () => {
     name,
     last_seen: Date.now() / 1000 - ago,
   });
-  peer.waiting.push({ cells: [6], stops_play: true, needed: 1, absent: [friend("<b>Bo", 600), friend(null, 3e5)] });
+  peer.waiting.push({
+    cells: [6],
+    stops_play: true,
+    needed: 1,
+    absent: [friend("<b>Bo", 600), friend(null, 3e5)],
+    thaw: null,
+  });
   peer.say({ type: "stale", cell: peer.scene.cell, why: "no_majority" });
   const hasText = "when <b>Bo (last seen 10 minutes ago) or peer abababab (last seen 3 days ago) comes online";
   await staleMark(page).filter({ hasText }).waitFor();

@@ -125,7 +125,7 @@ impl Group {
         // One that has acknowledged nothing may hold another history, which it must not give up on our word alone.
         let has_our_log = matches!(change, Change::Remove(member) if self.node.progress(member).is_some_and(|it| it.matched > Index(0)));
         self.node.count_by(&roster);
-        self.vacated = 0;
+        (self.vacated, self.unconfirmed) = (0, 0);
 
         let (coordinating, tip) = (self.node.is_leader(), self.tip().index);
         if let (false, Phase::Coordinating(reign)) = (roster.has_voters_of(&before), &mut self.phase) {

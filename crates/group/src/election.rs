@@ -192,7 +192,8 @@ impl Group {
     }
 
     fn can_stand(&self, peers: &impl Liveness) -> bool {
-        self.could_win(self.roster(), peers) || self.roster_ahead().is_some_and(|ahead| self.could_win(&ahead, peers))
+        let could_win = |roster: &Roster| self.could_win(roster, peers);
+        !self.is_suspended && (could_win(self.roster()) || self.roster_ahead().is_some_and(|ahead| could_win(&ahead)))
     }
 
     fn could_win(&self, roster: &Roster, peers: &impl Liveness) -> bool {

@@ -44,8 +44,12 @@ pub struct Group {
     dismissed_by: Option<MemberId>,
     /// A bit for each place in the roster whose peer has said that it has no such seat.
     pub(crate) vacated: u32,
+    /// And for each whose member was unconfirmed when it last asked anything.
+    pub(crate) unconfirmed: u32,
     /// If this member has halted, when it next asks whether it has been removed.
     pub(crate) halted: Option<Time>,
+    /// It has promised a custodian to take no part.
+    pub(crate) is_suspended: bool,
     pub(crate) rng: Rng,
     pub(crate) planted: Planted,
 }
@@ -74,7 +78,9 @@ impl Group {
             strangers: Vec::new(),
             dismissed_by: None,
             vacated: 0,
+            unconfirmed: 0,
             halted: None,
+            is_suspended: false,
             rng,
             planted,
         };
@@ -123,6 +129,10 @@ impl Group {
         if self.is_halted() && !matches!(message.body, Body::Removed { .. }) {
             return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
         }
+        self.note_repute(&message);
+        if self.is_suspended && !matches!(message.body, Body::Removed { .. } | Body::Vacant) {
+            return;
+        }
         if !self.reconcile_lives(now, &message) {
             return;
         }
@@ -139,7 +149,7 @@ impl Group {
                 self.on_removed(from, seconded)
             }
             Body::Removed { .. } => {}
-            Body::Confirm => self.tell(from, Body::Vouch { tip: self.tip(), committed: self.committed() }),
+            Body::Confirm { .. } => self.tell(from, Body::Vouch { tip: self.tip(), committed: self.committed() }),
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
             Body::Vouch { tip, .. } => self.on_vouch(now, &message, tip),
             Body::Fetched(image) => self.on_fetched(now, from, message.epoch, *image),
@@ -306,7 +316,7 @@ impl Group {
     }
 
     /// This replica as it stands, with the entries that the next flush will write.
-    pub(crate) fn image(&self) -> Image {
+    pub fn image(&self) -> Image {
         let mut image = self.node.store().image();
         let (first, unstored) = self.node.unstored();
         if unstored.len() > 0 {
@@ -337,7 +347,7 @@ impl Group {
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..u64::MAX));
         self.outputs.extend(stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)));
         self.outputs.extend([Output::Reset, Output::RosterChanged]);
-        (self.pledged, self.vacated) = (stored.pledges, 0);
+        (self.pledged, self.vacated, self.unconfirmed) = (stored.pledges, 0, 0);
         self.node = Node::new(self.me, stored.image, epoch, vote);
         self.held.iter_mut().for_each(|held| held.ready = None);
     }
@@ -406,8 +416,10 @@ impl Group {
         }
         if message.roster <= self.roster().index {
             // Not an append, which may be of another history for all that its anchor shows. A heartbeat will follow.
-            if matches!(message.body, Body::Canvass { .. } | Body::Hail { .. } | Body::Confirm | Body::Heartbeat { .. })
-            {
+            if matches!(
+                message.body,
+                Body::Canvass { .. } | Body::Hail { .. } | Body::Confirm { .. } | Body::Heartbeat { .. }
+            ) {
                 self.outbox.push((sender, self.envelope(message.from, self.epoch(), self.dismissal())));
                 self.note(Notable::RemovedMemberReturned);
             }

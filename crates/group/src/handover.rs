@@ -75,7 +75,7 @@ impl Group {
     pub(crate) fn take_over(&mut self, now: Time) {
         let Phase::Member(candidacy) = &self.phase else { return };
         let Some(Handover { epoch, last: Some(last) }) = candidacy.handover else { return };
-        if epoch != self.epoch() || self.tip().index < last || !self.node.is_follower() {
+        if epoch != self.epoch() || self.tip().index < last || !self.node.is_follower() || self.is_suspended {
             return;
         }
         let roster = self.roster().clone();

@@ -163,7 +163,7 @@ impl Group {
         if anchor_differs || body_differs { Relation::Forked } else { Relation::Compatible }
     }
 
-    fn is_not_in(&self, image: &Image) -> bool {
+    pub(crate) fn is_not_in(&self, image: &Image) -> bool {
         Log::new(image.clone(), Epoch(0), None).contradicts(&self.position())
     }
 

@@ -10,6 +10,7 @@
 //! * **A restart proves nothing.** Unless the owner can show that the disk is current, a replica is *unconfirmed*
 //!   until the others have vouched for it ([`restart`]).
 //! * **Two histories are never merged.** The log is chained by hash, and every message is checked against it ([`history`]).
+//! * **A group that cannot meet may be given a successor,** from the logs of members that have promised to stop ([`succession`]).
 //! * **A snapshot is an [`Image`]:** the last checkpoint and the entries since. The checkpoint only names its bulk
 //!   chunks. The owner must have them on disk before it passes an image to [`Group::step`].
 //!
@@ -36,6 +37,7 @@ pub mod records;
 mod replication;
 mod restart;
 mod roster;
+mod succession;
 mod thrift;
 
 pub use checkpoint::{Checkpoint, ChunkList};
@@ -45,6 +47,7 @@ pub use log::{Entry, Image, Payload};
 pub use message::Message;
 pub use restart::{Doubt, OwnersWord};
 pub use roster::{Change, Member, Roster};
+pub use succession::Rank;
 #[cfg(doc)]
 use wire::MemberId;
 use wire::{Bytes, Contact, Epoch, Index, PeerId};

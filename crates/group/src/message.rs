@@ -76,7 +76,10 @@ pub(crate) enum Body {
     Unfilled,
 
     // The restart rule.
-    Confirm,
+    Confirm {
+        /// By its owner's word, the sender counts itself.
+        has_word: bool,
+    },
     Vouch {
         tip: Tip,
         committed: Tip,
@@ -124,7 +127,7 @@ impl Message {
             (Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::Hail { .. }, false) => {
                 Body::Vacant
             }
-            (Body::Canvass { .. } | Body::Confirm, false) => Body::Vacant,
+            (Body::Canvass { .. } | Body::Confirm { .. }, false) => Body::Vacant,
             _ => return None,
         };
         Some(self.answer(body))

@@ -151,6 +151,14 @@ impl Group {
         is_useful
     }
 
+    pub(crate) fn has_owners_word(&self) -> bool {
+        matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.word.is_some())
+    }
+
+    fn confirm(&self) -> Body {
+        Body::Confirm { has_word: self.has_owners_word() }
+    }
+
     /// The word was given in error: what it gave up for lost has been found.
     pub fn void_owners_word(&mut self) {
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {
@@ -203,7 +211,9 @@ impl Group {
             }
         }
         let current = |member| message.lives.of(member) == self.lives.of(member);
-        if current(message.from) && (current(self.me) || matches!(message.body, Body::Confirm | Body::Removed { .. })) {
+        if current(message.from)
+            && (current(self.me) || matches!(message.body, Body::Confirm { .. } | Body::Removed { .. }))
+        {
             return true;
         }
         // Any answer brings the sender's lives up to date.
@@ -251,7 +261,7 @@ impl Group {
                     .all(|answer| answer.member != voter.id || now - answer.at >= ANSWER_LASTS)
         });
         for voter in unanswered {
-            self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), Body::Confirm)));
+            self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), self.confirm())));
         }
         self.weigh_answers(now, false);
     }
@@ -259,7 +269,7 @@ impl Group {
     /// Every voter that we know of may have left since, so whoever calls with a later roster is asked too.
     pub(crate) fn ask_caller(&mut self, message: &Message) {
         if message.roster > self.roster().index {
-            self.tell(message.from, Body::Confirm);
+            self.tell(message.from, self.confirm());
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use wire::{Map, PeerId, Time};
 
-use crate::message::{FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk};
+use crate::message::{FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk, ThawTalk};
 
 /// Enough for a peer that begins every lookup that it may at once.
 const CREDIT: Duration = Duration::from_secs(3);
@@ -16,6 +16,7 @@ const CREDIT: Duration = Duration::from_secs(3);
 const MAX_DEBTORS: usize = 4096;
 
 /// What a petition carries may go into a log. An action may be as long as a client's request, and is judged there.
+/// So may a promise, which names all the chunks of a cell.
 const MAX_ACTION: usize = 257 << 10;
 /// Several times a traveller with all that it can carry.
 const MAX_PETITION: usize = 16 << 10;
@@ -27,7 +28,7 @@ pub(crate) struct Allowances(Map<PeerId, Time>);
 impl Allowances {
     pub fn admit(&mut self, now: Time, from: PeerId, message: &Message, len: usize) -> bool {
         let longest = match message {
-            Message::Petition(_, Petition::Act { .. }) => MAX_ACTION,
+            Message::Petition(_, Petition::Act { .. } | Petition::Thaw(_, ThawTalk::Promise(_))) => MAX_ACTION,
             Message::Petition(..) => MAX_PETITION,
             _ => link::MAX_MESSAGE,
         };
@@ -60,6 +61,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
         | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou)
         | Message::Seat(_, SeatTalk::Canvass { .. })
+        | Message::Petition(_, Petition::Thaw(..))
         | Message::Petition(_, Petition::Beget(_) | Petition::Starved(_) | Petition::Goodbye | Petition::Gauged(_)) => {
             20
         }

@@ -10,7 +10,7 @@ use crate::cell::{
     signed_form,
 };
 use crate::env::{Batch, Stamp};
-use crate::host::{FormerCells, Prepared};
+use crate::host::{Bond, FormerCells, Prepared};
 use crate::message::Message;
 
 #[test]
@@ -27,7 +27,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<FormerCells>().with::<crate::backup::Snapshot>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
-    let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>();
+    let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>().with::<Bond>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 

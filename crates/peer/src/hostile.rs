@@ -4,10 +4,11 @@ use protocol::Outcome;
 use wire::{ActionId, Bytes, CellId, Contact, Epoch, Index, MemberId, PlayerId, Tick, Version};
 
 use crate::Peer;
-use crate::cell::{Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
+use crate::cell::{Contents, Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
 use crate::env::Batch;
 use crate::message::{
-    Answer, ChunkTalk, Entrance, FeedTalk, Hint, Message, Petition, RouteTalk, Sealed, SeatTalk, Word,
+    Answer, ChunkTalk, DepositTalk, Entrance, FeedTalk, Hint, Message, Petition, RouteTalk, Sealed, SeatTalk, ThawTalk,
+    Word,
 };
 
 /// Each is said in the name of some cell.
@@ -43,6 +44,10 @@ pub enum Lie {
     Prepare(CellId),
     /// This child of mine is born, with these founders.
     Wake(CellId, Vec<(MemberId, Contact)>),
+    /// To this custodian: we are frozen, so thaw us.
+    Frozen(CellId),
+    /// Keep a seat in the successor of this ward of mine.
+    Succeed(CellId),
 }
 
 /// Each is asked about some cell. Anybody may, but not without end.
@@ -100,6 +105,14 @@ impl Peer {
             }
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell }),
             Lie::Wake(child, voters) => Message::Seat(child, SeatTalk::Wake { parent: cell, voters }),
+            Lie::Frozen(custodian) => {
+                Message::Petition(custodian, Petition::Thaw(cell, ThawTalk::Begin(hint(vec![me]))))
+            }
+            Lie::Succeed(ward) => {
+                let contents = Contents { image: Vec::new(), chunks: Vec::new() };
+                let talk = Box::new(DepositTalk::Hold { contents, sources: Vec::new(), seat: true });
+                Message::Deposit { ward, custodian: cell, talk }
+            }
         };
         self.env.net.shout(&victim, &message);
     }

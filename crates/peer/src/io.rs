@@ -218,9 +218,13 @@ pub enum Rare {
     DeliveryRepeated,
     RetryAnsweredFromRecord,
     StaleViewServed,
+    Thawed,
+    PromiseReleased,
 }
 
 impl Rare {
+    /// Those that only long faults in a large world reach, beside [`ALL`](Self::ALL).
+    pub const OF_THAWS: [Self; 2] = [Self::Thawed, Self::PromiseReleased];
     pub const ALL: [Self; 11] = [
         Self::MembershipRolledBack,
         Self::OldDiskRefuted,

@@ -13,7 +13,9 @@ use wire::{
 };
 
 use crate::backup::Snapshot;
-use crate::cell::{Delivery, Digest, Login, Start, TransferNumber, Whereabouts};
+use crate::cell::{
+    Contents, Delivery, Digest, Founding, Login, Promise, Report, Round, Start, TransferNumber, Whereabouts,
+};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
 pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
@@ -41,6 +43,12 @@ pub(crate) enum Message {
     HostName(wire::HostName),
     /// The world's table of providers, encoded, or with `None` a request for it.
     Providers(Option<Bytes>),
+    /// From the coordinator of a frozen cell's custodian, to a peer near that cell's key.
+    Deposit {
+        ward: CellId,
+        custodian: CellId,
+        talk: Box<DepositTalk>,
+    },
 }
 
 /// Reads a message and writes it again, for tests of the format from outside.
@@ -56,6 +64,11 @@ impl Message {
             Self::Answer(_, Answer::Beside(_)) => None,
             Self::Answer(cell, _)
             | Self::Petition(_, Petition::Word { from: cell, .. })
+            | Self::Petition(
+                _,
+                Petition::Thaw(cell, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
+            )
+            | Self::Deposit { custodian: cell, .. }
             | Self::Seat(cell, SeatTalk::Invite { .. })
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
             Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
@@ -67,7 +80,9 @@ impl Message {
     /// The sender's own account of the group that it speaks for, which saves asking for it.
     pub fn account(&self) -> Option<&Hint> {
         match self {
-            Self::Petition(_, Petition::Word { hint, .. }) => Some(hint).filter(|hint| !hint.voters.is_empty()),
+            Self::Petition(_, Petition::Word { hint, .. } | Petition::Thaw(_, ThawTalk::Begin(hint))) => {
+                Some(hint).filter(|hint| !hint.voters.is_empty())
+            }
             Self::Answer(_, Answer::Welcome(welcome)) => Some(&welcome.hint).filter(|hint| !hint.voters.is_empty()),
             _ => None,
         }
@@ -162,6 +177,41 @@ pub(crate) enum Petition {
     Gauged(Vitals),
     Snapshot(Tag),
     Mail(Tag, Box<crate::cell::Mail>),
+    /// To a custodian, about this ward.
+    Thaw(CellId, ThawTalk),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ThawTalk {
+    /// From anybody: how does it stand?
+    Ask,
+
+    // From the ward's members.
+    Begin(Hint),
+    Promise(Box<Promise>),
+    /// Free me. I promised in this round.
+    Release {
+        round: Round,
+        member: MemberId,
+    },
+
+    // The answers to a [`DepositTalk`].
+    Copying,
+    Held {
+        image: Vec<ChunkRef>,
+        seat: Option<MemberId>,
+    },
+    /// I host the ward, and it has a coordinator.
+    Running,
+    Woken,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum DepositTalk {
+    /// Copy this, and keep it for a few minutes. With `seat`, also keep a seat on disk in the ward's successor.
+    Hold { contents: Contents, sources: Vec<Contact>, seat: bool },
+    /// The custodian has committed this successor.
+    Wake { founding: Founding, sources: Vec<Contact> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -235,6 +285,12 @@ pub(crate) enum Answer {
     Posted(Tag, Option<game::Breach>),
     /// One member's last committed state, for somebody who is not in the cell.
     Afar(Tag, Box<protocol::Scene>),
+    /// From a custodian. If it `wants_log`, the deposit has been lost, and those who have promised should do so again.
+    Thaw {
+        ward: CellId,
+        report: Report,
+        wants_log: bool,
+    },
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.

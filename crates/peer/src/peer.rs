@@ -451,6 +451,7 @@ impl Peer {
                     self.inquiries.on_routed(env.net.now, cell);
                 }
                 Signal::Copied(cell) => self.host.on_copied(env, cell),
+                Signal::ImageRead(cell, hash, contents) => self.host.on_image_read(env, cell, hash, contents),
                 Signal::ChunkLost(hash) => self.host.on_chunk_lost(env, hash),
             }
         }
@@ -564,7 +565,7 @@ impl Peer {
             Message::Feed(cell, FeedTalk::Assign { epoch, .. }) => {
                 self.env.feeds.would_heed_anew(*cell, *epoch, from.id, self.player.is_on_the_move()).then_some(*cell)
             }
-            message => message.speaks_for(),
+            message => message.speaks_for().filter(|_| !self.host.knows_promiser(from.id, message)),
         };
         let message = match claimed {
             Some(cell) => self.env.routes.screen(&mut self.env.net, cell, from, message),
@@ -603,6 +604,10 @@ impl Peer {
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)
             }
+            Message::Answer(custodian, Answer::Thaw { ward, report, wants_log }) => {
+                host.on_thaw_report(env, custodian, ward, report, wants_log)
+            }
+            Message::Deposit { ward, custodian, talk } => host.on_deposit(env, from, custodian, ward, *talk),
             Message::Answer(cell, answer) if env.net.world.contains(cell) => {
                 self.player.on_answer(env, from, cell, answer)
             }

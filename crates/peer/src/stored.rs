@@ -99,6 +99,11 @@ pub fn leads(
     Some((committed, lead))
 }
 
+/// The cells that this one is thawing, as far as a replica knows its log to be committed.
+pub fn wards(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<Vec<CellId>> {
+    Some(replay(rules, world, shelf)?.1.custody.thaws.into_keys().collect())
+}
+
 fn replay(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, State)> {
     let image = read(shelf)?.image;
     let state =

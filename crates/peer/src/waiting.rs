@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 
-use protocol::Waiting;
+use protocol::{Thaw, Waiting};
 use wire::{CellId, PeerId};
 
 use crate::Peer;
-use crate::cell::tree;
+use crate::cell::{Progress, tree};
 use crate::friends::is_online;
 
 /// A person can act on no more. The player's own comes first.
@@ -33,15 +33,28 @@ impl Peer {
             let counted = online.iter().filter(|&&voter| is_confirmed || voter != net.me.id).count();
             let lacking = (voters.len() / 2 + 1).saturating_sub(counted);
             let needed = lacking.max(is_overdue.into()).min(absent.len()) as u32;
+            let (needed, absent, thaw) = match self.host.progress(net.now, cell) {
+                Some((custodian, Progress { promised, awaited, needed })) => {
+                    (*needed, awaited.clone(), Some(Thaw { custodian, promised: promised.len() as u32 }))
+                }
+                None => (needed, absent, None),
+            };
             let mut absent: Vec<_> = absent.into_iter().map(|peer| self.friends.get(peer)).collect();
             absent.sort_by_key(|friend| (Reverse(friend.last_seen), friend.peer));
-            match all.iter().position(|told| told.needed == needed && told.absent == absent) {
+            match all.iter().position(|told| told.needed == needed && told.absent == absent && told.thaw == thaw) {
                 Some(at) => all[at].cells.push(cell),
                 None if needed == 0 || all.len() == MAX_TOLD => {}
-                None => all.push(Waiting { cells: vec![cell], stops_play: Some(cell) == own_cell, needed, absent }),
+                None => {
+                    all.push(Waiting { cells: vec![cell], stops_play: Some(cell) == own_cell, needed, absent, thaw })
+                }
             }
         }
         all
+    }
+
+    /// Has the custodians asked about the cell that the player waits for, which this peer need not host.
+    pub(crate) fn watch_awaited(&mut self) {
+        self.awaited_by_player().inspect(|awaited| self.host.watch_thaw(self.env.net.now, awaited.cell));
     }
 
     /// The cell that the player cannot get into, or else the ancestor that would have to give birth to it.

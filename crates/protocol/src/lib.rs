@@ -16,7 +16,7 @@ pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
-pub use status::{Alarm, Friend, Hosted, Limit, Restored, Role, Status, Trouble, Uplink, Waiting};
+pub use status::{Alarm, Friend, Hosted, Limit, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting};
 use ts_rs::TS;
 use wire::{ActionId, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
 

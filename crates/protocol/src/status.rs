@@ -60,6 +60,16 @@ pub struct Waiting {
     pub needed: u32,
     /// The last to have been seen comes first.
     pub absent: Vec<Friend>,
+    /// If so, those who are needed may each come at a time of their own. Otherwise they must be online together.
+    pub thaw: Option<Thaw>,
+}
+
+/// A custodian is collecting promises from a frozen cell's voters, in order to give the cell a new group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Thaw {
+    pub custodian: CellId,
+    /// How many it has.
+    pub promised: u32,
 }
 
 /// Another peer. Only in a small world is more than its key known.

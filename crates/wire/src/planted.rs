@@ -15,6 +15,7 @@ pub enum Bug {
     /// For one peer alone, by `Peer::plant`: a line of chat comes out otherwise.
     MisapplyEntries,
     MergeHistories,
+    ThawFromMinority,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

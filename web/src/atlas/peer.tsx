@@ -1,6 +1,6 @@
 /** What any player's peer can tell. */
 
-import type { Hosted, PeerId, Status } from "@driftmoor/client";
+import type { Hosted, PeerId, Status, Waiting } from "@driftmoor/client";
 import { times } from "../art/pen";
 import { islandName } from "../game/names";
 import { portrait } from "../ui/pictures";
@@ -75,6 +75,17 @@ function repair({ cell, role, voters, voters_up, learners }: Hosted): [Tone, str
   if (down) return ["warn", `Cell ${cell}: ${down} of ${voters.length} voters away`];
 }
 
+function awaited(watch: Watch, { cells, needed, absent, thaw }: Waiting): string {
+  const subject = cells.length === 1 ? `Cell ${cells[0]} waits` : `Cells ${cells.join(", ")} wait`;
+  const names = absent.map(({ peer, name }) => name ?? watch.nameOf(peer)).join(", ");
+  const how = thaw
+    ? `, together or not. Cell ${thaw.custodian} has ${thaw.promised} ${thaw.promised === 1 ? "promise" : "promises"}`
+    : needed > 1
+      ? ", together"
+      : "";
+  return `${subject} for ${needed} of ${names}${how}`;
+}
+
 export function Repairs({ watch, status }: Props) {
   const copying = status.copying.map((cell): [Tone, string] => ["calm", `Cell ${cell}: copying its chunks`]);
   const repairs = [...copying, ...status.hosted.map(repair).filter((it) => it !== undefined)];
@@ -86,10 +97,13 @@ export function Repairs({ watch, status }: Props) {
       </h2>
       <Figures of={{ "under way": repairs.length - frozen, frozen, "recruits since you came": watch.recruited }} />
       <ul class="list">
+        {status.waiting.map((waiting) => (
+          <li class="bad">{awaited(watch, waiting)}</li>
+        ))}
         {repairs.map(([tone, words]) => (
           <li class={tone}>{words}</li>
         ))}
-        {repairs.length === 0 && <li class="good">Every voter of every group here answers</li>}
+        {repairs.length + status.waiting.length === 0 && <li class="good">Every voter of every group here answers</li>}
       </ul>
       <h3>This cell's story</h3>
       <ol class="list">

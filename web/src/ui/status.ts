@@ -23,12 +23,13 @@ export function useStatus(client: Client | null): Status | undefined {
 export function awaited(status: Status | undefined): string | undefined {
   const waiting = status?.waiting.find(({ stops_play }) => stops_play);
   if (!waiting) return;
-  const { needed, absent } = waiting;
+  const { needed, absent, thaw } = waiting;
   const friends = new Intl.ListFormat("en-GB", { type: needed === 1 ? "disjunction" : "conjunction" }).format(
     absent.map(describe),
   );
   if (needed === 1) return `Play starts by itself when ${friends} comes online.`;
-  return `Play starts by itself when ${needed < absent.length ? `${needed} of ` : ""}${friends} are online together.`;
+  const online = thaw ? "have each been online, together or not" : "are online together";
+  return `Play starts by itself when ${needed < absent.length ? `${needed} of ` : ""}${friends} ${online}.`;
 }
 
 function describe({ peer, name, last_seen }: Friend): string {

@@ -71,7 +71,7 @@ impl Swarm {
     fn tell(&self, findings: &Findings, wall_s: f64) -> bool {
         let Findings { runs, waivers, rare, failures } = findings;
         println!("{:28} runs that reached it", "rare path");
-        for path in Rare::ALL {
+        for path in Rare::ALL.into_iter().chain(Rare::OF_THAWS) {
             println!("{:28} {}", format!("{path:?}"), rare.get(&path).unwrap_or(&0));
         }
         if self.keep_going && !waivers.is_empty() {

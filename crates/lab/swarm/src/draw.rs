@@ -10,6 +10,8 @@
 //!
 //! Seeds from [`SMALL_WORLDS`] on have the same faults among a few friends, whose votes follow their comings and goings.
 //!
+//! Those from [`THAWS`] on have them in a larger world, beside outages that are long enough for its cells to be thawed.
+//!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
 use std::ops::RangeInclusive;
@@ -24,6 +26,7 @@ use stage::{PeerNo, Population, Scenario, dice};
 use wire::Rng;
 
 pub const SMALL_WORLDS: u64 = 1_000_000_000;
+pub const THAWS: u64 = 2_000_000_000;
 const MAX_LOST: u32 = GROUP_SIZE as u32 / 2;
 /// One seed in so many may lose any number of peers for good.
 const UNSPARING_ONE_IN: u64 = 4;
@@ -81,7 +84,9 @@ pub fn draw(seed: u64) -> Scenario {
         scenario.events.push(if too_many { dice.event(Sort::Reboot, at_ms, scenario.cells()) } else { event });
     }
     Dice(dice::rng(seed, "swarm lines", &[])).share_lines(&mut scenario);
-    if seed >= SMALL_WORLDS {
+    if seed >= THAWS {
+        Dice(dice::rng(seed, "swarm thaws", &[])).add_long_outages(&mut scenario);
+    } else if seed >= SMALL_WORLDS {
         Dice(dice::rng(seed, "swarm friends", &[])).shrink_to_friends(&mut scenario);
     } else if seed.is_multiple_of(LARGE_CROWD_ONE_IN) {
         Dice(dice::rng(seed, "swarm crowd", &[])).gather_large_crowd(&mut scenario);
@@ -171,6 +176,30 @@ impl Dice {
         let (evenings, apart) = (self.0.u32(1..=4), self.span(10..=2_500));
         let week = Week { evenings, plays: 0.8, visit: (0.3, 0.9), apart, moved: 0.0, ..Week::default() };
         scenario.week = (self.0.u8(..4) > 0).then_some(week);
+    }
+
+    /// Grows the world, so that its groups differ, and takes the majorities of many away for a minute or two. The other
+    /// faults are put off until the voters that are left have begun to promise.
+    fn add_long_outages(&mut self, scenario: &mut Scenario) {
+        (scenario.peers.online, scenario.duration) = (self.0.u32(24..=40), Span::secs(130));
+        (scenario.world.start, scenario.world.cells_per_peer) = (Start::Seeded, self.one_of(&[0.17, 0.25, 0.5]));
+        scenario.players.actions_per_s = scenario.players.actions_per_s.min(1.0);
+        let delay = self.span(10_000..=70_000);
+        scenario.events.iter_mut().for_each(|event| event.at.0 += delay.0);
+        for at_ms in [self.0.u64(..10_000), self.0.u64(..60_000)].into_iter().take(self.0.usize(1..=2)) {
+            let who = Who { of: Pool::Peers, cell: None, amount: Amount::Share(self.one_of(&[0.35, 0.45, 0.55])) };
+            let has_scattered = scenario.events.iter().any(|event| matches!(event.kind, Kind::Scatter { .. }));
+            let (kind, lasts) = match self.0.u8(..6) {
+                0..3 if !has_scattered => (Kind::Scatter { who, over: Span::secs(100) }, self.span(20_000..=40_000)),
+                3 => (Kind::Crash { who, disk: DiskFate::Kept }, self.span(20_000..=60_000)),
+                _ => {
+                    let direction = self.one_of(&[Direction::Both, Direction::Both, Direction::In]);
+                    (Kind::Partition { who, direction, links: 1.0 }, self.span(25_000..=70_000))
+                }
+            };
+            let at = Span(Duration::from_millis(at_ms));
+            scenario.events.push(Event { at, lasts: Some(lasts), every: None, until: None, kind });
+        }
     }
 
     /// Grows the world, and calls most of it into one cell before the faults begin. Those that were aimed at the most

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-pub use draw::{SMALL_WORLDS, draw};
+pub use draw::{SMALL_WORLDS, THAWS, draw};
 use peer::Rare;
 pub use shrink::shrink;
 pub use trial::{Failure, Trial, trial};

@@ -97,7 +97,8 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     let report = sim.finish().expect("nothing is recorded");
     let violation = report.violations().first().cloned().map(Failure::Violation);
     let failure = violation.or(recovered.err().map(Failure::NoRecovery));
-    Trial { failure, waiver, rare: Rare::ALL.into_iter().filter(|path| was_reached(&report, *path)).collect() }
+    let paths = Rare::ALL.into_iter().chain(Rare::OF_THAWS);
+    Trial { failure, waiver, rare: paths.filter(|path| was_reached(&report, *path)).collect() }
 }
 
 fn was_reached(report: &Report, path: Rare) -> bool {

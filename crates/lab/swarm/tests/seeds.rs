@@ -2,7 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use driftmoor_swarm::{SMALL_WORLDS, swarm, trial};
+use driftmoor_swarm::{SMALL_WORLDS, THAWS, swarm, trial};
+use peer::Rare;
 use stage::{Overrides, Scenario};
 use wire::Planted;
 
@@ -24,6 +25,14 @@ fn two_hundred_small_worlds_keep_their_promises_and_recover() {
 }
 
 #[test]
+fn sixty_worlds_with_long_outages_keep_their_promises_and_many_thaw_a_cell() {
+    let findings = swarm(THAWS..THAWS + 60, Planted::default(), |_| ControlFlow::Continue(()));
+    let failures: Vec<_> = findings.failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(Rare::OF_THAWS.iter().all(|path| findings.rare.get(path) >= Some(&10)), "{:?}", findings.rare);
+}
+
+#[test]
 fn every_scenario_that_once_failed_passes() {
     for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed")).unwrap() {
         let path = file.unwrap().path();
@@ -41,9 +50,10 @@ fn the_swarm_finds_planted_bugs() {
     use driftmoor_swarm::Failure;
     use wire::Bug;
 
-    for bug in [Bug::AckBeforeMajority, Bug::SkipFsync, Bug::AbortAfterDeparture, Bug::ForgetActionsAtBorder] {
+    let bugs = [Bug::AckBeforeMajority, Bug::SkipFsync, Bug::AbortAfterDeparture, Bug::ForgetActionsAtBorder];
+    for (bug, first) in bugs.map(|bug| (bug, 1)).into_iter().chain([(Bug::ThawFromMinority, THAWS)]) {
         let caught = |failure: &Failure| matches!(failure, Failure::Violation(_));
-        let findings = swarm(1..=60, Planted::with(bug), |findings| {
+        let findings = swarm(first..first + 60, Planted::with(bug), |findings| {
             if findings.failures.values().any(caught) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         assert!(findings.failures.values().any(caught), "{bug:?} went unnoticed");

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use protocol::{Friend, Status, Waiting};
+use protocol::{Friend, Status, Thaw, Waiting};
 
 use super::text::{list, wrap};
 
@@ -20,7 +20,7 @@ pub fn sentences(status: &Status) -> impl Iterator<Item = String> {
     status.waiting.iter().take(MAX_SENTENCES).map(move |waiting| sentence(waiting, now))
 }
 
-fn sentence(Waiting { cells, stops_play, needed, absent }: &Waiting, now: u64) -> String {
+fn sentence(Waiting { cells, stops_play, needed, absent, thaw }: &Waiting, now: u64) -> String {
     let more = (cells.len() > MAX_CELLS_LISTED).then(|| format!("and {} more", cells.len() - MAX_CELLS_LISTED));
     let subject = match &cells[..] {
         _ if *stops_play => "Play starts by itself".into(),
@@ -29,11 +29,16 @@ fn sentence(Waiting { cells, stops_play, needed, absent }: &Waiting, now: u64) -
     };
     let mut friends: Vec<_> = absent.iter().map(|friend| describe(friend, now)).collect();
     let (last, all) = (friends.pop().unwrap_or_default(), *needed as usize == absent.len());
-    match needed {
+    let online = if thaw.is_some() { "have each been online, together or not" } else { "are online together" };
+    let sentence = match needed {
         _ if friends.is_empty() => format!("{subject} when {last} comes online."),
-        _ if all => format!("{subject} when {} and {last} are online together.", list(friends)),
+        _ if all => format!("{subject} when {} and {last} {online}.", list(friends)),
         1 => format!("{subject} when {} or {last} comes online.", list(friends)),
-        _ => format!("{subject} when {needed} of {} and {last} are online together.", list(friends)),
+        _ => format!("{subject} when {needed} of {} and {last} {online}.", list(friends)),
+    };
+    match thaw {
+        Some(Thaw { custodian, promised }) => format!("{sentence} Cell {custodian} holds the promises of {promised}."),
+        None => sentence,
     }
 }
 
@@ -59,7 +64,10 @@ mod tests {
             |name: Option<&str>, last_seen| Friend { peer: PeerId([0xab; 32]), name: name.map(Into::into), last_seen };
         let absent = [friend(Some("Bo"), Some(999_000)), friend(Some("Cy"), Some(700_000)), friend(None, None)];
         let say = |needed, of: usize, stops_play| {
-            sentence(&Waiting { cells: vec![CellId(4)], stops_play, needed, absent: absent[..of].into() }, 1_000_000)
+            sentence(
+                &Waiting { cells: vec![CellId(4)], stops_play, needed, absent: absent[..of].into(), thaw: None },
+                1_000_000,
+            )
         };
         let (bo, cy) = ("Bo (last seen 16 minutes ago)", "Cy (last seen 3 days ago)");
         assert_eq!(say(1, 1, true), format!("Play starts by itself when {bo} comes online."));
@@ -68,6 +76,16 @@ mod tests {
         assert_eq!(
             say(2, 3, false),
             format!("Cell 4 resumes when 2 of {bo}, {cy} and peer abababab are online together.")
+        );
+        let thaw = Some(Thaw { custodian: CellId(0), promised: 4 });
+        assert_eq!(
+            sentence(
+                &Waiting { cells: vec![CellId(4)], stops_play: false, needed: 2, absent: absent[..2].into(), thaw },
+                1_000_000
+            ),
+            format!(
+                "Cell 4 resumes when {bo} and {cy} have each been online, together or not. Cell 0 holds the promises of 4."
+            )
         );
     }
 }

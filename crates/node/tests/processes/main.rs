@@ -15,6 +15,7 @@ mod releases;
 mod restores;
 mod scribe;
 mod survival;
+mod thaws;
 mod waiting;
 mod world;
 

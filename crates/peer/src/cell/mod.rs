@@ -6,6 +6,7 @@
 
 mod border;
 mod clock;
+mod custody;
 mod digest;
 mod instance;
 mod lodging;
@@ -22,6 +23,9 @@ pub(crate) use self::mail::Mail;
 pub(crate) use self::passport::{Badge, Login, Passport, RECORDED_ACTIONS, Recall, SIGNED_ACTION, signed_form};
 pub(crate) use border::{Border, Delivery, TransferNumber, Traveller, Whereabouts};
 pub(crate) use clock::{Clock, Clocks};
+pub(crate) use custody::{
+    Contents, Custody, Founding, Manifest, Progress, Promise, Report, Round, Thaw, ThawCommand, quorum,
+};
 use digest::DIGEST_EVERY;
 pub(crate) use digest::Digest;
 use game::{Arrival, Effects, Game, Saved};
@@ -118,6 +122,8 @@ pub(crate) enum Command {
 
     /// At the addressee's home. The sender knows its request by the number.
     Mail(Contact, protocol::Tag, Box<Mail>),
+    /// At a custodian, about this ward.
+    Thaw(CellId, ThawCommand),
 }
 
 /// A relay's place in the tree that carries the cell's events.
@@ -183,6 +189,8 @@ pub(crate) enum Fact {
     },
     Begot(CellId),
     Posted(Contact, protocol::Tag, Option<game::Breach>),
+    /// The thaw of this ward may have changed.
+    Thaw(CellId),
 }
 
 /// All that applying some proposals has brought about.
@@ -212,6 +220,7 @@ pub(crate) struct State<G = Instance> {
     pub children: BTreeMap<CellId, Vec<(MemberId, Contact)>>,
     /// The relays, so that their tree outlives its root. Nothing but speed depends on it.
     pub crew: Vec<Post>,
+    pub custody: Custody,
 }
 
 /// The unchanging circumstances of one application.
@@ -236,6 +245,7 @@ impl State {
             homed: BTreeMap::new(),
             children: BTreeMap::new(),
             crew: Vec::new(),
+            custody: Custody::default(),
         }
     }
 
@@ -248,11 +258,22 @@ impl State {
 
     fn load(rules: &'static dyn Game, checkpoint: &group::Checkpoint) -> Option<Self> {
         let (records, id, tick, present, state): (State<()>, _, _, Vec<Badge>, _) = decode(&checkpoint.state).ok()?;
-        let State { game: (), version, proposals, passports, badges, next_badge, border, homed, children, crew } =
-            records;
+        let State {
+            game: (),
+            version,
+            proposals,
+            passports,
+            badges,
+            next_badge,
+            border,
+            homed,
+            children,
+            crew,
+            custody,
+        } = records;
         let cell = rules.load(&Saved { state, chunks: checkpoint.chunks.to_vec() }).ok()?;
         let game = Instance::resume(rules, id, cell, tick, present.iter().filter_map(|it| badges.get(it).copied()));
-        Some(Self { game, version, proposals, passports, badges, next_badge, border, homed, children, crew })
+        Some(Self { game, version, proposals, passports, badges, next_badge, border, homed, children, crew, custody })
     }
 
     /// The state after a checkpoint and some entries. `None` if any of them cannot be read.
@@ -420,6 +441,10 @@ impl State {
                     let breach = self.game.receive(from.id, mail.to, &mail.action).err();
                     setting.out.facts.push(Fact::Posted(from, serial, breach));
                 }
+            }
+            Command::Thaw(ward, command) => {
+                self.custody.obey(ward, command, setting.planted);
+                setting.out.facts.push(Fact::Thaw(ward));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! The fixed relations between cells and players: who begets whom, and where an avatar is at home.
+//! The fixed relations between cells and players: who begets whom, who thaws whom, and where an avatar is at home.
 
 use std::ops::Range;
 
@@ -18,6 +18,25 @@ pub fn parent(cell: CellId) -> Option<CellId> {
 pub(crate) fn children(world: &World, cell: CellId) -> Range<u32> {
     let first = cell.0.saturating_mul(CHILDREN).saturating_add(1);
     first.min(world.cells)..first.saturating_add(CHILDREN).min(world.cells)
+}
+
+/// Two of them may be frozen with their ward.
+const CUSTODIANS: usize = 3;
+
+/// The cells that may thaw this one, in the order in which they are asked: its parent, and so on up. The root is in the
+/// care of the cell where the world's founder starts. So the line is a ring, and any cell of it that is alive thaws the rest.
+pub fn custodians(world: &World, cell: CellId) -> Vec<CellId> {
+    let mut line = Vec::new();
+    let mut next = cell;
+    while line.len() < CUSTODIANS && world.contains(cell) {
+        next = parent(next).unwrap_or(middle(world));
+        if line.contains(&next) {
+            break;
+        }
+        line.push(next);
+    }
+    line.retain(|&custodian| custodian != cell);
+    line
 }
 
 /// The cell that makes a player's avatar, and can always lead to it.

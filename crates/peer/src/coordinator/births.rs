@@ -61,6 +61,7 @@ impl Coordinator {
 
     pub fn on_founders_found(&mut self, desk: &mut Desk, child: CellId, mut closest: Vec<Contact>) {
         let net = &mut desk.env.net;
+        self.custodian.on_found(net, child, &closest);
         let Some(birth) = self.births.get_mut(&child).filter(|birth| matches!(birth.stage, Stage::Finding)) else {
             return;
         };

@@ -8,6 +8,7 @@
 mod audience;
 mod births;
 mod budget;
+mod custodian;
 mod errands;
 mod transfers;
 mod tree;
@@ -27,6 +28,8 @@ use wire::{
 use self::audience::Audience;
 use self::births::Birth;
 use self::budget::{ARRIVAL_BYTES, Budget, KNOCK_BYTES};
+use self::custodian::Custodian;
+pub(crate) use self::custodian::VISIT_EVERY;
 use self::errands::{Errand, Errands};
 use self::transfers::Crossing;
 use crate::Rare;
@@ -94,6 +97,7 @@ pub(crate) struct Coordinator {
     crossings: Map<PlayerId, Crossing>,
     errands: Errands,
     births: Map<CellId, Birth>,
+    custodian: Custodian,
     /// Each with its entry, once there is one.
     questions: Vec<(Contact, Question, Option<Index>)>,
     warm_at: Time,
@@ -118,6 +122,7 @@ impl Coordinator {
             crossings: Map::default(),
             errands: Errands::left_in(now, desk.state),
             births: Map::default(),
+            custodian: Custodian::left_in(desk),
             questions: Vec::new(),
             warm_at: now,
             awaits_relief: false,
@@ -159,6 +164,7 @@ impl Coordinator {
             && self.queue.is_empty()
             && self.errands.is_empty()
             && self.births.is_empty()
+            && self.custodian.is_idle()
             && self.questions.is_empty()
     }
 
@@ -208,6 +214,7 @@ impl Coordinator {
                     self.submit(now, Command::Mail(from, serial, mail));
                 }
             }
+            Petition::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
             Petition::Beget(child) => self.on_beget(desk, from, child),
             Petition::Word { from: cell, hint, word } if desk.env.net.world.contains(cell) => {
                 desk.env.routes.learn(&mut desk.env.net, cell, from, hint);
@@ -489,6 +496,7 @@ impl Coordinator {
                 self.send_word(desk, teller, Word::Noted(player, crossings));
             }
             Fact::Begot(child) => self.on_begot(desk, child),
+            Fact::Thaw(ward) => self.custodian.on_applied(desk, ward),
         }
     }
 
@@ -505,6 +513,8 @@ impl Coordinator {
         let crossings = self.tend_crossings(desk);
         let errands = self.run_errands(desk);
         let births = self.tend_births(desk);
+        let thaws = self.custodian.tend(desk);
+        std::mem::take(&mut self.custodian.commands).into_iter().for_each(|it| self.submit(desk.env.net.now, it));
         if !self.audience.is_empty() && desk.env.net.now >= self.warm_at {
             self.warm_at = desk.env.net.now + WARM_NEIGHBOURS;
             let grid = Grid::of(&desk.env.net.world);
@@ -512,7 +522,7 @@ impl Coordinator {
                 desk.env.routes.warm(&mut desk.env.net, neighbour);
             }
         }
-        self.propose(desk).min(self.audience.wake()).min(roll).min(crossings).min(errands).min(births)
+        self.propose(desk).min(self.audience.wake()).min(roll).min(crossings).min(errands).min(births).min(thaws)
     }
 
     fn next_proposal(&self, desk: &Desk) -> Time {

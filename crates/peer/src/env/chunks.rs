@@ -66,6 +66,8 @@ enum Presence {
 pub(crate) enum Reader {
     Peer(Contact, Class),
     Attachment(CellId),
+    /// A founder of this cell's successor.
+    Image(CellId),
     /// It is read only to see that it is whole.
     Nobody,
 }
@@ -268,7 +270,8 @@ impl Chunks {
                 }
                 (Reader::Peer(to, _), None) => net.send(&to, Message::Chunk(hash, ChunkTalk::Lack)),
                 (Reader::Attachment(cell), _) => attachments.push(cell),
-                (Reader::Nobody, _) => {}
+                (Reader::Image(cell), Some(blob)) => net.signals.push_back(Signal::ImageRead(cell, hash, blob.clone())),
+                (Reader::Image(_) | Reader::Nobody, _) => {}
             }
         }
         attachments

@@ -37,6 +37,8 @@ pub(crate) enum Signal {
     /// The chunks that were being fetched for the cell are on disk.
     Copied(CellId),
     ChunkLost(Hash),
+    /// A part of this cell's deposited image has been read.
+    ImageRead(CellId, Hash, Blob),
 }
 
 /// Why a lookup was begun.
@@ -275,7 +277,7 @@ fn class_of(message: &Message) -> Class {
         Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,
-        Message::Friends { .. } | Message::Providers(None) => Class::Lookup,
+        Message::Friends { .. } | Message::Providers(None) | Message::Deposit { .. } => Class::Lookup,
         Message::Chunk(..) | Message::Poll(..) => Class::Event,
     }
 }

@@ -1,11 +1,13 @@
 //! The cells that this peer hosts: making, waking, driving and erasing their replicas.
 
 mod consistency;
+mod deposits;
 mod heir;
 mod images;
 mod keeper;
 mod limits;
 mod poll;
+mod promises;
 mod recruiting;
 mod replica;
 mod seats;
@@ -23,10 +25,14 @@ use overlay::LookupId;
 use protocol::Trouble;
 use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode};
 
+use self::deposits::Deposits;
 use self::images::Images;
 use self::limits::Allowance;
 pub(crate) use self::poll::FormerCells;
 use self::poll::Polling;
+#[cfg(test)]
+pub(crate) use self::promises::Bond;
+use self::promises::{Promises, bond_key};
 pub(crate) use self::replica::diverged_key;
 use self::replica::{Fate, Replica};
 #[cfg(test)]
@@ -60,6 +66,8 @@ pub(crate) struct Host {
     replicas: BTreeMap<CellId, Box<Replica>>,
     seats: Seats,
     images: Images,
+    promises: Promises,
+    deposits: Deposits,
     allowance: Allowance,
     polling: Polling,
     former: FormerCells,
@@ -96,14 +104,19 @@ impl Host {
         let mut host = Self { suspect_disk: !proven, former, ..Self::default() };
         for shelf in records.chunk_by(|(a, _), (b, _)| a.shelf == b.shelf) {
             let (first, cell) = (shelf[0].0, CellId(shelf[0].0.shelf));
-            if first == prepared_key(cell) {
-                host.seats.load(env, cell, decode(&shelf[0].1).map_err(|_| Unreadable(first))?, proven);
-            } else if env.net.world.contains(cell) {
+            let record = |wanted| shelf.iter().find(|(key, _)| *key == wanted).map(|(_, value)| value);
+            if let Some(prepared) = record(prepared_key(cell)) {
+                host.seats.load(env, cell, decode(prepared).map_err(|_| Unreadable(prepared_key(cell)))?, proven);
+            }
+            if first != prepared_key(cell) && env.net.world.contains(cell) {
                 let stored =
                     Stored::read(shelf.iter().map(|(key, value)| (key.slot, value))).ok_or(Unreadable(first))?;
-                let group = Group::resume(env.net.now, stored, proven, env.net.rng.fork(), env.planted);
+                let mut group = Group::resume(env.net.now, stored, proven, env.net.rng.fork(), env.planted);
+                if let Some(bond) = record(bond_key(cell)) {
+                    host.promises.load(env, cell, &mut group, decode(bond).map_err(|_| Unreadable(bond_key(cell)))?);
+                }
                 host.insert(env, cell, group, Clock::new(env.net.now));
-                if shelf.iter().any(|(key, _)| *key == diverged_key(cell)) {
+                if record(diverged_key(cell)).is_some() {
                     host.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));
                 }
             }
@@ -150,6 +163,8 @@ impl Host {
                 env.net.send(recruiter, Message::Offer(cell, OfferTalk::Willing { burden: 0 }));
             }
             replica.erase(env);
+            self.promises.forget(env, cell);
+            self.seats.restore(env, cell);
         }
     }
 
@@ -222,6 +237,13 @@ impl Host {
             group.is_from_later_roster(sender, message)
                 && group.coordinator().is_some_and(|coordinator| net.standing(coordinator.id) == Standing::Up)
         })
+    }
+
+    /// Whether this is about a thaw of ours that already knows its sender. A frozen cell has no witnesses to spare.
+    pub fn knows_promiser(&self, from: PeerId, message: &Message) -> bool {
+        let Message::Petition(custodian, Petition::Thaw(ward, _)) = message else { return false };
+        let state = self.replicas.get(custodian).and_then(|replica| replica.state());
+        state.and_then(|state| state.custody.thaws.get(ward)).is_some_and(|thaw| thaw.knows(from))
     }
 
     pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
@@ -512,6 +534,7 @@ impl Host {
 
     pub fn on_copied(&mut self, env: &mut Env, cell: CellId) {
         self.seats.on_copied(env, cell);
+        self.on_deposit_copied(env, cell);
         if let Some((from, message)) = self.images.release(env, cell) {
             self.step(env, from, cell, message);
         }
@@ -530,6 +553,8 @@ impl Host {
         let now = env.net.now;
         self.seats.expire(env);
         self.images.expire(env);
+        self.deposits.expire(env);
+        self.tend_promises(env);
         self.outputs = Vec::new();
         self.mind_limits(env);
         self.continue_poll(env);
@@ -606,6 +631,7 @@ impl Host {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             replica.dirty = false;
             let fate = replica.drive(env, &mut self.outputs);
+            replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
                 None => env.disk.take_part(),
                 Some(_) if replica.group.needs_poll() => self.polling.want(),

@@ -282,6 +282,11 @@ impl Replica {
         Some(job(coordinator, desk))
     }
 
+    /// If it is loaded.
+    pub fn state(&self) -> Option<&State> {
+        self.awake.as_ref().map(|awake| &awake.state)
+    }
+
     pub fn coordinator(&self) -> Option<&Coordinator> {
         self.awake.as_ref()?.coordinator.as_ref()
     }

@@ -114,6 +114,12 @@ impl Seats {
     }
 
     pub fn prepare(&mut self, env: &mut Env, child: CellId, parent: CellId, asker: Contact) {
+        let answer = Message::Offer(parent, OfferTalk::Prepared { child, seat: self.keep(env, child) });
+        env.disk.wait(Waiter::Send(asker, Box::new(answer)));
+    }
+
+    /// A founder's seat. Nobody may be told of it before it is on disk.
+    pub fn keep(&mut self, env: &mut Env, child: CellId) -> MemberId {
         if !self.prepared.contains_key(&child) {
             let oldest = self.prepared.iter().min_by_key(|(_, (_, since))| *since).map(|(&cell, _)| cell);
             oldest.filter(|_| self.prepared.len() >= MAX_PREPARED).inspect(|&oldest| self.unprepare(env, oldest));
@@ -121,8 +127,14 @@ impl Seats {
             env.disk.edit(Edit::Put(prepared_key(child), encode(&prepared)));
             self.prepared.insert(child, (prepared, env.net.now));
         }
-        let answer = Message::Offer(parent, OfferTalk::Prepared { child, seat: self.prepared[&child].0.seat });
-        env.disk.wait(Waiter::Send(asker, Box::new(answer)));
+        self.prepared[&child].0.seat
+    }
+
+    /// The cell's shelf has been erased with a replica. A seat in its successor stays.
+    pub fn restore(&self, env: &mut Env, cell: CellId) {
+        self.prepared
+            .get(&cell)
+            .inspect(|(prepared, _)| env.disk.edit(Edit::Put(prepared_key(cell), encode(prepared))));
     }
 
     fn unprepare(&mut self, env: &mut Env, cell: CellId) {

@@ -474,6 +474,15 @@ export type Surface = string;
 export type SurfaceInfo = { id: string, name: string, };
 
 /**
+ * A custodian is collecting promises from a frozen cell's voters, in order to give the cell a new group.
+ */
+export type Thaw = { custodian: CellId,
+/**
+ * How many it has.
+ */
+promised: number, };
+
+/**
  * A cell's own time, in tenths of a second.
  */
 export type Tick = number;
@@ -547,7 +556,11 @@ needed: number,
 /**
  * The last to have been seen comes first.
  */
-absent: Array<Friend>, };
+absent: Array<Friend>,
+/**
+ * If so, those who are needed may each come at a time of their own. Otherwise they must be online together.
+ */
+thaw: Thaw | null, };
 
 /**
  * A straight walk at a steady pace. An avatar that stands still has finished one.

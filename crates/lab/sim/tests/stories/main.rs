@@ -20,5 +20,6 @@ mod routers;
 mod small_worlds;
 mod strangers;
 mod telling;
+mod thaws;
 mod transfers;
 mod weeks;

@@ -68,6 +68,28 @@ fn a_stranger_cannot_make_itself_the_source_of_a_players_events_though_a_voter_c
 }
 
 #[test]
+fn a_stranger_can_neither_begin_a_thaw_nor_prepare_a_successor_though_a_voter_could() {
+    let mut sim = Sim::story(WORLD);
+    let (root, ward) = (CellId(0), CellId(1));
+    let (liar, hosts) = (stranger_to(&sim, &[root, ward]), sim.voters(root));
+    let is_thawing = |sim: &Sim| {
+        let wards = |host| peer::stored::wards(&rules::Driftmoor, sim.population().world(), &sim.shelf(host, root));
+        sim.voters(root).into_iter().filter_map(wards).any(|wards| wards.contains(&ward))
+    };
+    insist(&mut sim, 15, liar, &hosts, ward, &Lie::Frozen(root));
+    assert!(!is_thawing(&sim));
+    let voter = sim.voters(ward).into_iter().find(|voter| !hosts.contains(voter)).unwrap();
+    insist(&mut sim, 8, voter, &hosts, ward, &Lie::Frozen(root));
+    assert!(is_thawing(&sim));
+
+    let victim = sim.peers().find(|&it| it != liar && !hosts.contains(&it) && sim.shelf(it, ward).is_empty()).unwrap();
+    insist(&mut sim, 15, liar, &[victim], root, &Lie::Succeed(ward));
+    assert!(sim.shelf(victim, ward).is_empty());
+    insist(&mut sim, 8, hosts[0], &[victim], root, &Lie::Succeed(ward));
+    assert!(!sim.shelf(victim, ward).is_empty());
+}
+
+#[test]
 fn a_stranger_cannot_deliver_from_a_cell_that_is_unborn() {
     let mut sim = Sim::story("world.start = 'founded'\npeers.online = 30\nworld.cells_per_peer = 4");
     sim.run_for(secs(20));

@@ -1,0 +1,89 @@
+//! A member's part in a thaw: the promise to take no further part, and the log that a successor group starts from.
+//!
+//! A thaw is an election for an epoch after all others. The candidate is the best log among those who have promised, and
+//! each promise is a vote for it. Somebody outside the group counts the votes, so the voters need never meet.
+//!
+//! The owner keeps the promise on disk, and suspends the replica again whenever it loads it.
+
+use serde::{Deserialize, Serialize};
+use wire::{Contact, Epoch, Hash, Index, MemberId, PeerId, Time, encode};
+
+use crate::log::{NUMBER_LIMIT, Tip};
+use crate::message::Body;
+use crate::{Entry, Group, Image, Message, Payload, Roster};
+
+/// How up to date a replica is. Of two with the same log, the one that has applied the later roster is the better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank {
+    tip: Tip,
+    pub roster: Index,
+}
+
+impl Rank {
+    /// The index of the first roster of a group that succeeds this replica. Every roster of the old group is earlier.
+    pub fn successor(self) -> Index {
+        Index(self.tip.index.0.saturating_add(1))
+    }
+}
+
+impl Group {
+    /// From now on this member neither votes, acknowledges nor stands. It still asks whether it has been removed.
+    pub fn suspend(&mut self, now: Time) {
+        self.is_suspended = true;
+        self.step_down();
+        self.disown_coordinator();
+        self.track_role(now);
+        self.node.drop_unsent();
+    }
+
+    /// Only once no successor can ever count its promise.
+    pub fn reinstate(&mut self) {
+        self.is_suspended = false;
+    }
+
+    /// Whether a successor that starts from this image has all that this member knows to be committed.
+    pub fn is_succeeded_by(&self, first: &Image) -> bool {
+        self.applied() < first.committed && !self.is_not_in(first)
+    }
+
+    /// Whether the voters that are online could go on by themselves. A bare majority can unless one of it is unconfirmed.
+    pub fn can_resume(&self, is_online: impl Fn(PeerId) -> bool) -> bool {
+        let (mut online, mut confirmed) = (0, 0);
+        for (place, member) in self.roster().members.iter().enumerate() {
+            if member.voter && self.vacated >> place & 1 == 0 && is_online(member.contact.id) {
+                let own = self.doubt().is_none() || self.has_owners_word();
+                online += 1;
+                confirmed += usize::from(if member.id == self.me { own } else { self.unconfirmed >> place & 1 == 0 });
+            }
+        }
+        online > self.roster().majority() || confirmed == self.roster().majority()
+    }
+
+    pub(crate) fn note_repute(&mut self, message: &Message) {
+        let is_unconfirmed = match message.body {
+            Body::Confirm { has_word } => !has_word,
+            Body::Hail { .. } | Body::Canvass { .. } | Body::Heartbeat { .. } => false,
+            _ => return,
+        };
+        if let Some(place) = self.roster().members.iter().position(|member| member.id == message.from) {
+            self.unconfirmed = self.unconfirmed & !(1 << place) | u32::from(is_unconfirmed) << place;
+        }
+    }
+}
+
+impl Image {
+    pub fn rank(&self) -> Rank {
+        Rank { tip: self.tip(), roster: self.roster.index }
+    }
+
+    /// What every founder of a successor starts from: this whole log, committed by an entry of an epoch after `last`.
+    /// `None` if the image is not one that a member could have had.
+    pub fn succeeded_by(mut self, founders: &[(MemberId, Contact)], last: Epoch) -> Option<Self> {
+        let index = self.is_sound().then(|| self.rank().successor())?;
+        let epoch = Epoch(last.max(self.tip().epoch).0.saturating_add(1));
+        let opening = Hash::of(&encode(founders)).short().to_le_bytes();
+        self.entries.push(Entry { epoch, payload: Payload::Opening(opening) });
+        let first = Self { committed: index, roster: Roster { index, ..Roster::of_voters(founders) }, ..self };
+        (first.is_sound() && epoch.0.max(index.0) < NUMBER_LIMIT).then_some(first)
+    }
+}

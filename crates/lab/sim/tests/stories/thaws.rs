@@ -1,0 +1,279 @@
+//! Frozen cells whose voters are never online together.
+
+use api::Thaw;
+use driftmoor_sim::Sim;
+use peer::Rare;
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::{Direction, DiskFate};
+use wire::{CellId, MemberId, Planted, Time};
+
+use crate::telling::{Telling, secs};
+
+const ROOT: CellId = CellId(0);
+/// The root's custodian, in a world of nine cells.
+const MIDDLE: CellId = CellId(4);
+
+/// Nine cells, on so many peers that one group can go without the others.
+fn world() -> Sim {
+    world_with(Planted::default())
+}
+
+fn world_with(planted: Planted) -> Sim {
+    let mut sim = Sim::story_with(
+        "peers.online = 90\nworld.cells_per_peer = 0.1\nplayers.actions_per_s = 0.2\nplayers.zipf = 0\nplayers.mix = { walk = 0.4, say = 0.6 }",
+        planted,
+    );
+    sim.run_for(secs(10));
+    sim
+}
+
+fn shared(sim: &Sim, one: CellId, other: CellId) -> usize {
+    sim.voters(one).iter().filter(|voter| sim.voters(other).contains(voter)).count()
+}
+
+/// A child of the root that has few voters in common with its custodians, and a player in it who hosts none of the three.
+fn ward(sim: &mut Sim) -> (CellId, PeerNo) {
+    let children = (1..9).map(CellId).filter(|&cell| cell != MIDDLE);
+    let cell = children.min_by_key(|&cell| shared(sim, cell, ROOT) + shared(sim, cell, MIDDLE)).unwrap();
+    let hosts = [cell, ROOT, MIDDLE].map(|cell| sim.voters(cell)).concat();
+    (cell, sim.peers().find(|peer| sim.cell_of(*peer) == Some(cell) && !hosts.contains(peer)).unwrap())
+}
+
+fn seats(sim: &mut Sim, cell: CellId) -> Vec<MemberId> {
+    sim.judge();
+    sim.voters(cell).into_iter().filter_map(|voter| sim.seat(cell, voter)).collect()
+}
+
+fn power_cut(sim: &mut Sim, peers: &[PeerNo]) {
+    peers.iter().for_each(|peer| sim.crash(*peer, DiskFate::UnsyncedLost));
+}
+
+/// It comes back rebooted, stays for a minute, and goes for good.
+fn visit(sim: &mut Sim, peer: PeerNo) {
+    sim.restart(peer);
+    sim.run_for(secs(60));
+    power_cut(sim, &[peer]);
+}
+
+/// The thaw as this peer's status tells of it: how many more are needed, and of whom.
+fn told(sim: &mut Sim, peer: PeerNo, cell: CellId) -> Option<(Thaw, u32, Vec<PeerNo>)> {
+    let waiting = sim.status(peer).waiting.into_iter().find(|it| it.cells.contains(&cell))?;
+    let mut absent: Vec<_> = waiting.absent.iter().map(|friend| sim.number(friend.peer)).collect();
+    absent.sort();
+    Some((waiting.thaw?, waiting.needed, absent))
+}
+
+fn await_promises(sim: &mut Sim, asker: PeerNo, cell: CellId, promised: u32) {
+    for _ in 0..60 {
+        if told(sim, asker, cell).is_some_and(|(thaw, ..)| thaw.promised == promised) {
+            return;
+        }
+        sim.run_for(secs(1));
+    }
+    panic!("not {promised} promises, but {:?}", sim.status(asker).waiting);
+}
+
+/// Five voters lose power, and the other four promise. Returns the five and the four.
+fn freeze(sim: &mut Sim, cell: CellId) -> (Vec<PeerNo>, Vec<PeerNo>) {
+    let mut gone = sim.voters(cell);
+    let survivors = gone.split_off(5);
+    power_cut(sim, &gone);
+    await_promises(sim, survivors[0], cell, 4);
+    gone.sort();
+    (gone, survivors)
+}
+
+#[test]
+fn a_cell_resumes_with_all_that_it_saved_once_six_voters_have_each_been_online() {
+    let mut sim = world();
+    let (cell, player) = ward(&mut sim);
+    sim.saves(player, Action::Gather { node: None });
+    let satchel = sim.look(player).satchel;
+    let (gone, survivors) = freeze(&mut sim, cell);
+    await_promises(&mut sim, player, cell, 4);
+    assert_eq!(told(&mut sim, player, cell), Some((Thaw { custodian: ROOT, promised: 4 }, 2, gone.clone())));
+    power_cut(&mut sim, &survivors);
+
+    visit(&mut sim, gone[0]);
+    await_promises(&mut sim, player, cell, 5);
+    assert_eq!(told(&mut sim, player, cell), Some((Thaw { custodian: ROOT, promised: 5 }, 1, gone[1..].to_vec())));
+    sim.run_for(secs(120));
+    assert!(sim.judge().is_frozen(cell), "five promises include one from a disk that may be old");
+
+    visit(&mut sim, gone[1]);
+    assert!(!sim.judge().is_frozen(cell));
+    sim.gets_through(5, player);
+    assert!(satchel.items.iter().all(|item| sim.look(player).satchel.items.contains(item)));
+
+    // Those who come too late, with a promise or without, give up their old replicas.
+    let new = seats(&mut sim, cell);
+    let late = [&gone[2..], &survivors].concat();
+    late.iter().for_each(|peer| sim.restart(*peer));
+    sim.run_for(secs(120));
+    assert!(late.iter().all(|peer| sim.shelf(*peer, cell).is_empty() || sim.voters(cell).contains(peer)));
+    assert!(seats(&mut sim, cell).iter().any(|seat| new.contains(seat)));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn the_log_outlasts_all_who_ever_held_it() {
+    let mut sim = world();
+    let (cell, player) = ward(&mut sim);
+    let chunk = peer::stored::chunks(&sim.shelf(sim.voters(cell)[0], cell)).unwrap()[0].hash;
+    let (gone, survivors) = freeze(&mut sim, cell);
+    power_cut(&mut sim, &survivors);
+    let holders: Vec<_> = sim.peers().filter(|peer| sim.is_running(*peer) && sim.is_whole(*peer, chunk)).collect();
+    assert!(!holders.is_empty() && !holders.contains(&player));
+    for holder in holders {
+        sim.run_for(secs(70));
+        power_cut(&mut sim, &[holder]);
+    }
+    // Neither of those who come back has that chunk any more.
+    for &voter in &gone[..2] {
+        sim.damage(voter, chunk);
+        visit(&mut sim, voter);
+    }
+    sim.gets_through(5, player);
+    assert!(sim.voters(cell).iter().all(|voter| sim.is_whole(*voter, chunk)));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_cell_thaws_while_its_parent_is_frozen_and_then_so_does_the_root() {
+    let mut sim = world();
+    let (cell, player) = ward(&mut sim);
+    let (mut of_root, mut of_cell) = (sim.voters(ROOT), sim.voters(cell));
+    of_root.sort_by_key(|voter| sim.voters(MIDDLE).contains(voter));
+    of_cell.sort_by_key(|voter| sim.voters(MIDDLE).contains(voter));
+    assert_eq!(shared(&sim, cell, ROOT), 0);
+    power_cut(&mut sim, &[&of_root[..5], &of_cell[..5]].concat());
+    await_promises(&mut sim, of_cell[8], cell, 4);
+    await_promises(&mut sim, of_root[8], ROOT, 4);
+    assert_eq!(told(&mut sim, of_cell[8], cell).unwrap().0.custodian, MIDDLE);
+    power_cut(&mut sim, &[of_root[5], of_cell[5]]);
+
+    of_cell[..2].iter().for_each(|voter| visit(&mut sim, *voter));
+    assert!(sim.judge().is_frozen(ROOT));
+    sim.gets_through(5, player);
+    of_root[..2].iter().for_each(|voter| visit(&mut sim, *voter));
+    assert!(!sim.judge().is_frozen(ROOT));
+    sim.audit_of(player, ROOT);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_thaw_outlasts_the_freezing_of_its_custodian() {
+    let mut sim = world();
+    let (cell, player) = ward(&mut sim);
+    let (gone, survivors) = freeze(&mut sim, cell);
+    power_cut(&mut sim, &survivors);
+    let (of_root, left) = freeze(&mut sim, ROOT);
+    power_cut(&mut sim, &left[..1]);
+    of_root[..2].iter().for_each(|voter| visit(&mut sim, *voter));
+    gone[..2].iter().for_each(|voter| visit(&mut sim, *voter));
+    sim.gets_through(5, player);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_bare_majority_that_comes_back_by_itself_is_let_go() {
+    let mut sim = world();
+    let (cell, player) = ward(&mut sim);
+    let (voters, before) = (sim.voters(cell), seats(&mut sim, cell));
+    voters[..5].iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
+    await_promises(&mut sim, voters[8], cell, 4);
+    sim.restart(voters[0]);
+    sim.gets_through(10, player);
+    assert!(sim.has_taken(Rare::PromiseReleased, Time(0)) && !sim.has_taken(Rare::Thawed, Time(0)));
+    assert_eq!(seats(&mut sim, cell).iter().filter(|seat| before[5..].contains(seat)).count(), 4);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn so_is_one_for_whose_rebooted_member_its_owner_vouches() {
+    let mut sim = world();
+    let (cell, player) = ward(&mut sim);
+    let (gone, _) = freeze(&mut sim, cell);
+    sim.restart(gone[0]);
+    sim.run_for(secs(40));
+    await_promises(&mut sim, gone[0], cell, 5);
+    sim.ask(gone[0], |tag| api::Request::Vouch { tag, accept_loss: false });
+    sim.gets_through(10, player);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_promise_binds_across_a_restart_while_the_custodian_is_out_of_reach() {
+    let mut sim = world();
+    let (cell, player) = ward(&mut sim);
+    let voters = sim.voters(cell);
+    voters[..5].iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
+    await_promises(&mut sim, voters[8], cell, 4);
+    voters[5..].iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
+    let cut = sim.partition(&voters, Direction::Both);
+    voters[4..].iter().for_each(|voter| sim.restart(*voter));
+    let since = sim.now();
+    sim.run_for(secs(40));
+    assert_eq!(sim.elections(cell, since), 0);
+    sim.mend(cut);
+    sim.gets_through(40, player);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_group_that_is_alive_behind_a_partition_gets_no_successor() {
+    let mut sim = world();
+    let (cell, _) = ward(&mut sim);
+    let voters = sim.voters(cell);
+    sim.back_up(voters[5]);
+    let players = sim.peers().filter(|peer| sim.cell_of(*peer) == Some(cell) && !voters.contains(peer));
+    let players: Vec<_> = players.filter(|peer| !sim.voters(ROOT).contains(peer)).collect();
+    let cut = sim.partition(&[&voters[..5], &players[..1]].concat(), Direction::Both);
+    await_promises(&mut sim, voters[8], cell, 4);
+    // One of the four forgets its promise.
+    sim.crash(voters[5], DiskFate::Old);
+    sim.restart(voters[5]);
+    sim.run_for(secs(90));
+    sim.gets_through(5, players[0]);
+    sim.mend(cut);
+    sim.run_for(secs(90));
+    players.iter().for_each(|player| sim.gets_through(5, *player));
+    assert!(!sim.has_taken(Rare::Thawed, Time(0)));
+    let custodian = sim.coordinator(ROOT).unwrap();
+    assert_eq!(
+        peer::stored::wards(&rules::Driftmoor, sim.population().world(), &sim.shelf(custodian, ROOT)),
+        Some(vec![])
+    );
+    sim.assert_promises_kept();
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn the_checker_notices_a_successor_that_lacks_a_saved_action() {
+    let mut sim = world_with(Planted::with(wire::Bug::ThawFromMinority));
+    let (cell, player) = ward(&mut sim);
+    let majority = sim.voters(cell)[..5].to_vec();
+    let cut = sim.partition(&[&majority[..], &[player]].concat(), Direction::Both);
+    sim.gets_through(5, player);
+    power_cut(&mut sim, &[&majority[..], &[player]].concat());
+    sim.mend(cut);
+    sim.within(60, "the four who missed it are thawed", |sim| sim.has_taken(Rare::Thawed, Time(0)));
+    sim.run_for(secs(10));
+    let report = sim.conclude();
+    assert!(report.violations().iter().any(|it| it.kind == judge::Kind::LostAck), "{}", report.summary());
+}
+
+#[test]
+fn among_friends_nobody_promises() {
+    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 1");
+    let peers: Vec<_> = sim.peers().collect();
+    power_cut(&mut sim, &peers[..5]);
+    sim.run_for(secs(60));
+    peers[..3].iter().for_each(|peer| visit(&mut sim, *peer));
+    assert!(sim.status(peers[8]).waiting.iter().all(|waiting| waiting.thaw.is_none()));
+    peers[..2].iter().for_each(|peer| sim.restart(*peer));
+    sim.gets_through(10, peers[8]);
+    assert!(!sim.has_taken(Rare::PromiseReleased, Time(0)) && !sim.has_taken(Rare::Thawed, Time(0)));
+    sim.assert_promises_kept();
+}

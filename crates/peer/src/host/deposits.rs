@@ -1,0 +1,150 @@
+//! Holding a frozen cell's best log for its custodian, and founding the successor from it.
+//!
+//! A deposit is only chunks that are pinned. It gives no vote, so it may be held twice, or lost, without harm.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use group::Image;
+use link::Condition;
+use protocol::Trouble;
+use wire::{Blob, Bytes, CellId, Contact, Hash, Time, decode};
+
+use super::Host;
+use crate::cell::{Contents, Founding, tree};
+use crate::coordinator::VISIT_EVERY;
+use crate::env::{Env, Peers, Reader, Source, Waiter};
+use crate::message::{DepositTalk, Message, Petition, ThawTalk};
+use crate::sizes::ENDANGERED;
+
+/// A copy that has not ended goes on for this long after it was last asked for.
+const COPY_PATIENCE: Duration = Duration::from_secs(30);
+/// Visits that may be missed. After that the chunks are spare, and so are still kept while there is room.
+const MISSED_VISITS: u32 = 4;
+const MAX_DEPOSITS: usize = 1024;
+const MAX_SOURCES: usize = 48;
+
+#[derive(Default)]
+pub(super) struct Deposits(BTreeMap<CellId, Deposit>);
+
+struct Deposit {
+    contents: Contents,
+    until: Time,
+    /// What is to be done once all is on disk, for the coordinator of which custodian.
+    errand: Option<(Contact, CellId, Errand)>,
+}
+
+enum Errand {
+    Hold {
+        seat: bool,
+    },
+    /// With the parts of the image that have been read.
+    Wake(Founding, BTreeMap<Hash, Bytes>),
+}
+
+impl Deposits {
+    pub fn expire(&mut self, env: &mut Env) {
+        for (_, lapsed) in self.0.extract_if(.., |_, deposit| env.net.now >= deposit.until) {
+            env.chunks.unpin(env.net.now, &lapsed.contents.all());
+        }
+    }
+}
+
+/// It is sent once all that has been written so far is durable.
+fn answer(env: &mut Env, to: Contact, custodian: CellId, ward: CellId, talk: ThawTalk) {
+    env.disk.wait(Waiter::Send(to, Box::new(Message::Petition(custodian, Petition::Thaw(ward, talk)))));
+}
+
+impl Host {
+    pub fn on_deposit(&mut self, env: &mut Env, from: Contact, custodian: CellId, ward: CellId, talk: DepositTalk) {
+        if env.net.condition() != Condition::Well || !tree::custodians(&env.net.world, ward).contains(&custodian) {
+            return;
+        }
+        let group = self.replicas.get(&ward).map(|replica| &replica.group);
+        let (contents, mut sources, errand) = match talk {
+            DepositTalk::Hold { .. }
+                if group.is_some_and(|it| {
+                    it.coordinator().is_some() && it.has_majority_up(&Peers { net: &env.net, crowd: 0 })
+                }) =>
+            {
+                return answer(env, from, custodian, ward, ThawTalk::Running);
+            }
+            DepositTalk::Hold { contents, .. } if !self.may_copy(env, ward, &contents.all()) => return,
+            DepositTalk::Hold { contents, sources, seat } => (contents, sources, Errand::Hold { seat }),
+            DepositTalk::Wake { founding, .. } if self.founders_seat(ward, &founding).is_none() => {
+                return answer(env, from, custodian, ward, ThawTalk::Woken);
+            }
+            DepositTalk::Wake { founding, sources } => {
+                (founding.contents.clone(), sources, Errand::Wake(founding, BTreeMap::new()))
+            }
+        };
+        if self.deposits.0.len() >= MAX_DEPOSITS && !self.deposits.0.contains_key(&ward) {
+            return;
+        }
+        answer(env, from, custodian, ward, ThawTalk::Copying);
+        let (now, all) = (env.net.now, contents.all());
+        env.chunks.pin(&all);
+        let deposit = Deposit { contents, until: now + COPY_PATIENCE, errand: Some((from, custodian, errand)) };
+        self.deposits.0.insert(ward, deposit).inspect(|earlier| env.chunks.unpin(now, &earlier.contents.all()));
+        sources.truncate(MAX_SOURCES);
+        // Its source may not stay, but a live group that is about to freeze comes first.
+        env.chunks.fetch(&mut env.net, ward, &all, Source { holders: sources, ahead: ENDANGERED - 1 });
+    }
+
+    /// The seat that this peer has prepared in that successor, unless it is filled or gone.
+    fn founders_seat(&self, ward: CellId, founding: &Founding) -> Option<wire::MemberId> {
+        let is_superseded = self.replicas.get(&ward).is_none_or(|old| old.group.roster().index < founding.roster);
+        self.seats.prepared(ward).filter(|seat| is_superseded && founding.founders.iter().any(|(id, _)| id == seat))
+    }
+
+    pub(super) fn on_deposit_copied(&mut self, env: &mut Env, ward: CellId) {
+        let Some(deposit) = self.deposits.0.get_mut(&ward).filter(|it| env.chunks.has_all(&it.contents.all())) else {
+            return;
+        };
+        deposit.until = env.net.now + VISIT_EVERY * MISSED_VISITS;
+        match deposit.errand {
+            Some((asker, custodian, Errand::Hold { seat })) => {
+                deposit.errand = None;
+                let (image, seat) = (deposit.contents.image.clone(), seat.then(|| self.seats.keep(env, ward)));
+                answer(env, asker, custodian, ward, ThawTalk::Held { image, seat });
+            }
+            Some((.., Errand::Wake(..))) => {
+                deposit
+                    .contents
+                    .image
+                    .iter()
+                    .for_each(|it| _ = env.chunks.read(&mut env.net, it.hash, Reader::Image(ward)));
+            }
+            None => {}
+        }
+    }
+
+    /// Whatever fails here is tried again when the custodian next asks.
+    pub fn on_image_read(&mut self, env: &mut Env, ward: CellId, hash: Hash, contents: Blob) {
+        let Some(deposit) = self.deposits.0.get_mut(&ward) else { return };
+        let (Some((asker, custodian, Errand::Wake(founding, parts))), Blob::Bytes(part)) =
+            (&mut deposit.errand, contents)
+        else {
+            return;
+        };
+        parts.insert(hash, part);
+        let parts: Option<Vec<_>> = founding.contents.image.iter().map(|it| Some(&parts.get(&it.hash)?[..])).collect();
+        let Some(encoded) = parts.map(|parts| parts.concat()) else { return };
+        let (asker, custodian, founding) = (*asker, *custodian, founding.clone());
+        deposit.errand = None;
+
+        let image = decode::<Image>(&encoded).ok().and_then(|it| it.succeeded_by(&founding.founders, founding.after));
+        let image =
+            image.filter(|it| it.roster.index == founding.roster && env.chunks.has_all(&it.checkpoint.chunks.to_vec()));
+        let Some((image, member)) = image.zip(self.founders_seat(ward, &founding)) else { return };
+        if self.replicas.get(&ward).is_some_and(|old| !old.group.is_succeeded_by(&image)) {
+            env.raise(ward, Trouble::Forked, Some(asker.id));
+        } else if let Some(seat) = self.seats.seat(env.net.now, ward, member) {
+            tracing::info!(cell = ward.0, custodian = custodian.0, "founding the successor of a frozen group");
+            self.erase(env, ward);
+            self.fill(env, ward, member, seat, image);
+            self.drive(env);
+            answer(env, asker, custodian, ward, ThawTalk::Woken);
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! A voter's part in a thaw: noticing that its cell is frozen, finding the custodian, and giving and keeping a promise.
+//!
+//! Only a replica without a coordinator is looked at here. It *inquires* of the cell's custodians, in their fixed order,
+//! and joins the first thaw that it finds. If there is none it asks the first custodian that answers to begin one. So the
+//! children of a frozen parent are thawed by the next in line, and nobody promises while no custodian is in reach.
+//!
+//! All that is policy, and a wrong guess costs time. What is law is short: the promise is on disk before it is sent, the
+//! replica is suspended from then on, and only its own custodian's [`Report`] frees it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use group::{Doubt, Group};
+use link::Condition;
+use serde::{Deserialize, Serialize};
+use wire::{Blob, CellId, ChunkRef, Time, encode};
+
+use super::Host;
+use crate::cell::{Contents, Manifest, Progress, Promise, Report, Round, quorum, tree};
+use crate::env::{Env, Net, Quest};
+use crate::friends::is_online;
+use crate::message::{Petition, ThawTalk};
+use crate::sizes::SHED_FLOOR;
+use crate::{Edit, Key, Rare};
+
+/// A promise makes a group depend on its custodian, so elections and restarts are given this long first. It leaves a voter
+/// that stays for only a minute the time to give one.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// How long a custodian has to answer before a thaw is begun without knowing whether it has one.
+const SILENCE: Duration = Duration::from_secs(6);
+/// Between questions while something is under way, and while there is only waiting.
+const SOON: Duration = Duration::from_secs(1);
+const LATER: Duration = Duration::from_secs(12);
+/// An inquiry that has got nowhere for this long goes on at the slower pace.
+const EAGER: Duration = Duration::from_secs(30);
+
+pub(crate) fn bond_key(cell: CellId) -> Key {
+    Key { shelf: cell.0, slot: group::records::SPARE.start + 2 }
+}
+
+/// To whom a replica has promised.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Bond {
+    custodian: CellId,
+    round: Round,
+}
+
+#[derive(Default)]
+pub(super) struct Promises(BTreeMap<CellId, Inquiry>);
+
+#[derive(Default)]
+struct Inquiry {
+    /// When the questions begin, or began afresh.
+    since: Time,
+    next: Time,
+    /// The last from each custodian, and when it came.
+    reports: Vec<(CellId, Report, Time)>,
+    asked: Time,
+    bound: Option<Bound>,
+    has_looked: bool,
+    wanted_release: bool,
+    /// A client wants to know, whether or not this peer hosts the cell.
+    watched_until: Time,
+}
+
+struct Bound {
+    bond: Bond,
+    /// The batch that has the bond.
+    written: u64,
+    /// Its chunks are pinned.
+    manifest: Manifest,
+    is_held: bool,
+    wants_log: bool,
+}
+
+impl Bound {
+    fn new(env: &mut Env, group: &mut Group, bond: Bond) -> Self {
+        group.suspend(env.net.now);
+        let image = group.image();
+        let encoded = encode(&image);
+        let parts = encoded.chunks(ChunkRef::MAX_LEN as usize).map(|part| Blob::Bytes(encoded.slice_ref(part)));
+        let parts: Vec<_> = parts.map(|part| (part.name(), part)).collect();
+        let contents =
+            Contents { image: parts.iter().map(|it| it.0).collect(), chunks: image.checkpoint.chunks.to_vec() };
+        env.chunks.pin(&contents.all());
+        parts.into_iter().for_each(|(name, part)| env.chunks.store(&mut env.net, name, part));
+        let voters = image.roster.voters().map(|voter| (voter.id, voter.contact.id)).collect();
+        let manifest = Manifest { rank: image.rank(), voters, contents };
+        Self { bond, written: 0, manifest, is_held: false, wants_log: false }
+    }
+}
+
+impl Promises {
+    /// Before the replica is first driven.
+    pub fn load(&mut self, env: &mut Env, cell: CellId, group: &mut Group, bond: Bond) {
+        self.0.insert(
+            cell,
+            Inquiry { since: env.net.now, bound: Some(Bound::new(env, group, bond)), ..Inquiry::default() },
+        );
+    }
+
+    /// The replica has had no coordinator since then.
+    pub fn notice(&mut self, cell: CellId, since: Time) {
+        self.0.entry(cell).or_insert_with(|| Inquiry { since: since + PATIENCE, ..Inquiry::default() });
+    }
+
+    /// The replica is gone, and its bond with it.
+    pub fn forget(&mut self, env: &mut Env, cell: CellId) {
+        let bound = self.0.remove(&cell).and_then(|inquiry| inquiry.bound);
+        bound.inspect(|bound| env.chunks.unpin(env.net.now, &bound.manifest.contents.all()));
+    }
+}
+
+impl Host {
+    /// Keeps [`progress`](Self::progress) known for a while.
+    pub fn watch_thaw(&mut self, now: Time, cell: CellId) {
+        self.promises.notice(cell, now);
+        self.promises.0.entry(cell).and_modify(|inquiry| inquiry.watched_until = now + EAGER);
+    }
+
+    /// The thaw of this cell, if one is under way and some voter has promised, and its custodian.
+    pub fn progress(&self, now: Time, cell: CellId) -> Option<(CellId, &Progress)> {
+        let reports = self.promises.0.get(&cell)?.reports.iter().filter(|(.., at)| now - *at < EAGER);
+        reports
+            .filter_map(|(custodian, report, _)| Some((*custodian, report.thaw.as_ref()?)))
+            .max_by_key(|(_, it)| it.promised.len())
+            .filter(|(_, thaw)| !thaw.promised.is_empty())
+    }
+
+    pub(super) fn tend_promises(&mut self, env: &mut Env) {
+        self.promises.0.retain(|&cell, inquiry| {
+            let group = self.replicas.get(&cell).map(|replica| &replica.group);
+            let adrift = group.filter(|group| group.adrift_since().is_some() || inquiry.bound.is_some());
+            if adrift.is_none() && env.net.now >= inquiry.watched_until {
+                return false;
+            }
+            inquiry.tend(env, cell, adrift);
+            true
+        });
+    }
+
+    pub fn on_thaw_report(&mut self, env: &mut Env, custodian: CellId, cell: CellId, report: Report, wants_log: bool) {
+        let now = env.net.now;
+        if self.replicas.contains_key(&cell) && self.promises.0.contains_key(&cell) {
+            self.touch(cell);
+        }
+        let is_in_line = tree::custodians(&env.net.world, cell).contains(&custodian);
+        let Some(inquiry) = self.promises.0.get_mut(&cell).filter(|_| is_in_line) else { return };
+        inquiry.reports.retain(|(from, ..)| *from != custodian);
+        inquiry.reports.push((custodian, report.clone(), now));
+        let Some(group) = self.replicas.get_mut(&cell).map(|replica| &mut replica.group) else { return };
+
+        let would_promise = report.thaw.is_some() && inquiry.should_promise(env, cell, group);
+        match &mut inquiry.bound {
+            Some(bound) if bound.bond.custodian != custodian => {}
+            Some(bound) if report.frees(group.me(), group.roster().index, bound.bond.round) => {
+                let slot = bond_key(cell).slot;
+                env.disk.edit(Edit::Erase { shelf: cell.0, slots: slot..slot + 1 });
+                env.chunks.unpin(now, &bound.manifest.contents.all());
+                tracing::info!(cell = cell.0, custodian = custodian.0, "released from a promise");
+                env.net.rare(cell, Rare::PromiseReleased);
+                group.reinstate();
+                (inquiry.bound, inquiry.since, inquiry.next) = (None, now, now);
+            }
+            Some(bound) => (bound.is_held, bound.wants_log) = (report.holds(group.me()), wants_log),
+            None if would_promise => {
+                let bond = Bond { custodian, round: report.round };
+                tracing::info!(
+                    cell = cell.0,
+                    custodian = custodian.0,
+                    "promised to take no part until the cell is thawed"
+                );
+                env.disk.edit(Edit::Put(bond_key(cell), encode(&bond)));
+                inquiry.bound = Some(Bound { written: env.disk.next(), ..Bound::new(env, group, bond) });
+                (inquiry.since, inquiry.next) = (now, now);
+            }
+            None => {}
+        }
+    }
+}
+
+fn can_resume(net: &Net, group: &Group) -> bool {
+    group.can_resume(|peer| is_online(net, peer))
+}
+
+/// A custodian whose voters are all the ward's would freeze with it, and leave it bound. That is so among friends.
+fn is_independent(env: &Env, custodian: CellId, ward: &Group) -> bool {
+    env.routes.vouched(env.net.now, custodian).is_some_and(|hint| {
+        hint.voters.len() >= SHED_FLOOR && hint.voters.iter().any(|it| ward.roster().on_peer(it.id).is_none())
+    })
+}
+
+impl Inquiry {
+    fn report(&self, now: Time, custodian: CellId) -> Option<&Report> {
+        self.reports.iter().find(|(from, _, at)| *from == custodian && now - *at < EAGER).map(|(_, report, _)| report)
+    }
+
+    fn is_superseded(&self, env: &Env, cell: CellId, group: &Group) -> bool {
+        let (ours, route) = (group.roster().index, env.routes.vouched(env.net.now, cell));
+        self.reports.iter().any(|(_, report, _)| report.successor > ours)
+            || route.is_some_and(|hint| hint.roster > ours && !hint.names(env.net.me.id))
+    }
+
+    fn should_promise(&self, env: &Env, cell: CellId, group: &Group) -> bool {
+        let (net, voters) = (&env.net, group.roster().voters().count());
+        let is_sound =
+            !group.is_halted() && group.doubt() < Some(Doubt::Outdated) && net.condition() == Condition::Well;
+        let is_frozen = group.adrift_since().is_some_and(|since| net.now >= self.since.max(since + PATIENCE))
+            && !can_resume(net, group);
+        let can_thaw = quorum(voters, env.planted) <= voters && !net.is_small_world();
+        is_sound && is_frozen && can_thaw && !self.is_superseded(env, cell, group)
+    }
+
+    fn tend(&mut self, env: &mut Env, cell: CellId, group: Option<&Group>) {
+        let now = env.net.now;
+        if env.net.is_small_world() && self.bound.is_none() {
+            return;
+        }
+        // Most often the group has only gone on without this member, and a lookup shows that.
+        let is_stranded = group.is_some_and(|group| !can_resume(&env.net, group));
+        if is_stranded && now + PATIENCE / 2 >= self.since && !std::mem::replace(&mut self.has_looked, true) {
+            env.net.look_up(Quest::Kin(cell));
+        }
+        let wants_release = self.bound.is_some() && !is_stranded;
+        if !std::mem::replace(&mut self.wanted_release, wants_release) && wants_release {
+            (self.since, self.next) = (now, now);
+        }
+        let is_due = match group {
+            _ if now < self.next => false,
+            Some(group) if self.bound.is_some() => !self.is_superseded(env, cell, group) || wants_release,
+            Some(group) if self.should_promise(env, cell, group) => true,
+            _ => now >= self.since && now < self.watched_until,
+        };
+        if !is_due {
+            return;
+        }
+        let line = tree::custodians(&env.net.world, cell);
+        let thawing = self.ask(env, cell, &line);
+        let is_busy = match (&self.bound, group) {
+            (Some(_), Some(group)) => self.keep_promise(env, cell, group, &line, thawing),
+            (None, Some(group)) if self.should_promise(env, cell, group) => {
+                self.seek_thaw(env, cell, group, &line, thawing);
+                true
+            }
+            _ => thawing.is_none() && now - self.since < SILENCE,
+        };
+        self.next = now + if is_busy && now - self.since < EAGER { SOON } else { LATER };
+    }
+
+    /// Asks as far down the line as is needed, and returns the first custodian that has a thaw.
+    fn ask(&mut self, env: &mut Env, cell: CellId, line: &[CellId]) -> Option<CellId> {
+        let (now, own) = (env.net.now, self.bound.as_ref().map(|bound| bound.bond.custodian));
+        let thawing = line.iter().copied().find(|&it| self.report(now, it).is_some_and(|it| it.thaw.is_some()));
+        let before = std::mem::replace(&mut self.asked, now);
+        let last = own.or(thawing).or(line.first().copied().filter(|_| before == Time(0)));
+        for &custodian in line {
+            let is_silent = self.reports.iter().all(|&(from, _, at)| from != custodian || at < before);
+            if env.petition(custodian, Petition::Thaw(cell, ThawTalk::Ask)) && is_silent && before > Time(0) {
+                env.doubt(custodian);
+            }
+            if Some(custodian) == last {
+                break;
+            }
+        }
+        thawing
+    }
+
+    fn seek_thaw(&mut self, env: &mut Env, cell: CellId, group: &Group, line: &[CellId], thawing: Option<CellId>) {
+        let now = env.net.now;
+        if thawing.is_none() && (now - self.since >= SILENCE || line.iter().all(|&it| self.report(now, it).is_some())) {
+            let is_fit =
+                |&&it: &&CellId| self.report(now, it).is_some_and(|it| it.has_room) && is_independent(env, it, group);
+            if let Some(&custodian) = line.iter().find(is_fit) {
+                env.petition(custodian, Petition::Thaw(cell, ThawTalk::Begin(env.net.hint_of(group))));
+            }
+        }
+    }
+
+    /// Returns whether an answer is awaited.
+    fn keep_promise(
+        &self,
+        env: &mut Env,
+        cell: CellId,
+        group: &Group,
+        line: &[CellId],
+        thawing: Option<CellId>,
+    ) -> bool {
+        let Some(Bound { bond, written, manifest, is_held, wants_log }) = &self.bound else { return false };
+        // Two thaws might each stay short of a quorum, so the later in line gives way.
+        let is_rivalled = line.iter().take_while(|&&it| it != bond.custodian).any(|&it| Some(it) == thawing);
+        let talk = if self.wanted_release || is_rivalled {
+            ThawTalk::Release { round: bond.round, member: group.me() }
+        } else if *is_held && !wants_log {
+            return false;
+        } else if env.disk.durable() >= *written {
+            let (round, member, epoch, manifest) = (bond.round, group.me(), group.epoch(), manifest.clone());
+            ThawTalk::Promise(Box::new(Promise { round, member, epoch, manifest }))
+        } else {
+            return true;
+        };
+        env.petition(bond.custodian, Petition::Thaw(cell, talk));
+        true
+    }
+}
