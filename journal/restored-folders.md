@@ -24,7 +24,7 @@ it only ever shows a folder to be old. It belongs to the key and the world, not 
 - A folder that is *renamed back* has its anchor intact. Only the directory's change time shows it, by differing from its modification time, and the next new file
   wipes that out. `doctor` made such a file to time the disk, and now makes it in `chunks/`.
 
-All that this needs of the system is in `store/src/guard/os.rs`.
+All that this needs of the system is in the `os` crate.
 
 **A poll of everybody remembered.** The question is "my log of this cell ends here: do you know of more?". A current lone voter cannot be contradicted.
 - *Asking only hosts* misses the usual case, in which friends who said goodbye have erased their replicas. So a peer notes how far its last 256 had got.

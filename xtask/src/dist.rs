@@ -99,7 +99,9 @@ fn build(system: System) -> Result<Vec<u8>> {
     // The paths of whoever built it are nobody's business.
     let home = std::env::home_dir().context("there is no home directory")?;
     command.env("CARGO_ENCODED_RUSTFLAGS", format!("--remap-path-prefix={}=~", home.display()));
-    command.env("CARGO_PROFILE_RELEASE_DEBUG", "false").env("CARGO_PROFILE_RELEASE_STRIP", "true");
+    // Debian's compiler cannot strip a Mac's program.
+    let strip = is_native_mac || !triple.contains("apple");
+    command.env("CARGO_PROFILE_RELEASE_DEBUG", "false").env("CARGO_PROFILE_RELEASE_STRIP", strip.to_string());
     run(command.args(["--release", "--package", "driftmoor"]))?;
     let program = fs::read(cross::output_dir().join(triple).join("release").join(system.program()))?;
     let glibc = newest_glibc(&program);
@@ -127,8 +129,9 @@ fn third_party_notices(system: System) -> Result<String> {
             libraries.push((package.clone(), manifest.with_file_name("")));
         }
     }
-    for dir in
-        output(&mut web::npm("ls --omit=dev --all --parseable"))?.lines().filter(|dir| dir.contains("node_modules"))
+    for dir in output(&mut web::npm("ls --omit=dev --all --parseable"))?
+        .lines()
+        .filter(|dir| dir.contains("node_modules") && !dir.contains("@driftmoor"))
     {
         libraries.push((serde_json::from_slice(&fs::read(Path::new(dir).join("package.json"))?)?, dir.into()));
     }

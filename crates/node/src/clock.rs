@@ -1,6 +1,6 @@
 //! The one clock of the event loop, which runs on while the machine is suspended.
 //!
-//! On Unix, [`Instant::now`] stands still in a closed laptop. A peer that went by it would wake to find its dead connections
+//! [`Instant::now`] may stand still in a closed laptop. A peer that went by it would wake to find its dead connections
 //! fresh and its old view current. With the time asleep added, a suspend looks to the peer just
 //! as SIGSTOP does. So these instants may lie ahead of `Instant::now`, and are never compared with it.
 

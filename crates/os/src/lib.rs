@@ -6,8 +6,8 @@
 //! | [`fingerprint`] | inode and change time | the same | file id and change time |
 //! | private files | mode 600 | the same | an access list of the user and the system |
 //! | [`sync_dir`] | `fsync` | `F_FULLFSYNC` | `FlushFileBuffers` |
-//! | [`time_suspended`] | boot time less monotonic time | continuous time less uptime | already in `Instant` |
-//! | a [`StopRequests`] | SIGTERM, SIGINT, SIGHUP | the same | Ctrl-C, a closed console, log-off, shutdown |
+//! | [`time_suspended`] | boot time less monotonic time | continuous time less uptime | tick count less `Instant` |
+//! | [`StopRequests`] | SIGTERM, SIGINT, SIGHUP | the same | Ctrl-C, a closed console, log-off, shutdown |
 //!
 //! Each function here states what its caller may rely on, and the system's own module says how that is met.
 
@@ -143,7 +143,7 @@ impl Volatile {
     }
 }
 
-/// The time since boot that `Instant` has left out, because the machine was asleep. A reading may be a little low.
+/// The time that `Instant` has left out since some earlier moment, because the machine was asleep. A reading may be a little low.
 pub fn time_suspended() -> Duration {
     system::time_suspended()
 }

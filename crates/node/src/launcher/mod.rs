@@ -18,10 +18,12 @@ mod worlds;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use store::Folder;
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::{Mutex, Notify, oneshot};
+use tokio::time::timeout;
 
 use self::access::Access;
 use self::folders::Folders;
@@ -31,6 +33,8 @@ use crate::{App, sockets};
 
 /// The page that a game must have in order to have a launcher.
 pub const PAGE: &str = "/launcher.html";
+/// Requests that are under way when it ends get this long.
+const LAST_ANSWERS: Duration = Duration::from_secs(2);
 const ADDRESS_FILE: &str = "address";
 
 #[derive(clap::Parser)]
@@ -78,14 +82,13 @@ pub async fn run(app: App, dir: &Path, options: Options) -> Result<()> {
     show(own.path(), &addr.to_string())?;
     print("Leave this running while you play. Quit on the page, or close this window, to hand over and leave.");
 
-    let asked = launcher.clone();
-    let server = axum::serve(listener, api::router(launcher.clone()))
-        .with_graceful_shutdown(async move { asked.quit.notified().await });
-    tokio::select! {
-        served = server => served?,
-        _ = stop_requests.next() => {}
-    }
-    launcher.peers.stop_all().await;
+    let (close, closed) = oneshot::channel::<()>();
+    let server =
+        axum::serve(listener, api::router(launcher.clone())).with_graceful_shutdown(async { _ = closed.await });
+    let server = tokio::spawn(server.into_future());
+    tokio::select! { () = launcher.quit.notified() => {}, _ = stop_requests.next() => {} }
+    drop(close);
+    let _ = tokio::join!(launcher.peers.stop_all(), timeout(LAST_ANSWERS, server));
     Ok(())
 }
 

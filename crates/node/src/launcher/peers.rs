@@ -130,6 +130,16 @@ impl Peers {
     }
 }
 
+/// Whether no peer is in the folder. One that an earlier launcher has left may still be saying goodbye, and is waited for.
+pub async fn becomes_free(dir: &Path) -> bool {
+    let freed = async {
+        while matches!(store::Folder::lock(dir), Err(store::Error::InUse(_))) {
+            sleep(GLANCE).await;
+        }
+    };
+    timeout(STOP_WITHIN, freed).await.is_ok()
+}
+
 async fn ended(mut life: watch::Receiver<Life>) {
     let _ = life.wait_for(|life| *life != Life::Running).await;
 }

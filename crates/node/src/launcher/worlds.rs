@@ -14,7 +14,7 @@ use wire::{Identity, Invite};
 
 use super::Launcher;
 use super::folders::{Number, Settings};
-use super::peers::Life;
+use super::peers::{Life, becomes_free};
 use crate::cli::{Client, key, waiting};
 use crate::founder::VERDICT;
 
@@ -163,7 +163,7 @@ impl Launcher {
     /// Hosts the world, unless a peer does so already, and returns the address of the game's page.
     pub async fn play(&self, number: Number) -> Result<String> {
         let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
-        if self.peers.life(number) != Life::Running && !matches!(Folder::lock(&dir), Err(store::Error::InUse(_))) {
+        if self.peers.life(number) != Life::Running && becomes_free(&dir).await {
             self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
         }
         Ok(Address::in_folder(&dir)?.page())

@@ -75,6 +75,6 @@ async fn the_launcher_joins_and_backs_up_and_its_peer_says_goodbye_whether_it_qu
         }
         assert_eq!(within("its end", launcher.process.wait()).await.unwrap().success(), way != "kill");
         save(world.client(0), Action::Say { text: format!("alone after a {way}") }).await;
-        eventually("its peer to end", async || store::Folder::lock(&world.folder(1)).ok()).await;
     }
+    eventually("its peer to end", async || Client::in_folder(world.folder(1)).await.err()).await;
 }

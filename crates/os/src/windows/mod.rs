@@ -14,7 +14,8 @@ use std::os::windows::ffi::OsStrExt;
 use std::os::windows::io::AsRawSocket;
 use std::path::{Component, Path, PathBuf, Prefix};
 use std::ptr::{null, null_mut};
-use std::time::Duration;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 pub use files::*;
 pub use registry::Volatile;
@@ -29,6 +30,7 @@ use windows_sys::Win32::System::Console::{
     ENABLE_EXTENDED_FLAGS, ENABLE_QUICK_EDIT_MODE, ENABLE_VIRTUAL_TERMINAL_PROCESSING, GetConsoleMode, GetStdHandle,
     STD_ERROR_HANDLE, STD_HANDLE, STD_INPUT_HANDLE, SetConsoleMode,
 };
+use windows_sys::Win32::System::SystemInformation::GetTickCount64;
 use windows_sys::Win32::UI::Shell::ShellExecuteW;
 use windows_sys::Win32::UI::WindowsAndMessaging::SW_SHOWNORMAL;
 
@@ -48,9 +50,16 @@ pub fn memory_dir() -> Option<PathBuf> {
     None
 }
 
-/// `Instant` is the performance counter, which Microsoft documents as counting standby and hibernation.
+/// `Instant` is the performance counter, which should count sleep. In case it does not on some machine, it is held against
+/// the tick count, which does.
 pub fn time_suspended() -> Duration {
-    Duration::ZERO
+    /// The tick count moves in steps of 16 ms.
+    const SLACK: Duration = Duration::from_millis(100);
+    // SAFETY: it takes no pointer.
+    let ticks = || Duration::from_millis(unsafe { GetTickCount64() });
+    static START: OnceLock<(Instant, Duration)> = OnceLock::new();
+    let (instant, ticks_then) = *START.get_or_init(|| (Instant::now(), ticks()));
+    (ticks() - ticks_then).saturating_sub(instant.elapsed() + SLACK)
 }
 
 /// If this fails, [`ABOUT_ONE_DATAGRAM`] still passes over them.
