@@ -184,6 +184,15 @@ Five stories in `group/tests/stories/elections.rs` asserted that a coordinator c
 of the cell: that it is open again within the same second when the successor is silent, or when nobody hears of the handover; that a late order deposes nobody and costs no entry;
 and that one trip from the coordinator is enough and saves its last entry. They no longer demand that the *same* peer coordinates afterwards, in the same epoch.
 
+## The Windows launcher
+
+`the_launcher_joins_and_backs_up_and_its_peer_says_goodbye_…` failed at its first run, and the launcher was wrong: started again within two seconds of being killed,
+it took the peer that was still leaving for one that somebody else was running. It now waits for the folder. The failure also showed that one line of the test could not
+fail. It waited for the folder's lock after each round, but Linux does not see Wine's locks. That line is gone, so the race stays in the test, and the last
+round now ends only when the peer no longer answers.
+
+**Not yet checked by a second reader.**
+
 ## Still looser than the promises
 
 - In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its
