@@ -33,6 +33,10 @@ The first build failed on 14 Unix calls. These compiled, and were wrong:
 Wine has traps of its own. It binds every loopback address to 127.0.0.1, so the imitated routers collide, and their tests are left out. And it cannot
 canonicalise a long path, so those are prefixed by hand.
 
+Once, on a machine with a load of 150, a killed Windows peer came back and its test's client never saw it. Wine's server listed a connected socket of the dead process
+among what it had leaked, so the client's connection had neither ended nor lived. That is Wine's fault, but a tunnel can do the same. The Rust client now gives up a
+connection that owes it an answer and has said nothing for 13 seconds.
+
 ## The launcher runs peers as children
 
 Peers inside the launcher would be one process. But a peer keeps its folder locked until the process ends, since its disk threads may still be writing,
@@ -54,4 +58,4 @@ The first world lives in the default data folder, and later ones beside it. A fo
 | Static musl | Runs anywhere, but has a slower allocator and another resolver than every test and figure here. Not measured. |
 | **Zig as the linker, against glibc 2.28** | Chosen. One tool for both processors, and it links for macOS too. |
 
-Each archive is about 6 MB. `dist` is not in the tests, since three optimised builds take eight minutes on six cores.
+Each archive is about 6 MB. `dist` is not in the tests, since three optimised builds took eight minutes on six cores of a busy machine.

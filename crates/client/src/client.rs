@@ -9,11 +9,9 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use wire::{ActionId, Bytes, CellId, Hash, PlayerId};
 
-use crate::session::{Command, Session, Target, Ticket};
+use crate::session::{Command, PATIENCE, Session, Target, Ticket};
 use crate::{Address, Error, Sight};
 
-/// A little longer than the peer takes to answer anything.
-const PATIENCE: Duration = Duration::from_secs(13);
 /// The longest that a first action waits to learn which ids are taken. After that the clock alone must do.
 const FIRST_LOOK: Duration = Duration::from_secs(1);
 /// Between retries of an action whose outcome is unknown.
@@ -21,7 +19,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Requests that wait for a connection, and replies that wait for a slow reader of [`Client::news`].
 const QUEUE: usize = 256;
 
-/// A player's hands and eyes. Clones share one connection, which is made again whenever it ends.
+/// A player's hands and eyes. Clones share one connection, which is made again whenever it ends or goes silent.
 #[derive(Clone)]
 pub struct Client<D: Dialect> {
     player: PlayerId,

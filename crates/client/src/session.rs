@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use protocol::{Dialect, Reply, ReplyIn, Request, RequestIn, Tag};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wire::ActionId;
 
 use crate::{Address, Connection, Error, Sight};
 
 /// A peer on the same machine that takes longer than this to say hello is paused or stuck.
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
+/// A little longer than the peer takes to answer anything.
+pub const PATIENCE: Duration = Duration::from_secs(13);
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 
 pub enum Target {
@@ -102,15 +104,25 @@ impl<D: Dialect> Session<D> {
             }
             requests.send(request).await?;
         }
+        // A connection can die without ending. It is given up if the peer owes an answer and says nothing at all.
+        let mut silent_since = Instant::now();
         loop {
+            let owes = !self.unanswered.is_empty();
             tokio::select! {
+                reply = replies.recv() => {
+                    silent_since = Instant::now();
+                    self.deliver(player, reply?)?;
+                }
                 command = self.commands.recv() => {
                     let Some(command) = command else { return Ok(()) };
+                    if !owes {
+                        silent_since = Instant::now();
+                    }
                     if let Some(request) = self.accept(command) {
                         requests.send(&request).await?;
                     }
                 }
-                reply = replies.recv() => self.deliver(player, reply?)?,
+                () = sleep_until(silent_since + PATIENCE), if owes => return Err(Error::TimedOut),
             }
         }
     }

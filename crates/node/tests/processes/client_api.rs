@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use futures_util::{SinkExt, StreamExt};
 use rules::Action;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio_tungstenite::tungstenite::Message;
 use wire::ActionId;
 
@@ -140,4 +140,25 @@ async fn a_homestead_is_claimed_built_on_and_rearranged_from_the_terminal() {
     let seen = world.cli(0, &["look"]).await.out;
     assert!(seen.contains("Haven, Wren's homestead") && seen.contains("1: cairn at 140 128"), "{seen}");
     assert_eq!([act("harvest 1").await, act("remove 1").await, act("abandon").await], [1, 0, 0]);
+}
+
+/// Wine can leave a killed program's connection open, and so can a tunnel to a peer on another machine.
+#[tokio::test]
+async fn a_client_gives_up_a_connection_that_has_gone_silent_without_ending() {
+    let world = World::of(1).await;
+    let (peer, tunnel) =
+        (Address::in_folder(&world.folder(0)).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (http, (silence, mut silenced)) = (tunnel.local_addr().unwrap(), tokio::sync::mpsc::channel(1));
+    tokio::spawn(async move {
+        let mut left_open = Vec::new();
+        loop {
+            let (mut near, mut far) = (tunnel.accept().await.unwrap().0, TcpStream::connect(peer.http).await.unwrap());
+            tokio::select! { _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}, Some(()) = silenced.recv() => {} }
+            left_open.push(near);
+        }
+    });
+    let client = crate::Client::at(Address { http, token: peer.token }).await.unwrap();
+    silence.send(()).await.unwrap();
+    drop(silence.reserve().await);
+    crate::world::save(&client, rules::Action::Say { text: "through".into() }).await;
 }
