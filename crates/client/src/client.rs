@@ -4,7 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, SystemTime};
 
-use protocol::{Dialect, Outcome, Progress, Refusal, Reply, ReplyIn, Request, RequestIn, Status, Tag, WorldInfo};
+use protocol::{
+    Dialect, Invitation, InviteOptions, Outcome, Progress, Refusal, Reply, ReplyIn, Request, RequestIn, Status, Tag,
+    WorldInfo,
+};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use wire::{ActionId, Bytes, CellId, Hash, PlayerId};
@@ -183,10 +186,32 @@ impl<D: Dialect> Client<D> {
         Ok(*status)
     }
 
+    /// A new invite, without limits.
     pub async fn invite(&self) -> Result<String, Error> {
-        let reply = self.question(|tag| Request::Invite { tag }).await?;
+        self.invite_with(InviteOptions::default()).await
+    }
+
+    pub async fn invite_with(&self, options: InviteOptions) -> Result<String, Error> {
+        let reply = self.question(|tag| Request::Invite { tag, options }).await?;
         let Reply::Invite { invite, .. } = reply else { return Err(amiss()) };
         Ok(invite)
+    }
+
+    /// A player's invites, and whether those are known to be all.
+    pub async fn invitations(&self, maker: PlayerId) -> Result<(Vec<Invitation>, bool), Error> {
+        let reply = self.question(|tag| Request::Invitations { tag, maker }).await?;
+        let Reply::Invitations { invites, is_complete, .. } = reply else { return Err(amiss()) };
+        Ok((invites, is_complete))
+    }
+
+    pub async fn withdraw(&self, &Invitation { maker, id: invite, .. }: &Invitation) -> Result<(), Error> {
+        self.question(|tag| Request::Withdraw { tag, maker, invite }).await.map(drop)
+    }
+
+    /// Expels one guest of an invite, or all of them, with all whom they invited.
+    pub async fn expel(&self, invitation: &Invitation, guest: Option<PlayerId>) -> Result<(), Error> {
+        let Invitation { maker, id: invite, .. } = *invitation;
+        self.question(|tag| Request::Expel { tag, maker, invite, guest }).await.map(drop)
     }
 
     /// Gives the owner's word that the peer's folder is no old copy, and returns the cells that were in doubt of it. A

@@ -56,6 +56,7 @@ impl Ticket {
             | Reply::Posted { tag, .. }
             | Reply::Status { tag, .. }
             | Reply::Invite { tag, .. }
+            | Reply::Invitations { tag, .. }
             | Reply::Vouched { tag, .. }
             | Reply::Error { tag: Some(tag), .. } => Some(Self::Question(tag)),
             _ => None,

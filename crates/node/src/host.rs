@@ -27,6 +27,7 @@ use crate::{App, discovery, http, port_mapping, random};
 
 /// Time for a first dial to fail.
 const LONELY_AFTER: Duration = Duration::from_secs(4);
+const ADMISSION_GLANCE: Duration = Duration::from_secs(3);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
@@ -78,6 +79,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let identity = identity.unwrap_or_else(|| admission.find_identity(random));
     if !admission.admits(identity.id()) {
         bail!("the key in {} was made for a local world, and this is none. Join in another --dir", dir.display());
+    }
+    if matches!(start, Start::New { .. } | Start::Refound(_)) {
+        profile.world = profile.world.founded_by(identity.id());
     }
     // The same after a restart, so that an open page can reconnect.
     let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", &identity.secret())));
@@ -141,6 +145,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
     open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), mail.clone());
+    tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, max_upload_kbit, &mail);
     tokio::spawn(http::serve(app, listener, address.token, mail));
     let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log };
@@ -274,6 +279,22 @@ fn greet(program: &str, dir: &Path, identity: &Identity, world: &World, addr: So
         address.page(),
         dir.display(),
     );
+}
+
+/// A peer that is turned away keeps running. An expelled one has cells to hand on, and a rejection may come of a wrong clock.
+async fn tell_of_admission(mail: mpsc::Sender<Mail>) -> Option<()> {
+    let mut told = protocol::Admission::Admitted;
+    loop {
+        tokio::time::sleep(ADMISSION_GLANCE).await;
+        let (asker, admission) = oneshot::channel();
+        mail.send(Mail::Admission(asker)).await.ok()?;
+        let admission = admission.await.ok()?;
+        match admission {
+            _ if std::mem::replace(&mut told, admission) == admission => {}
+            protocol::Admission::Admitted | protocol::Admission::Applying { .. } => tracing::info!("{admission}"),
+            _ => tracing::error!("{admission}"),
+        }
+    }
 }
 
 /// The peer keeps trying, since its friends may only be late or the network down.

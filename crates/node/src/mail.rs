@@ -21,6 +21,7 @@ pub enum Mail {
     ClientCame(ClientId, Outbox),
     Counters(oneshot::Sender<peer::Usage>),
     Outlook(oneshot::Sender<peer::Outlook>),
+    Admission(oneshot::Sender<protocol::Admission>),
     Reach(oneshot::Sender<(Reach, SocketAddr)>),
 }
 

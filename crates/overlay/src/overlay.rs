@@ -73,13 +73,25 @@ impl<V: Serialize> Overlay<V> {
 
     /// Takes a message from an authenticated peer. `hosted` tells what this peer knows of a cell that it hosts.
     pub fn receive(&mut self, now: Time, from: Contact, message: Message<V>, hosted: impl FnOnce(CellId) -> Option<V>) {
+        self.receive_from(now, from, true, message, hosted);
+    }
+
+    /// The same. A peer that is not `trusted` is answered, and its answers lead on, but it gets no place in the table.
+    pub fn receive_from(
+        &mut self,
+        now: Time,
+        from: Contact,
+        trusted: bool,
+        message: Message<V>,
+        hosted: impl FnOnce(CellId) -> Option<V>,
+    ) {
         match message {
             Message::Query { nonce, key, cell } if self.outputs.len() < MAX_OUTPUTS => {
                 let closest = self.table.closest(key, MAX_CONTACTS + 1).map(|(_, contact)| contact);
                 let contacts = closest.filter(|contact| contact.id != from.id).take(MAX_CONTACTS).collect();
                 let message = Message::answer(nonce, contacts, cell.and_then(hosted));
                 self.outputs.push_back(Output::Send { to: from, message });
-                self.heard(now, from);
+                trusted.then(|| self.heard(now, from));
             }
             Message::Addresses { nonce } if self.outputs.len() < MAX_OUTPUTS => {
                 let message = self.some_addresses(nonce);
@@ -87,7 +99,7 @@ impl<V: Serialize> Overlay<V> {
             }
             Message::Answer { nonce, contacts, value } if contacts.len() <= MAX_CONTACTS => {
                 let Some(query) = self.queries.answered(now, from.id, nonce) else { return };
-                self.heard(now, from);
+                trusted.then(|| self.heard(now, from));
                 match query.purpose {
                     Purpose::Lookup(lookup) => self.take_answer(now, lookup, query.to, &contacts, value),
                     Purpose::Check | Purpose::Meet | Purpose::Retry => self.meet(now, &contacts),
@@ -149,6 +161,20 @@ impl<V: Serialize> Overlay<V> {
             self.table.insert(contact, now);
             self.welcome(now, contact.id);
         }
+    }
+
+    /// Whether the table has this peer, or would take it.
+    pub fn has_place_for(&self, contact: Contact) -> bool {
+        let distance = self.table.distance_to(contact.id);
+        self.table.get(contact.id).is_some()
+            || self.table.wants(distance)
+            || contact.via.is_none() && self.table.hidden_in_slot_of(distance).is_some()
+    }
+
+    /// Forgets a peer altogether, where one that is only lost would be tried again.
+    pub fn remove(&mut self, peer: PeerId) {
+        self.lost(peer);
+        self.table.take_absent(peer);
     }
 
     /// Notes that a peer was found dead by other means.

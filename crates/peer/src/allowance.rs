@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use wire::{Map, PeerId, Time};
 
-use crate::message::{FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk, ThawTalk};
+use crate::message::{AdmissionTalk, FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk, ThawTalk};
 
 /// Enough for a peer that begins every lookup that it may at once.
 const CREDIT: Duration = Duration::from_secs(3);
@@ -29,7 +29,8 @@ impl Allowances {
     pub fn admit(&mut self, now: Time, from: PeerId, message: &Message, len: usize) -> bool {
         let longest = match message {
             Message::Petition(_, Petition::Act { .. } | Petition::Thaw(_, ThawTalk::Promise(_))) => MAX_ACTION,
-            Message::Petition(..) => MAX_PETITION,
+            Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_PETITION,
+            Message::Petition(..) | Message::Admission(_) => MAX_PETITION,
             _ => link::MAX_MESSAGE,
         };
         if len > longest {
@@ -66,6 +67,10 @@ fn cost_of(message: &Message) -> Option<Duration> {
             20
         }
         Message::Petition(_, Petition::Enter(_) | Petition::Audit(_) | Petition::Snapshot(_)) => 50,
+        // A lineage to send or to check, which for the most part has been checked before.
+        Message::Admission(AdmissionTalk::Who | AdmissionTalk::Lineage(..) | AdmissionTalk::Digest(_)) => 20,
+        Message::Admission(_) | Message::Petition(_, Petition::Invites(..)) => 100,
+        Message::Petition(_, Petition::Apply(_)) => 250,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Tap { .. }) => 250,
         // A look at every cell that it names.

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 
 use group::{Doubt, OwnersWord, Standing};
 use link::{Class, Condition};
-use protocol::{API_VERSION, Reply, Request, Restored, Status, Uplink, WorldInfo};
-use wire::{Invite, Reach};
+use protocol::{API_VERSION, InviteOptions, Reply, Request, Restored, Status, Uplink, WorldInfo};
+use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 
+use crate::admission::Task;
 use crate::cell::{Mail, tree};
 use crate::inquiries::Subject;
 use crate::{ClientId, Peer};
@@ -55,9 +56,17 @@ impl Peer {
                 let status = Box::new(self.status());
                 self.env.net.reply(client, Reply::Status { tag, status });
             }
-            Request::Invite { tag } => {
-                let invite = self.invite().to_string();
-                self.env.net.reply(client, Reply::Invite { tag, invite });
+            Request::Invite { tag, options: InviteOptions { uses, seconds, label, long } } => {
+                let expires = seconds.map(|seconds| env.net.date().as_secs() + u64::from(seconds));
+                let (me, terms) = (env.net.me.id, Terms { uses, expires, label: label.unwrap_or_default() });
+                self.requests.begin(&mut env.net, (client, tag), me, Task::Make { terms, long: long == Some(true) })
+            }
+            Request::Invitations { tag, maker } => self.requests.begin(&mut env.net, (client, tag), maker, Task::List),
+            Request::Withdraw { tag, maker, invite } => {
+                self.requests.begin(&mut env.net, (client, tag), maker, Task::Withdraw(invite, None))
+            }
+            Request::Expel { tag, maker, invite, guest } => {
+                self.requests.begin(&mut env.net, (client, tag), maker, Task::Expel(invite, guest))
             }
             Request::Vouch { tag, accept_loss } => {
                 let word = if accept_loss { OwnersWord::AcceptLoss } else { OwnersWord::Current };
@@ -67,7 +76,23 @@ impl Peer {
         }
     }
 
-    pub fn invite(&self) -> Invite {
+    pub(crate) fn invite_with(&self, code: Code, permit: Permit) -> Invite {
+        let net = &self.env.net;
+        let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
+        let (contacts, names) = (self.best_contacts(), self.host_names.all(net.me.id).take(INVITE_NAMES).collect());
+        Invite {
+            world: net.world,
+            rules: self.env.game.id(),
+            code,
+            permit: Some(Box::new(permit)),
+            cell,
+            contacts,
+            names,
+        }
+    }
+
+    /// This peer, then the others that a stranger could best call.
+    pub(crate) fn best_contacts(&self) -> Vec<Contact> {
         let net = &self.env.net;
         // A peer behind a NAT can be called only through an open one. So an open peer that is away just now is worth more,
         // and a peer that is cut off still has somebody to name.
@@ -82,10 +107,7 @@ impl Peer {
             (contact.via.is_some() || reach.is_hidden(), is_absent, doubt)
         });
         let others = known.into_iter().map(|(_, contact)| contact).take(INVITE_CONTACTS);
-        let cell = self.player.cell().unwrap_or(tree::middle(&net.world));
-        let contacts = [net.me].into_iter().chain(others).collect();
-        let names = self.host_names.all(net.me.id).take(INVITE_NAMES).collect();
-        Invite { world: net.world, rules: self.env.game.id(), inviter: net.me.id, cell, contacts, names }
+        [net.me].into_iter().chain(others).collect()
     }
 
     /// Whether strangers can call this peer, and where others see it.
@@ -104,6 +126,8 @@ impl Peer {
         Status {
             peer: net.me.id,
             world: net.world.id(),
+            admission: self.admission(),
+            lineage: self.ancestry(),
             addr: net.me.addr,
             reach: net.links.own_vitals().reach,
             go_between: net.me.via.map(|via| via.id),

@@ -149,7 +149,7 @@ impl Peer {
         let Net { overlay, world, .. } = &self.env.net;
         let is_alone = overlay.is_empty() || !overlay.is_joined();
         Outlook {
-            contacts: self.invite().contacts,
+            contacts: self.best_contacts(),
             is_alone,
             // Any key will do on which all agree.
             is_announcer: is_alone || overlay.is_among_closest(Key::of_cell(world, CellId(0)), ANNOUNCERS),

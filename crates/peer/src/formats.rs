@@ -27,6 +27,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<FormerCells>().with::<crate::backup::Snapshot>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
+    let schema = schema.with::<wire::Chain>().with::<Vec<crate::env::Expulsion>>();
     let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>().with::<Bond>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
@@ -40,7 +41,8 @@ fn a_log_and_what_it_comes_to_change_only_with_the_version_of_the_rules() {
 
 /// A hash of every state and event on the way through a fixed log, in which five players come and go among three cells.
 fn random_log() -> Hash {
-    let (world, mut rng) = (World { sandbox: true, ..World::new([1; 32], 2, 3) }, Rng::with_seed(3));
+    let (world, mut rng) =
+        (World { sandbox: true, admission: wire::Admission::Relaxed, ..World::new([1; 32], 2, 3) }, Rng::with_seed(3));
     let players = [1, 2, 3, 4, 5].map(|byte| Identity::from_secret([byte; 32]));
     let mut cells = [0, 1, 2].map(|cell| State::new(Instance::create(&rules::Driftmoor, &world, CellId(cell))));
     let (mut hash, mut events) = (Hash([0; 32]), 0);

@@ -62,6 +62,11 @@ pub fn providers_record(table: &wire::ProviderTable) -> (Key, Bytes) {
     (Record::Providers.key(), encode(table))
 }
 
+/// The record of a peer's having been admitted.
+pub fn lineage_record(lineage: &wire::Lineage) -> (Key, Bytes) {
+    (Record::Lineage.key(), encode(&lineage.chain()))
+}
+
 /// The records and the mark of a peer that knows nobody. No other folder of that peer may have had this `seed`.
 pub fn first_records(seed: u64) -> (Vec<(Key, Bytes)>, Mark) {
     let stamp = Stamp::first(&mut Rng::with_seed(seed));

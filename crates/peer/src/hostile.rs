@@ -7,8 +7,8 @@ use crate::Peer;
 use crate::cell::{Contents, Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
 use crate::env::Batch;
 use crate::message::{
-    Answer, ChunkTalk, DepositTalk, Entrance, FeedTalk, Hint, Message, Petition, RouteTalk, Sealed, SeatTalk, ThawTalk,
-    Word,
+    AdmissionTalk, Answer, ChunkTalk, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Message, Petition,
+    RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
 };
 
 /// Each is said in the name of some cell.
@@ -48,12 +48,18 @@ pub enum Lie {
     Frozen(CellId),
     /// Keep a seat in the successor of this ward of mine.
     Succeed(CellId),
+    /// This is my lineage.
+    Lineage(wire::Chain),
 }
 
 /// Each is asked about some cell. Anybody may, but not without end.
 #[derive(Clone, Debug)]
 pub enum Demand {
-    Act { login: u32, id: ActionId, action: Bytes },
+    Act {
+        login: u32,
+        id: ActionId,
+        action: Bytes,
+    },
     Knock(u32),
     Lookup,
     Where,
@@ -61,6 +67,26 @@ pub enum Demand {
     Audit,
     Events,
     Chunk(wire::Hash),
+    /// An invite, by its maker and the id of its code.
+    Withdraw(PlayerId, wire::CodeId),
+}
+
+/// The message in a packet's head, after the one byte of its frame.
+fn message_in(head: &[u8]) -> Option<Message> {
+    wire::decode(head.strip_prefix(&[0])?).ok()
+}
+
+/// Whether a packet lets its receiver into a cell, or shows it any of the contents.
+pub fn shows_a_cell(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Answer(..) | Message::Feed(..) | Message::Chunk(..)))
+}
+
+pub fn is_a_lineage(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Admission(AdmissionTalk::Lineage(..))))
+}
+
+pub fn tells_of_expulsions(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Admission(AdmissionTalk::Expulsions { .. })))
 }
 
 impl Peer {
@@ -113,6 +139,7 @@ impl Peer {
                 let talk = Box::new(DepositTalk::Hold { contents, sources: Vec::new(), seat: true });
                 Message::Deposit { ward, custodian: cell, talk }
             }
+            Lie::Lineage(chain) => Message::Admission(AdmissionTalk::Lineage(chain, None)),
         };
         self.env.net.shout(&victim, &message);
     }
@@ -146,6 +173,9 @@ impl Peer {
                 Message::Feed(cell, FeedTalk::Tap { have: Some(Version(1)), attachment: None, relay: true, pass: None })
             }
             Demand::Chunk(hash) => Message::Chunk(hash, ChunkTalk::Want { ahead: 0 }),
+            Demand::Withdraw(maker, code) => {
+                Message::Petition(cell, Petition::Invites(0, InviteRequest::Withdraw(maker, code)))
+            }
         };
         net.shout(&victim, &message);
     }

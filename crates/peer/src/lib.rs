@@ -15,11 +15,13 @@
 //! | `coordinator` | petitions into commands, and committed commands into answers and events       |
 //! | `host`        | replicas: seats, sleep and checkpoints, shedding and recruiting               |
 //! | `player`      | finding the avatar, retries, and what a client may be shown                   |
+//! | `admission`   | invites, lineages and expulsions                                              |
 //! | `backup`      | copies of cells, and a new world made of them                                 |
 //!
 //! A shell drives it through [`Peer::handle`] and [`Peer::flush`]; see [`Input`] and [`Effect`]. The `driftmoor`
 //! binary is one shell, and the lab's simulator another.
 
+mod admission;
 mod allowance;
 pub mod backup;
 mod cell;

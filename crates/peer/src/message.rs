@@ -5,17 +5,18 @@ use std::time::Duration;
 
 use group::Position;
 use link::Vitals;
-use protocol::{Outcome, Tag};
+use protocol::{Outcome, Rejection, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{
-    ActionId, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Index, MemberId, PeerId, PlayerId, Signature, Tick,
-    Version,
+    ActionId, Bytes, CellId, Chain, ChunkRef, CodeId, Contact, Epoch, Hash, Index, MemberId, PeerId, Permit, PlayerId,
+    Signature, Tick, Version,
 };
 
 use crate::backup::Snapshot;
 use crate::cell::{
-    Contents, Delivery, Digest, Founding, Login, Promise, Report, Round, Start, TransferNumber, Whereabouts,
+    Contents, Delivery, Digest, Founding, Login, Maker, Promise, Report, Round, Start, TransferNumber, Whereabouts,
 };
+use crate::env::{Expulsion, ExpulsionId};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
 pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
@@ -49,6 +50,16 @@ pub(crate) enum Message {
         custodian: CellId,
         talk: Box<DepositTalk>,
     },
+    Admission(AdmissionTalk),
+}
+
+/// What a sender must have shown for its message to count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Needs {
+    Nothing,
+    /// It may have been expelled.
+    Lineage,
+    Admission,
 }
 
 /// Reads a message and writes it again, for tests of the format from outside.
@@ -57,6 +68,47 @@ pub fn respell(message: &[u8]) -> Result<Bytes, wire::Malformed> {
 }
 
 impl Message {
+    pub fn needs(&self) -> Needs {
+        match self {
+            // A newcomer must find a cell, and apply there.
+            Self::Overlay(_) | Self::Petition(_, Petition::Apply(_)) => Needs::Nothing,
+            Self::Route(
+                _,
+                RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou,
+            )
+            | Self::Admission(AdmissionTalk::Who) => Needs::Nothing,
+            // These count only from a member or a known voter, and an expelled one serves until it has been replaced.
+            Self::Group(..) | Self::Answer(..) | Self::Seat(..) | Self::Petition(_, Petition::Word { .. }) => {
+                Needs::Nothing
+            }
+            Self::Petition(
+                _,
+                Petition::Thaw(_, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
+            )
+            | Self::Deposit { .. } => Needs::Nothing,
+            Self::Offer(_, OfferTalk::Willing { .. } | OfferTalk::Ready(_) | OfferTalk::Prepared { .. }) => {
+                Needs::Admission
+            }
+            Self::Offer(..) | Self::Compare(_, Comparison::State(_)) | Self::Poll(..) => Needs::Nothing,
+            Self::Feed(_, FeedTalk::Tap { .. } | FeedTalk::Renew) | Self::Chunk(_, ChunkTalk::Want { .. }) => {
+                Needs::Admission
+            }
+            // These are signed or hashed, or count only from one whom we asked.
+            Self::Feed(..) | Self::Chunk(..) => Needs::Nothing,
+            Self::Admission(AdmissionTalk::Lineage(..) | AdmissionTalk::Expulsions { .. }) => Needs::Nothing,
+            Self::Admission(AdmissionTalk::Digest(_)) => Needs::Nothing,
+            Self::Compare(..) | Self::Admission(AdmissionTalk::Have { .. }) => Needs::Lineage,
+            Self::Petition(..) | Self::Route(..) | Self::Friends { .. } | Self::HostName(_) => Needs::Admission,
+            Self::Providers(None) => Needs::Admission,
+            Self::Providers(Some(_)) => Needs::Nothing,
+        }
+    }
+
+    /// Whether the sender tells somebody who is looking for a cell that it is a host, and so will want to be believed.
+    pub fn is_testimony(&self) -> bool {
+        matches!(self, Self::Overlay(overlay::Message::Answer { value: Some(_), .. }))
+    }
+
     /// The cell whose voter the sender must be, if the message is to count. A group checks its own messages, and a feed
     /// knows its own coordinator.
     pub fn speaks_for(&self) -> Option<CellId> {
@@ -72,7 +124,7 @@ impl Message {
             | Self::Seat(cell, SeatTalk::Invite { .. })
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
             Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
-            Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) | Self::Providers(_) => None,
+            Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) | Self::Providers(_) | Self::Admission(_) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }
@@ -177,6 +229,10 @@ pub(crate) enum Petition {
     Gauged(Vitals),
     Snapshot(Tag),
     Mail(Tag, Box<crate::cell::Mail>),
+    /// To the home of an invite's maker: let me in.
+    Apply(Box<Application>),
+    /// With a number that comes back in the answer.
+    Invites(u32, InviteRequest),
     /// To a custodian, about this ward.
     Thaw(CellId, ThawTalk),
 }
@@ -212,6 +268,56 @@ pub(crate) enum DepositTalk {
     Hold { contents: Contents, sources: Vec<Contact>, seat: bool },
     /// The custodian has committed this successor.
     Wake { founding: Founding, sources: Vec<Contact> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Application {
+    pub maker: PeerId,
+    pub code: CodeId,
+    pub proof: Signature,
+    pub name: String,
+    /// From a long invite.
+    pub permit: Option<Box<Permit>>,
+}
+
+/// Each is answered with all of one maker's invites.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum InviteRequest {
+    List(PeerId),
+    Record(Box<Permit>),
+    /// With the id of its code.
+    Withdraw(PeerId, CodeId),
+}
+
+impl InviteRequest {
+    pub fn maker(&self) -> PeerId {
+        match self {
+            Self::List(maker) | Self::Withdraw(maker, _) => *maker,
+            Self::Record(permit) => permit.maker.peer(),
+        }
+    }
+}
+
+/// The expulsions in one message. The longest fits, and their signatures take a few milliseconds to check.
+pub(crate) const MAX_EXPULSION_BYTES: usize = 15 << 10;
+
+/// Digests are of all the expulsions that the sender knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum AdmissionTalk {
+    /// Show me your lineage.
+    Who,
+    Lineage(Chain, Option<Hash>),
+    Digest(Option<Hash>),
+    /// Send me the others. With `answer`, say the same if you lack any of these.
+    Have {
+        ids: Vec<ExpulsionId>,
+        answer: bool,
+    },
+    /// They are news unless they were asked for.
+    Expulsions {
+        expulsions: Vec<Expulsion>,
+        is_news: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -290,6 +396,13 @@ pub(crate) enum Answer {
         ward: CellId,
         report: Report,
         wants_log: bool,
+    },
+    /// The maker's lineage, and the half of the invite's key that the applicant lacks.
+    Admission(Result<Box<(Chain, wire::Stub)>, Rejection>),
+    Invites {
+        serial: u32,
+        makers: Vec<Maker>,
+        is_full: bool,
     },
 }
 

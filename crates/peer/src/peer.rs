@@ -8,11 +8,13 @@ use link::{Condition, Health, Links};
 use overlay::Overlay;
 use wire::{Blob, Bug, CellId, Contact, NamedPeer, Secrets, Time, decode, encode};
 
+use crate::admission::{self, Applicant, Gate, Gossip, Requests};
 use crate::allowance::Allowances;
 use crate::cell::Clocks;
 use crate::discovery::{self, DhtUse, HostNames};
 use crate::env::{
-    Chunks, Disk, Env, Feeds, GoBetweens, Net, PEER_SHELF, Providers, Quest, Record, Routes, Signal, Stamp, Waiter,
+    Chunks, Disk, Env, Feeds, GoBetweens, Lineages, Net, PEER_SHELF, Providers, Quest, Record, Routes, Signal, Stamp,
+    Waiter,
 };
 use crate::friends::Friends;
 use crate::habit::Habit;
@@ -53,8 +55,10 @@ pub struct Peer {
     pub(crate) friends: Friends,
     pub(crate) host_names: HostNames,
     allowances: Allowances,
-    /// The wall clock, when the peer started.
-    date: Duration,
+    pub(crate) applicant: Option<Box<Applicant>>,
+    pub(crate) gate: Gate,
+    pub(crate) gossip: Gossip,
+    pub(crate) requests: Requests,
     listening: SocketAddr,
     pub(crate) mapped: Option<SocketAddr>,
     pub(crate) dht: DhtUse,
@@ -114,6 +118,8 @@ impl Peer {
             now,
             booted: now,
             has_returned: !contacts(Record::Contacts).is_empty(),
+            booted_on: date,
+            lineages: Lineages::load(&world, me.id, record(Record::Lineage), record(Record::Expulsions)),
             me,
             links: Links::new(&identity, &world, game.id(), rng.fork(), now),
             overlay: Overlay::new(me.id, known, rng.fork(), now)
@@ -161,13 +167,15 @@ impl Peer {
         host.drive(&mut env);
         let remembered = record(Record::Whereabouts).and_then(|whereabouts| decode(whereabouts).ok());
         let friends = Friends::load(record(Record::Friends), me.id, &name);
+        let applicant = invite.filter(|_| !env.net.lineages.is_admitted(me.id));
+        let applicant = applicant.and_then(|invite| Applicant::new(&env.net, invite, &name)).map(Box::new);
         let mut player = Player::new(&mut env, name, invite, remembered);
         // What a folder saw before it was restored may be older than what its player has seen since.
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
         player.recall(last_seen.and_then(|last_seen| decode(last_seen).ok()));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;
-        Ok(Self {
+        let mut peer = Self {
             env,
             host,
             player,
@@ -175,7 +183,10 @@ impl Peer {
             friends,
             host_names,
             allowances: Allowances::default(),
-            date,
+            applicant,
+            gate: Gate::default(),
+            gossip: Gossip::default(),
+            requests: Requests::default(),
             listening: addr,
             mapped: None,
             dht: DhtUse::default(),
@@ -187,7 +198,9 @@ impl Peer {
             saved_addresses: 0,
             course: Course::Running,
             unsynced: Vec::new(),
-        })
+        };
+        peer.mind_own_standing();
+        Ok(peer)
     }
 
     /// Only for telling people when a friend was last seen.
@@ -309,7 +322,8 @@ impl Peer {
             [routes.wake(), chunks.wake(), feeds.wake(), self.host.wake(), self.player.wake, self.inquiries.wake()];
         parts
             .into_iter()
-            .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at()])
+            .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
+            .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .fold(self.chores_at, Time::min)
     }
 
@@ -349,6 +363,7 @@ impl Peer {
         if now >= feeds.wake() {
             feeds.tend(net, routes);
         }
+        self.tend_application();
         if now >= self.chores_at {
             self.chores_at = now + CHORES;
             self.do_chores();
@@ -365,6 +380,8 @@ impl Peer {
         }
         net.links.set_handicap(disk.handicap());
         self.go_betweens.tend(net);
+        self.gate.expire(net.now);
+        self.gossip.tend(net);
         feeds.report_uplink(net, routes);
         if condition == Condition::Sick {
             return;
@@ -378,6 +395,8 @@ impl Peer {
         self.rounds += 1;
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE) {
             self.host_names.forget_who_was_told();
+            let Net { lineages, links, overlay, .. } = net;
+            lineages.sweep(|peer| links.heard(peer) || overlay.is_in_touch(peer));
         }
         self.habit.count_round();
         let contacts = net.overlay.len();
@@ -404,8 +423,8 @@ impl Peer {
 
     fn save_contacts_and_clocks(&mut self) {
         self.friends.save(&mut self.env);
-        let Env { net: Net { overlay, now, booted, .. }, disk, .. } = &mut self.env;
-        let clocks = Clocks { date: self.date + (*now - *booted), ticks: self.host.ticks(*now) };
+        let clocks = Clocks { date: self.env.net.date(), ticks: self.host.ticks(self.env.net.now) };
+        let Env { net: Net { overlay, .. }, disk, .. } = &mut self.env;
         disk.put_casually(Record::Clocks, encode(&clocks));
         (self.saved_contacts, self.saved_addresses) = (overlay.len(), overlay.address_book().len());
         disk.put_casually(Record::Contacts, encode(&overlay.contacts()));
@@ -421,6 +440,7 @@ impl Peer {
                 match waiter {
                     Waiter::Replica(cell) => self.host.on_written(cell, self.env.disk.durable()),
                     Waiter::Send(to, message) => self.env.net.send(&to, *message),
+                    Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),
                 }
             }
             self.host.drive(&mut self.env);
@@ -429,6 +449,9 @@ impl Peer {
             }
             if self.env.net.now >= self.inquiries.wake() {
                 self.inquiries.tend(&mut self.env);
+            }
+            if self.env.net.now >= self.requests.wake() {
+                self.tend_requests();
             }
             if !(self.drain_signals() | self.drain_overlay() | self.drain_links()) {
                 return;
@@ -449,6 +472,8 @@ impl Peer {
                     self.host.on_routed(env, cell);
                     self.player.on_routed(env, cell);
                     self.inquiries.on_routed(env.net.now, cell);
+                    self.requests.hurry(&env.net, Some(cell));
+                    self.applicant.iter_mut().for_each(|applicant| applicant.on_routed(env.net.now, cell));
                 }
                 Signal::Copied(cell) => self.host.on_copied(env, cell),
                 Signal::ImageRead(cell, hash, contents) => self.host.on_image_read(env, cell, hash, contents),
@@ -519,7 +544,7 @@ impl Peer {
                             self.player.cell().filter(led).into_iter().for_each(|cell| routes.doubt(net, cell));
                         }
                         Health::Down => net.overlay.lost(peer),
-                        Health::Up => net.links.contact(peer).into_iter().for_each(|it| net.overlay.heard(net.now, it)),
+                        Health::Up => net.links.contact(peer).into_iter().for_each(|it| admission::heard(net, it)),
                     }
                     if self.go_betweens.includes(peer) {
                         self.go_betweens.tend(net);
@@ -537,6 +562,7 @@ impl Peer {
                 }
                 link::Output::Restarted(peer) => {
                     self.friends.on_restart(peer);
+                    net.lineages.has_forgotten_ours(peer);
                     self.host.on_peer(peer, true)
                 }
                 link::Output::Moved(contact) if contact.id == net.me.id => {
@@ -545,7 +571,7 @@ impl Peer {
                     net.overlay.join(net.now);
                     self.player.on_moved(net.now);
                 }
-                link::Output::Moved(contact) => net.overlay.heard(net.now, contact),
+                link::Output::Moved(contact) => admission::heard(net, contact),
                 // Its neighbours know the way. The lookup asks it too, and so calls it by that way.
                 link::Output::Seek(peer) => _ = net.overlay.find_peers(net.now, overlay::Key::of_peer(peer)),
             }
@@ -553,8 +579,9 @@ impl Peer {
         stirred
     }
 
-    /// The one gate for all that claims to speak for a cell.
-    fn dispatch(&mut self, from: Contact, message: Message, body: Blob) {
+    /// The two gates: for all that needs its sender to be admitted, and for all that claims to speak for a cell.
+    pub(crate) fn dispatch(&mut self, from: Contact, message: Message, body: Blob) {
+        let Some(message) = self.gate.screen(&mut self.env.net, from, message) else { return };
         if self.host.puts_off(&mut self.env, from, &message) {
             return;
         }
@@ -581,8 +608,14 @@ impl Peer {
         match message {
             Message::Overlay(message) => {
                 let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
-                env.net.overlay.receive(env.net.now, from, message, |_| hint);
+                let is_trusted = admission::is_trusted(&mut env.net, from);
+                env.net.overlay.receive_from(env.net.now, from, is_trusted, message, |_| hint);
                 self.host_names.tell(&mut env.net, &from);
+            }
+            Message::Admission(talk) => self.on_admission_talk(from, talk),
+            Message::Answer(cell, Answer::Admission(verdict)) => self.on_verdict(cell, verdict),
+            Message::Answer(cell, Answer::Invites { serial, makers, is_full }) => {
+                self.on_invites(cell, serial, &makers, is_full)
             }
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Providers(None) => env.serve_providers(from),
@@ -612,7 +645,10 @@ impl Peer {
                 self.player.on_answer(env, from, cell, answer)
             }
             Message::Answer(..) => {}
-            Message::Route(cell, RouteTalk::Where { doubt, roster }) => host.on_where(env, from, cell, doubt, roster),
+            Message::Route(cell, RouteTalk::Where { doubt, roster }) => {
+                host.offer_to_witness(&mut env.net, from, cell, roster);
+                host.on_where(env, from, cell, doubt, roster)
+            }
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
             Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
             Message::Route(cell, RouteTalk::Here(hint)) if env.routes.hint(cell).is_some() => {
@@ -655,37 +691,4 @@ impl Peer {
 }
 
 #[cfg(test)]
-mod tests {
-    use wire::{Identity, Planted, Rng, World};
-
-    use super::*;
-
-    #[test]
-    fn whoever_has_worked_out_the_generator_of_nonces_cannot_tell_a_member_id() {
-        let drawn = |entropy| {
-            let boot = Boot {
-                game: &rules::Driftmoor,
-                date: Default::default(),
-                identity: Identity::from_secret([1; 32]),
-                world: World::new([0; 32], 1, 1),
-                addr: ([127, 0, 0, 1], 1).into(),
-                name: String::new(),
-                origin: Origin::Return,
-                entropy,
-                records: Vec::new(),
-                chunks: Vec::new(),
-                guard: Default::default(),
-                planted: Planted::default(),
-            };
-            let Peer { mut env, mut host, .. } = Peer::boot(Time(0), boot).unwrap();
-            env.net.rng = Rng::with_seed(7);
-            host.found(&mut env);
-            host.drive(&mut env);
-            let put = |edit| if let crate::Edit::Put(key, value) = edit { Some((key, value)) } else { None };
-            let mut records = env.disk.take_batch(Time(0)).unwrap().edits.into_iter().filter_map(put);
-            records.find_map(|(key, value)| crate::stored::group(key, &value)).unwrap().0
-        };
-        assert_eq!(drawn(1), drawn(1));
-        assert_ne!(drawn(1), drawn(2));
-    }
-}
+mod tests;

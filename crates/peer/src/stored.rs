@@ -33,6 +33,11 @@ pub fn whereabouts(value: &[u8]) -> Option<CellId> {
     wire::decode::<(Whereabouts, u32)>(value).ok().map(|(whereabouts, _login)| whereabouts.cell)
 }
 
+/// The record that is put once the peer has been admitted. It is a [`wire::Chain`].
+pub fn lineage_key() -> Key {
+    Record::Lineage.key()
+}
+
 /// The record of other peers' names.
 pub fn friends_key() -> Key {
     Record::Friends.key()

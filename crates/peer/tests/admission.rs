@@ -31,7 +31,7 @@ struct Net {
 impl Net {
     /// The first founds the world, and the rest join at once.
     fn of(admission: Admission, peers: impl Iterator<Item = (u32, [u8; 4])>) -> Self {
-        let world = World { admission, ..World::new([1; 32], 2, 9) };
+        let world = World { admission, ..World::new([1; 32], 2, 9) }.founded_by(identity(DEAR[0]).id());
         let (now, peers_so_far, inputs, datagrams, replies) = Default::default();
         let mut net = Self { world, now, peers: peers_so_far, inputs, datagrams, replies };
         for (port, (number, ip)) in (7000..).zip(peers) {
@@ -42,7 +42,8 @@ impl Net {
     }
 
     fn start(&mut self, identity: Identity, addr: SocketAddr) {
-        let origin = self.peers.first().map_or(Origin::Found, |(_, founder)| Origin::Invited(founder.invite()));
+        let origin = self.peers.first_mut().and_then(|(_, founder)| founder.invite(Default::default()));
+        let origin = origin.map_or(Origin::Found, Origin::Invited);
         let (contact, entropy) = (Contact::new(identity.id(), addr), self.peers.len() as u128);
         let (name, records, chunks, planted) = (String::new(), Vec::new(), Vec::new(), Planted::default());
         let boot = Boot {

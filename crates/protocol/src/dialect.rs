@@ -100,7 +100,10 @@ impl<A: Serialize> Request<A> {
             Self::Snapshot { tag, cell } => Request::Snapshot { tag, cell },
             Self::Read { tag, cell, hash } => Request::Read { tag, cell, hash },
             Self::Status { tag } => Request::Status { tag },
-            Self::Invite { tag } => Request::Invite { tag },
+            Self::Invite { tag, options } => Request::Invite { tag, options },
+            Self::Invitations { tag, maker } => Request::Invitations { tag, maker },
+            Self::Withdraw { tag, maker, invite } => Request::Withdraw { tag, maker, invite },
+            Self::Expel { tag, maker, invite, guest } => Request::Expel { tag, maker, invite, guest },
             Self::Vouch { tag, accept_loss } => Request::Vouch { tag, accept_loss },
         }
     }
@@ -139,6 +142,7 @@ impl Reply {
             Self::Read { tag, data } => Reply::Read { tag, data },
             Self::Status { tag, status } => Reply::Status { tag, status },
             Self::Invite { tag, invite } => Reply::Invite { tag, invite },
+            Self::Invitations { tag, invites, is_complete } => Reply::Invitations { tag, invites, is_complete },
             Self::Vouched { tag, cells } => Reply::Vouched { tag, cells },
             Self::Error { tag, message } => Reply::Error { tag, message },
         })

@@ -7,6 +7,7 @@
 //! that the game declares.
 
 mod dialect;
+mod invitations;
 mod outcome;
 mod status;
 
@@ -14,11 +15,12 @@ use std::sync::Arc;
 
 pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
+pub use invitations::{Admission, Guest, Invitation, InviteOptions, Rejection};
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 pub use status::{Alarm, Friend, Hosted, Limit, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting};
 use ts_rs::TS;
-use wire::{ActionId, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
+use wire::{ActionId, Branch, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
 
 /// Raised whenever a request or reply changes its form or meaning.
 pub const API_VERSION: u16 = 1;
@@ -87,8 +89,31 @@ pub enum Request<A = Bytes> {
     Status {
         tag: Tag,
     },
+    /// Makes a new invite. It is answered once the invite works without this peer.
     Invite {
         tag: Tag,
+        #[serde(default)]
+        #[ts(as = "Option<InviteOptions>", optional)]
+        options: InviteOptions,
+    },
+    /// The invites that a player has made, and who came by them.
+    Invitations {
+        tag: Tag,
+        maker: PlayerId,
+    },
+    /// Closes an invite, and leaves those who came by it alone. Answered by the maker's [`Reply::Invitations`].
+    Withdraw {
+        tag: Tag,
+        maker: PlayerId,
+        invite: Branch,
+    },
+    /// Expels one guest of an invite, or all of them, with all whom they invited, and closes the invite. It cannot be
+    /// undone. Answered by the maker's [`Reply::Invitations`].
+    Expel {
+        tag: Tag,
+        maker: PlayerId,
+        invite: Branch,
+        guest: Option<PlayerId>,
     },
     /// The owner's word that the data folder is no old copy, and that no copy of it has run elsewhere. A false word can
     /// lose saved actions, so a client sends this only when a person has said so.
@@ -174,6 +199,12 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
         tag: Tag,
         invite: String,
     },
+    Invitations {
+        tag: Tag,
+        invites: Vec<Invitation>,
+        /// False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
+        is_complete: bool,
+    },
     /// The unconfirmed replicas that took the owner's word. A bare majority will do for them now.
     Vouched {
         tag: Tag,
@@ -258,6 +289,8 @@ pub enum Wait {
     PlayingElsewhere,
     #[error("your cell has two histories, and one does not follow from the other; restart this peer to play on")]
     TwoHistories,
+    #[error("{admission}")]
+    NotAdmitted { admission: Admission },
 }
 
 /// A cell's whole committed contents.

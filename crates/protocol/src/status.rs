@@ -10,6 +10,9 @@ use wire::{CellId, Epoch, Hash, PeerId, Reach};
 pub struct Status {
     pub peer: PeerId,
     pub world: Hash,
+    pub admission: crate::Admission,
+    /// Who invited whom, from the founder down to this peer.
+    pub lineage: Vec<Friend>,
     /// Where other peers see this one, and whether strangers can call it there.
     pub addr: SocketAddr,
     pub reach: Reach,

@@ -6,13 +6,16 @@ use std::str::FromStr;
 use data_encoding::BASE32_DNSSEC;
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, CellId, Contact, Hash, NamedPeer, PlayerId, RulesId, WIRE_VERSION, decode, encode};
+use crate::{Admission, CellId, Code, Contact, Hash, NamedPeer, PeerId, Permit, RulesId, WIRE_VERSION, decode, encode};
 
 /// Fixed when a world is founded.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct World {
-    /// Known only to those who were invited.
+    /// Lets whoever has seen an invite find the world's peers and call them. It admits nobody: a
+    /// [`Lineage`](crate::Lineage) does.
     pub secret: [u8; 32],
+    /// A hash of the key at which every lineage begins.
+    pub founder: [u8; 16],
     /// The islands are generated from this.
     pub seed: u64,
     /// Cells in a row. The last row may be short.
@@ -28,12 +31,13 @@ pub struct World {
 }
 
 impl World {
-    /// A guarded world of `cells` cells, as near to square as it can be.
+    /// A guarded world of `cells` cells, as near to square as it can be. It has [no founder](Self::founded_by) yet.
     pub fn new(secret: [u8; 32], seed: u64, cells: u32) -> Self {
         let root = cells.isqrt();
         let width = root + u32::from(root * root < cells);
         Self {
             secret,
+            founder: [0; 16],
             seed,
             width,
             cells,
@@ -42,6 +46,16 @@ impl World {
             sandbox: false,
             providers: None,
         }
+    }
+
+    /// The same world, with every lineage beginning at `founder`.
+    pub fn founded_by(self, founder: PeerId) -> Self {
+        let hash = blake3::derive_key("driftmoor founder", [self.secret, founder.0].as_flattened());
+        Self { founder: std::array::from_fn(|at| hash[at]), ..self }
+    }
+
+    pub fn is_founder(&self, peer: PeerId) -> bool {
+        self.founded_by(peer) == *self
     }
 
     /// Another world with the same map. Their peers cannot talk, since they know different secrets.
@@ -65,18 +79,27 @@ impl fmt::Debug for World {
     }
 }
 
-/// All that a newcomer needs: the world, some of its peers, and whom to start beside.
+/// All that a newcomer needs: the world, some of its peers, and the code of a [`Permit`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invite {
     pub world: World,
     pub rules: RulesId,
-    pub inviter: PlayerId,
+    pub code: Code,
+    /// Only in a *long* invite, which was given out before its permit was known to have reached its cell.
+    pub permit: Option<Box<Permit>>,
     /// Where the inviter was. It serves if the inviter cannot be asked.
     pub cell: CellId,
     /// The inviter first, then others in case the inviter has left.
     pub contacts: Vec<Contact>,
     /// For when all those addresses have changed.
     pub names: Vec<NamedPeer>,
+}
+
+impl Invite {
+    /// Whose home cell has the permit, or is to get it.
+    pub fn maker(&self) -> Option<PeerId> {
+        self.permit.as_ref().map(|permit| permit.maker.peer()).or(self.contacts.first().map(|inviter| inviter.id))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -127,13 +150,12 @@ impl FromStr for Invite {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::PeerId;
 
     fn invite() -> Invite {
         let inviter = Contact::new(PeerId([7; 32]), "127.0.0.1:4000".parse().unwrap());
         let (world, rules) = (World::new([1; 32], 2, 200_000), RulesId { version: 3, fingerprint: [4; 6] });
         let names = vec![NamedPeer { id: inviter.id, host: "home.example.org:4000".parse().unwrap() }];
-        Invite { world, rules, inviter: inviter.id, cell: CellId(9), contacts: vec![inviter], names }
+        Invite { world, rules, code: Code([5; _]), permit: None, cell: CellId(9), contacts: vec![inviter], names }
     }
 
     #[test]

@@ -118,8 +118,23 @@ export class Client {
     return (await this.question({ type: "status", tag: ++this.lastTag })).status;
   }
 
-  async invite(): Promise<string> {
-    return (await this.question({ type: "invite", tag: ++this.lastTag })).invite;
+  /** A new invite. */
+  async invite(options: Api.InviteOptions = {}): Promise<string> {
+    return (await this.question({ type: "invite", tag: ++this.lastTag, options })).invite;
+  }
+
+  /** The invites that a player has made, and who came by them. */
+  invitations(maker: Api.PeerId): Promise<Answer<"invitations">> {
+    return this.question({ type: "invitations", tag: ++this.lastTag, maker });
+  }
+
+  async withdraw({ maker, id: invite }: Api.Invitation): Promise<void> {
+    await this.question({ type: "withdraw", tag: ++this.lastTag, maker, invite }, "invitations");
+  }
+
+  /** Expels one guest of an invite, or with null all of them, with all whom they invited. */
+  async expel({ maker, id: invite }: Api.Invitation, guest: Api.PeerId | null): Promise<void> {
+    await this.question({ type: "expel", tag: ++this.lastTag, maker, invite, guest }, "invitations");
   }
 
   /** Actions still under way end as unknown. */
@@ -135,9 +150,9 @@ export class Client {
     return (this.lastAction = Math.max(this.lastAction, scene?.last_action ?? 0, now) + 1);
   }
 
-  private async question<Q extends Question>(request: Q): Promise<Answer<Q["type"]>> {
+  private async question<Q extends Question, A extends string = Q["type"]>(request: Q, answer?: A): Promise<Answer<A>> {
     const reply = await this.ask(`question ${request.tag}`, request, PATIENCE_MS);
-    if (reply?.type === request.type) return reply as Answer<Q["type"]>;
+    if (reply?.type === (answer ?? request.type)) return reply as Answer<A>;
     throw new Error(reply?.type === "error" ? reply.message : "the peer did not answer in time. Is it running?");
   }
 

@@ -38,6 +38,7 @@ const MAX_GUESSED_TICKS = 20;
 export type Panel =
   | { name: "craft" | "build" | "map" | "logbook" | "mural" | "help" | "name" | "home" }
   | { name: "trade"; partner?: PeerId }
+  | { name: "invitations" }
   | { name: "building"; id: BuildingId };
 
 /** Exists once the first scene has come. From then on there is always one to show, though it may be stale. */

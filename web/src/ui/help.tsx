@@ -1,6 +1,5 @@
 import { limits } from "@driftmoor/client";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { launcher } from "../connect";
 import { fit, type Props, Window } from "./parts";
 import { portrait } from "./pictures";
 
@@ -43,9 +42,6 @@ export function Name({ game }: Props) {
 }
 
 export function Help({ game }: Props) {
-  const [invite, setInvite] = useState("");
-  useEffect(() => void game.client.invite().then(setInvite, () => {}), []);
-  const command = invite && `driftmoor join ${invite}`;
   return (
     <Window game={game} title="Driftmoor" about="A world with no server. Its players host it, and you are one.">
       <dl>
@@ -75,23 +71,9 @@ export function Help({ game }: Props) {
           Change your name
         </button>
         <h3>Bring a friend</h3>
-        <p>
-          {launcher
-            ? "This world is local, so it can be joined only from this machine."
-            : "Whoever runs this starts beside you."}
-        </p>
-        <footer>
-          <input
-            readOnly
-            aria-label="Invite"
-            value={command}
-            placeholder="Asking your peer…"
-            onFocus={({ currentTarget }) => currentTarget.select()}
-          />
-          <button class="primary" disabled={!invite} onClick={() => navigator.clipboard.writeText(command)}>
-            Copy
-          </button>
-        </footer>
+        <button class="primary" onClick={() => game.open({ name: "invitations" })}>
+          Invite a friend
+        </button>
       </section>
     </Window>
   );

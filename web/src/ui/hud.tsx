@@ -8,6 +8,7 @@ import { sound } from "../game/sound";
 import { Building } from "./building";
 import { Chat } from "./chat";
 import { Help, Name } from "./help";
+import { Invitations } from "./invitations";
 import { Home } from "./home";
 import { Build, Craft } from "./making";
 import { WorldMap } from "./map";
@@ -28,6 +29,7 @@ const WINDOWS = {
   logbook: Logbook,
   mural: Mural,
   help: Help,
+  invitations: Invitations,
   name: Name,
 };
 const TOOL_ICONS = {

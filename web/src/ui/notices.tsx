@@ -4,6 +4,7 @@ import { type Client, refusals, stalenesses, type Wait } from "@driftmoor/client
 import type { Game } from "../game/game";
 import { designInfo, islandName, sentence } from "../game/names";
 import { AlarmNotice } from "./alarms";
+import { notAdmitted } from "./invitations";
 import type { Props } from "./parts";
 import { awaited, useStatus } from "./status";
 
@@ -14,6 +15,7 @@ function waitingFor(why: Wait): string {
   if (why === "playing_elsewhere") return sentence(refusals.playing_elsewhere);
   if (why === "two_histories")
     return "Your island has two histories, and one does not follow from the other. Restart your peer to play on.";
+  if ("not_admitted" in why) return notAdmitted(why.not_admitted.admission);
   return "Your avatar is on its way, and lands as soon as that island answers.";
 }
 
@@ -45,7 +47,8 @@ function notice(
   if (!client.connected) return { tone: "warning", title: "Stale", words: NO_PEER };
   if (friends && (scene.stale || waiting))
     return { tone: "warning", title: "Stale", words: `This is the island as it was last seen. ${friends}` };
-  if (typeof waiting === "string") return { tone: "warning", title: "Not in play", words: waitingFor(waiting) };
+  if (waiting && (typeof waiting === "string" || "not_admitted" in waiting))
+    return { tone: "warning", title: "Not in play", words: waitingFor(waiting) };
   if (waiting)
     return { tone: "", title: `Bound for ${islandName(world, waiting.in_transit.to)}`, words: waitingFor(waiting) };
   if (scene.stale) {

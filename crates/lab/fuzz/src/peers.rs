@@ -21,14 +21,18 @@ const DISK_TIME: Duration = Duration::from_millis(2);
 const LEAVE: &[u8] = b"leave";
 
 pub fn world() -> World {
-    World { admission: wire::Admission::Relaxed, sandbox: true, ..World::new([1; 32], 2, 2) }
+    World { admission: wire::Admission::Relaxed, sandbox: true, ..World::new([1; 32], 2, 2) }.founded_by(contact(0).id)
 }
 
 pub fn invite() -> Invite {
+    let founder = wire::Lineage::of_founder(&world(), contact(0).id).expect("the first peer is the founder");
+    let (code, permit) =
+        wire::Permit::issue(&IDENTITIES[0], &founder, Default::default(), &mut wire::Secrets::from_seed(&[]));
     Invite {
         world: world(),
         rules: rules::id(),
-        inviter: contact(0).id,
+        code,
+        permit: Some(Box::new(permit)),
         cell: CellId(0),
         contacts: vec![contact(0)],
         names: Vec::new(),

@@ -30,11 +30,12 @@ const AUDITS_A_PEER: usize = 2;
 /// An audit wakes a cell and costs a lookup's handshakes, and a busy machine drowns if all come at once. They are begun
 /// this far apart, or closer if the last would otherwise have less than half of the time.
 const AUDIT_GAP: Duration = Duration::from_millis(20);
-/// The schedule stands still while a peer is asked for an invite, which it can give without asking anyone.
+/// The schedule stands still while a peer is asked for a long invite, which it can give without asking anyone.
 const INVITE_PATIENCE: Duration = Duration::from_millis(250);
 
 pub async fn invite(folder: &Path) -> Option<Invite> {
-    match timeout(INVITE_PATIENCE, ask(folder, &Request::Invite { tag: 0 })).await {
+    let options = api::InviteOptions { long: Some(true), ..Default::default() };
+    match timeout(INVITE_PATIENCE, ask(folder, &Request::Invite { tag: 0, options })).await {
         Ok(Some(Reply::Invite { invite, .. })) => invite.parse().ok(),
         _ => None,
     }

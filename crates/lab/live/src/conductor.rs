@@ -10,7 +10,8 @@ use anyhow::{Context, Result};
 use judge::{Judge, Life};
 use stage::judging::{self, JudgedGroups};
 use stage::scenario::DiskFate;
-use stage::{Arrival, Conditions, Cuts, Director, Order, PeerNo, dice};
+use stage::scenario::Start;
+use stage::{Arrival, Conditions, Cuts, Director, FOUNDER, Order, PeerNo, dice};
 use store::Seed;
 use wire::{Contact, Invite, Map, PeerId, Time};
 
@@ -202,15 +203,12 @@ impl<'a> Conductor<'a> {
         seats.iter().take(INVITERS).find_map(ask).unwrap_or_else(|| {
             self.written_invites += 1;
             let (id, addr) = (population.identity(chosen).id(), self.venue.network.plan().advertised(chosen).into());
+            // Only a seeded peer's lineage is known without asking it.
+            let is_seeded =
+                population.scenario().world.start == Start::Seeded && chosen.0 < population.scenario().peers.online;
+            let (maker, serial) = (if is_seeded { chosen } else { FOUNDER }, dice::mix(luck, self.written_invites));
             let contacts = vec![Contact::new(id, addr)];
-            Invite {
-                world: *population.world(),
-                rules: rules::id(),
-                inviter: id,
-                cell: population.haunt(chosen),
-                contacts,
-                names: Vec::new(),
-            }
+            population.written_invite((maker, &population.lineage(maker)), serial, population.haunt(chosen), contacts)
         })
     }
 

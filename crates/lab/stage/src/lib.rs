@@ -21,6 +21,6 @@ pub use addresses::Addresses;
 pub use director::{Arrival, Crowd, Director, GRACE, Group, Groups, NoGroups, Order};
 pub use net::{Conditions, Copies, Cut, CutId, Cuts, Endpoint, HomeLink, Path, Router, Shape, UDP_OVERHEAD};
 pub use player::{Move, Player, Sight};
-pub use population::{PeerNo, Place, Popularity, Population, Traits};
+pub use population::{FOUNDER, PeerNo, Place, Popularity, Population, Traits};
 pub use scenario::{BadScenario, Overrides, Scenario};
 pub use start::{Page, StartingCell, StartingDisk, StartingWorld};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Identity, Rng, World};
+use wire::{CellId, Contact, Identity, Invite, Lineage, Permit, Rng, Secrets, Terms, World};
 
 use crate::scenario::{Nat, Shares};
 use crate::{Addresses, Scenario, dice};
@@ -14,6 +14,9 @@ use crate::{Addresses, Scenario, dice};
 /// The lab's name for a peer. Those online at the start come first, then newcomers in order of arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerNo(pub u32);
+
+pub const FOUNDER: PeerNo = PeerNo(0);
+const GUESTS_EACH: u32 = 8;
 
 impl PeerNo {
     pub fn index(self) -> usize {
@@ -66,6 +69,7 @@ impl Population {
             sandbox: true,
             ..World::new(secret(&mut rng), rng.u64(..) >> 11, scenario.cells())
         };
+        let world = world.founded_by(identity(scenario.seed, FOUNDER).id());
         let popularity = Arc::new(Popularity::new(world.cells, scenario.players.zipf, &mut rng));
         Self { scenario: Arc::new(scenario.clone()), world, addresses, popularity }
     }
@@ -101,7 +105,49 @@ impl Population {
     }
 
     pub fn identity(&self, peer: PeerNo) -> Identity {
-        Identity::from_secret(secret(&mut self.rng("identity", peer)))
+        identity(self.scenario.seed, peer)
+    }
+
+    /// Who invited this peer, if it is there at the start of a seeded world. The founder invited eight, who share the next
+    /// 64 evenly, and so on. Each came by an invite of its own.
+    pub fn inviter(&self, peer: PeerNo) -> Option<PeerNo> {
+        let (mut first, mut size) = (0, 1);
+        while peer.0 >= first + size + size * GUESTS_EACH {
+            (first, size) = (first + size, size * GUESTS_EACH);
+        }
+        Some(PeerNo(first + peer.0.checked_sub(first + size)? % size))
+    }
+
+    /// The lineage that goes with that.
+    pub fn lineage(&self, peer: PeerNo) -> Lineage {
+        self.lineage_under(peer, |inviter| self.lineage(inviter))
+    }
+
+    pub(crate) fn lineage_under(&self, peer: PeerNo, lineage_of: impl FnOnce(PeerNo) -> Lineage) -> Lineage {
+        let id = self.identity(peer).id();
+        let lineage = self.inviter(peer).map_or_else(
+            || Lineage::of_founder(&self.world, id),
+            |inviter| {
+                let (maker, invite) =
+                    (lineage_of(inviter), Identity::from_secret(secret(&mut self.rng("invite", peer))));
+                maker.admit(&self.world, maker.grant(&self.identity(inviter), invite.id()), &invite, id)
+            },
+        );
+        lineage.expect("the lab's worlds admit any key")
+    }
+
+    /// A long invite that `maker` would have given, had it been asked in time. `serial` tells it from the others.
+    pub fn written_invite(
+        &self,
+        maker: (PeerNo, &Lineage),
+        serial: u64,
+        cell: CellId,
+        contacts: Vec<Contact>,
+    ) -> Invite {
+        let secrets = &mut Secrets::from_seed(&wire::encode(&(self.scenario.seed, serial)));
+        let (code, permit) = Permit::issue(&self.identity(maker.0), maker.1, Terms::default(), secrets);
+        let (world, permit) = (self.world, Some(Box::new(permit)));
+        Invite { world, rules: rules::id(), code, permit, cell, contacts, names: Vec::new() }
     }
 
     pub fn name(&self, peer: PeerNo) -> String {
@@ -132,6 +178,10 @@ impl Population {
             nat: one_of(rng, &peers.nat),
         }
     }
+}
+
+fn identity(seed: u64, peer: PeerNo) -> Identity {
+    Identity::from_secret(secret(&mut dice::rng(seed, "identity", &[peer.0.into()])))
 }
 
 fn secret(rng: &mut Rng) -> [u8; 32] {

@@ -9,7 +9,7 @@ use peer::{Mark, stored};
 use rayon::prelude::*;
 use rules::limits::PAGE_BYTES;
 use rules::{Avatar, Cell, Effects, Ledger};
-use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Map, MemberId, PlayerId};
+use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Lineage, Map, MemberId, PlayerId};
 
 use crate::scenario::Nat;
 use crate::{PeerNo, Population, dice};
@@ -78,6 +78,7 @@ pub struct StartingDisk {
 pub struct StartingWorld {
     population: Population,
     contacts: Vec<Contact>,
+    lineages: Vec<Lineage>,
     directory: Directory,
     cells: Vec<StartingCell>,
     providers: (peer::Key, Bytes),
@@ -98,6 +99,7 @@ impl StartingWorld {
         let mut contacts: Vec<_> = peers.par_iter().map(contact).collect();
         name_go_betweens(population, &mut contacts);
         let directory = Directory::new(&contacts);
+        let lineages = lineages(population);
         let (groups, seats) = place(population, &contacts, &directory);
 
         let mut residents = vec![Vec::new(); groups.len()];
@@ -128,7 +130,7 @@ impl StartingWorld {
             }
         });
         let providers = genesis::providers_record(&population.addresses().table());
-        Self { population: population.clone(), cells: cells.collect(), contacts, directory, providers, seats }
+        Self { population: population.clone(), cells: cells.collect(), contacts, lineages, directory, providers, seats }
     }
 
     /// By cell number.
@@ -141,11 +143,16 @@ impl StartingWorld {
         &self.contacts
     }
 
+    pub fn lineage(&self, peer: PeerNo) -> &Lineage {
+        &self.lineages[peer.index()]
+    }
+
     pub fn disk(&self, peer: PeerNo) -> StartingDisk {
         let me = self.contacts[peer.index()].id;
         let contacts = ideal_table(me, &self.directory, &mut self.population.rng("table", peer));
         let (mut records, mark) = genesis::peer_records(&contacts);
         records.push(self.providers.clone());
+        records.push(genesis::lineage_record(self.lineage(peer)));
         let mut chunks = Vec::new();
         for (cell, member) in &self.seats[peer.index()] {
             let cell = &self.cells[cell.0 as usize];
@@ -157,6 +164,20 @@ impl StartingWorld {
         }
         records.sort_unstable_by_key(|(key, _)| *key);
         StartingDisk { records, mark, chunks, contacts }
+    }
+}
+
+/// By peer. They are made a generation at a time, since each needs its inviter's.
+fn lineages(population: &Population) -> Vec<Lineage> {
+    let mut lineages = Vec::<Lineage>::new();
+    loop {
+        let is_ready = |peer: &PeerNo| population.inviter(*peer).is_none_or(|inviter| inviter.index() < lineages.len());
+        let generation: Vec<_> = population.first().skip(lineages.len()).take_while(is_ready).collect();
+        if generation.is_empty() {
+            return lineages;
+        }
+        let lineage = |peer| population.lineage_under(peer, |inviter| lineages[inviter.index()].clone());
+        lineages.extend(generation.into_par_iter().map(lineage).collect::<Vec<_>>());
     }
 }
 

@@ -35,7 +35,7 @@ const PURPOSE: &str = "driftmoor handshake";
 /// otherwise tell any stranger that a peer is here.
 const TAG_BITS: u64 = 0xfff;
 
-/// A peer's key, and its proof of having been invited.
+/// A peer's key, and its proof of having seen an invite. Whether it was admitted is for the layers above to ask.
 #[derive(Clone)]
 pub struct Credentials {
     identity: Identity,

@@ -114,6 +114,8 @@ pub struct Transport {
     me: PeerId,
     credentials: Credentials,
     admission: Admission,
+    /// The same, but for what keys must cost. Tests of floods cannot afford their attackers' keys.
+    key_rule: Admission,
     /// What two peers must agree on in order to talk.
     release: String,
 
@@ -151,6 +153,7 @@ impl Transport {
             me: identity.id(),
             credentials,
             admission: world.admission,
+            key_rule: world.admission,
             release,
             stand_ins: false,
             endpoint,
@@ -433,10 +436,10 @@ impl Transport {
             self.try_path(now, id, source.path, true);
         }
         loop {
-            let (me, stand_ins, session) = (self.me, self.stand_ins, self.session(id));
+            let (me, key_rule, stand_ins, session) = (self.me, self.key_rule, self.stand_ins, self.session(id));
             match session.quic.poll() {
                 None => return Ok(is_heard),
-                Some(Event::Opened(peer)) if peer == me => return Err(Malformed),
+                Some(Event::Opened(peer)) if peer == me || !key_rule.admits(peer) => return Err(Malformed),
                 Some(Event::Opened(peer)) => self.opened(now, id, peer, source.path),
                 Some(Event::Readable(class)) => session.read(class, stand_ins, packets)?,
                 Some(Event::Writable(class)) => session.unblock(class),

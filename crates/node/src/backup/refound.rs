@@ -66,6 +66,8 @@ impl Refounding {
         founder: Contact,
         marks: &Marks,
     ) -> Result<String> {
+        // No cell depends on the founder's key, which was not known until now.
+        self.new.world = profile.world;
         let (mut records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&random::<32>()));
         let unwritable =
             || format!("cannot write the world into {}. Make room, and use another --dir", folder.display());

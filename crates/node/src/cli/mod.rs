@@ -1,6 +1,7 @@
 //! A game's command. `new`, `join` and `run` are the peer; the others are clients of a running one.
 
 mod doctor;
+mod invitations;
 pub mod key;
 mod plain;
 mod status;
@@ -74,8 +75,8 @@ enum Command<P: Play> {
     },
     /// Come back to the folder's world, on the same addresses unless others are given
     Run(Options),
-    /// Print an invite. Whoever has it can join, and starts beside you
-    Invite,
+    #[command(flatten)]
+    Invitations(invitations::Command),
     /// Show how this peer is doing, and what it hosts
     Status {
         /// Print one JSON object
@@ -148,11 +149,7 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         }
         Command::Join { invite, options } => host(app, &dir, Start::Join(Box::new(invite.parse()?)), options).await?,
         Command::Run(options) => host(app, &dir, Start::Run, options).await?,
-        Command::Invite => {
-            let invite = Client::in_folder(dir).await?.invite().await?;
-            print(&invite);
-            crate::founder::caveat(&invite.parse()?).inspect(|note| _ = writeln!(std::io::stderr(), "{note}"));
-        }
+        Command::Invitations(command) => print(&command.run(&dir).await?),
         Command::Status { json } => {
             let status = Client::in_folder(dir).await?.status().await?;
             print(&if json { serde_json::to_string(&status)? } else { status::describe(&status) });

@@ -1,6 +1,6 @@
 //! `driftmoor status`.
 
-use protocol::{Hosted, Limit, Restored, Role, Status};
+use protocol::{Admission, Hosted, Limit, Restored, Role, Status};
 use wire::Reach;
 
 use super::text::{Sheet, bytes, list, wrap};
@@ -13,6 +13,7 @@ pub fn describe(status: &Status) -> String {
     sheet.section("Peer", [status.peer.to_string()]);
     sheet.section("World", [format!("{:.8}, reached at {}", status.world, status.addr)]);
     sheet.section("ALARM", alarms(status).flat_map(|alarm| wrap(&alarm)));
+    sheet.section("Invited", invited(status).iter().flat_map(|words| wrap(words)));
     sheet.section("Reach", reach(status));
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
     sheet.section("Waiting", super::waiting::rows(status));
@@ -57,6 +58,15 @@ pub fn describe(status: &Status) -> String {
         sheet.line("If none will come, see `driftmoor vouch`.");
     }
     sheet.0
+}
+
+fn invited(status: &Status) -> Option<String> {
+    if status.admission != Admission::Admitted {
+        return Some(format!("NOT ADMITTED: {}", status.admission));
+    }
+    let above = status.lineage.iter().rev().skip(1).map(|it| super::invitations::player(it.peer, it.name.as_deref()));
+    let above: Vec<_> = above.collect();
+    (!above.is_empty()).then(|| format!("by {}, who founded the world", above.join(", who was invited by ")))
 }
 
 /// The first of each kind, since one cause is seldom confined to one cell.

@@ -89,6 +89,7 @@ impl EventLoop {
                 Input::ClientCame(client)
             }
             Mail::Outlook(asker) => return asker.send(self.peer.outlook()).unwrap_or(()),
+            Mail::Admission(asker) => return asker.send(self.peer.admission()).unwrap_or(()),
             Mail::Reach(asker) => return asker.send(self.peer.reach()).unwrap_or(()),
             Mail::Counters(asker) => return asker.send(self.peer.usage()).unwrap_or(()),
         };

@@ -29,6 +29,7 @@ struct Machine {
 impl Machine {
     fn boot(number: u8, origin: Origin, mut clock: Clock) -> Self {
         let world = World { admission: Admission::Relaxed, ..World::new([1; 32], 1, 1000) };
+        let world = world.founded_by(Identity::from_secret([1; 32]).id());
         let (identity, dir) = (Identity::from_secret([number; 32]), TempDir::new().unwrap());
         let (folder, udp) = (Folder::lock(dir.path()).unwrap(), Udp::bind(([127, 0, 0, 1], 0).into()).unwrap());
         let ((mail, mailbox), (outbox, replies)) = (mail::mailbox(), Outbox::new(crate::Json::of::<api::Driftmoor>()));
@@ -92,7 +93,7 @@ fn a_laptop_that_wakes_marks_its_view_stale_and_dials_afresh_in_its_first_turn_a
     thread_local!(static SUSPENDED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
     let mut founder = Machine::boot(1, Origin::Found, Clock::start());
     run_until_current(&mut [&mut founder]);
-    let invited = Origin::Invited(founder.event_loop.peer.invite());
+    let invited = Origin::Invited(founder.event_loop.peer.invite(Default::default()).unwrap());
     let mut laptop = Machine::boot(2, invited, Clock::with(|| SUSPENDED.get()));
     run_until_current(&mut [&mut founder, &mut laptop]);
     let dials = laptop.event_loop.peer.usage().dials;

@@ -8,8 +8,9 @@ use peer::{Boot, ClientId, Effect, Input, Origin, Peer, Unreadable};
 use store::Records;
 use wire::{Blob, Hash, Identity, Invite, Map, Planted, Time, World};
 
-pub static WORLD: LazyLock<World> =
-    LazyLock::new(|| World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 2, 200_000) });
+pub static WORLD: LazyLock<World> = LazyLock::new(|| {
+    World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 2, 200_000) }.founded_by(identity().id())
+});
 const CLIENT: ClientId = ClientId(0);
 /// Past the deadline of any request.
 const LONG_ENOUGH: Duration = Duration::from_secs(15);
@@ -54,8 +55,8 @@ impl LonePeer {
         Ok(Self { peer, now, records, chunks, replies })
     }
 
-    pub fn invite(&self) -> Invite {
-        self.peer.invite()
+    pub fn invite(&mut self) -> Invite {
+        self.peer.invite(Default::default()).unwrap()
     }
 
     pub fn ask(&mut self, request: Request) {

@@ -24,7 +24,8 @@ fn invite_to_nowhere(socket: &UdpSocket) -> String {
     Invite {
         world,
         rules: rules::id(),
-        inviter: inviter.id,
+        code: wire::Code([0; _]),
+        permit: None,
         cell: CellId(0),
         contacts: vec![inviter],
         names: Vec::new(),

@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use link::{Class, Links, Output};
-use wire::{Blob, Contact, Identity, Invite, Rng, Time};
+use wire::{Blob, Contact, Invite, Rng, Time};
 
 use crate::world::{World, eventually, within};
 
@@ -22,7 +22,9 @@ struct Guest {
 
 impl Guest {
     fn new(number: u8, invite: &Invite) -> Self {
-        let (identity, socket) = (Identity::from_secret([number; 32]), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let mut rng = Rng::with_seed(number.into());
+        let identity = invite.world.admission.find_identity(|| std::array::from_fn(|_| rng.u8(..)));
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
         let me = Contact::new(identity.id(), socket.local_addr().unwrap());
         let links = Links::new(&identity, &invite.world, rules::id(), Rng::with_seed(number.into()), Time::default());
@@ -54,8 +56,8 @@ async fn detours_and_quics_own_traffic_count_against_the_upload_limit() {
     let mut world = World::empty();
     world.add(&["new", "--max-upload", "800kbit"]).await;
     let invite: Invite = eventually("an invite", async || world.client(0).invite().await.ok()).await.parse().unwrap();
-    let (host, start) = (invite.contacts[0], Instant::now());
     let mut guests = [1, 2].map(|number| Guest::new(number, &invite));
+    let (host, start) = (invite.contacts[0], Instant::now());
     let contacts = guests.each_ref().map(|guest| guest.me);
     for (guest, other) in guests.iter_mut().zip(contacts.into_iter().rev()) {
         [host, other].into_iter().for_each(|partner| guest.links.hold(Time::default(), partner));

@@ -9,6 +9,7 @@ mod discovery;
 mod disks;
 mod divergence;
 mod forwarding;
+mod invitations;
 mod limits;
 mod players;
 mod releases;

@@ -37,7 +37,7 @@ struct Log {
 
 impl History {
     fn new(seed: u64, vector_clocks: bool) -> Self {
-        let world = World { sandbox: true, ..World::new([1; 32], seed, CELLS) };
+        let world = World { admission: wire::Admission::Relaxed, sandbox: true, ..World::new([1; 32], seed, CELLS) };
         let log = |cell| {
             let mut state = State::new(Instance::create(&Driftmoor, &world, CellId(cell)));
             state.border.past.departures.take_if(|_| !vector_clocks);

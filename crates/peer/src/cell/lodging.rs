@@ -41,7 +41,7 @@ mod tests {
     const HERE: CellId = CellId(0);
 
     fn world() -> World {
-        World { sandbox: true, ..World::new([1; 32], 2, 4) }
+        World { sandbox: true, admission: wire::Admission::Relaxed, ..World::new([1; 32], 2, 4) }
     }
 
     fn players(at_home: bool) -> impl Iterator<Item = PlayerId> {
@@ -106,6 +106,20 @@ mod tests {
         assert_eq!(state.lead_to(oldest), Some(Whereabouts { cell: home, crossings: 1 }));
         let ledger: rules::Ledger = wire::decode(&audit.ledger).unwrap();
         assert!(ledger.avatars.len() == MAX_LODGED && !ledger.avatars.contains(&oldest));
+    }
+
+    #[test]
+    fn in_a_guarded_world_only_a_key_that_cost_work_gets_an_avatar() {
+        let world = &World { admission: wire::Admission::Guarded, ..world() };
+        let mut state = State::new(Instance::create(&rules::Driftmoor, world, HERE));
+        let dear = players(true).find(|&player| world.admission.admits(player)).unwrap();
+        for player in players(true).take(3).chain([dear]) {
+            let setting =
+                &mut Setting { world, planted: Planted::default(), epoch: Epoch(1), out: &mut Applied::default() };
+            let start = Start { name: "Ada".into(), cell: HERE, beside: None };
+            state.register(setting, Contact::new(player, NOWHERE), Login::default(), start);
+        }
+        assert_eq!(Vec::from_iter(state.homed.into_keys()), [dear]);
     }
 
     #[test]

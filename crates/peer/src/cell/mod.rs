@@ -9,6 +9,7 @@ mod clock;
 mod custody;
 mod digest;
 mod instance;
+mod invites;
 mod lodging;
 mod mail;
 mod passport;
@@ -30,6 +31,7 @@ use digest::DIGEST_EVERY;
 pub(crate) use digest::Digest;
 use game::{Arrival, Effects, Game, Saved};
 pub(crate) use instance::Instance;
+pub(crate) use invites::{InviteChange, Invites, MAX_LABEL, Maker, Recorded};
 use link::Vitals;
 pub(crate) use past::{Departure, MAX_TRACKED, Past};
 use protocol::{Committed, Outcome, Refusal};
@@ -124,6 +126,8 @@ pub(crate) enum Command {
     Mail(Contact, protocol::Tag, Box<Mail>),
     /// At a custodian, about this ward.
     Thaw(CellId, ThawCommand),
+    /// At the home of an invite's maker.
+    Invites(InviteChange),
 }
 
 /// A relay's place in the tree that carries the cell's events.
@@ -221,6 +225,7 @@ pub(crate) struct State<G = Instance> {
     /// The relays, so that their tree outlives its root. Nothing but speed depends on it.
     pub crew: Vec<Post>,
     pub custody: Custody,
+    pub invites: Invites,
 }
 
 /// The unchanging circumstances of one application.
@@ -246,6 +251,7 @@ impl State {
             children: BTreeMap::new(),
             crew: Vec::new(),
             custody: Custody::default(),
+            invites: Invites::default(),
         }
     }
 
@@ -270,10 +276,24 @@ impl State {
             children,
             crew,
             custody,
+            invites,
         } = records;
         let cell = rules.load(&Saved { state, chunks: checkpoint.chunks.to_vec() }).ok()?;
         let game = Instance::resume(rules, id, cell, tick, present.iter().filter_map(|it| badges.get(it).copied()));
-        Some(Self { game, version, proposals, passports, badges, next_badge, border, homed, children, crew, custody })
+        Some(Self {
+            game,
+            version,
+            proposals,
+            passports,
+            badges,
+            next_badge,
+            border,
+            homed,
+            children,
+            crew,
+            custody,
+            invites,
+        })
     }
 
     /// The state after a checkpoint and some entries. `None` if any of them cannot be read.
@@ -446,6 +466,7 @@ impl State {
                 self.custody.obey(ward, command, setting.planted);
                 setting.out.facts.push(Fact::Thaw(ward));
             }
+            Command::Invites(change) => self.invites.apply(change),
         }
     }
 
@@ -594,7 +615,12 @@ impl State {
     fn register(&mut self, setting: &mut Setting, player: Contact, login: Login, start: Start) {
         let home = tree::home_of(setting.world, player.id) == self.id();
         let is_full = self.homed.len() >= lodging::MAX_HOMED;
-        if !home || is_full || self.homed.contains_key(&player.id) || !setting.world.contains(start.cell) {
+        if !home
+            || is_full
+            || !setting.world.admission.admits(player.id)
+            || self.homed.contains_key(&player.id)
+            || !setting.world.contains(start.cell)
+        {
             return;
         }
         self.homed.insert(player.id, Whereabouts { cell: start.cell, crossings: 0 });

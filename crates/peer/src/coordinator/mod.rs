@@ -10,6 +10,7 @@ mod births;
 mod budget;
 mod custodian;
 mod errands;
+mod invites;
 mod transfers;
 mod tree;
 
@@ -78,6 +79,8 @@ enum Question {
     Audit(Tag),
     Snapshot(Tag),
     Knock { login: Login, asked: u32, roster: Index },
+    Invites { serial: u32, maker: PeerId },
+    Admission(PeerId, wire::CodeId),
 }
 
 pub(crate) struct Coordinator {
@@ -201,7 +204,11 @@ impl Coordinator {
             _ if self.queue.len() + self.questions.len() >= 2 * FULL_QUEUE => {}
             Petition::Enter(entrance) => self.on_enter(desk, from, *entrance),
             Petition::Audit(_) | Petition::Snapshot(_)
-                if self.questions.iter().filter(|(_, it, _)| !matches!(it, Question::Knock { .. })).count()
+                if self
+                    .questions
+                    .iter()
+                    .filter(|(_, it, _)| matches!(it, Question::Audit(_) | Question::Snapshot(_)))
+                    .count()
                     >= MAX_AUDITS => {}
             Petition::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
             Petition::Snapshot(tag) => self.ask(now, from, Question::Snapshot(tag)),
@@ -215,6 +222,8 @@ impl Coordinator {
                 }
             }
             Petition::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
+            Petition::Apply(application) => self.on_application(desk, from, *application),
+            Petition::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
             Petition::Beget(child) => self.on_beget(desk, from, child),
             Petition::Word { from: cell, hint, word } if desk.env.net.world.contains(cell) => {
                 desk.env.routes.learn(&mut desk.env.net, cell, from, hint);
@@ -434,6 +443,8 @@ impl Coordinator {
                     desk.env.net.answer(&asker, self.cell, Answer::Snapshot(tag, snapshot))
                 }
                 Question::Knock { login, asked, roster } => self.welcome(desk, asker, login, asked, roster),
+                Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),
+                Question::Admission(maker, code) => self.answer_application(desk, asker, maker, code),
             }
         }
     }

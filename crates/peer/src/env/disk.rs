@@ -35,6 +35,8 @@ pub(crate) enum Record {
     Habit,
     Clocks,
     Providers,
+    Lineage,
+    Expulsions,
 }
 
 impl Record {
@@ -88,6 +90,7 @@ pub(crate) enum Waiter {
     Replica(CellId),
     /// A message that vouches for what was written.
     Send(Contact, Box<Message>),
+    Reply(crate::ClientId, Box<protocol::Reply>),
 }
 
 pub(crate) struct Disk {

@@ -6,9 +6,11 @@ mod chunks;
 mod claims;
 mod crowd;
 mod disk;
+mod expulsions;
 mod feed;
 mod feeds;
 mod go_betweens;
+mod lineages;
 mod mirror;
 mod net;
 mod providers;
@@ -19,12 +21,14 @@ pub(crate) use backlog::Backlog;
 pub(crate) use chunks::{Chunks, Reader, Source};
 pub(crate) use crowd::Company;
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
+pub(crate) use expulsions::{Expulsion, ExpulsionId, Expulsions};
 pub(crate) use feed::sign_pass;
 pub(crate) use feeds::Feeds;
 use game::Game;
 pub(crate) use go_betweens::GoBetweens;
+pub(crate) use lineages::Lineages;
 pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
-pub(crate) use net::{Net, Peers, Quest, Signal};
+pub(crate) use net::{EXPELLED_COST, Net, Peers, Quest, Signal};
 pub(crate) use providers::Providers;
 pub(crate) use routes::Routes;
 use wire::{CellId, Planted, Secrets};
@@ -62,13 +66,16 @@ impl Net {
     pub fn of_a_lone_peer() -> Self {
         let (now, identity, rng) = (wire::Time(0), wire::Identity::from_secret([1; 32]), wire::Rng::with_seed(1));
         let me = wire::Contact::new(identity.id(), ([127, 0, 0, 1], 1).into());
-        let (world, (quests, signals, effects)) = (wire::World::new([0; 32], 1, 1), Default::default());
+        let (world, (quests, signals, effects, lineages, booted_on)) =
+            (wire::World::new([0; 32], 1, 1), Default::default());
         let links = link::Links::new(&identity, &world, rules::id(), rng.clone(), now);
         let overlay = overlay::Overlay::new(me.id, Vec::new(), rng.clone(), now);
         Self {
             now,
             booted: now,
             has_returned: false,
+            booted_on,
+            lineages,
             me,
             identity,
             world,

@@ -7,10 +7,10 @@ use group::{Group, Liveness, Standing};
 use link::{Care, Class, Condition, Health, Links, Vitals};
 use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
-use wire::{Blob, CellId, Contact, Hash, Identity, Map, PeerId, Reach, Rng, Set, Time, World, encode};
+use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
-use super::{Backlog, Providers};
-use crate::message::{Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
+use super::{Backlog, Lineages, Providers};
+use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, Needs, Petition, SeatTalk};
 use crate::placement::{Candidate, Domains, WIDER_NEIGHBOURHOOD};
 use crate::sizes::CROWD;
 use crate::sizes::GROUP_SIZE;
@@ -25,6 +25,9 @@ const LONGEST_FOR_GROUP: usize = 48 << 10;
 const BACKED_UP: Duration = Duration::from_millis(80);
 /// A peer that is cut off from a big world remembers far more contacts than this.
 const FEW_REMEMBERED: usize = 32;
+
+/// More than any line costs, so that an expelled voter coordinates only while no other can.
+pub(crate) const EXPELLED_COST: u32 = u32::MAX / 2;
 
 /// News from one part of the peer for the others.
 #[derive(Debug)]
@@ -59,6 +62,8 @@ pub(crate) struct Net {
     pub booted: Time,
     /// An earlier run has left its contacts, so the size of the world is known from the start.
     pub has_returned: bool,
+    /// The wall clock then, since 1970.
+    pub booted_on: Duration,
     pub me: Contact,
     pub identity: Identity,
     pub world: World,
@@ -67,6 +72,7 @@ pub(crate) struct Net {
     pub overlay: Overlay<Hint>,
     pub providers: Providers,
     pub backlog: Backlog,
+    pub lineages: Lineages,
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
@@ -90,6 +96,9 @@ impl Net {
         let head = encode(&message);
         let longest = if matches!(message, Message::Group(..)) { LONGEST_FOR_GROUP } else { LONGEST_PROMPT };
         let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
+        if message.needs() != Needs::Nothing || message.is_testimony() {
+            self.show_lineage(class, to);
+        }
         let care = match &message {
             Message::Petition(_, Petition::Act { .. }) => Care::Twice,
             Message::Group(_, message) if message.is_handover() => Care::Twice,
@@ -102,6 +111,34 @@ impl Net {
     pub fn send_image(&mut self, to: &Contact, message: Message, is_awaited: bool) {
         let is_copy = !is_awaited && wire::encoded_len(&message) > LONGEST_FOR_GROUP;
         self.send_as(if is_copy { Class::Rescue } else { Class::Commit }, to, message, Blob::default());
+    }
+
+    /// Sends our lineage, unless they have it. It arrives ahead of whatever follows in the same class.
+    pub fn show_lineage(&mut self, class: Class, to: &Contact) {
+        if to.id != self.me.id
+            && self.lineages.should_show(to.id)
+            && let Some(own) = &self.lineages.own
+        {
+            let talk = AdmissionTalk::Lineage(own.chain(), self.lineages.expulsions.digest());
+            self.links.send(self.now, to, class, encode(&Message::Admission(talk)), Blob::default());
+        }
+    }
+
+    /// Asks a peer for its lineage, unless it has just been asked.
+    pub fn ask_lineage(&mut self, peer: &Contact) {
+        if peer.id != self.me.id && self.lineages.should_ask(self.now, peer.id) {
+            self.send(peer, Message::Admission(AdmissionTalk::Who));
+        }
+    }
+
+    /// The chain of invites from the founder down to a peer, if it has shown one. It may have been expelled since.
+    pub fn lineage(&self, peer: PeerId) -> Option<&Lineage> {
+        self.lineages.of(peer)
+    }
+
+    /// The wall clock, since 1970. No promise rests on it.
+    pub fn date(&self) -> Duration {
+        self.booted_on + (self.now - self.booted)
     }
 
     /// For a message that can be spared: the transport need not repeat it if it is lost.
@@ -277,7 +314,10 @@ fn class_of(message: &Message) -> Class {
         Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,
-        Message::Friends { .. } | Message::Providers(None) | Message::Deposit { .. } => Class::Lookup,
+        Message::Admission(AdmissionTalk::Who) => Class::Event,
+        Message::Friends { .. } | Message::Admission(_) | Message::Providers(None) | Message::Deposit { .. } => {
+            Class::Lookup
+        }
         Message::Chunk(..) | Message::Poll(..) => Class::Event,
     }
 }
@@ -320,6 +360,6 @@ impl Liveness for Peers<'_> {
     }
 
     fn cost(&self, peer: PeerId) -> u32 {
-        self.cost_of(self.net.vitals(peer))
+        if self.net.lineages.is_expelled(peer) { EXPELLED_COST } else { self.cost_of(self.net.vitals(peer)) }
     }
 }

@@ -234,6 +234,12 @@ impl Routes {
             if !sound.is_empty() {
                 return self.believe(net, cell, sound);
             }
+            // It may have shown its lineage so long ago that we have forgotten. A coordinator has enough to do.
+            if net.lineage(teller.id).is_none()
+                && (hint.coordinator != Some(teller) || hint.voters.len() < ASKED_A_ROUND)
+            {
+                net.ask_lineage(&teller);
+            }
         }
         self.seek_second(net, cell, teller.id, &hint);
         if hearsay {

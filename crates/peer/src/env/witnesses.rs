@@ -1,8 +1,8 @@
 //! How a peer first comes to believe that somebody is a voter of a cell.
 //!
 //! Anybody can say "I host this cell, and these are its voters". Such *testimony* is believed when a second witness
-//! names the first. They must be at two addresses, and lie near the cell's key, where its hosts are. If either is
-//! honest, the first is a voter or has lately been one. `journal/strangers.md` has the alternatives, and
+//! names the first. They must be at two addresses, and lie near the cell's key, where its hosts are, and the second
+//! must have shown that it is admitted. If either is honest, the first is a voter or has lately been one. `journal/strangers.md` has the alternatives, and
 //! `docs/SECURITY.md` the limits.
 
 use std::time::Duration;
@@ -34,6 +34,9 @@ pub(super) struct Testimony {
     pub teller: Contact,
     pub hint: Hint,
     near: bool,
+    /// Whether it has shown a lineage, and whether that is still good.
+    is_known: bool,
+    is_admitted: bool,
     until: Time,
 }
 
@@ -46,8 +49,9 @@ impl Witnesses {
     pub fn hear(&mut self, net: &Net, cell: CellId, teller: Contact, hint: Hint) -> Vec<Testimony> {
         let admission = net.world.admission;
         let near = is_near(net, cell, teller.id) && admission.admits(teller.id);
-        let new = Testimony { teller, hint, near, until: net.now + HEARD_FOR };
-        if net.is_tiny_world() {
+        let (is_known, is_admitted) = (net.lineage(teller.id).is_some(), net.lineages.is_admitted(teller.id));
+        let new = Testimony { teller, hint, near, is_known, is_admitted, until: net.now + HEARD_FOR };
+        if net.is_tiny_world() && is_admitted {
             return vec![new];
         }
         let same = |old: &Testimony| old.teller.id == teller.id || admission.is_one_home(old.teller.addr, teller.addr);
@@ -57,7 +61,9 @@ impl Witnesses {
         }
         self.heard.push(new);
         self.take(|witness, all| {
-            let seconds = |other: &Testimony| other.near && other.teller != witness.teller && other.names(witness);
+            let seconds = |other: &Testimony| {
+                other.near && other.is_admitted && other.teller != witness.teller && other.names(witness)
+            };
             witness.near && all.iter().any(seconds) && !all.iter().any(|other| witness.yields_to(other))
         })
     }
@@ -68,7 +74,11 @@ impl Witnesses {
         self.heard.retain(|old| now < old.until);
         self.lookups = if self.heard.is_empty() { 0 } else { self.lookups.saturating_add(1) };
         let patient = self.lookups >= LOOKUPS_UNOPPOSED;
-        self.take(|witness, all| patient && all.iter().all(|other| other.names(witness) || other.yields_to(witness)))
+        // So must a group whose voters have all been expelled, or its cell would be lost with them.
+        let agrees = |other: &Testimony, witness: &Testimony| {
+            other.names(witness) || other.yields_to(witness) || !other.is_known
+        };
+        self.take(|witness, all| patient && witness.is_known && all.iter().all(|other| agrees(other, witness)))
     }
 
     /// If any is `sound`, the case is closed.

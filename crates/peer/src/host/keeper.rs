@@ -14,7 +14,7 @@ use super::recruiting::{RECRUIT_SILENCE, Recruiter};
 use super::strained::{STRAINED_COST, Strained};
 use super::votes::{self, loss};
 use crate::coordinator::Coordinator;
-use crate::env::{Env, Net, Peers};
+use crate::env::{EXPELLED_COST, Env, Net, Peers};
 use crate::message::OfferTalk;
 use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
 
@@ -148,6 +148,10 @@ impl Keeper {
             self.hand_over(net, group, crowd, |_| true);
             return Time::NEVER;
         }
+        votes::ask_lineages(net, group);
+        if net.lineages.is_expelled(net.me.id) && !group.is_handing_over() {
+            self.hand_over(net, group, crowd, |cost| cost < EXPELLED_COST);
+        }
         let is_small =
             (1..=SMALL_CELL).contains(&watchers) && coordinator.is_some_and(|it| it.stream_kbit() <= SMALL_KBIT);
         let is_busy = is_small && net.links.own_vitals().busy_kbit() > BUSY_KBIT * 3 / 2;
@@ -252,7 +256,7 @@ impl Keeper {
         let roster = group.roster();
         let voters = roster.voters().count();
         let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
-        if let Some(change) = votes::shed(net, group) {
+        if let Some(change) = votes::shed(net, group).or_else(|| votes::replace_expelled(net, group)) {
             return Some(change);
         }
         if let Some(change) = votes::share_out(net, group) {

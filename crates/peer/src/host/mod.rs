@@ -6,6 +6,7 @@ mod heir;
 mod images;
 mod keeper;
 mod limits;
+mod ousting;
 mod poll;
 mod promises;
 mod recruiting;
@@ -310,6 +311,13 @@ impl Host {
         };
         let replica = self.replicas.get_mut(cell).filter(|replica| replica.is_coordinating_awake());
         replica.and_then(|it| it.coordinate(env, |it, desk| it.puts_off(desk, from, *source, player.id))) == Some(true)
+    }
+
+    /// One who knows no roster is looking for witnesses, and believes only those who have been admitted.
+    pub fn offer_to_witness(&self, net: &mut Net, asker: Contact, cell: CellId, known: Index) {
+        if known == Index(0) && self.replicas.contains_key(&cell) && !net.is_backed_up() {
+            net.show_lineage(Class::Event, &asker);
+        }
     }
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {

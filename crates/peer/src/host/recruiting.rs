@@ -353,6 +353,7 @@ impl Recruiter {
         let members = group.roster().members.iter().map(|member| net.freshen(member.contact));
         let recruits = self.recruits.iter().map(|recruit| recruit.contact);
         self.is_outsider(group, contact.id)
+            && !net.lineages.is_expelled(contact.id)
             && net.world.admission.has_room(net.freshen(contact), members.chain(recruits))
     }
 
@@ -379,6 +380,7 @@ impl Recruiter {
                 (recruit.since, recruit.heard, recruit.invite_at) = (now, now, now + NEXT_TURN);
             }
             let lost = net.standing(recruit.contact.id) == Standing::Down
+                || net.lineages.is_expelled(recruit.contact.id)
                 || net.vitals(recruit.contact.id).condition == Condition::Leaving
                 || now - recruit.heard >= RECRUIT_SILENCE
                 || now - recruit.since >= RECRUIT_PATIENCE;
@@ -401,7 +403,8 @@ impl Recruiter {
 
 /// How many members are staying.
 fn serving(net: &Net, group: &Group) -> usize {
-    group.roster().members.iter().filter(|member| loss(net, group, member).is_none()).count()
+    let staying = group.roster().members.iter().filter(|member| !net.lineages.is_expelled(member.contact.id));
+    staying.filter(|member| loss(net, group, member).is_none()).count()
 }
 
 /// The voters, and in a small world the running learners too: there may be only one voter, and one uplink to copy through.

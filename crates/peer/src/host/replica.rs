@@ -10,6 +10,7 @@ use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 use super::consistency::{Consistency, Finding};
 use super::heir::Heir;
 use super::keeper::Keeper;
+use super::ousting::Ousting;
 use crate::cell::{Applied, Clock, Digest, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
 use crate::env::{Env, Peers, Waiter};
@@ -63,6 +64,7 @@ pub(super) struct Replica {
     hail_at: Time,
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
+    ousting: Ousting,
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
     pub dirty: bool,
@@ -110,6 +112,7 @@ impl Replica {
             consistency: Consistency::default(),
             partners: Vec::new(),
             pinned: ChunkList::default(),
+            ousting: Ousting::default(),
             hail_at: now + HAIL_EVERY + HAIL_EVERY * env.net.rng.u32(..100) / 100,
             called_in: Epoch(0),
             wake: Time::NEVER,
@@ -180,6 +183,9 @@ impl Replica {
     }
 
     pub fn step(&mut self, env: &mut Env, from: Contact, message: group::Message) {
+        if self.ousting.ignores(env.net.now, &self.group, from.id) {
+            return;
+        }
         self.hail_at = self.hail_at.max(env.net.now + HAIL_EVERY);
         self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
     }
@@ -395,9 +401,10 @@ impl Replica {
                 }
             }
             let vigil = self.awake.as_mut().map_or(Time::NEVER, |it| it.heir.keep_vigil(&mut env.net, &mut self.group));
+            let ousting = self.ousting.tend(&mut env.net, &mut self.group);
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
             self.call_players_ahead(env);
-            let wake = self.tend(env).min(self.group.next_wake()).min(vigil);
+            let wake = self.tend(env).min(self.group.next_wake()).min(vigil).min(ousting);
             if !self.group.has_news() {
                 if !self.is_awake() {
                     self.group.park();

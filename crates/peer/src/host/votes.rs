@@ -27,6 +27,8 @@ use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 const STARTING_UP: std::time::Duration = std::time::Duration::from_secs(20);
 /// The absent are kept as long as the roster has room for a recruit for every seat.
 const MOST_MEMBERS: usize = group::Roster::MAX - GROUP_SIZE;
+/// The smallest group that can spare a voter.
+const FEWEST_VOTERS: usize = 3;
 
 pub(super) enum Loss {
     /// It may yet come back, so where there are recruits it is not shed from a small group until it has been replaced.
@@ -66,6 +68,30 @@ pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
         .then(|| never_heard(net, group).unwrap_or(member)),
     })?;
     Some(if keeps_its_copy(lost) { Change::Demote(lost.id) } else { Change::Remove(lost.id) })
+}
+
+/// A group's own messages need no lineage, so its coordinator has to ask.
+pub(super) fn ask_lineages(net: &mut Net, group: &Group) {
+    for Member { contact, .. } in &group.roster().members {
+        if net.lineage(contact.id).is_none() && net.standing(contact.id) == Standing::Up {
+            net.ask_lineage(contact);
+        }
+    }
+}
+
+/// Removes a member that has been expelled, as soon as the others can do without it. Until then its vote counts, since a
+/// group cannot change without its majority.
+pub(super) fn replace_expelled(net: &Net, group: &Group) -> Option<Change> {
+    net.lineages.expulsions.digest()?;
+    let is_expelled = |member: &Member| net.lineages.is_expelled(member.contact.id);
+    let is_up = |member: &Member| net.standing(member.contact.id) == Standing::Up && loss(net, group, member).is_none();
+    let voters = || group.roster().voters();
+    let (all, up) = (voters().count(), voters().filter(|it| is_up(it)).count());
+    let remaining = voters().filter(|it| is_up(it) && !is_expelled(it)).count();
+    let are_enough = remaining >= if net.is_small_world() { 1 } else { FEWEST_VOTERS };
+    let can_go = |it: &&Member| !it.voter || are_enough && up - usize::from(is_up(it)) > (all - 1) / 2;
+    let expelled = group.roster().members.iter().filter(|it| is_expelled(it) && it.id != group.me());
+    expelled.filter(can_go).min_by_key(|it| is_up(it)).map(|member| Change::Remove(member.id))
 }
 
 /// A third voter that still runs, as with a full disk, if the other two are equals. They could spare neither as a pair.

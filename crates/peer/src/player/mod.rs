@@ -12,7 +12,7 @@ mod visit;
 
 use std::time::Duration;
 
-use protocol::{Position, Refusal, Scene, Staleness, Tag, Trouble, Wait};
+use protocol::{Admission, Position, Refusal, Scene, Staleness, Tag, Trouble, Wait};
 use wire::{ActionId, Bug, Bytes, CellId, Contact, Index, Invite, PeerId, Time, encode};
 
 use self::actions::Actions;
@@ -47,6 +47,7 @@ const MAX_NAME_SENT: usize = 256;
 pub(crate) struct Player {
     /// On an always-on peer, nobody plays until a client asks to.
     is_wanted: bool,
+    admission: Admission,
     login: Login,
     /// Until it has been welcomed once, this run takes over from any other. Afterwards it yields.
     logged_in: bool,
@@ -95,12 +96,13 @@ impl Player {
         inviter.inspect(|inviter| env.net.send(inviter, Message::Route(cell, RouteTalk::WhereAreYou)));
         let mut player = Self {
             is_wanted: true,
+            admission: Admission::Admitted,
             login: Login {
                 number: remembered.map_or(0, |(_, login)| login).saturating_add(1),
                 nonce: env.net.rng.u64(..).to_le_bytes(),
             },
             logged_in: false,
-            start: (Start { name, cell, beside: invite.map(|invite| invite.inviter) }, Hint::default()),
+            start: (Start { name, cell, beside: invite.and_then(|it| Some(it.contacts.first()?.id)) }, Hint::default()),
             inviter: inviter.map(|inviter| (inviter, now + INVITER)),
             lead: None,
             place: Place::Seeking { landed: false, glimpse: None },
@@ -125,6 +127,22 @@ impl Player {
 
     pub fn stand_by(&mut self) {
         self.is_wanted = false;
+    }
+
+    /// Nobody would answer a player that has not been admitted, so it waits.
+    pub fn on_admission(&mut self, now: Time, admission: Admission) {
+        let was_admitted = std::mem::replace(&mut self.admission, admission) == Admission::Admitted;
+        self.wake = now;
+        match admission {
+            _ if matches!(self.place, Place::Out(..)) => {}
+            Admission::Admitted if !was_admitted => self.knock_at(now),
+            Admission::Expelled { .. } | Admission::Rejected { .. } if was_admitted && self.logged_in => {
+                (self.place, self.knock) = (Place::Out(Refusal::NotInPlay, Wait::NotAdmitted { admission }), None);
+                self.welcome = None;
+                self.interrupt(now, true);
+            }
+            _ => {}
+        }
     }
 
     pub fn cell(&self) -> Option<CellId> {
@@ -310,6 +328,11 @@ impl Player {
 
     /// The cell that keeps the player from playing, if one does, and its voters when it was last seen.
     pub fn awaited(&self, env: &Env) -> Option<(CellId, Option<&[PeerId]>)> {
+        match self.admission {
+            Admission::Admitted => {}
+            Admission::Applying { cell } => return Some((cell, None)),
+            Admission::Rejected { .. } | Admission::Expelled { .. } => return None,
+        }
         let is_unanswered = self.knock.as_ref().is_some_and(|knock| knock.unanswered > 1);
         let is_stuck = match &self.place {
             Place::Seeking { landed, .. } => !landed && !self.logged_in || is_unanswered,
@@ -488,7 +511,7 @@ impl Player {
 
     fn tend_knock(&mut self, env: &mut Env) -> Time {
         let now = env.net.now;
-        if !self.is_wanted {
+        if !self.is_wanted || self.admission != Admission::Admitted {
             return Time::NEVER;
         }
         if let Some((_, until)) = self.inviter.filter(|&(_, until)| now < until) {
@@ -547,6 +570,9 @@ impl Player {
         let Env { game, net, feeds, routes, .. } = env;
         let wait = match (&self.place, self.lead) {
             (Place::Out(_, wait), _) => *wait,
+            _ if matches!(self.admission, Admission::Rejected { .. } | Admission::Expelled { .. }) => {
+                Wait::NotAdmitted { admission: self.admission }
+            }
             (Place::Seeking { landed: false, .. }, Some(lead)) if self.logged_in => Wait::InTransit { to: lead.cell },
             _ => Wait::Joining,
         };

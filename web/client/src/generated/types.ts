@@ -10,6 +10,8 @@ export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | nu
  */
 export type ActionId = number;
 
+export type Admission = { "state": "admitted" } | { "state": "applying", cell: CellId, } | { "state": "rejected", why: Rejection, } | { "state": "expelled", by: PeerId, };
+
 /**
  * A sign that a cell's replicas are not all the same.
  */
@@ -34,6 +36,11 @@ outbound: Array<Outbound>, };
 export type Biome = string;
 
 export type BiomeInfo = { id: string, name: string, resources: Array<Kind>, };
+
+/**
+ * Names one invite, and so everybody who was admitted through it, with all whom they invited.
+ */
+export type Branch = Hash;
 
 /**
  * Why an action is against the rules, in words for the player.
@@ -62,6 +69,11 @@ export type CellId = number;
  * Names an immutable run of bytes that is stored and copied as one file.
  */
 export type ChunkRef = { hash: Hash, len: number, };
+
+/**
+ * Names a code, and checks proofs of it.
+ */
+export type CodeId = PeerId;
 
 /**
  * One event, at its place in a cell's history.
@@ -185,6 +197,12 @@ export type Friend = { peer: PeerId, name: string | null,
  */
 last_seen: number | null, };
 
+export type Guest = { peer: PeerId,
+/**
+ * Of its own choosing, so two may have the same.
+ */
+name: string | null, expelled_by: PeerId | null, };
+
 /**
  * A BLAKE3 hash.
  */
@@ -204,6 +222,45 @@ export type Hosted = { cell: CellId, role: Role, epoch: Epoch, coordinator: Peer
  * Voters that this peer can reach, itself included.
  */
 voters_up: number, awake: boolean, };
+
+/**
+ * One invite, and those who came by it.
+ */
+export type Invitation = { id: Branch, maker: PeerId,
+/**
+ * Names the code in the invite's text. Null if the invite is known only from its guests.
+ */
+code: CodeId | null, label: string, uses: number | null,
+/**
+ * In seconds since 1970.
+ */
+expires: number | null,
+/**
+ * Why it admits nobody more.
+ */
+closed: Rejection | null, guests: Array<Guest>,
+/**
+ * This peer is its maker or above them, and so may withdraw it and expel its guests.
+ */
+is_below_you: boolean, };
+
+export type InviteOptions = {
+/**
+ * How many players it admits.
+ */
+uses?: number,
+/**
+ * For how long it admits any.
+ */
+seconds?: number,
+/**
+ * Whom it is for. Any player can read this.
+ */
+label?: string,
+/**
+ * For an invite without limits: do not wait for the cell that is to keep it. It then carries its own permit.
+ */
+long?: boolean, };
 
 export type Item = { id: ItemId, kind: Kind, };
 
@@ -322,7 +379,16 @@ export type Recipe = { makes: Kind, cost: Cost, ticks: number, };
 
 export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken";
 
-export type Reply = { "type": "hello", api: number, player: PeerId, world: WorldInfo, } | { "type": "view", scene: Scene, } | { "type": "resumed", cell: CellId, version: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick, events: Array<Committed>, } | { "type": "stale", cell: CellId, why: Staleness | null, } | { "type": "waiting", why: Wait, } | { "type": "outcome", id: ActionId, outcome: Outcome, } | { "type": "look", tag: number, scene: Scene, } | { "type": "audit", tag: number, audit: Audit, } | { "type": "read", tag: number, data: Data, } | { "type": "peek", tag: number, scene: Scene, } | { "type": "posted", tag: number, breach: Breach | null, } | { "type": "status", tag: number, status: Status, } | { "type": "invite", tag: number, invite: string, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, };
+/**
+ * Why an invite admits no new key.
+ */
+export type Rejection = "unknown" | "expired" | "used_up" | "withdrawn" | "expelled" | "full";
+
+export type Reply = { "type": "hello", api: number, player: PeerId, world: WorldInfo, } | { "type": "view", scene: Scene, } | { "type": "resumed", cell: CellId, version: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick, events: Array<Committed>, } | { "type": "stale", cell: CellId, why: Staleness | null, } | { "type": "waiting", why: Wait, } | { "type": "outcome", id: ActionId, outcome: Outcome, } | { "type": "look", tag: number, scene: Scene, } | { "type": "audit", tag: number, audit: Audit, } | { "type": "read", tag: number, data: Data, } | { "type": "peek", tag: number, scene: Scene, } | { "type": "posted", tag: number, breach: Breach | null, } | { "type": "status", tag: number, status: Status, } | { "type": "invite", tag: number, invite: string, } | { "type": "invitations", tag: number, invites: Array<Invitation>,
+/**
+ * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
+ */
+is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, };
 
 export type Request = { "type": "subscribe",
 /**
@@ -340,7 +406,7 @@ id: ActionId, action: Action,
 /**
  * Whether this id was sent before, perhaps to an earlier run of the peer.
  */
-retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "peek", tag: number, cell: CellId | null, } | { "type": "post", tag: number, to: PeerId, action: Action, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, } | { "type": "vouch", tag: number,
+retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "peek", tag: number, cell: CellId | null, } | { "type": "post", tag: number, to: PeerId, action: Action, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
 /**
  * Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
  */
@@ -400,7 +466,11 @@ export type Spot = { x: number, y: number, };
  */
 export type Staleness = "no_majority" | "out_of_touch";
 
-export type Status = { peer: PeerId, world: Hash,
+export type Status = { peer: PeerId, world: Hash, admission: Admission,
+/**
+ * Who invited whom, from the founder down to this peer.
+ */
+lineage: Array<Friend>,
 /**
  * Where other peers see this one, and whether strangers can call it there.
  */
@@ -539,7 +609,7 @@ serial: number,
  */
 homestead: Homestead | null, };
 
-export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories";
+export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories" | { "not_admitted": { admission: Admission, } };
 
 /**
  * Cells that save nothing until more of their voters are online, as far as this peer knows who those are.

@@ -202,11 +202,16 @@ impl Host {
         self.react(context);
     }
 
-    /// Asks the peer for an invite, as its player would.
+    pub fn peer(&self) -> Option<&Peer> {
+        self.process.as_ref().map(|process| &process.peer)
+    }
+
+    /// Asks the peer for an invite, as its player would. It is a long one, since a schedule cannot wait.
     pub fn make_invite(&mut self, context: &mut Context) -> Option<Invite> {
         self.made_invite = None;
-        if self.is_running() {
-            self.inputs.push(Input::Request(CLIENT, Request::Invite { tag: 0 }.encode()));
+        if self.is_running() && self.peer().is_some_and(|peer| peer.admission() == protocol::Admission::Admitted) {
+            let options = protocol::InviteOptions { long: Some(true), ..Default::default() };
+            self.inputs.push(Input::Request(CLIENT, Request::Invite { tag: 0, options }.encode()));
             self.react(context);
         }
         self.made_invite.take()?.parse().ok()

@@ -51,7 +51,8 @@ impl Outcome {
 }
 
 fn run(work: Work, is_modelled: bool, seed: u64, outcome: &mut Outcome) {
-    let (mut rng, world) = (Rng::with_seed(seed), World::new([9; 32], 1, 100));
+    let (mut rng, world) =
+        (Rng::with_seed(seed), World { admission: wire::Admission::Relaxed, ..World::new([9; 32], 1, 100) });
     let identities = [1, 2].map(|n| Identity::from_secret([n; 32]));
     let contacts = [0, 1].map(|n| Contact::new(identities[n].id(), SocketAddr::from(([10, 0, 0, 1 + n as u8], 1))));
     let mut peers = identities.map(|identity| {

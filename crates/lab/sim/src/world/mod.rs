@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use judge::{Judge, Machine, Report, Setup};
 use peer::Origin;
 use stage::scenario::{Nat, Start};
-use stage::{Director, PeerNo, Population, Scenario, StartingWorld, judging};
-use wire::{CellId, Invite, Planted, Time};
+use stage::{Director, FOUNDER, PeerNo, Population, Scenario, StartingWorld, judging};
+use wire::{CellId, Chain, Invite, Lineage, Planted, Time};
 
 use self::rendezvous::Rendezvous;
 use crate::disk::{Contents, Disk};
@@ -63,6 +63,8 @@ pub struct Sim {
     /// The first failure to record, which is told at the end.
     failure: Result<(), judge::Error>,
     spent: Spent,
+    /// How many have been asked for.
+    invites: u64,
 }
 
 /// Where the wall time goes. Nothing in a run depends on it.
@@ -86,6 +88,7 @@ impl Sim {
             next_meter: Time(scenario.timed_from().0 % METER_EVERY.as_micros() as u64),
             unprobed: Vec::new(),
             failure: Ok(()),
+            invites: 0,
             spent: Spent { began, setting_up: Duration::ZERO, judging: Duration::ZERO },
             population,
             options,
@@ -218,13 +221,23 @@ impl Sim {
         let (up, down): (Vec<_>, Vec<_>) = open.partition(|peer| self.engine.host(*peer).has_process());
         // Nobody can call a maker behind a NAT, so it has always named somebody else.
         let others = up.into_iter().chain(down.into_iter().filter(|_| !is_open(&inviter)));
-        made.unwrap_or_else(|| Invite {
-            world: *self.population.world(),
-            rules: rules::id(),
-            inviter: self.id(inviter),
-            cell: self.cell_of(inviter).unwrap_or(CellId(0)),
-            contacts: [inviter].into_iter().chain(others.take(SPARE_CONTACTS)).map(|peer| self.contact(peer)).collect(),
-            names: Vec::new(),
+        self.invites += 1;
+        made.unwrap_or_else(|| {
+            let contacts = [inviter].into_iter().chain(others.take(SPARE_CONTACTS)).map(|peer| self.contact(peer));
+            // One who has yet to be admitted can only pass on somebody else's.
+            let own = self.lineage(inviter).filter(|lineage| lineage.depth() < wire::MAX_DEPTH);
+            let (maker, lineage) = own.map_or_else(|| (FOUNDER, self.population.lineage(FOUNDER)), |it| (inviter, it));
+            let cell = self.cell_of(inviter).unwrap_or(CellId(0));
+            self.population.written_invite((maker, &lineage), self.invites, cell, contacts.collect())
+        })
+    }
+
+    /// Through whom a peer was admitted, by its own word or else by its disk.
+    pub fn lineage(&self, peer: PeerNo) -> Option<Lineage> {
+        let host = self.engine.host(peer);
+        host.peer().and_then(|peer| peer.lineage().cloned()).or_else(|| {
+            let (_, chain) = host.disk.contents.records.iter().find(|(key, _)| *key == peer::stored::lineage_key())?;
+            wire::decode::<Chain>(&chain).ok()?.verify(self.population.world())
         })
     }
 }

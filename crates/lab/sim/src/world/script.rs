@@ -127,8 +127,13 @@ impl Sim {
     pub fn rejoin(&mut self, peer: PeerNo, inviter: PeerNo) {
         let invite = self.invite_from(inviter);
         self.crash(peer, DiskFate::Kept);
+        self.restart_with(peer, invite);
+    }
+
+    /// Starts a peer that has stopped, with this invite.
+    pub fn restart_with(&mut self, peer: PeerNo, invite: Invite) {
         self.engine.with(peer, |host, _| host.invite = Some(invite));
-        self.obey(Order::Start { peer, arrival: Arrival::Restarted, inviter });
+        self.obey(Order::Start { peer, arrival: Arrival::Restarted, inviter: peer });
     }
 
     /// Lets the peer say goodbye, for as long as it may.
@@ -283,6 +288,15 @@ impl Sim {
         invites.into_iter().flatten().flat_map(|invite| invite.contacts).map(|it| self.number(it.id)).collect()
     }
 
+    /// `None` unless it has a process.
+    pub fn peer(&self, peer: PeerNo) -> Option<&peer::Peer> {
+        self.engine.host(peer).peer()
+    }
+
+    pub fn admission(&self, peer: PeerNo) -> api::Admission {
+        self.peer(peer).expect("it has a process").admission()
+    }
+
     pub fn is_running(&self, peer: PeerNo) -> bool {
         self.engine.host(peer).is_running()
     }
@@ -375,6 +389,7 @@ fn tag_of(reply: &Reply) -> Option<Tag> {
         | Reply::Peek { tag, .. }
         | Reply::Posted { tag, .. }
         | Reply::Status { tag, .. }
+        | Reply::Invitations { tag, .. }
         | Reply::Vouched { tag, .. }
         | Reply::Invite { tag, .. } => Some(*tag),
         Reply::Error { tag, .. } => *tag,

@@ -221,7 +221,7 @@ fn a_laggard_cannot_show_a_returning_player_the_satchel_of_its_earlier_stay() {
 
 /// Runs a second peer under the player's key and address, with an empty disk, until it has shown its client a view.
 fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
-    let (world, friend) = (*sim.population().world(), sim.contact(sim.all_but(&[player])[0]));
+    let (world, friend) = (*sim.population().world(), sim.all_but(&[player])[0]);
     let boot = Boot {
         game: &rules::Driftmoor,
         date: Default::default(),
@@ -229,14 +229,7 @@ fn log_in_elsewhere(sim: &mut Sim, player: PeerNo) {
         world,
         addr: sim.contact(player).addr,
         name: "twin".into(),
-        origin: Origin::Invited(Invite {
-            world,
-            rules: rules::id(),
-            inviter: friend.id,
-            cell: wire::CellId(0),
-            contacts: vec![friend],
-            names: Vec::new(),
-        }),
+        origin: Origin::Invited(Invite { contacts: vec![sim.contact(friend)], ..sim.invite(friend) }),
         entropy: 2,
         records: Vec::new(),
         chunks: Vec::new(),

@@ -10,6 +10,7 @@ mod floods;
 mod homes;
 mod homesteads;
 mod interrupted_crossings;
+mod invitations;
 mod limits;
 mod murals;
 mod outages;

@@ -10,7 +10,9 @@ type End = (Contact, Transport);
 
 fn guarded(number: u16) -> End {
     let identity = Identity::from_secret(Hash::of(&number.to_le_bytes()).0);
-    let transport = boot(&identity, &World { admission: Admission::Guarded, ..world() }, 0);
+    let mut transport = boot(&identity, &World { admission: Admission::Guarded, ..world() }, 0);
+    // As if it had done the work.
+    transport.key_rule = Admission::Relaxed;
     (Contact::new(identity.id(), ([10, 0, 0, 1], number).into()), transport)
 }
 
@@ -39,6 +41,16 @@ fn call(now: Time, number: u16, ip: [u8; 4], victim: &mut End) -> Option<usize> 
     let mut caller = guarded(number);
     caller.0.addr.set_ip(ip.into());
     deliver(now, &mut caller, victim)
+}
+
+#[test]
+fn a_key_that_cost_nothing_finishes_no_handshake_whoever_dials() {
+    for is_dialler in [true, false] {
+        let (mut cheap, mut honest) = (guarded(1), guarded(2));
+        honest.1.key_rule = Admission::Guarded;
+        let (from, to) = if is_dialler { (&mut cheap, &mut honest) } else { (&mut honest, &mut cheap) };
+        assert_eq!((deliver(Time(0), from, to), honest.1.usage.handshakes), (None, 0));
+    }
 }
 
 #[test]

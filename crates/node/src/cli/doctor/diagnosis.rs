@@ -215,6 +215,8 @@ mod tests {
             addr: addr.parse().unwrap(),
             reach: Reach::Unknown,
             go_between: None,
+            admission: protocol::Admission::Admitted,
+            lineage: Vec::new(),
             mapped: None,
             dht_answers: None,
             detours: 0,

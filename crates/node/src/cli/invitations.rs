@@ -1,0 +1,239 @@
+//! `driftmoor invite`, `invites`, `withdraw` and `expel`.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use protocol::{Guest, Invitation, InviteOptions, Rejection};
+use wire::{Invite, PeerId};
+
+use super::Client;
+use super::text::{Sheet, list};
+
+/// Each takes a lookup, and an entry in its home cell's log.
+const MAX_MAKERS: usize = 1000;
+const ASKED_AT_ONCE: usize = 16;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print a new invite. Whoever has it can join, also while you are offline, and starts beside you
+    Invite {
+        /// How many players it admits [default: any number]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+        uses: Option<u32>,
+        /// For how long it admits any, as in 12h or 7d [default: until it is withdrawn]
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        expires: Option<Duration>,
+        /// Whom it is for, so that you can tell it from your others. Any player can read this
+        #[arg(long = "for", value_name = "LABEL")]
+        label: Option<String>,
+    },
+    /// Show who invited whom: your invites, those who came by them, their invites, and so on
+    Invites {
+        /// Begin at the founder
+        #[arg(long, conflicts_with = "of")]
+        all: bool,
+        #[command(flatten)]
+        top: Top,
+        /// Print one JSON array of invites
+        #[arg(long)]
+        json: bool,
+    },
+    /// Close an invite of yours, or of anybody below you. Those who came by it stay
+    Withdraw {
+        /// The invite itself, or its label or id as `invites` shows them
+        invite: String,
+        #[command(flatten)]
+        top: Top,
+    },
+    /// Expel somebody whom you invited, or anybody below them, with all whom they invited
+    Expel {
+        /// A player's name or key, or for all who came by one invite, its label or id
+        who: String,
+        /// Do it. Without this, it only says who would go
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        top: Top,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Top {
+    /// Look only at the invites of the player with this whole key, and below [default: yours]
+    #[arg(long, value_name = "KEY")]
+    of: Option<PeerId>,
+}
+
+impl Command {
+    /// Returns what to print.
+    pub async fn run(self, dir: &Path) -> Result<String> {
+        let client = &Client::in_folder(dir.to_owned()).await?;
+        let below = async |top: Top| Tree::below(client, top.of.unwrap_or(client.player())).await;
+        match self {
+            Self::Invite { uses, expires, label } => {
+                let seconds = expires.map(|span| u32::try_from(span.as_secs()).unwrap_or(u32::MAX));
+                let text = client.invite_with(InviteOptions { uses, seconds, label, long: None }).await?;
+                let invite: Invite = text.parse()?;
+                let long = "note: your home cell did not answer, so this invite carries its own permit. It is longer, \
+                            and only `expel` can shut out a holder who runs altered code";
+                let notes = invite.permit.is_some().then_some(long).into_iter().chain(crate::founder::caveat(&invite));
+                notes.for_each(|note| _ = writeln!(std::io::stderr(), "{note}"));
+                Ok(text)
+            }
+            Self::Invites { all, top, json } => {
+                let lineage = client.status().await?.lineage;
+                let tree = below(Top { of: lineage.first().filter(|_| all).map(|it| it.peer).or(top.of) }).await?;
+                if json {
+                    return Ok(serde_json::to_string(&Vec::from_iter(tree.invites.values().flatten()))?);
+                }
+                let (mut sheet, top) = (Sheet::default(), tree.top);
+                let name = lineage.iter().find(|it| it.peer == top).and_then(|it| it.name.as_deref());
+                sheet.line(&player(top, name));
+                tree.draw(top, "", &mut vec![top], &mut sheet);
+                tree.gap().inspect(|gap| sheet.line(gap));
+                Ok(sheet.0)
+            }
+            Self::Withdraw { invite, top } => {
+                let tree = below(top).await?;
+                let (invitation, _) = tree.find(&invite, false)?;
+                client.withdraw(invitation).await?;
+                Ok(format!("Invite {:.8} admits nobody more. Those who came by it stay.", invitation.id.0))
+            }
+            Self::Expel { who, yes, top } => {
+                let tree = below(top).await?;
+                let (invitation, guest) = tree.find(&who, true)?;
+                ensure!(invitation.is_below_you, "only whoever invited them can expel them, or somebody above");
+                let first = invitation.guests.iter().filter(|it| guest.is_none_or(|guest| guest == it.peer));
+                let gone = tree.with_all_below(first.collect());
+                let names =
+                    if gone.is_empty() { "nobody so far".into() } else { list(gone.iter().map(|it| named(it))) };
+                let mut sheet = Sheet::default();
+                if yes {
+                    client.expel(invitation, guest).await?;
+                    sheet.line(&format!("Expelled: {names}. Invite {:.8} is closed.", invitation.id.0));
+                    sheet.line("Keep this peer online for a minute, so that the others hear of it.");
+                } else {
+                    sheet.line(&format!("This would expel {names}, and close invite {:.8}.", invitation.id.0));
+                    sheet.line("It cannot be undone, though anybody can invite them anew. To do it, add --yes.");
+                }
+                tree.gap().inspect(|gap| sheet.line(gap));
+                Ok(sheet.0)
+            }
+        }
+    }
+}
+
+/// The invites of one player, and of everybody below.
+struct Tree {
+    top: PeerId,
+    invites: BTreeMap<PeerId, Vec<Invitation>>,
+    is_complete: bool,
+}
+
+impl Tree {
+    async fn below(client: &Client, top: PeerId) -> Result<Self> {
+        let (mut tree, mut unasked) = (Self { top, invites: BTreeMap::new(), is_complete: true }, vec![top]);
+        while !unasked.is_empty() && tree.invites.len() < MAX_MAKERS {
+            let makers: Vec<_> = unasked.drain(..unasked.len().min(ASKED_AT_ONCE)).collect();
+            let answers = try_join_all(makers.iter().map(|&maker| client.invitations(maker))).await?;
+            for (maker, (invites, is_complete)) in makers.into_iter().zip(answers) {
+                unasked.extend(invites.iter().flat_map(|it| &it.guests).map(|guest| guest.peer));
+                tree.invites.insert(maker, invites);
+                tree.is_complete &= is_complete;
+            }
+            unasked.retain(|maker| !tree.invites.contains_key(maker));
+        }
+        tree.is_complete &= unasked.is_empty();
+        Ok(tree)
+    }
+
+    fn gap(&self) -> Option<&'static str> {
+        (!self.is_complete).then_some("There may be more: some cells did not answer, or there are too many. See --of.")
+    }
+
+    fn of(&self, maker: PeerId) -> &[Invitation] {
+        self.invites.get(&maker).map_or(&[], Vec::as_slice)
+    }
+
+    /// The one invite that `words` mean, or `with_players`, the one guest.
+    fn find(&self, words: &str, with_players: bool) -> Result<(&Invitation, Option<PeerId>)> {
+        let code = words.parse::<Invite>().ok().map(|invite| invite.code.id());
+        let begins = |hex: String| words.len() >= 4 && hex.starts_with(words);
+        let mut found = Vec::new();
+        for invite in self.invites.values().flatten() {
+            let is_it = begins(invite.id.0.to_string()) || invite.label == words && !words.is_empty();
+            let is_guest = |it: &&Guest| begins(it.peer.to_string()) || it.name.as_deref() == Some(words);
+            let guests = invite.guests.iter().filter(|it| with_players && it.expelled_by.is_none()).filter(is_guest);
+            let before = found.len();
+            found.extend(guests.map(|guest| (invite, Some(guest.peer))));
+            let is_pasted = code.is_some() && invite.code == code;
+            found.extend(((is_it || is_pasted) && found.len() == before).then_some((invite, None)));
+        }
+        if found.len() > 1 {
+            let ids = found.iter().map(|(invite, guest)| guest.map_or(invite.id.0, |guest| wire::Hash(guest.0)));
+            bail!("that could mean any of {}. Use one of those", list(ids.map(|id| format!("{id:.8}"))));
+        }
+        let advice = self.gap().unwrap_or("See `driftmoor invites`.");
+        found.pop().with_context(|| format!("there is no such invite or player below you. {advice}"))
+    }
+
+    fn with_all_below<'a>(&'a self, mut guests: Vec<&'a Guest>) -> Vec<&'a Guest> {
+        let mut next = 0;
+        while let Some(maker) = guests.get(next).map(|guest| guest.peer) {
+            for guest in self.of(maker).iter().flat_map(|it| &it.guests) {
+                guests.extend(Some(guest).filter(|guest| guests.iter().all(|other| other.peer != guest.peer)));
+            }
+            next += 1;
+        }
+        guests.retain(|guest| guest.expelled_by.is_none());
+        guests
+    }
+
+    /// A key that has been invited twice is `drawn` with its invites only once.
+    fn draw(&self, maker: PeerId, margin: &str, drawn: &mut Vec<PeerId>, sheet: &mut Sheet) {
+        let branch = |is_last| if is_last { ("└─ ", "   ") } else { ("├─ ", "│  ") };
+        for (at, invite) in self.of(maker).iter().enumerate() {
+            let (twig, inner) = branch(at + 1 == self.of(maker).len());
+            sheet.line(&format!("{margin}{twig}{}", terms(invite)));
+            for (at, guest) in invite.guests.iter().enumerate() {
+                let (twig, innermost) = branch(at + 1 == invite.guests.len());
+                let fate = guest.expelled_by.map(|by| format!(", EXPELLED by {by:.8}")).unwrap_or_default();
+                sheet.line(&format!("{margin}{inner}{twig}{}{fate}", named(guest)));
+                if !drawn.contains(&guest.peer) {
+                    drawn.push(guest.peer);
+                    self.draw(guest.peer, &format!("{margin}{inner}{innermost}"), drawn, sheet);
+                }
+            }
+        }
+    }
+}
+
+pub fn player(peer: PeerId, name: Option<&str>) -> String {
+    name.map_or_else(|| format!("player {peer:.8}"), |name| format!("{name} ({peer:.8})"))
+}
+
+fn named(guest: &Guest) -> String {
+    player(guest.peer, guest.name.as_deref())
+}
+
+fn terms(Invitation { id, label, uses, expires, closed, guests, .. }: &Invitation) -> String {
+    let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+    let state = match (closed, expires) {
+        (Some(Rejection::Withdrawn), _) => "withdrawn".into(),
+        (Some(Rejection::UsedUp), _) => "used up".into(),
+        (Some(Rejection::Expired), _) => "expired".into(),
+        (Some(_), _) => "closed".into(),
+        (None, None) => "open".into(),
+        (None, Some(expires)) => {
+            let left = Duration::from_mins(expires.saturating_sub(now).div_ceil(60));
+            format!("open for {}", humantime::format_duration(left))
+        }
+    };
+    let label = if label.is_empty() { String::new() } else { format!(" for {label}") };
+    let uses = uses.map(|uses| format!(", {} of {uses} used", guests.len())).unwrap_or_default();
+    format!("invite {:.8}{label}: {state}{uses}", id.0)
+}

@@ -1,0 +1,107 @@
+//! Invites with limits, and expulsions, from the command line.
+
+use api::{Admission, Invitation, Rejection};
+use rules::Action;
+use rustix::process::Signal;
+
+use crate::Client;
+use crate::command_line::assert_fails;
+use crate::world::{World, eventually, save};
+
+async fn invite(world: &World, maker: usize, options: &[&str]) -> String {
+    let ran = world.cli(maker, &[&["invite"], options].concat()).await;
+    assert_eq!((ran.code, &*ran.err), (0, ""));
+    ran.out.trim().to_owned()
+}
+
+/// Runs a newcomer, in a folder that the world does not count, until it says why it is not let in.
+async fn assert_rejected(world: &World, folder: usize, invite: &str, why: Rejection) {
+    let _process = world.spawn(folder, &["join", invite, "--listen", "127.0.0.1:0"]);
+    eventually("a rejection", async || world.log(folder).contains(&why.to_string()).then_some(())).await;
+    let status = Client::in_folder(world.folder(folder)).await.unwrap().status().await.unwrap();
+    assert_eq!((status.admission, status.hosted.len()), (Admission::Rejected { why }, 0));
+    assert_fails(world.cli(folder, &["invite"]).await, 1, &why.to_string());
+}
+
+#[tokio::test]
+async fn the_first_invite_to_a_guarded_world_is_under_217_characters_and_admits_a_key_that_cost_work() {
+    let mut world = World::empty();
+    world.add(&["new"]).await;
+    let invite = invite(&world, 0, &["--uses", "1", "--expires", "7d", "--for", "a friend of long standing"]).await;
+    assert!(invite.len() < 217, "{}", invite.len());
+    world.add(&["join", &invite]).await;
+}
+
+#[tokio::test]
+async fn limits_and_withdrawals_hold_while_the_maker_and_the_founder_are_offline() {
+    let mut world = World::of(5).await;
+    let once = invite(&world, 1, &["--uses", "1"]).await;
+    let brief = invite(&world, 1, &["--expires", "1s"]).await;
+    let (regretted, labelled) = (invite(&world, 1, &[]).await, invite(&world, 1, &["--for", "the club"]).await);
+    assert_fails(world.cli(2, &["withdraw", &regretted]).await, 1, "no such invite");
+    let maker = world.client(1).player().to_string();
+    assert_fails(world.cli(2, &["withdraw", &regretted, "--of", &maker]).await, 1, "only the maker");
+    assert_eq!(world.cli(0, &["withdraw", &regretted]).await.code, 0);
+    assert_eq!(world.cli(1, &["withdraw", "the club"]).await.code, 0);
+    world.settled(0).await;
+    world.kill(&[0, 1]).await;
+
+    let guest = world.add(&["join", &once]).await;
+    assert_rejected(&world, 20, &once, Rejection::UsedUp).await;
+    assert_rejected(&world, 21, &brief, Rejection::Expired).await;
+    assert_rejected(&world, 22, &regretted, Rejection::Withdrawn).await;
+    assert_rejected(&world, 23, &labelled, Rejection::Withdrawn).await;
+
+    // The invite is spent, and its guest needs it no more.
+    world.stop(guest, Signal::TERM).await;
+    world.start(guest, &["run"]);
+    save(world.client(guest), Action::Say { text: "back".into() }).await;
+    let status = world.cli(guest, &["status"]).await.out.split_whitespace().collect::<Vec<_>>().join(" ");
+    assert!(status.contains(&format!("({maker:.8}), who was invited by")), "{status}");
+}
+
+#[tokio::test]
+async fn an_expulsion_takes_a_branch_and_its_seats_outlasts_restarts_and_ends_with_a_new_invite() {
+    let mut world = World::of(3).await;
+    let shared = invite(&world, 1, &[]).await;
+    let rogue = world.add(&["join", &shared]).await;
+    let cousin = world.join(rogue).await;
+    world.settled(0).await;
+
+    let tree = world.cli(0, &["invites"]).await.out;
+    println!("{tree}");
+    let depth = |name: &str| tree.lines().find_map(|line| Some(line[..line.find(name)?].chars().count())).unwrap();
+    assert_eq!(["P0 (", "P1 (", "P2 (", "P3 (", "P4 ("].map(depth), [0, 6, 6, 12, 18]);
+    let all: Vec<Invitation> =
+        serde_json::from_str(&world.cli(cousin, &["invites", "--all", "--json"]).await.out).unwrap();
+    assert_eq!(all.iter().map(|invite| invite.guests.len()).sum::<usize>(), 4);
+
+    assert_fails(world.cli(2, &["expel", "P3", "--yes"]).await, 1, "below you");
+    let warning = world.cli(0, &["expel", "P3"]).await.out;
+    assert!(warning.contains("P3 (") && warning.contains("P4 (") && !warning.contains("P1 ("), "{warning}");
+    save(world.client(rogue), Action::Say { text: "that was only a warning".into() }).await;
+
+    world.kill(&[2]).await;
+    assert_eq!(world.cli(0, &["expel", "P3", "--yes"]).await.code, 0);
+    let expelled = Admission::Expelled { by: world.client(0).player() };
+    for peer in [rogue, cousin] {
+        let is_out = |status: &api::Status| status.admission == expelled && status.hosted.is_empty();
+        eventually("it hosts nothing", async || world.client(peer).status().await.ok().filter(is_out)).await;
+    }
+    world.start(2, &["run"]);
+    world.stop(rogue, Signal::TERM).await;
+    world.start(rogue, &["run"]);
+    eventually("it remembers", async || world.client(rogue).status().await.ok().filter(|it| it.admission == expelled))
+        .await;
+    assert_rejected(&world, 20, &shared, Rejection::Expelled).await;
+    eventually("the one who was offline knows", async || {
+        (world.cli(2, &["invites", "--all"]).await.out.matches("EXPELLED").count() == 2).then_some(())
+    })
+    .await;
+
+    world.stop(rogue, Signal::TERM).await;
+    let pardon = invite(&world, 2, &["--uses", "1"]).await;
+    world.start(rogue, &["join", &pardon]);
+    save(world.client(rogue), Action::Say { text: "sorry".into() }).await;
+    assert_eq!(world.client(cousin).status().await.unwrap().admission, expelled);
+}

@@ -1,0 +1,78 @@
+//! A peer without a lineage applies to the cell that has its invite's permit, for the other half of the invite's key.
+//!
+//! A long invite has both halves, and no limits to count. It is made when its cell does not answer, so it must work without
+//! that cell. Its holder then goes ahead, for this run only, and goes on asking.
+
+use std::time::Duration;
+
+use protocol::Rejection;
+use wire::{CellId, Chain, Code, Invite, Lineage, Stub, Time};
+
+use crate::cell::{MAX_LABEL, tree};
+use crate::env::{Env, Net};
+use crate::message::{Application, Petition};
+
+/// Longer than a handshake and a commit take.
+const ASK_AGAIN: Duration = Duration::from_millis(800);
+/// A rejection may not last: the coordinator's clock can be wrong, and a deposed one may not have the permit.
+const ASK_AFTER_REJECTION: Duration = Duration::from_secs(10);
+/// Longer than it takes to find a cell that has to elect a coordinator.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) struct Applicant {
+    pub cell: CellId,
+    code: Code,
+    application: Application,
+    pub rejection: Option<Rejection>,
+    is_unanswered: bool,
+    pub has_gone_ahead: bool,
+    pub wake: Time,
+}
+
+impl Applicant {
+    pub fn new(net: &Net, invite: &Invite, name: &str) -> Option<Self> {
+        let (maker, code, name) = (invite.maker()?, invite.code, name.chars().take(MAX_LABEL).collect());
+        let (proof, permit) = (code.prove(net.me.id), invite.permit.clone());
+        let (cell, application) =
+            (tree::home_of(&net.world, maker), Application { maker, code: code.id(), proof, name, permit });
+        Some(Self {
+            cell,
+            code,
+            application,
+            rejection: None,
+            is_unanswered: false,
+            has_gone_ahead: false,
+            wake: net.now,
+        })
+    }
+
+    pub fn tend(&mut self, env: &mut Env) {
+        env.petition(self.cell, Petition::Apply(Box::new(self.application.clone())));
+        if std::mem::replace(&mut self.is_unanswered, true) {
+            env.doubt(self.cell);
+        }
+        self.wake = env.net.now + ASK_AGAIN;
+    }
+
+    pub fn on_routed(&mut self, now: Time, cell: CellId) {
+        if cell == self.cell {
+            (self.is_unanswered, self.wake) = (false, now);
+        }
+    }
+
+    pub fn on_rejected(&mut self, now: Time, why: Rejection) {
+        (self.rejection, self.is_unanswered, self.wake) = (Some(why), false, now + ASK_AFTER_REJECTION);
+    }
+
+    /// Puts the halves together.
+    pub fn sign(&self, net: &Net, maker: &Chain, stub: &Stub) -> Option<Lineage> {
+        stub.admit(&net.world, &maker.verify(&net.world)?, self.code, net.me.id)
+    }
+
+    /// A lineage from a long invite, once it is plain that the cell does not answer.
+    pub fn go_ahead(&mut self, net: &Net) -> Option<Lineage> {
+        let is_due = net.now >= net.booted + PATIENCE && self.rejection.is_none() && !self.has_gone_ahead;
+        let permit = self.application.permit.as_ref().filter(|_| is_due)?;
+        self.sign(net, &permit.maker, &permit.stub).inspect(|_| self.has_gone_ahead = true)
+    }
+}

@@ -1,0 +1,32 @@
+//! Who belongs to the world, and who no longer does.
+//!
+//! ```text
+//!   maker ── permit ──> its home cell <── proof of the code ── newcomer ── lineage ──> everybody whom it meets
+//!     │                      └── counts the use, and answers ───┘
+//!     └──── invite (the code, and some addresses), by any means ──> newcomer
+//! ```
+//!
+//! The handshake proves a key, and that it has seen an invite. That is enough to look for a cell and apply there. For
+//! anything more a peer must show a [`Lineage`](wire::Lineage) that passes through nobody who has been expelled.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | [`applicant`] | Gets this peer its lineage. |
+//! | [`gate`] | Holds other peers' messages until they have shown theirs. |
+//! | [`gossip`] | Spreads expulsions. |
+//! | [`requests`] | Makes, lists and withdraws invites, and expels, for this peer's clients. |
+//! | [`talk`] | Tells the rest of the peer. |
+//!
+//! The cell's part is in `cell::invites` and `coordinator::invites`. `docs/INVITATIONS.md` tells it for players, and
+//! `journal/invitations.md` has the alternatives.
+
+mod applicant;
+mod gate;
+mod gossip;
+mod requests;
+mod talk;
+
+pub(crate) use applicant::Applicant;
+pub(crate) use gate::{Gate, heard, is_trusted};
+pub(crate) use gossip::Gossip;
+pub(crate) use requests::{Requests, Task};

@@ -1,0 +1,281 @@
+//! A client's requests about invites. Each is put to the maker's home cell, which answers with all of that maker's
+//! invites. It is repeated until that list shows it done.
+//!
+//! Only a withdrawal and a limited invite need the cell. If it does not answer, an unlimited invite carries its own permit,
+//! and lists and expulsions make do with the lineages that this peer has been shown.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::{Guest, Invitation, Reply, Tag};
+use wire::{Branch, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Terms, Time};
+
+use crate::cell::{MAX_LABEL, Maker, Recorded, tree};
+use crate::env::{Env, Expulsion, Net, Waiter};
+use crate::friends::Friends;
+use crate::message::{InviteRequest, Petition};
+use crate::{ClientId, Peer};
+
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// How long the cell is waited for: by a request that can do without it, and by one that cannot.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(12));
+/// A long invite's permit is brought to its cell for this long, so that it can be listed and withdrawn before it is used.
+const KEEP_RECORDING: Duration = Duration::from_secs(3600);
+const MAX_OPEN: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    open: Vec<Request>,
+    serial: u32,
+    wake: Option<Time>,
+}
+
+struct Request {
+    /// `None` once it has been answered.
+    asker: Option<(ClientId, Tag)>,
+    serial: u32,
+    maker: PeerId,
+    task: Task,
+    tries: u32,
+    began: Time,
+    next: Time,
+}
+
+pub(crate) enum Task {
+    /// It waits for this peer to be admitted.
+    Make {
+        terms: Terms,
+        long: bool,
+    },
+    /// With the permit.
+    Record(Box<Invite>),
+    List,
+    /// With the id of its code, once that is known.
+    Withdraw(Branch, Option<CodeId>),
+    Expel(Branch, Option<PeerId>),
+}
+
+/// One invite, from its cell or from the lineages of its guests.
+struct Found<'a> {
+    maker: Lineage,
+    key: PeerId,
+    guests: Vec<PeerId>,
+    recorded: Option<&'a Recorded>,
+}
+
+impl Requests {
+    pub fn begin(&mut self, net: &mut Net, asker: (ClientId, Tag), maker: PeerId, task: Task) {
+        if self.open.len() >= MAX_OPEN {
+            match self.open.iter().position(|request| request.asker.is_none()) {
+                Some(answered) => _ = self.open.remove(answered),
+                None => return fail(net, Some(asker), "too many requests are waiting; try again"),
+            }
+        }
+        self.serial = self.serial.wrapping_add(1).max(net.rng.u32(..1 << 31));
+        let (serial, now) = (self.serial, net.now);
+        self.open.push(Request { asker: Some(asker), serial, maker, task, tries: 0, began: now, next: now });
+        self.wake = Some(now);
+    }
+
+    /// This peer has been admitted, or has found the way to a cell.
+    pub fn hurry(&mut self, net: &Net, cell: Option<wire::CellId>) {
+        for request in &mut self.open {
+            if cell.is_none_or(|cell| cell == tree::home_of(&net.world, request.maker)) {
+                (request.next, self.wake) = (net.now, Some(net.now));
+            }
+        }
+    }
+
+    pub fn wake(&self) -> Time {
+        self.wake.unwrap_or(Time::NEVER)
+    }
+}
+
+impl Peer {
+    pub(crate) fn tend_requests(&mut self) {
+        let now = self.env.net.now;
+        for mut request in std::mem::take(&mut self.requests.open) {
+            if now < request.next || self.pursue(&mut request) {
+                self.requests.open.push(request);
+            }
+        }
+        self.requests.wake = self.requests.open.iter().map(|request| request.next).min();
+    }
+
+    /// Returns whether it is still open.
+    fn pursue(&mut self, request: &mut Request) -> bool {
+        let (now, me, maker) = (self.env.net.now, self.env.net.me.id, request.maker);
+        let (waited, is_admitted) = (now - request.began, self.env.net.lineages.is_admitted(me));
+        request.next = now + ASK_AGAIN;
+        if !is_admitted {
+            let is_hopeless = waited >= PATIENCE.1 || self.applicant.as_ref().is_none_or(|it| it.rejection.is_some());
+            let why = self.admission().to_string();
+            fail(&mut self.env.net, request.asker.filter(|_| is_hopeless), &why);
+            return !is_hopeless;
+        }
+        let mut is_long = waited >= PATIENCE.0;
+        if let Task::Make { terms, long } = &request.task {
+            let Some(invite) = self.invite(terms.clone()) else {
+                let why = format!("you are {MAX_DEPTH} invites from the founder, which is the most. Ask your inviter");
+                fail(&mut self.env.net, request.asker, &why);
+                return false;
+            };
+            (is_long, request.task) = (is_long || *long, Task::Record(Box::new(invite)));
+        }
+        let ask = match &request.task {
+            Task::Record(invite) if let Some(permit) = &invite.permit => {
+                // Its holder could sign for itself, so limits would bind only unaltered code.
+                let Terms { uses, expires, .. } = permit.stub.terms;
+                if is_long && uses.is_none() && expires.is_none() {
+                    reply(&mut self.env.net, request.asker.take(), |tag| Reply::Invite {
+                        tag,
+                        invite: invite.to_string(),
+                    });
+                }
+                InviteRequest::Record(permit.clone())
+            }
+            Task::List | Task::Expel(..) if waited >= PATIENCE.0 => return self.conclude(request, None),
+            Task::Withdraw(_, Some(code)) => InviteRequest::Withdraw(maker, *code),
+            _ => InviteRequest::List(maker),
+        };
+        let cell = tree::home_of(&self.env.net.world, maker);
+        if waited >= if request.asker.is_some() { PATIENCE.1 } else { KEEP_RECORDING } {
+            let why = format!("the hosts of cell {cell}, which keeps these invites, did not answer; try again later");
+            fail(&mut self.env.net, request.asker, &why);
+            return false;
+        }
+        self.env.petition(cell, Petition::Invites(request.serial, ask));
+        if request.tries > 0 {
+            self.env.doubt(cell);
+        }
+        request.tries += 1;
+        true
+    }
+
+    pub(crate) fn on_invites(&mut self, cell: wire::CellId, serial: u32, makers: &[Maker], is_full: bool) {
+        let (net, open) = (&mut self.env.net, &mut self.requests.open);
+        let is_it = |it: &mut Request| it.serial == serial && tree::home_of(&net.world, it.maker) == cell;
+        let Some(mut request) = open.extract_if(.., is_it).next() else { return };
+        let is_open = match &request.task {
+            Task::Record(invite) => {
+                let is_recorded = makers.iter().flat_map(|it| &it.invites).any(|it| it.stub.code == invite.code.id());
+                if is_recorded {
+                    let invite = Invite { permit: None, ..Invite::clone(invite) }.to_string();
+                    reply(net, request.asker, |tag| Reply::Invite { tag, invite });
+                } else if is_full {
+                    fail(net, request.asker, "your home cell has no room for more invites. Ask a friend to make one");
+                }
+                !is_recorded && !is_full
+            }
+            _ => self.conclude(&mut request, Some(makers)),
+        };
+        if is_open {
+            self.requests.wake = Some(self.requests.wake().min(request.next));
+            self.requests.open.push(request);
+        }
+    }
+
+    /// Does what the cell's list allows, or without one, what the lineages that we know do. Returns whether it is still open.
+    fn conclude(&mut self, request: &mut Request, makers: Option<&[Maker]>) -> bool {
+        let net = &mut self.env.net;
+        let found = find(net, request.maker, makers.unwrap_or_default());
+        if let Task::Withdraw(branch, _) | Task::Expel(branch, _) = request.task {
+            let guest = if let Task::Expel(_, guest) = request.task { guest } else { None };
+            let invite = found.get(&branch).filter(|it| guest.is_none_or(|guest| it.guests.contains(&guest)));
+            let Some(invite) = invite.filter(|it| it.maker.passes_through(net.me.id)) else {
+                let why = match (invite, makers) {
+                    (Some(_), _) => "only the maker of that invite can do that, or somebody above them",
+                    (None, Some(_)) => "there is no such invite, or it has no such guest",
+                    (None, None) => {
+                        "the cell that keeps that invite did not answer, and this peer has not met its guest"
+                    }
+                };
+                fail(net, request.asker, why);
+                return false;
+            };
+            match (&mut request.task, invite.recorded) {
+                (Task::Withdraw(_, known), Some(recorded)) if !recorded.is_withdrawn => {
+                    if known.replace(recorded.stub.code).is_none() {
+                        request.next = net.now;
+                    }
+                    return true;
+                }
+                (Task::Withdraw(..), _) => {}
+                (_, recorded) => {
+                    // An only guest goes with its whole invite, and so with any key that it has yet to bring.
+                    let guest = guest.filter(|_| recorded.is_none() || invite.guests.len() > 1);
+                    let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, &invite.maker, invite.key, guest));
+                    self.on_expulsions(me, &[expulsion], true);
+                }
+            }
+        }
+        let invites = found.into_iter().map(|(branch, it)| describe(&self.env, &self.friends, branch, it)).collect();
+        if let Some((client, tag)) = request.asker {
+            let reply = Reply::Invitations { tag, invites, is_complete: makers.is_some() };
+            self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+        }
+        false
+    }
+
+    /// A long invite, whose permit is in no cell yet. `None` if this peer cannot invite.
+    pub fn invite(&mut self, mut terms: Terms) -> Option<Invite> {
+        let Env { net, secrets, .. } = &mut self.env;
+        let own = net.lineages.own.as_ref().filter(|own| own.depth() < MAX_DEPTH)?;
+        terms.label = terms.label.chars().take(MAX_LABEL).collect();
+        let (code, permit) = Permit::issue(&net.identity, own, terms, secrets);
+        Some(self.invite_with(code, permit))
+    }
+}
+
+fn find<'a>(net: &Net, maker: PeerId, makers: &'a [Maker]) -> BTreeMap<Branch, Found<'a>> {
+    let mut found = BTreeMap::new();
+    for Maker { lineage, invites } in makers {
+        let Some(maker) = lineage.verify(&net.world) else { continue };
+        for recorded in invites {
+            let (key, guests) = (recorded.stub.grant.key, recorded.guests.iter().map(|(guest, _)| *guest).collect());
+            found.insert(maker.branch_of(key), Found { maker: maker.clone(), key, guests, recorded: Some(recorded) });
+        }
+    }
+    // This also brings to light any guest that has signed for itself.
+    for guest in net.lineages.known().chain(&net.lineages.own).flat_map(Lineage::ancestry) {
+        if let Some((inviter, key)) = guest.inviter().filter(|it| it.peer() == maker).zip(guest.invite_key()) {
+            let unrecorded = || Found { maker: inviter.clone(), key, guests: Vec::new(), recorded: None };
+            let guests = &mut found.entry(inviter.branch_of(key)).or_insert_with(unrecorded).guests;
+            guests.extend(Some(guest.peer()).filter(|guest| !guests.contains(guest)));
+        }
+    }
+    found
+}
+
+fn describe(env: &Env, friends: &Friends, id: Branch, Found { maker, guests, recorded, .. }: Found) -> Invitation {
+    let (net, expulsions) = (&env.net, &env.net.lineages.expulsions);
+    let above = expulsions.expeller(&maker);
+    let guest = |peer| {
+        let came_as = recorded.and_then(|it| it.guests.iter().find(|(guest, _)| *guest == peer)).map(|it| it.1.clone());
+        let name = friends.get(peer).name.or(came_as).filter(|name| !name.is_empty());
+        Guest { peer, name, expelled_by: above.or(expulsions.expeller_of_guest(id, peer)) }
+    };
+    let Terms { uses, expires, label } = recorded.map(|it| it.stub.terms.clone()).unwrap_or_default();
+    let closed = (above.is_some() || expulsions.closes(id)).then_some(protocol::Rejection::Expelled);
+    Invitation {
+        id,
+        maker: maker.peer(),
+        code: recorded.map(|it| it.stub.code),
+        label,
+        uses,
+        expires,
+        closed: closed.or(recorded.and_then(|it| it.rejection(net.date().as_secs()))),
+        guests: guests.into_iter().map(guest).collect(),
+        is_below_you: maker.passes_through(net.me.id),
+    }
+}
+
+fn reply(net: &mut Net, asker: Option<(ClientId, Tag)>, reply: impl FnOnce(Tag) -> Reply) {
+    if let Some((client, tag)) = asker {
+        net.reply(client, reply(tag));
+    }
+}
+
+fn fail(net: &mut Net, asker: Option<(ClientId, Tag)>, message: &str) {
+    reply(net, asker, |tag| Reply::Error { tag: Some(tag), message: message.into() });
+}

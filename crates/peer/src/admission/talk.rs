@@ -1,0 +1,115 @@
+//! Passes news of admissions and expulsions to the parts of the peer that it concerns.
+
+use protocol::{Admission, Friend, Rejection};
+use wire::{Blob, Chain, Contact, Lineage, encode};
+
+use crate::Peer;
+use crate::env::{Expulsion, Record};
+use crate::message::AdmissionTalk;
+
+impl Peer {
+    pub(crate) fn on_admission_talk(&mut self, from: Contact, talk: AdmissionTalk) {
+        let net = &mut self.env.net;
+        match talk {
+            AdmissionTalk::Who => self.gate.on_asked(net, from),
+            AdmissionTalk::Lineage(chain, digest) => {
+                let Some(lineage) = chain.verify(&net.world).filter(|it| it.peer() == from.id) else { return };
+                let is_news = net.lineages.of(from.id) != Some(&lineage);
+                net.lineages.note(lineage);
+                self.gossip.on_digest(net, from, digest);
+                let is_admitted = net.lineages.is_admitted(from.id);
+                match is_admitted {
+                    true if net.links.state(from.id).1 == link::Condition::Leaving => {}
+                    true => net.overlay.heard(net.now, from),
+                    false => net.overlay.remove(from.id),
+                }
+                is_news.then(|| self.host.on_peer(from.id, false));
+                for (from, message) in self.gate.release(from.id) {
+                    if is_admitted || message.needs() == crate::message::Needs::Lineage {
+                        self.dispatch(from, *message, Blob::default());
+                    }
+                }
+            }
+            AdmissionTalk::Digest(digest) => self.gossip.on_digest(net, from, digest),
+            AdmissionTalk::Have { ids, answer } => self.gossip.on_have(net, from, &ids, answer),
+            AdmissionTalk::Expulsions { expulsions, is_news } => self.on_expulsions(from, &expulsions, is_news),
+        }
+    }
+
+    pub(crate) fn on_expulsions(&mut self, from: Contact, expulsions: &[Expulsion], is_news: bool) {
+        if self.gossip.learn(&mut self.env, from, expulsions, is_news) {
+            self.host.stir_all(false);
+            self.mind_own_standing();
+        }
+    }
+
+    pub(crate) fn tend_application(&mut self) {
+        let Some(applicant) = self.applicant.as_mut().filter(|it| self.env.net.now >= it.wake) else { return };
+        applicant.tend(&mut self.env);
+        applicant.go_ahead(&self.env.net).into_iter().for_each(|lineage| self.adopt(lineage));
+    }
+
+    fn adopt(&mut self, lineage: Lineage) {
+        self.env.net.lineages.set_own(lineage);
+        self.gate.on_admitted(&mut self.env.net);
+        self.requests.hurry(&self.env.net, None);
+        self.mind_own_standing();
+    }
+
+    /// The answer of the cell to which this peer has applied.
+    pub(crate) fn on_verdict(&mut self, cell: wire::CellId, verdict: Result<Box<(Chain, wire::Stub)>, Rejection>) {
+        let (net, Some(applicant)) = (&mut self.env.net, self.applicant.as_mut().filter(|it| it.cell == cell)) else {
+            return;
+        };
+        let (maker, stub) = match verdict {
+            Ok(granted) => *granted,
+            Err(why) => {
+                applicant.on_rejected(net.now, why);
+                net.lineages.own.take_if(|_| applicant.has_gone_ahead);
+                self.requests.hurry(net, None);
+                return self.mind_own_standing();
+            }
+        };
+        let Some(lineage) = applicant.sign(net, &maker, &stub) else { return };
+        self.env.disk.put_casually(Record::Lineage, encode(&lineage.chain()));
+        self.env.disk.hurry();
+        self.applicant = None;
+        self.adopt(lineage);
+    }
+
+    pub(crate) fn mind_own_standing(&mut self) {
+        let admission = self.admission();
+        self.player.on_admission(self.env.net.now, admission);
+    }
+
+    pub fn admission(&self) -> Admission {
+        let lineages = &self.env.net.lineages;
+        match (&self.applicant, lineages.own.as_ref().map(|own| lineages.expulsions.expeller(own))) {
+            (_, Some(None)) => Admission::Admitted,
+            (Some(applicant), _) if applicant.rejection.is_none() && !applicant.has_gone_ahead => {
+                Admission::Applying { cell: applicant.cell }
+            }
+            (Some(applicant), None) if let Some(why) = applicant.rejection => Admission::Rejected { why },
+            (_, Some(Some(by))) => Admission::Expelled { by },
+            _ => Admission::Rejected { why: Rejection::Unknown },
+        }
+    }
+
+    /// From the founder down to this peer.
+    pub(crate) fn ancestry(&self) -> Vec<Friend> {
+        let ancestry = self.env.net.lineages.own.iter().flat_map(|own| own.ancestry());
+        let mut friends: Vec<_> = ancestry.map(|it| self.friends.get(it.peer())).collect();
+        friends.reverse();
+        friends
+    }
+
+    /// For the lab.
+    pub fn lineage(&self) -> Option<&wire::Lineage> {
+        self.env.net.lineages.own.as_ref()
+    }
+
+    /// Whether this peer knows that this lineage has been expelled.
+    pub fn knows_of_expulsion(&self, lineage: &wire::Lineage) -> bool {
+        self.env.net.lineages.expulsions.expeller(lineage).is_some()
+    }
+}

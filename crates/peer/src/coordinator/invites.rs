@@ -1,0 +1,109 @@
+//! A home cell's part in invitations: recording permits, and counting their uses.
+//!
+//! The coordinator gives a key its half of an invite only once the applied state lists it as a guest. So no invite admits more than its
+//! terms allow, whoever coordinates, and a guest that has lost its lineage can always have it again.
+
+use protocol::Rejection;
+use wire::{Chain, CodeId, Contact, PeerId, Permit, Stub};
+
+use super::{Coordinator, Desk, Question};
+use crate::cell::{Command, InviteChange, MAX_LABEL, tree};
+use crate::message::{Answer, Application, InviteRequest};
+
+impl Coordinator {
+    pub(super) fn on_invite_request(&mut self, desk: &mut Desk, from: Contact, serial: u32, request: InviteRequest) {
+        let (now, maker) = (desk.env.net.now, request.maker());
+        match request {
+            InviteRequest::List(_) => {}
+            InviteRequest::Record(permit) => _ = self.record(desk, permit),
+            InviteRequest::Withdraw(_, code) => {
+                if let Some((lineage, invite)) = desk.state.invites.find(maker, code)
+                    && lineage.verify(&desk.env.net.world).is_some_and(|it| it.passes_through(from.id))
+                    && !invite.is_withdrawn
+                {
+                    self.submit(now, Command::Invites(InviteChange::Withdraw { maker, code }));
+                }
+            }
+        }
+        self.ask(now, from, Question::Invites { serial, maker });
+    }
+
+    pub(super) fn list_invites(&self, desk: &mut Desk, asker: Contact, serial: u32, maker: PeerId) {
+        let (makers, is_full) =
+            (desk.state.invites.of(maker).cloned().collect(), desk.state.invites.is_full_for(maker));
+        desk.env.net.answer(&asker, self.cell, Answer::Invites { serial, makers, is_full });
+    }
+
+    /// Anybody may bring a permit, since its maker has signed it. It is judged by its maker's standing.
+    fn record(&mut self, desk: &mut Desk, permit: Box<Permit>) -> Result<(), Rejection> {
+        let net = &desk.env.net;
+        let maker = permit.verify(&net.world).ok_or(Rejection::Unknown)?;
+        if tree::home_of(&net.world, maker.peer()) != self.cell || permit.stub.terms.label.chars().count() > MAX_LABEL {
+            return Err(Rejection::Unknown);
+        }
+        if net.lineages.expulsions.expeller(&maker).is_some() {
+            return Err(Rejection::Expelled);
+        }
+        if desk.state.invites.is_full_for(maker.peer()) {
+            return Err(Rejection::Full);
+        }
+        if desk.state.invites.find(maker.peer(), permit.stub.code).is_none() {
+            self.submit(net.now, Command::Invites(InviteChange::Record(permit)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_application(&mut self, desk: &mut Desk, from: Contact, application: Application) {
+        let Application { maker, code, proof, name, permit } = application;
+        let is_waiting =
+            |(asker, it, _): &(Contact, _, _)| asker.id == from.id && matches!(it, Question::Admission(..));
+        if self.questions.iter().any(is_waiting) || !code.is_held_by(from.id, &proof) {
+            return;
+        }
+        let is_its_own = |it: &Permit| it.stub.code == code && it.maker.peer() == maker;
+        let verdict = match (verdict(desk, from.id, maker, code), permit.filter(|permit| is_its_own(permit))) {
+            (Some(Err(Rejection::Unknown)), Some(permit)) => self.record(desk, permit).err().map(Err),
+            // A new coordinator may have yet to apply the permit.
+            (Some(Err(Rejection::Unknown)), None) => None,
+            (verdict, _) => verdict,
+        };
+        if let Some(verdict) = verdict {
+            return desk.env.net.answer(&from, self.cell, Answer::Admission(verdict));
+        }
+        let (now, date, name) = (desk.env.net.now, desk.env.net.date(), name.chars().take(MAX_LABEL).collect());
+        let change = InviteChange::Use { maker, code, guest: from.id, name, date: date.as_secs() };
+        self.submit(now, Command::Invites(change));
+        self.ask(now, from, Question::Admission(maker, code));
+    }
+
+    pub(super) fn answer_application(&self, desk: &mut Desk, applicant: Contact, maker: PeerId, code: CodeId) {
+        if let Some(verdict) = verdict(desk, applicant.id, maker, code) {
+            desk.env.net.answer(&applicant, self.cell, Answer::Admission(verdict));
+        }
+    }
+}
+
+/// `None` if the invite would admit this key, and has yet to.
+fn verdict(
+    desk: &Desk,
+    applicant: PeerId,
+    maker: PeerId,
+    code: CodeId,
+) -> Option<Result<Box<(Chain, Stub)>, Rejection>> {
+    let (net, invites) = (&desk.env.net, &desk.state.invites);
+    let found = invites.find(maker, code).and_then(|(chain, invite)| Some((chain.verify(&net.world)?, invite)));
+    let Some((lineage, invite)) = found else { return Some(Err(Rejection::Unknown)) };
+    let expulsions = &net.lineages.expulsions;
+    let (above, branch) = (expulsions.expeller(&lineage), lineage.branch_of(invite.stub.grant.key));
+    if invite.has_guest(applicant) {
+        let is_expelled = above.or(expulsions.expeller_of_guest(branch, applicant)).is_some();
+        return Some(if is_expelled {
+            Err(Rejection::Expelled)
+        } else {
+            Ok(Box::new((lineage.chain(), invite.stub.clone())))
+        });
+    }
+    let is_closed = above.is_some() || expulsions.closes(branch);
+    let rejection = is_closed.then_some(Rejection::Expelled).or(invite.rejection(net.date().as_secs()));
+    rejection.or(invites.is_full_for(maker).then_some(Rejection::Full)).map(Err)
+}

@@ -1,0 +1,224 @@
+//! The expulsions that a peer knows of. They form a set that only grows, so any two peers can merge theirs, in any order
+//! and without a clock. Each is signed, so it does not matter who passes one on.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wire::{Branch, Chain, Hash, Identity, Lineage, PeerId, Signature, World, encode};
+
+const PURPOSE: &str = "driftmoor expulsion";
+/// Every peer keeps them all. Beyond this, the branch that has signed the most loses one.
+const MAX_EXPULSIONS: usize = 1024;
+
+/// As it is sent and stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Expulsion {
+    maker: Chain,
+    /// The key of one of that peer's invites.
+    invite: PeerId,
+    /// One who came by it, or else all of them.
+    guest: Option<PeerId>,
+    /// The maker, or anybody above it.
+    by: PeerId,
+    signature: Signature,
+}
+
+type Target = (Branch, Option<PeerId>);
+
+/// Names an expulsion by whom it expels, so that two of the same peer are one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ExpulsionId([u8; 16]);
+
+struct Verified {
+    id: ExpulsionId,
+    maker: Lineage,
+    invite: PeerId,
+    by: PeerId,
+    signature: Signature,
+}
+
+#[derive(Default)]
+pub(crate) struct Expulsions {
+    all: BTreeMap<Target, Verified>,
+    digest: Option<Hash>,
+}
+
+impl Expulsion {
+    /// It counts only if `by` is in the maker's lineage.
+    pub fn sign(by: &Identity, maker: &Lineage, invite: PeerId, guest: Option<PeerId>) -> Self {
+        let signature = by.sign(PURPOSE, &encode(&(maker.branch_of(invite), guest)));
+        Self { maker: maker.chain(), invite, guest, by: by.id(), signature }
+    }
+
+    fn verify(&self, world: &World) -> Option<(Target, Verified)> {
+        let Self { invite, guest, by, signature, .. } = *self;
+        let maker = self.maker.verify(world).filter(|maker| maker.passes_through(by))?;
+        let target = (maker.branch_of(invite), guest);
+        let id = ExpulsionId(*Hash::of(&encode(&target)).0.first_chunk()?);
+        by.signed(PURPOSE, &encode(&target), &signature)
+            .then_some((target, Verified { id, maker, invite, by, signature }))
+    }
+}
+
+impl Verified {
+    /// The signer's lineage, from the founder down.
+    fn signers_branches(&self) -> Vec<Branch> {
+        let signer = self.maker.ancestry().filter(|lineage| lineage.peer() == self.by).last();
+        let mut branches: Vec<_> = signer.into_iter().flat_map(Lineage::branches).collect();
+        branches.reverse();
+        branches
+    }
+}
+
+impl Expulsions {
+    /// Who expelled this peer, or somebody above it.
+    pub fn expeller(&self, lineage: &Lineage) -> Option<PeerId> {
+        self.digest?;
+        lineage.ancestry().find_map(|it| self.expeller_of_guest(it.branch()?, it.peer()))
+    }
+
+    pub fn expeller_of_guest(&self, branch: Branch, guest: PeerId) -> Option<PeerId> {
+        self.all.get(&(branch, None)).or(self.all.get(&(branch, Some(guest)))).map(|it| it.by)
+    }
+
+    /// Whether anybody who came by this invite has been expelled. It admits no more then, since that peer has its code.
+    pub fn closes(&self, branch: Branch) -> bool {
+        self.all.range((branch, None)..).next().is_some_and(|((first, _), _)| *first == branch)
+    }
+
+    /// The same at any two peers that know the same. `None` in a world where nobody has been expelled.
+    pub fn digest(&self) -> Option<Hash> {
+        self.digest
+    }
+
+    pub fn ids(&self) -> Vec<ExpulsionId> {
+        let mut ids: Vec<_> = self.all.values().map(|it| it.id).collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    /// `known` is in order.
+    pub fn except(&self, known: &[ExpulsionId]) -> impl Iterator<Item = Expulsion> {
+        self.all.iter().filter(|(_, it)| known.binary_search(&it.id).is_err()).map(|(&(_, guest), it)| Expulsion {
+            maker: it.maker.chain(),
+            invite: it.invite,
+            guest,
+            by: it.by,
+            signature: it.signature,
+        })
+    }
+
+    /// Returns those that are new. It stops at a forgery, so a sender's signatures are checked in vain only once.
+    pub fn merge(&mut self, world: &World, expulsions: &[Expulsion]) -> Vec<Expulsion> {
+        let before = self.ids();
+        for (target, verified) in expulsions.iter().map_while(|expulsion| expulsion.verify(world)) {
+            self.all.entry(target).or_insert(verified);
+        }
+        // An expulsion inside a branch that has been expelled says nothing more.
+        self.digest = self.digest.or((!self.all.is_empty()).then_some(Hash([0; 32])));
+        let is_moot = |(branch, guest): &Target, it: &Verified| {
+            self.expeller(&it.maker).is_some() || guest.is_some() && self.all.contains_key(&(*branch, None))
+        };
+        let moot: Vec<_> = self.all.iter().filter(|(target, it)| is_moot(target, it)).map(|(it, _)| *it).collect();
+        moot.iter().for_each(|target| _ = self.all.remove(target));
+        while self.all.len() > MAX_EXPULSIONS {
+            self.drop_one();
+        }
+        self.digest = self.digest.map(|_| Hash::of(&encode(&self.ids())));
+        self.except(&before).collect()
+    }
+
+    /// Goes down the tree of signers, always into the part that has signed the most. So a peer that signs without end, with
+    /// any number of keys, pushes out only its own.
+    fn drop_one(&mut self) {
+        let mut suspects: Vec<_> = self.all.iter().map(|(target, it)| (it.signers_branches(), *target)).collect();
+        for depth in 0.. {
+            let mut counts = BTreeMap::<Option<Branch>, usize>::new();
+            suspects.iter().for_each(|(path, _)| *counts.entry(path.get(depth).copied()).or_default() += 1);
+            let heaviest = counts.into_iter().max_by_key(|&(_, count)| count).and_then(|(branch, _)| branch);
+            suspects.retain(|(path, _)| path.get(depth).copied() == heaviest);
+            if heaviest.is_none() {
+                break;
+            }
+        }
+        suspects.last().inspect(|(_, target)| _ = self.all.remove(target));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::Admission;
+
+    use super::*;
+
+    struct Family(World);
+
+    fn identity(number: u32) -> Identity {
+        Identity::from_secret(Hash::of(&number.to_le_bytes()).0)
+    }
+
+    impl Family {
+        fn new() -> Self {
+            Self(World { admission: Admission::Relaxed, ..World::new([7; 32], 0, 1) }.founded_by(identity(0).id()))
+        }
+
+        /// The founder invites the first, who invites the next. Each peer has made one invite.
+        fn line(&self, peers: &[u32]) -> Lineage {
+            let founder = (0, Lineage::of_founder(&self.0, identity(0).id()).unwrap());
+            let invite = |(maker, lineage): (u32, Lineage), &guest: &u32| {
+                let key = identity(1000 + maker);
+                let grant = lineage.grant(&identity(maker), key.id());
+                (guest, lineage.admit(&self.0, grant, &key, identity(guest).id()).unwrap())
+            };
+            peers.iter().fold(founder, invite).1
+        }
+
+        fn expel(&self, by: u32, peers: &[u32]) -> Expulsion {
+            let guest = self.line(peers);
+            Expulsion::sign(&identity(by), guest.inviter().unwrap(), guest.invite_key().unwrap(), Some(guest.peer()))
+        }
+    }
+
+    #[test]
+    fn only_somebody_above_can_expel_and_it_takes_all_below_and_nobody_beside() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        for by in [2, 3, 4, 9] {
+            assert!(set.merge(&family.0, &[family.expel(by, &[1, 2])]).is_empty(), "by {by}");
+        }
+        let forged = Expulsion { by: identity(0).id(), ..family.expel(9, &[1, 2]) };
+        let widened = Expulsion { guest: None, ..family.expel(0, &[1, 2]) };
+        assert!(set.merge(&family.0, &[forged]).is_empty() && set.merge(&family.0, &[widened]).is_empty());
+        assert_eq!(set.digest(), None);
+
+        assert_eq!(set.merge(&family.0, &[family.expel(0, &[1, 2])]).len(), 1);
+        let is_out = |peers: &[u32]| set.expeller(&family.line(peers)).is_some();
+        assert!(is_out(&[1, 2]) && is_out(&[1, 2, 3, 4]) && !is_out(&[1]) && !is_out(&[1, 4]) && !is_out(&[]));
+    }
+
+    #[test]
+    fn the_order_in_which_expulsions_come_makes_no_difference() {
+        let family = Family::new();
+        let all =
+            [family.expel(2, &[1, 2, 3]), family.expel(1, &[1, 2]), family.expel(0, &[1, 2]), family.expel(0, &[5])];
+        let digests = [[0, 1, 2, 3], [3, 2, 1, 0], [2, 0, 3, 1]].map(|order| {
+            let mut set = Expulsions::default();
+            order.into_iter().for_each(|at| _ = set.merge(&family.0, &all[at..=at]));
+            assert_eq!(set.ids().len(), 2);
+            set.digest()
+        });
+        assert!(digests.iter().all(|digest| *digest == digests[0]));
+    }
+
+    #[test]
+    fn a_peer_that_signs_without_end_pushes_out_nobody_elses_and_goes_with_all_of_its_own() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        set.merge(&family.0, &[family.expel(0, &[6]), family.expel(1, &[1, 7])]);
+        let (spammer, key) = (family.line(&[1, 2]), identity(2));
+        let spam = (0..MAX_EXPULSIONS as u32 + 20).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
+        set.merge(&family.0, &spam.collect::<Vec<_>>());
+        assert_eq!(set.ids().len(), MAX_EXPULSIONS);
+        assert!([&[6][..], &[1, 7]].iter().all(|peers| set.expeller(&family.line(peers)).is_some()));
+        set.merge(&family.0, &[family.expel(1, &[1, 2])]);
+        assert_eq!(set.ids().len(), 3);
+    }
+}

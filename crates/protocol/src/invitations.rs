@@ -1,0 +1,79 @@
+//! Who invited whom, and whether this peer has been let in.
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{Branch, CellId, CodeId, PeerId};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(default)]
+#[ts(optional_fields)]
+pub struct InviteOptions {
+    /// How many players it admits.
+    pub uses: Option<u32>,
+    /// For how long it admits any.
+    pub seconds: Option<u32>,
+    /// Whom it is for. Any player can read this.
+    pub label: Option<String>,
+    /// For an invite without limits: do not wait for the cell that is to keep it. It then carries its own permit.
+    pub long: Option<bool>,
+}
+
+/// One invite, and those who came by it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Invitation {
+    pub id: Branch,
+    pub maker: PeerId,
+    /// Names the code in the invite's text. Null if the invite is known only from its guests.
+    pub code: Option<CodeId>,
+    pub label: String,
+    pub uses: Option<u32>,
+    /// In seconds since 1970.
+    #[ts(type = "number | null")]
+    pub expires: Option<u64>,
+    /// Why it admits nobody more.
+    pub closed: Option<Rejection>,
+    pub guests: Vec<Guest>,
+    /// This peer is its maker or above them, and so may withdraw it and expel its guests.
+    pub is_below_you: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Guest {
+    pub peer: PeerId,
+    /// Of its own choosing, so two may have the same.
+    pub name: Option<String>,
+    pub expelled_by: Option<PeerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS, thiserror::Error)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum Admission {
+    #[error("this peer has been admitted")]
+    Admitted,
+    #[error("waiting for cell {cell}, which keeps your invite, to let you in")]
+    Applying { cell: CellId },
+    #[error("{why}. Ask for a new invite, and join with that")]
+    Rejected { why: Rejection },
+    #[error(
+        "player {by:.8} has expelled you, or somebody through whom you were invited. Only a new invite lets you back in"
+    )]
+    Expelled { by: PeerId },
+}
+
+/// Why an invite admits no new key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    #[error("this world has no record of your invite")]
+    Unknown,
+    #[error("your invite has expired")]
+    Expired,
+    #[error("your invite has been used as often as it may be")]
+    UsedUp,
+    #[error("your invite has been withdrawn")]
+    Withdrawn,
+    #[error("your invite was closed when its maker or one of its guests was expelled")]
+    Expelled,
+    #[error("the cell that keeps your invite has no room for more of its maker's guests")]
+    Full,
+}

@@ -1,0 +1,273 @@
+//! Who invited whom: a chain of signatures from the founder down to one peer.
+//!
+//! ```text
+//! founder ──signs──> invite's key ──signs──> peer ──signs──> invite's key ──signs──> peer
+//! ```
+//!
+//! Every invite has a key of its own, so that its maker need not be there when it is used: see [`Permit`](crate::Permit).
+//! Each signature covers the whole chain above it, so no link can be moved to another chain or another world.
+
+use std::fmt;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+
+use crate::{Hash, Identity, Map, PeerId, Signature, World, encode};
+
+/// Invites between the founder and a peer. A tree of a million, grown at random, is about 35 deep at its deepest.
+pub const MAX_DEPTH: usize = 64;
+
+const GRANT: &str = "driftmoor invite";
+const USE: &str = "driftmoor use of an invite";
+
+/// Names one invite, and so everybody who was admitted through it, with all whom they invited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, TS)]
+pub struct Branch(pub Hash);
+
+/// A lineage as it is sent and stored. It proves nothing until it has been [verified](Self::verify).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chain {
+    pub founder: PeerId,
+    pub links: Vec<Link>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    pub grant: Grant,
+    pub peer: PeerId,
+    /// By the invite's key.
+    pub signature: Signature,
+}
+
+/// An invite's key, signed by its maker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub key: PeerId,
+    pub signature: Signature,
+}
+
+/// A chain that has been verified. It is cheap to clone, and shares its ancestors with all other lineages.
+#[derive(Clone)]
+pub struct Lineage(Arc<Node>);
+
+struct Node {
+    /// Of the world and the whole chain, signatures included.
+    digest: Hash,
+    peer: PeerId,
+    /// The founder has none.
+    origin: Option<(Lineage, Branch, Link)>,
+}
+
+/// The lineages that somebody in this process holds, by their digests. It changes no answer, only how long one takes: a
+/// link is checked once, however many chains pass through it.
+static VERIFIED: LazyLock<Mutex<Map<Hash, Weak<Node>>>> = LazyLock::new(Mutex::default);
+
+fn verified() -> MutexGuard<'static, Map<Hash, Weak<Node>>> {
+    VERIFIED.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Chain {
+    /// Whose it claims to be.
+    pub fn peer(&self) -> PeerId {
+        self.links.last().map_or(self.founder, |link| link.peer)
+    }
+
+    /// `None` unless it begins at this world's founder, every signature holds, and every key has cost what the world asks.
+    pub fn verify(&self, world: &World) -> Option<Lineage> {
+        let founder = Lineage::of_founder(world, self.founder)?;
+        self.links.iter().try_fold(founder, |maker, link| maker.extended(world, *link))
+    }
+}
+
+impl Lineage {
+    /// `None` if this peer did not found the world.
+    pub fn of_founder(world: &World, peer: PeerId) -> Option<Self> {
+        let digest = Hash::of(&encode(&(world, peer)));
+        Self::share(digest, peer, None, || world.is_founder(peer) && world.admission.admits(peer))
+    }
+
+    fn extended(self, world: &World, link: Link) -> Option<Self> {
+        let branch = self.branch_of(link.grant.key);
+        let holds = || {
+            self.depth() < MAX_DEPTH
+                && world.admission.admits(link.peer)
+                && self.has_granted(&link.grant)
+                && link.grant.key.signed(USE, &encode(&(branch, link.peer)), &link.signature)
+        };
+        Self::share(Hash::of(&encode(&(branch, link))), link.peer, Some((self.clone(), branch, link)), holds)
+    }
+
+    fn share(
+        digest: Hash,
+        peer: PeerId,
+        origin: Option<(Self, Branch, Link)>,
+        holds: impl FnOnce() -> bool,
+    ) -> Option<Self> {
+        let known = verified().get(&digest).and_then(Weak::upgrade);
+        let checked = || {
+            let node = holds().then(|| Arc::new(Node { digest, peer, origin }))?;
+            verified().insert(digest, Arc::downgrade(&node));
+            Some(node)
+        };
+        known.or_else(checked).map(Self)
+    }
+
+    /// Makes `key` the key of an invite. `maker` is this lineage's own peer.
+    pub fn grant(&self, maker: &Identity, key: PeerId) -> Grant {
+        Grant { key, signature: maker.sign(GRANT, &self.branch_of(key).0.0) }
+    }
+
+    pub fn has_granted(&self, grant: &Grant) -> bool {
+        self.peer().signed(GRANT, &self.branch_of(grant.key).0.0, &grant.signature)
+    }
+
+    /// The lineage of a peer that is admitted through one of this peer's invites, whose private key is `invite`.
+    pub fn admit(&self, world: &World, grant: Grant, invite: &Identity, peer: PeerId) -> Option<Self> {
+        let signature = invite.sign(USE, &encode(&(self.branch_of(grant.key), peer)));
+        self.clone().extended(world, Link { grant, peer, signature })
+    }
+
+    /// Names the invite that this peer has made with `key`.
+    pub fn branch_of(&self, key: PeerId) -> Branch {
+        Branch(Hash::of([self.0.digest.0, key.0].as_flattened()))
+    }
+
+    pub fn peer(&self) -> PeerId {
+        self.0.peer
+    }
+
+    pub fn inviter(&self) -> Option<&Self> {
+        self.0.origin.as_ref().map(|(inviter, ..)| inviter)
+    }
+
+    /// The invite that it was admitted through.
+    pub fn branch(&self) -> Option<Branch> {
+        self.0.origin.as_ref().map(|&(_, branch, _)| branch)
+    }
+
+    /// That invite's key.
+    pub fn invite_key(&self) -> Option<PeerId> {
+        self.0.origin.as_ref().map(|(.., link)| link.grant.key)
+    }
+
+    /// This one, its inviter's, and so on up to the founder's.
+    pub fn ancestry(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |lineage| lineage.inviter())
+    }
+
+    /// Every branch that it is in, the smallest first.
+    pub fn branches(&self) -> impl Iterator<Item = Branch> {
+        self.ancestry().filter_map(Self::branch)
+    }
+
+    /// Whether `peer` is this one, or anybody above it.
+    pub fn passes_through(&self, peer: PeerId) -> bool {
+        self.ancestry().any(|lineage| lineage.peer() == peer)
+    }
+
+    /// The founder's is zero.
+    pub fn depth(&self) -> usize {
+        self.branches().count()
+    }
+
+    pub fn chain(&self) -> Chain {
+        let mut links: Vec<_> = self.ancestry().filter_map(|it| it.0.origin.as_ref().map(|&(.., link)| link)).collect();
+        links.reverse();
+        Chain { founder: self.ancestry().last().unwrap_or(self).peer(), links }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let mut verified = verified();
+        // Another thread may have verified the same chain meanwhile.
+        if verified.get(&self.digest).is_some_and(|node| node.strong_count() == 0) {
+            verified.remove(&self.digest);
+        }
+    }
+}
+
+impl PartialEq for Lineage {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.digest == other.0.digest
+    }
+}
+
+impl fmt::Debug for Lineage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.ancestry().map(Self::peer)).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Admission;
+
+    fn identity(number: u8) -> Identity {
+        Identity::from_secret([number; 32])
+    }
+
+    fn world(salt: u8) -> World {
+        World { admission: Admission::Relaxed, ..World::new([salt; 32], 0, 1) }.founded_by(identity(0).id())
+    }
+
+    /// Each of these invites the next.
+    fn line_of(world: &World, peers: &[u8]) -> Option<Lineage> {
+        peers.windows(2).try_fold(Lineage::of_founder(world, identity(peers[0]).id())?, |maker, pair| {
+            let invite = identity(255 - pair[1]);
+            maker.admit(world, maker.grant(&identity(pair[0]), invite.id()), &invite, identity(pair[1]).id())
+        })
+    }
+
+    #[test]
+    fn a_chain_with_any_bit_changed_proves_nothing_even_while_the_true_one_is_cached() {
+        let (world, lineage) = (world(1), line_of(&world(1), &[0, 1, 2]).unwrap());
+        let bytes = encode(&lineage.chain());
+        assert_eq!(crate::decode::<Chain>(&bytes).unwrap().verify(&world), Some(lineage.clone()));
+        for at in 0..bytes.len() {
+            let mut forged = bytes.to_vec();
+            forged[at] ^= 1;
+            assert_eq!(crate::decode::<Chain>(&forged).ok().and_then(|chain| chain.verify(&world)), None, "byte {at}");
+        }
+    }
+
+    #[test]
+    fn a_link_holds_in_no_other_chain_and_no_other_world() {
+        let world = world(2);
+        let [long, short] = [&[0, 1, 2, 3][..], &[0, 2]].map(|peers| line_of(&world, peers).unwrap().chain());
+        let grafted = Chain { links: vec![short.links[0], long.links[2]], ..short };
+        let shortened = Chain { links: long.links[1..].to_vec(), ..long };
+        let usurped = Chain { founder: identity(1).id(), ..shortened.clone() };
+        assert!([grafted, shortened, usurped].iter().all(|chain| chain.verify(&world).is_none()));
+        assert!(long.verify(&world).is_some() && long.verify(&self::world(3)).is_none());
+    }
+
+    #[test]
+    fn a_chain_ends_at_the_greatest_depth() {
+        let peers: Vec<u8> = (0..=MAX_DEPTH as u8 + 1).collect();
+        assert_eq!(line_of(&world(4), &peers[..=MAX_DEPTH]).map(|it| it.depth()), Some(MAX_DEPTH));
+        assert_eq!(line_of(&world(4), &peers), None);
+    }
+
+    #[test]
+    fn a_key_that_cost_nothing_has_no_lineage_in_a_guarded_world() {
+        let dear =
+            |number: u32| Identity::from_secret(std::array::from_fn(|at| (u64::from(number) >> (8 * at.min(4))) as u8));
+        let (founder, invite) = (dear(41356), identity(9));
+        let world = World::new([5; 32], 0, 1).founded_by(founder.id());
+        let maker = Lineage::of_founder(&world, founder.id()).unwrap();
+        let admit = |peer: Identity| maker.admit(&world, maker.grant(&founder, invite.id()), &invite, peer.id());
+        assert!(admit(dear(145134)).is_some() && admit(identity(1)).is_none());
+    }
+
+    #[test]
+    fn the_cache_keeps_nothing_that_nobody_holds() {
+        let lineage = line_of(&world(6), &[0, 1, 2]).unwrap();
+        let digests: Vec<_> = lineage.ancestry().map(|it| it.0.digest).collect();
+        assert!(digests.iter().all(|digest| verified().contains_key(digest)));
+        drop(lineage);
+        assert!(digests.iter().all(|digest| !verified().contains_key(digest)));
+    }
+}

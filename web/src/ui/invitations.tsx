@@ -1,0 +1,198 @@
+/** Making invites, and the tree of who invited whom, in which those below the player can be expelled. */
+
+import type { Admission, Client, Guest, Invitation, PeerId, Rejection } from "@driftmoor/client";
+import { useEffect, useState } from "preact/hooks";
+import { launcher } from "../connect";
+import { sentence } from "../game/names";
+import "../style/invitations.css";
+import { type Props, Twice, Window } from "./parts";
+import { portrait } from "./pictures";
+import { useStatus } from "./status";
+
+const ASK_EVERY_MS = 5000;
+const HOUR = 3600;
+const USES = [
+  [1, "One player"],
+  [5, "Up to five"],
+  [0, "Any number"],
+] as const;
+const SPANS = [
+  [7 * 24 * HOUR, "For a week"],
+  [24 * HOUR, "For a day"],
+  [HOUR, "For an hour"],
+  [0, "Until withdrawn"],
+] as const;
+const CLOSED: Record<Rejection, string> = {
+  unknown: "unknown here",
+  expired: "expired",
+  used_up: "used up",
+  withdrawn: "withdrawn",
+  expelled: "closed by an expulsion",
+  full: "full",
+};
+
+/** Why this peer may not play. */
+export function notAdmitted(admission: Admission): string {
+  if (admission.state === "expelled")
+    return "You have been expelled from this world, or somebody through whom you came has. Only a new invite lets you back in.";
+  if (admission.state === "rejected")
+    return `Your invite is ${CLOSED[admission.why]}. Ask for a new one, and join with that.`;
+  return "Waiting for your invite to be accepted…";
+}
+
+export function Invitations({ game }: Props) {
+  const { client, player } = game;
+  const lineage = useStatus(client)?.lineage ?? [];
+  const [[top, setTop], [made, setMade]] = [useState(player), useState(0)];
+  return (
+    <Window game={game} title="Invitations" about="Everybody here was invited by somebody, who can also expel them.">
+      <NewInvite client={client} onMade={() => (setMade(made + 1), setTop(player))} />
+      <section>
+        <h3>Who invited whom</h3>
+        <nav aria-label="From the founder down to you">
+          {lineage.map(({ peer, name }, at) => (
+            <button key={at} class="plain" aria-pressed={peer === top} onClick={() => setTop(peer)}>
+              {peer === player ? "You" : nameOf(peer, name)}
+              {at === 0 && <small> founder</small>}
+            </button>
+          ))}
+        </nav>
+        <Invites key={top} client={client} maker={top} edition={made} />
+      </section>
+    </Window>
+  );
+}
+
+function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
+  const [[command, setCommand], [trouble, setTrouble], [busy, setBusy]] = [useState(""), useState(""), useState(false)];
+  const submit = async (event: SubmitEvent) => {
+    event.preventDefault();
+    const form = new FormData(event.currentTarget as HTMLFormElement);
+    const limit = (name: string) => Number(form.get(name)) || undefined;
+    setBusy(true);
+    try {
+      const options = { label: String(form.get("label")).trim(), uses: limit("uses"), seconds: limit("seconds") };
+      setCommand(`driftmoor join ${await client.invite(options)}`);
+      setTrouble("");
+      onMade();
+    } catch (error) {
+      setCommand("");
+      setTrouble(sentence((error as Error).message));
+    }
+    setBusy(false);
+  };
+  return (
+    <section>
+      <h3>Bring a friend</h3>
+      <form onSubmit={submit}>
+        <input name="label" aria-label="For whom" placeholder="For whom?" maxLength={40} />
+        <Choice name="uses" label="How many it admits" options={USES} />
+        <Choice name="seconds" label="How long it lasts" options={SPANS} />
+        <button class="primary" disabled={busy}>
+          Make an invite
+        </button>
+      </form>
+      {trouble && <p role="alert">{trouble}</p>}
+      {command && (
+        <>
+          <div class="made">
+            <input readOnly aria-label="Invite" value={command} onFocus={(it) => it.currentTarget.select()} />
+            <button class="primary" onClick={() => navigator.clipboard.writeText(command)}>
+              Copy
+            </button>
+          </div>
+          <small>
+            {launcher
+              ? "This world is local, so it can be joined only from this machine."
+              : "Whoever runs this starts beside you. It works while you are away, too."}
+          </small>
+        </>
+      )}
+    </section>
+  );
+}
+
+function Choice(props: { name: string; label: string; options: readonly (readonly [number, string])[] }) {
+  return (
+    <select name={props.name} aria-label={props.label}>
+      {props.options.map(([value, words]) => (
+        <option value={value}>{words}</option>
+      ))}
+    </select>
+  );
+}
+
+/** One player's invites. They are asked for again now and then, and whenever `edition` changes. */
+function Invites({ client, maker, edition }: { client: Client; maker: PeerId; edition: number }) {
+  const [list, setList] = useState<{ invites: Invitation[]; is_complete: boolean }>();
+  const [[trouble, setTrouble], [changes, setChanges]] = [useState(""), useState(0)];
+  useEffect(() => {
+    const ask = () => client.invitations(maker).then(setList, () => {});
+    const timer = setInterval(ask, ASK_EVERY_MS);
+    ask();
+    return () => clearInterval(timer);
+  }, [maker, edition, changes]);
+  const change = (done: Promise<void>) =>
+    done.then(
+      () => (setTrouble(""), setChanges((count) => count + 1)),
+      (error: Error) => setTrouble(sentence(error.message)),
+    );
+
+  if (!list) return <em>Asking…</em>;
+  return (
+    <ul class="invites">
+      {list.invites.map((invite) => (
+        <li key={invite.id}>
+          <div class={invite.closed ? "row closed" : "row"}>
+            <span>
+              {invite.label ? `Invite for ${invite.label}` : `Invite ${invite.id.slice(0, 8)}`}{" "}
+              <small>{terms(invite)}</small>
+            </span>
+            {invite.is_below_you && !invite.closed && (
+              <Twice label="Withdraw" again="Admit nobody more?" onClick={() => change(client.withdraw(invite))} />
+            )}
+          </div>
+          <ul>
+            {invite.guests.map((guest) => (
+              <GuestRow
+                key={guest.peer}
+                {...{ client, guest, edition: edition + changes }}
+                expel={invite.is_below_you ? () => change(client.expel(invite, guest.peer)) : undefined}
+              />
+            ))}
+          </ul>
+        </li>
+      ))}
+      {list.is_complete && list.invites.length === 0 && <em>No invites.</em>}
+      {!list.is_complete && <em>The island that keeps these invites is not answering, so there may be more.</em>}
+      {trouble && <p role="alert">{trouble}</p>}
+    </ul>
+  );
+}
+
+function GuestRow(props: { client: Client; guest: Guest; edition: number; expel?: () => void }) {
+  const [{ client, guest, edition, expel }, [isOpen, setOpen]] = [props, useState(false)];
+  const name = nameOf(guest.peer, guest.name);
+  return (
+    <li aria-label={name}>
+      <div class={guest.expelled_by ? "row closed" : "row"}>
+        <button class="guest" aria-expanded={isOpen} onClick={() => setOpen(!isOpen)}>
+          <img src={portrait(guest.peer)} alt="" />
+          {name} <small>{guest.expelled_by ? "expelled" : guest.name && guest.peer.slice(0, 8)}</small>
+        </button>
+        {expel && !guest.expelled_by && <Twice label="Expel" again="With all whom they invited?" onClick={expel} />}
+      </div>
+      {isOpen && <Invites client={client} maker={guest.peer} edition={edition} />}
+    </li>
+  );
+}
+
+function nameOf(peer: PeerId, name: string | null): string {
+  return name ?? `Player ${peer.slice(0, 8)}`;
+}
+
+function terms({ uses, expires, closed, guests }: Invitation): string {
+  const date = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
+  const state = closed ? CLOSED[closed] : expires ? `open until ${date.format(expires * 1000)}` : "open";
+  return uses && !closed ? `${state}, ${guests.length} of ${uses} used` : state;
+}

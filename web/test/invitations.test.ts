@@ -1,0 +1,56 @@
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { join } from "node:path";
+import { expect, onTestFinished, test } from "vitest";
+import { button, launch, newPage } from "./browser";
+import { built } from "./repo";
+import { World } from "./world";
+
+test("a friend joins by an invite from the page, brings another, and both are expelled there", async () => {
+  const [world, browser, faults, peers] = [await World.start(2), await launch(), [], [] as ChildProcess[]];
+  onTestFinished(async () => {
+    await browser.close();
+    await Promise.all(peers.map((peer) => peer.kill() && once(peer, "exit")));
+    await world.stop();
+  });
+  const open = async (peer: number) => {
+    const page = await newPage(browser, faults);
+    await page.goto(world.page(peer));
+    return page;
+  };
+  const start = async (peer: number, name: string, invite: string) => {
+    const options = ["--listen", "127.0.0.1:0", "--marks", world.marks, "--state", world.marks, "--name", name];
+    peers.push(
+      spawn(built("driftmoor"), ["join", invite, "--dir", world.folder(peer), ...options], { stdio: "ignore" }),
+    );
+    await expect.poll(() => existsSync(join(world.folder(peer), "api.url"))).toBe(true);
+    return open(peer);
+  };
+  const invite = async (page: Awaited<ReturnType<typeof open>>, label: string) => {
+    for (const step of ["Help & invite", "Invite a friend"]) await button(page, step).click();
+    await page.getByLabel("For whom").fill(label);
+    await button(page, "Make an invite").click();
+    return (await page.getByLabel("Invite", { exact: true }).inputValue()).split(" ").at(-1)!;
+  };
+
+  const ada = await open(0);
+  const forBo = await invite(ada, "Bo <b>");
+  const bo = await start(90, "Bo", forBo);
+  const cy = await start(91, "Cy", await invite(bo, "my cousin"));
+  await button(cy, "Help & invite").waitFor();
+  await (await start(92, "Di", forBo)).getByText("Your invite is used up").waitFor();
+
+  await ada.getByText("Invite for Bo <b> used up").waitFor();
+  const row = ada.getByRole("listitem", { name: "Bo", exact: true });
+  await row.getByRole("button", { expanded: false }).click();
+  await row.getByRole("listitem", { name: "Cy" }).waitFor();
+  if (process.env.SCREENSHOTS) await ada.screenshot({ path: join(process.env.SCREENSHOTS, "invitations.png") });
+
+  for (const step of ["Expel", "With all whom they invited?"])
+    await row.getByRole("button", { name: step }).first().click();
+  await row.getByRole("listitem", { name: "Cy" }).getByText("expelled").waitFor();
+  for (const page of [bo, cy]) await page.getByText("You have been expelled").waitFor();
+  if (process.env.SCREENSHOTS) await cy.screenshot({ path: join(process.env.SCREENSHOTS, "expelled.png") });
+  expect(faults).toEqual([]);
+});
