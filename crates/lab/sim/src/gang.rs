@@ -1,7 +1,8 @@
 //! The pool's threads, kept awake from one window to the next.
 //!
 //! A window of a thousand peers is over in half a millisecond, and threads that slept between windows spent a third of
-//! their time waking each other. These wait by yielding instead. The leader waits only for shards that somebody has
+//! their time waking each other. These spin for a moment before they sleep. They do not yield, since on a busy
+//! machine the kernel then gives them no time at all. The leader waits only for shards that somebody has
 //! begun, so a thread that is late, or busy with other work, is not missed.
 //!
 //! Each thread begins with the same shards every time, so that memory is mostly freed by the thread that allocated it.
@@ -9,10 +10,12 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Mutex, MutexGuard};
-use std::thread;
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use crate::shard::{Progress, Shard, Window};
+
+const SPIN: Duration = Duration::from_micros(200);
 
 pub struct Gang<'a> {
     shards: Vec<Mutex<&'a mut Shard>>,
@@ -23,6 +26,29 @@ pub struct Gang<'a> {
     unfinished: AtomicUsize,
     progress: Mutex<Progress>,
     dismissed: AtomicBool,
+    begun: Bell,
+    finished: Bell,
+}
+
+/// Wakes those who have stopped spinning.
+#[derive(Default)]
+struct Bell(Mutex<()>, Condvar);
+
+impl Bell {
+    fn wait_until(&self, has_rung: impl Fn() -> bool) {
+        let began = Instant::now();
+        while !has_rung() {
+            if began.elapsed() > SPIN {
+                return drop(self.1.wait_while(lock(&self.0), |()| !has_rung()));
+            }
+            std::hint::spin_loop();
+        }
+    }
+
+    fn ring(&self) {
+        drop(lock(&self.0));
+        self.1.notify_all();
+    }
 }
 
 #[derive(Default)]
@@ -39,20 +65,24 @@ pub fn muster<'a>(shards: &'a mut [Shard], lead: impl FnOnce(&Gang<'a>) + Send) 
         unfinished: AtomicUsize::new(0),
         progress: Mutex::new(Progress::NONE),
         dismissed: AtomicBool::new(false),
+        begun: Bell::default(),
+        finished: Bell::default(),
     };
     rayon::scope(|scope| {
-        let _dismissal = Dismissal(&gang.dismissed);
+        let _dismissal = Dismissal(&gang);
         (1..gang.shares.len()).for_each(|_| scope.spawn(|_| gang.help()));
         lead(&gang);
     });
 }
 
 /// Sends the gang home when any of its threads ends, so that a peer's panic is reported and leaves nobody waiting.
-struct Dismissal<'a>(&'a AtomicBool);
+struct Dismissal<'a, 'b>(&'a Gang<'b>);
 
-impl Drop for Dismissal<'_> {
+impl Drop for Dismissal<'_, '_> {
     fn drop(&mut self) {
-        self.0.store(true, Ordering::Release);
+        self.0.dismissed.store(true, Ordering::Release);
+        self.0.begun.ring();
+        self.0.finished.ring();
     }
 }
 
@@ -63,24 +93,23 @@ impl<'a> Gang<'a> {
         let border = |share: usize| share * self.shards.len() / self.shares.len();
         self.shares.iter().enumerate().for_each(|(n, share)| *lock(&share.0) = border(n)..border(n + 1));
         self.windows.fetch_add(1, Ordering::Release);
+        self.begun.ring();
         self.take_part();
-        while self.unfinished.load(Ordering::Acquire) > 0 {
-            assert!(!self.dismissed.load(Ordering::Acquire), "another thread has panicked");
-            thread::yield_now();
-        }
+        self.finished.wait_until(|| self.unfinished.load(Ordering::Acquire) == 0 || self.is_dismissed());
+        assert!(!self.is_dismissed(), "another thread has panicked");
         std::mem::replace(&mut lock(&self.progress), Progress::NONE)
     }
 
+    fn is_dismissed(&self) -> bool {
+        self.dismissed.load(Ordering::Acquire)
+    }
+
     fn help(&self) {
-        let (_dismissal, mut seen) = (Dismissal(&self.dismissed), 0);
-        while !self.dismissed.load(Ordering::Acquire) {
-            match self.windows.load(Ordering::Acquire) {
-                same if same == seen => thread::yield_now(),
-                new => {
-                    seen = new;
-                    self.take_part();
-                }
-            }
+        let _dismissal = Dismissal(self);
+        while !self.is_dismissed() {
+            let seen = self.windows.load(Ordering::Acquire);
+            self.take_part();
+            self.begun.wait_until(|| self.windows.load(Ordering::Acquire) != seen || self.is_dismissed());
         }
     }
 
@@ -100,7 +129,9 @@ impl<'a> Gang<'a> {
             let mut all = lock(&self.progress);
             *all = all.and(progress);
             drop(all);
-            self.unfinished.fetch_sub(finished, Ordering::Release);
+            if self.unfinished.fetch_sub(finished, Ordering::Release) == finished {
+                self.finished.ring();
+            }
         }
     }
 }
