@@ -140,7 +140,7 @@ impl Group {
     }
 
     pub(crate) fn mind_coordinator(&mut self, now: Time, peers: &impl Liveness) {
-        if self.coordinator().is_none_or(|coordinator| peers.is_missing(coordinator.id)) {
+        if self.coordinator().is_none_or(|coordinator| peers.standing(coordinator.id) == Standing::Down) {
             self.node.set_leader(None);
         }
         self.take_over(now);

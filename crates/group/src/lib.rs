@@ -55,10 +55,6 @@ use wire::{Bytes, Contact, Epoch, Index, PeerId};
 /// What the owner knows of other peers.
 pub trait Liveness {
     fn standing(&self, peer: PeerId) -> Standing;
-    /// Whether to stand against this coordinator.
-    fn is_missing(&self, peer: PeerId) -> bool {
-        self.standing(peer) == Standing::Down
-    }
     /// Lower is a better coordinator. Peers need not agree exactly.
     fn cost(&self, peer: PeerId) -> u32;
     /// How much longer than usual an exchange with it may take, because either end is short of processor time.

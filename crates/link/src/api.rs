@@ -177,8 +177,6 @@ pub enum Output {
         peer: PeerId,
         condition: Condition,
     },
-    /// A suspect has missed enough probes to be voted out of office, though not yet out of its groups.
-    Silent(PeerId),
     /// The peer has booted again since we last heard from it.
     Restarted(PeerId),
     /// A peer, perhaps this one, has another address or another go-between.

@@ -32,8 +32,6 @@ const MIN_GAP: Duration = Duration::from_millis(60);
 const MIN_TRIAL: Duration = Duration::from_millis(500);
 /// The same where the transport has to dial, and may have to repeat a lost handshake packet.
 const MIN_COLD_TRIAL: Duration = Duration::from_millis(1500);
-/// The rounds after which a coordinator with players is stood against.
-const SILENT_AFTER: usize = 3;
 const MAX_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_ADJOURNMENTS: u8 = 5;
 /// With a queue this long our own router may be dropping the pings.
@@ -76,10 +74,6 @@ impl Inquiry {
         self.rounds > 0
     }
 
-    pub fn is_silent(&self) -> bool {
-        self.rounds >= SILENT_AFTER && !self.is_cold && !self.met_full_router
-    }
-
     pub fn is_adjourned(&self) -> bool {
         self.adjournments > 0
     }
@@ -103,11 +97,6 @@ impl Inquiry {
 }
 
 impl Links {
-    /// Whether it is suspect, and has missed so many probes that it is most likely dead.
-    pub fn is_silent(&self, peer: PeerId) -> bool {
-        self.table.get(peer).is_some_and(|link| matches!(&link.watch, Watch::Asking(inquiry) if inquiry.is_silent()))
-    }
-
     /// Opens an inquiry, unless one is open or has already failed.
     pub(crate) fn inquire(&mut self, now: Time, slot: Slot, cause: Cause) {
         let link = &self.table[slot];
@@ -195,10 +184,6 @@ impl Links {
         {
             inquiry.rounds += 1;
             let is_last = inquiry.rounds == ROUNDS.len();
-            if inquiry.rounds == SILENT_AFTER {
-                self.outputs.push_back(Output::Silent(self.table[slot].id()));
-            }
-            let Watch::Asking(inquiry) = &self.table[slot].watch else { return };
             // One miss may only mean that a stranger is far away.
             if is_last || !inquiry.is_cold {
                 self.report(now, slot, Health::Suspect);

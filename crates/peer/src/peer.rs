@@ -560,7 +560,6 @@ impl Peer {
                     }
                     self.host.on_peer(peer, condition == Condition::Well);
                 }
-                link::Output::Silent(peer) => self.host.on_peer(peer, false),
                 link::Output::Restarted(peer) => {
                     self.friends.on_restart(peer);
                     net.lineages.has_forgotten_ours(peer);

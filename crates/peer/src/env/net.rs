@@ -351,13 +351,6 @@ impl Liveness for Peers<'_> {
         self.net.standing(peer)
     }
 
-    fn is_missing(&self, peer: PeerId) -> bool {
-        match self.net.standing(peer) {
-            Standing::Doubtful => self.crowd > 0 && self.net.links.is_silent(peer),
-            standing => standing == Standing::Down,
-        }
-    }
-
     fn lateness(&self, peer: PeerId) -> std::time::Duration {
         self.net.links.lateness(self.net.now, peer)
     }
