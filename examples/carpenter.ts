@@ -8,7 +8,7 @@ const client = inFolder(process.argv[2] ?? ".");
 
 /** Acts, and waits until the scene shows it. */
 async function act(action: Action) {
-  const outcome = await client.act(action);
+  const outcome = await ("gather" in action ? client.gather(action.gather.node!) : client.act(action));
   console.log(JSON.stringify(action), explain(outcome));
   if (!isSaved(outcome)) process.exit(1);
   return client.until((scene) => scene.version >= outcome.saved.version);

@@ -4,7 +4,7 @@
 
 use api::{Driftmoor, Outcome, Scene};
 use driftmoor_client::Client;
-use rules::{Action, Kind, NodeId};
+use rules::{Action, Approach, Kind, NodeId};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -17,7 +17,15 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let stone: Kind = "floatstone".parse()?;
     let scene = client.until(|scene| scene.stale.is_none()).await;
     let quarry = scene.view.nodes.iter().position(|node| node.kind == stone).ok_or("no floatstone here")?;
-    act(Action::Gather { node: Some(NodeId(quarry as u8)) }).await?;
+    let gather = Action::Gather { node: Some(NodeId(quarry as u8)) };
+    act(Action::Walk { to: scene.view.nodes[quarry].at }).await?;
+    let scene = client.look().await?;
+    let is_done = |now: &Scene| {
+        now.version >= scene.version
+            && now.view.approach(client.player(), &now.satchel, now.tick, &gather) == Approach::Wait(0)
+    };
+    client.until(is_done).await;
+    act(gather.clone()).await?;
 
     let bargain = |Scene { view, tick, .. }: &Scene| {
         let mut offers = view.figures().filter_map(|(slot, _)| Some((slot, view.offer(slot, *tick)?)));

@@ -40,20 +40,7 @@ The lab's bots are as they were (`cargo test -p driftmoor-bot --test lagged -- -
   instead of counting them. But the tree should have stood still, and meanwhile that was mended (bb62bb3). The story is as it was.
 - **The local world's bots follow the visitor** within seconds, so nobody could have been alone long enough to claim. They now leave a wild island to whoever is on it.
 
-## What it does not do yet
+## What came next
 
-The World Tree takes 60 yields: by arithmetic at least 40 hours on one homestead, or 20 under the beacon. That is waiting and not acting, and no bot has played it through. Trade helps, but
-nothing forces it. In a world founded from backups of different ages, a player whose claim was lost can claim only that island again, and only if it is wild.
-The rest, in the order in which I would build it:
-
-1. **Far travel costs something.** Give sailing a range of 3 cells, 10 with a kite and 40 with a compass, with home and friends always in range. A range loses no item, so the crossing need not be
-   signed. The lab needs a world founded without it, which is a few bytes of the game's own in `World`. Lay biomes out in regions as large as the longest range, and stalls have a point.
-2. **Gathering takes time and tools.** An avatar is busy until a tick, as a craft is now, and a tool in the satchel shortens that or gets a node's rare find. The lab's bots gather open loop, so
-   this needs the same setting, or their breaches would rise.
-3. **Islands of megabytes.** Keep what rules judge by in the state: a bit a tile for land, and the buildings. Put what is only looked at in patches of 32 by 32 tiles, each one chunk that the view names.
-   An edit goes into a short list in the view. When a patch's list is long, an action carries the old patch, and the rules check its hash, fold the list in and store the new one. A newcomer
-   has the lists and the land at once, and so can act, and reads patches outward from where they stand. The traits allow all of that today. The risk is the view: 35 bytes a patch is 4.5 KB for 2 MB.
-   Today's tiles are under 2 KB an island, in the view.
-4. **Letters, festivals and a shared work** need a message from cell to cell that is not an avatar. It would be a transfer without a player, and one more effect in the trait.
-5. **Living neighbours** need a way to watch a cell without being in it, and without waking or founding it.
-6. Day and night, and creatures, are functions of the tick, and need nothing new.
+The World Tree took 60 yields, which was waiting and not acting, and nothing forced trade. [many-evenings.md](many-evenings.md) has the rest of the game.
+In a world founded from backups of different ages, a player whose claim was lost can still claim only that island again, and only if it is wild.

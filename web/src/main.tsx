@@ -30,7 +30,7 @@ async function play(): Promise<void> {
   const show = () => {
     [due, rendered] = [false, performance.now()];
     document.body.classList.toggle("stale", game.scene.stale !== null);
-    document.body.classList.toggle("siting", game.siting !== null || game.paving !== null);
+    document.body.classList.toggle("siting", !!(game.siting || game.paving || game.sculpting));
     render(<Hud game={game} />, element("page"));
     render(<Hotspots game={game} />, element("hotspots"));
   };

@@ -21,7 +21,7 @@ const [avatars, screenshot] = [Number(process.argv[2] ?? 900), process.argv[3]];
 const [BATCHES_A_SECOND, WARM_UP_MS, MEASURE_MS] = [20, 4000, 30_000];
 
 const [peer, browser, roll] = [await Puppet.start(), await launch({ webgl: true }), dice(1)];
-const anywhere = () => ashore({ x: Math.floor(roll(34, 222)), y: Math.floor(roll(34, 222)) });
+const anywhere = () => ashore(peer.scene.view.shape, { x: Math.floor(roll(34, 222)), y: Math.floor(roll(34, 222)) });
 times(avatars - 1, (index) => peer.arrive(`${index}`.padStart(64, "0"), `Drifter ${index}`, anywhere()));
 let serial = 0;
 const deed = (): Event => {

@@ -14,6 +14,7 @@ beforeAll(async () => {
   [adas, bobs] = [inFolder(world.folder(0)), inFolder(world.folder(1))];
   [ada, bob] = [await newPage(browser, faults), await newPage(browser, faults)];
   await Promise.all([ada.goto(world.visit), bob.goto(world.page(1))]);
+  for (const page of [ada, bob]) await button(page, "Overview").click();
   for (meadow = (await adas.until()).cell + 1; biomeOf(adas.hello!.world, meadow) !== "meadow";) meadow++;
 });
 afterEach(() => expect(faults.splice(0)).toEqual([]));
@@ -72,7 +73,7 @@ test("a wild island is claimed, and a guest can change nothing on it", async () 
 });
 
 test("its ground is laid with a stroke of the hand", async () => {
-  await click(ada, "Home", "Cobbles");
+  await click(ada, "Ground", "Cobbles");
   await ada.getByText("Drag over the island").waitFor();
   await ada.mouse.move(440, 290);
   await ada.mouse.down();
@@ -85,10 +86,10 @@ test("its ground is laid with a stroke of the hand", async () => {
 
 test("a garden is planted and moved, and a friend harvests it once the island is shared", async () => {
   await make(adas, "plank", "floatstone", "sunberry");
-  await build("Garden", 470, 250);
+  await build("Garden", 480, 285);
   await click(ada, "Open Garden", "Move");
   await ada.getByText("Click where it should stand").waitFor();
-  await ada.mouse.click(555, 250);
+  await ada.mouse.click(545, 285);
   await bobs.until(({ view }) => view.buildings[0]!.at.x > 128);
   await click(ada, "Open Garden", "Plant Sunberry", "Close");
   await button(ada, "Harvest Sunmelon").waitFor();
@@ -102,7 +103,7 @@ test("a garden is planted and moved, and a friend harvests it once the island is
 
 test("a stall sells while its owner is away, and she sails home to the takings", async () => {
   await make(adas, "plank", "plank", "brick", "skyflax");
-  await build("Market Stall", 470, 250);
+  await build("Market Stall", 480, 285);
   await click(ada, "Open Market Stall", "Put Skyflax");
   await ada.getByLabel("Price").selectOption("sunmelon");
   await click(ada, "Close");

@@ -1,8 +1,8 @@
 /** What the page shows at each moment of an action's life, and of a hostile player's words. */
 
-import { toData } from "@driftmoor/client";
+import { limits, toData } from "@driftmoor/client";
 import type { Browser, Page } from "playwright-core";
-import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
+import { afterAll, afterEach, beforeAll, beforeEach, expect, onTestFinished, test } from "vitest";
 import { button, launch, newPage, satchel, staleMark } from "./browser";
 import { ME, Puppet } from "./puppet";
 
@@ -15,6 +15,7 @@ beforeEach(async () => {
   [peer, page] = [await Puppet.start(), await newPage(browser, faults)];
   await page.goto(peer.page);
   await page.locator(".tag").waitFor({ state: "attached" });
+  await button(page, "Overview").click();
 });
 afterEach(async () => {
   await page.context().close();
@@ -128,7 +129,7 @@ test("what is saved is heard, unless the sound is off", async () => {
 test("on a phone nothing covers anything else, and every window fits", async () => {
   await page.setViewportSize({ width: 390, height: 844 });
   peer.commit(["one", "two", "three"].map((text) => ({ said: { who: 0, text } })));
-  const parts = page.locator(".place > *, .goals, .top-right, .chat, .satchel, .tools, .berth span, .window");
+  const parts = page.locator(".place > *, .goals, .top-right, .chat, .satchel, .tools, .way, .window");
   const clashes = () =>
     parts.evaluateAll((all) => {
       const inked = (it: Element) => {
@@ -149,7 +150,7 @@ test("on a phone nothing covers anything else, and every window fits", async () 
       });
     });
   await expect.poll(clashes).toEqual([]);
-  for (const name of ["Craft", "Build", "Trade", "Home", "Map", "Logbook", "Paint"]) {
+  for (const name of ["Craft", "Build", "Trade", "Home", "Ground", "Friends", "Map", "Logbook", "Paint"]) {
     await button(page, name).click();
     await page.locator(`.tools [aria-label=${name}][aria-pressed=true]`).waitFor();
     await expect.poll(clashes).toEqual([]);
@@ -158,7 +159,7 @@ test("on a phone nothing covers anything else, and every window fits", async () 
 
 test("keys walk, and with Shift they cross", async () => {
   await page.keyboard.down("d");
-  await expect.poll(() => peer.actions[0]?.action).toEqual({ walk: { to: { x: 156, y: 128 } } });
+  await expect.poll(() => peer.actions[0]?.action).toEqual({ walk: { to: { x: 142, y: 128 } } });
   await page.keyboard.up("d");
   await page.keyboard.press("Shift+ArrowUp");
   await expect.poll(() => peer.actions.at(-1)?.action).toEqual({ cross: { direction: "north" } });
@@ -186,8 +187,22 @@ test("names, chat and writing are shown as text, never as markup", async () => {
   await page.keyboard.press("l");
   await expect.poll(() => peer.requests.at(-1)?.type).toBe("audit");
   const entry = toData(`\0${String.fromCharCode(name.length)}${name}\0${String.fromCharCode(text.length)}${text}`);
-  const ledger = { avatars: [], items: [], pages: [], open_page: entry, mural: null };
+  const ledger = { avatars: [], items: [], pages: [], open_page: entry, mural: null, terrain: [] };
   const { tag } = peer.requests.at(-1) as { tag: number };
   peer.say({ type: "audit", tag, audit: { ...peer.scene, ledger, outbound: [] } });
   for (const words of [name, text]) await shown(".logbook", words);
+});
+
+test("at night it is dark, the pufflings hide and the moths come out", async () => {
+  const earnest = await Puppet.start({ sandbox: false });
+  onTestFinished(() => earnest.stop());
+  await page.goto(earnest.page);
+  const sky = async () => [
+    await page.locator("#night").evaluate((it) => getComputedStyle(it).opacity),
+    await button(page, "Gather Puffling Down").count(),
+    await button(page, "Gather Moth Dust").count(),
+  ];
+  await expect.poll(sky).toEqual(["0", 1, 0]);
+  earnest.commit([], { tick: limits.DAY_TICKS - limits.NIGHT_TICKS });
+  await expect.poll(sky).toEqual(["1", 0, 1]);
 });

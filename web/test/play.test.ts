@@ -14,6 +14,7 @@ beforeAll(async () => {
   auditor = inFolder(world.folder(0));
   [ada, bob] = [await newPage(browser, faults), await newPage(browser, faults)];
   await Promise.all([ada.goto(world.visit), bob.goto(world.page(1))]);
+  for (const page of [ada, bob]) await button(page, "Overview").click();
 });
 beforeEach(() => world.mend());
 afterEach(() => expect(faults.splice(0)).toEqual([]));

@@ -7,7 +7,7 @@ import { built, ROOT } from "./repo";
 import { World } from "./world";
 
 test("the example bots, one in TypeScript and one in Rust, trade with each other", async () => {
-  const world = await World.start(3);
+  const world = await World.start(3, { sandbox: false });
   onTestFinished(() => world.stop());
   const run = (program: string, ...words: string[]) => promisify(execFile)(program, words, { cwd: `${ROOT}/web` });
   await Promise.all([

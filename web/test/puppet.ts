@@ -13,6 +13,7 @@ import {
   type Scene,
   Sight,
   type Status,
+  type View,
   type WorldInfo,
 } from "@driftmoor/client";
 import { preview } from "vite";
@@ -20,7 +21,15 @@ import { WebSocketServer } from "ws";
 import { built, ROOT } from "./repo";
 
 export const ME = "1".repeat(64);
-const WORLD: WorldInfo = { id: "0".repeat(64), seed: 7, width: 5, cells: 23, sandbox: true };
+const WORLD: Omit<WorldInfo, "sandbox"> = { id: "0".repeat(64), seed: 7, width: 5, cells: 23 };
+
+let starts: View[] | undefined;
+
+/** Each of the rules' own histories starts with an untouched island of this world. */
+function untouched(): View[] {
+  const lines = () => execFileSync(built("examples/histories"), { encoding: "utf8", maxBuffer: 1 << 28 }).split("\n");
+  return (starts ??= lines().flatMap((line) => (line.startsWith('{"start"') ? JSON.parse(line).start : [])));
+}
 
 export class Puppet {
   readonly requests: Request[] = [];
@@ -29,16 +38,17 @@ export class Puppet {
   private readonly sight = new Sight();
   private readonly sockets: WebSocketServer;
 
-  private constructor(private readonly server: Server) {
-    // The rules' own first line is an untouched island of this world.
-    const first = execFileSync(built("examples/histories"), { encoding: "utf8", maxBuffer: 1 << 28 }).split(
-      "\n",
-      1,
-    )[0]!;
-    const { start: view } = JSON.parse(first);
+  /** What is seen from afar, by cell. Under null is the mailbox. */
+  readonly afar = new Map<number | null, Partial<Scene>>();
+
+  private constructor(
+    private readonly server: Server,
+    sandbox: boolean,
+  ) {
+    const view = structuredClone(untouched().find((it) => it.sandbox === sandbox)!);
     const [group, satchel] = [
       { epoch: 1, coordinator: ME, voters: [ME] },
-      { items: [], crafts: [], feats: [], home: null },
+      { items: [], crafts: [], feats: [], home: null, wind: 0 },
     ];
     this.sight.scene = {
       ...group,
@@ -48,16 +58,23 @@ export class Puppet {
       stale: null,
       view,
       satchel,
+      friends: [],
       mural: "",
       last_action: 0,
     };
     this.sockets = new WebSocketServer({ server }).on("connection", (socket) => {
-      socket.send(JSON.stringify({ type: "hello", api: API_VERSION, player: ME, world: WORLD } satisfies Reply));
+      socket.send(
+        JSON.stringify({ type: "hello", api: API_VERSION, player: ME, world: { ...WORLD, sandbox } } satisfies Reply),
+      );
       socket.on("message", (json) => {
         const request: Request = JSON.parse(String(json));
         // The page asks this by itself, at any moment, and reads nothing else of the answer.
         if (request.type === "status")
           return this.say({ ...request, status: { alarms: this.alarms, waiting: this.waiting } as Status });
+        if (request.type === "peek") {
+          const seen = this.afar.get(request.cell);
+          return seen && this.say({ type: "peek", tag: request.tag, scene: { ...this.scene, ...seen } });
+        }
         this.requests.push(request);
         if (request.type === "subscribe") this.say({ type: "view", scene: this.scene });
       });
@@ -65,13 +82,13 @@ export class Puppet {
     this.arrive(ME, "Ada");
   }
 
-  static async start(): Promise<Puppet> {
+  static async start({ sandbox = true } = {}): Promise<Puppet> {
     const { httpServer } = await preview({
       root: `${ROOT}/web`,
       preview: { host: "127.0.0.1", port: 0 },
       logLevel: "silent",
     });
-    return new Puppet(httpServer as Server);
+    return new Puppet(httpServer as Server, sandbox);
   }
 
   get page(): string {

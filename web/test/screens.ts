@@ -32,6 +32,9 @@ if (await game.getByRole("dialog").count()) {
   await button(game, "That is me").click();
 }
 await shoot(game, "arrival");
+await game.keyboard.press("z");
+await shoot(game, "overview");
+await game.keyboard.press("z");
 for (let times = 0; times < 4; times++) await game.keyboard.press("e", { delay: 500 });
 for (const { key, name } of [...TOOLS, { key: "?", name: "help" }]) {
   await game.keyboard.press(key);

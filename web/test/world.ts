@@ -25,7 +25,7 @@ export class World {
     this.desk.on("message", (json) => (this.survey = JSON.parse(String(json))));
   }
 
-  static async start(peers: number): Promise<World> {
+  static async start(peers: number, { sandbox = true } = {}): Promise<World> {
     const dir = mkdtempSync(join(tmpdir(), "driftmoor-"));
     const env = { ...process.env, DRIFTMOOR_MARKS: join(dir, "marks"), DRIFTMOOR_STATE: join(dir, "marks") };
     mkdirSync(env.DRIFTMOOR_MARKS);
@@ -40,6 +40,7 @@ export class World {
       dir,
       "--program",
       built("driftmoor"),
+      ...(sandbox ? ["--sandbox"] : []),
     ];
     const launcher = spawn(built("xtask"), ["play", ...options], { env, stdio: ["ignore", "pipe", "inherit"] });
     process.once("exit", () => launcher.kill());

@@ -21,6 +21,9 @@ pub struct Options {
     /// Your name, in a new world. Without one, the page asks
     #[arg(long, default_value = "", hide_default_value = true)]
     name: String,
+    /// Make a new world a sandbox, in which gathering and travel are instant and free
+    #[arg(long)]
+    sandbox: bool,
     /// Who plays at the other peers
     #[arg(long, value_name = "WHO", default_value = "bots")]
     company: Company,
@@ -56,7 +59,7 @@ fn build() -> Result<PathBuf> {
 
 /// Ends only if something fails.
 async fn host(launcher: &mut Launcher, options: &Options, program: &Path) -> Result<()> {
-    let page = launcher.start(options.peers.into(), &options.name).await?;
+    let page = launcher.start(options.peers.into(), &options.name, options.sandbox).await?;
     let (program, folder) = (shown(program), shown(&launcher.visitors_folder()));
     println!(
         "

@@ -5,7 +5,7 @@ pub use protocol::{
     API_VERSION, Admission, Alarm, Dialect, Guest, Hosted, Invitation, InviteOptions, Limit, Position, Refusal,
     Rejection, Restored, Role, Staleness, Status, Tag, Thaw, Trouble, Uplink, Wait, WorldInfo,
 };
-use rules::{Action, Avatar, Breach, Event, Item, Ledger, Private, Satchel, View};
+use rules::{Action, Avatar, Breach, Event, Item, Ledger, PenFriend, Private, Satchel, View};
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{ActionId, CellId, Data, Epoch, Malformed, PeerId, PlayerId, Tick, Version, decode};
@@ -28,6 +28,8 @@ pub struct Scene {
     pub voters: Vec<PeerId>,
     pub view: View,
     pub satchel: Satchel,
+    /// The player's mailbox, in a peek at the cell that takes their post. Otherwise empty.
+    pub friends: Vec<PenFriend>,
     /// The contents of the view's mural. Empty if there is none, or if it could not be had.
     pub mural: Data,
     /// The highest id that this player is known to have used.
@@ -77,8 +79,8 @@ impl Dialect for Driftmoor {
             attachment,
             last_action,
         } = scene.decode::<View, Private>()?;
-        let (satchel, mural) = (private.satchel, attachment);
-        Ok(Scene { cell, epoch, version, tick, stale, coordinator, voters, view, satchel, mural, last_action })
+        let (Private { satchel, friends, .. }, mural) = (private, attachment);
+        Ok(Scene { cell, epoch, version, tick, stale, coordinator, voters, view, satchel, friends, mural, last_action })
     }
 
     fn audit(protocol::Audit { cell, version, view, ledger, outbound }: protocol::Audit) -> Result<Audit, Malformed> {

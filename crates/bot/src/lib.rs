@@ -96,15 +96,20 @@ fn gather(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
     // Enough must be left for its own gatherings under way, and for a share of the others'.
     let reserve = (outlook.pending_count(Deed::Gather) + view.present as usize / 2) as u64;
     let stocked = |(_, node): &(u8, &Node)| node.stock(tick, view.present) > reserve;
-    let nodes = (0..=u8::MAX).zip(&view.nodes).filter(stocked);
+    let workable = |(_, node): &(u8, &Node)| {
+        view.sandbox || node.kind.info().hardness <= outlook.free.power() && node.spot(view.shape, tick).is_some()
+    };
+    let nodes = (0..=u8::MAX).zip(&view.nodes).filter(stocked).filter(workable);
     let (id, _) = nodes.min_by_key(|(_, node)| (outlook.free.count(node.kind), rng.u8(..)))?;
     (outlook.room > 0).then_some(Action::Gather { node: Some(NodeId(id)) })
 }
 
-/// Crafts what it has least of.
+/// Crafts what it has least of. It has no use for a pick.
 fn craft(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
     let busy = outlook.free.crafts.len() + outlook.pending_count(Deed::Craft) >= MAX_CRAFTS;
-    let possible = recipes().iter().filter(|recipe| !busy && outlook.affords(&recipe.cost));
+    let possible = recipes().iter().filter(|recipe| {
+        !busy && recipe.makes.info().power == 0 && outlook.view.is_equipped_for(recipe) && outlook.affords(&recipe.cost)
+    });
     let Recipe { makes, .. } = possible.min_by_key(|recipe| (outlook.free.count(recipe.makes), rng.u8(..)))?;
     Some(Action::Craft { kind: *makes })
 }

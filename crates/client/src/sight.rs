@@ -105,6 +105,7 @@ mod tests {
 
     fn view(cell: u32, version: u64) -> Reply {
         let scene = Scene {
+            friends: Vec::new(),
             cell: CellId(cell),
             epoch: Epoch(1),
             version: Version(version),

@@ -34,6 +34,17 @@ impl Grid {
         cell.0 < self.cells
     }
 
+    /// How many borders lie between two cells.
+    pub fn distance(self, from: CellId, to: CellId) -> u32 {
+        let width = self.width.max(1);
+        (from.0 % width).abs_diff(to.0 % width) + (from.0 / width).abs_diff(to.0 / width)
+    }
+
+    /// Where a founder starts.
+    pub fn middle(self) -> CellId {
+        CellId((self.cells / self.width / 2 * self.width + self.width / 2).min(self.cells - 1))
+    }
+
     /// The cell across a border. The world does not wrap, and its last row may be short.
     pub fn neighbour(self, cell: CellId, direction: Direction) -> Option<CellId> {
         let column = cell.0.checked_rem(self.width)?;

@@ -156,7 +156,8 @@ impl Inquiries {
             }
             match inquiry.subject {
                 _ if !unknown && inquiry.tries == 0 => {}
-                // Looking at a cell is no reason for it to be born.
+                // Looking at a cell is no reason for it to be born, and one that was not found is sought only once.
+                Subject::Glimpse if inquiry.tries == 0 => env.routes.search(&mut env.net, inquiry.cell),
                 Subject::Glimpse => env.routes.warm(&mut env.net, inquiry.cell),
                 _ => env.doubt(inquiry.cell),
             }

@@ -9,25 +9,37 @@ mod island;
 
 use driftmoor_rules::*;
 use serde_json::json;
-use wire::{CellId, Tick, World};
+use wire::{CellId, Data, Tick, World};
 
 fn main() {
-    for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain([careless::settle(1, 4000)]) {
-        let mut view = Cell::new(&island::world(), island.cell.id()).view();
+    let others = [careless::settle(1, 4000), careless::toil(1, 2000, true), careless::toil(2, 500, false)];
+    for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain(others) {
+        let mut view = Cell::new(&World { sandbox: island.view.sandbox, ..island::world() }, island.cell.id()).view();
         let mut satchels = vec![Satchel::default(); 5];
         println!("{}", json!({ "start": view }));
         for (tick, event) in &island.history {
+            if let Event::Settled { patch, chunk, .. } = event {
+                let patch = view.patch(*patch).expect("it had dabs");
+                let (old, new) =
+                    (patch.chunk.map(|old| Data(island.chunks[&old].clone())), Data(island.chunks[chunk].clone()));
+                println!("{}", json!({ "ground": { "patch": patch, "old": old, "new": new } }));
+            }
             view.apply(*tick, event);
             (0..).zip(&mut satchels).for_each(|(slot, satchel)| satchel.apply(Slot(slot), *tick, event));
             let stocks: Vec<_> = view.nodes.iter().map(|node| node.stock(Tick(tick.0 + 3), view.present)).collect();
             let costs = Design::all().map(|design| &design.info().cost);
             let picks: Vec<_> = costs.map(|cost| satchels[0].pick(&cost.kinds, cost.any)).collect();
-            let sites = Design::all().map(|design| view.is_clear(design, Spot { x: 116, y: 50 }, None));
+            let sites = Design::all().map(|design| view.is_clear(design, Spot { x: 116, y: 94 }, None));
             let sites: Vec<_> = sites.collect();
             let ripe: Vec<_> = view.buildings.iter().map(|it| view.ripe(it.id, Tick(tick.0 + 150_000))).collect();
+            let work = view
+                .nodes
+                .iter()
+                .map(|node| view.worked_at(Slot(0), node, 1, *tick).map_or_else(|why| json!(why), |at| json!(at)));
+            let work: Vec<_> = work.collect();
             let step = json!({
                 "tick": tick, "event": event, "view": view, "satchels": satchels, "stocks": stocks, "picks": picks,
-                "sites": sites, "ripe": ripe
+                "sites": sites, "ripe": ripe, "work": work
             });
             println!("{}", json!({ "step": step }));
         }
@@ -38,10 +50,12 @@ fn main() {
     let world = World::new([0; 32], (1 << 52) + 0xfeed_beef, 997);
     let cells = (0..world.cells).map(CellId).map(|cell| {
         let neighbours = Direction::ALL.map(|direction| neighbour(&world, cell, direction));
-        json!({ "biome": biome_of(world.seed, world.width, cell), "neighbours": neighbours })
+        let (biome, shape) = (biome_of(world.seed, world.width, cell), Shape::of(world.seed, cell));
+        let (landings, fare) = (Direction::ALL.map(|side| shape.landing(side)), leagues(&world, cell, hearth(&world)));
+        json!({ "biome": biome, "neighbours": neighbours, "shape": shape, "landings": landings, "fare": fare })
     });
     let shores = (0..=255).step_by(5).flat_map(|x| (0..=255).step_by(5).map(move |y| Spot { x, y }));
-    let shores: Vec<_> = shores.map(|spot| [spot, spot.ashore()]).collect();
+    let shores: Vec<_> = shores.map(|spot| [spot, Shape(u16::from(spot.x)).ashore(spot)]).collect();
     let shape = json!({ "id": world.id(), "seed": world.seed, "width": world.width, "cells": world.cells });
     println!("{}", json!({ "map": { "world": shape, "cells": Vec::from_iter(cells), "shores": shores } }));
 }

@@ -5,10 +5,12 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{CellId, Data, PlayerId};
 
-use crate::limits::{MAX_BUILDINGS, MAX_CARRIED, MAX_CHESTS, MAX_CRAFTS, MAX_FRIENDS, MAX_TRADED, MAX_YIELDING};
-use crate::{BuildingId, Design, Direction, ItemId, Kind, NodeId, OfferId, Slot, Spot, Surface, Tile};
+use crate::limits::{MAX_BUILDINGS, MAX_CARRIED, MAX_CRAFTS, MAX_FRIENDS, MAX_TRADED, MAX_YIELDING};
+use crate::{
+    Brush, BuildingId, Design, Direction, ItemId, Kind, Letter, NodeId, OfferId, PatchId, Slot, Spot, Surface, Tile,
+};
 
-/// Nothing is ever too far away: an action takes effect at once, and the avatar walks over by itself.
+/// Only gathering and crossing need the avatar to be near. The rest take effect at once, and it walks over by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Action {
@@ -16,7 +18,7 @@ pub enum Action {
     Walk {
         to: Spot,
     },
-    /// With no `node`, from the nearest that has something.
+    /// After the avatar has stood by it for long enough. With no `node`, from the nearest that has something.
     Gather {
         node: Option<NodeId>,
     },
@@ -71,9 +73,11 @@ pub enum Action {
     Paint {
         data: Data,
     },
+    /// From the landing on that side.
     Cross {
         direction: Direction,
     },
+    /// Takes a league of wind for each border on the way, unless it leads home.
     Sail {
         cell: CellId,
     },
@@ -127,6 +131,41 @@ pub enum Action {
         item: ItemId,
         price: Kind,
     },
+    /// Uses up a bottle for its wind, or fireworks to call a festival.
+    Use {
+        item: ItemId,
+    },
+    /// Gives a growing building as many of one kind as it wants and the player has.
+    Give {
+        building: BuildingId,
+        kind: Kind,
+    },
+    /// One dab at each spot. `size` is the brush's radius.
+    Sculpt {
+        brush: Brush,
+        size: u8,
+        spots: Vec<Spot>,
+    },
+    /// Applies a patch's dabs to its chunk, whose contents are `old`. They are empty if it has none yet.
+    Settle {
+        patch: PatchId,
+        old: Data,
+    },
+    /// To be posted to a friend. `name` is the writer's.
+    Letter {
+        name: String,
+        letter: Letter,
+    },
+    /// To be posted to oneself. `name` is the friend's.
+    KeepCopy {
+        friend: PlayerId,
+        name: String,
+        letter: Letter,
+    },
+    /// Likewise. It throws that friend's letters away.
+    Forget {
+        friend: PlayerId,
+    },
 }
 
 impl Action {
@@ -137,6 +176,8 @@ impl Action {
             Craft { .. } | Build { .. } | Drop { .. } | Put { .. } | Offer { .. } | Accept { .. } => true,
             Rename { .. } | Claim { .. } | Abandon {} | Share { .. } | Unshare { .. } | Move { .. } => true,
             Remove { .. } | Pave { .. } | Plant { .. } | Price { .. } | Buy { .. } => true,
+            Use { .. } | Give { .. } | Sculpt { .. } => true,
+            Settle { .. } | Letter { .. } | KeepCopy { .. } | Forget { .. } => false,
             Walk { .. } | Gather { .. } | PickUp { .. } | Take { .. } | Cancel { .. } | Harvest { .. } => false,
             Say { .. } | Write { .. } | Paint { .. } | Cross { .. } | Sail { .. } => false,
         }
@@ -181,7 +222,7 @@ pub enum Breach {
     NoSuchChest,
     #[error("that chest is full")]
     ChestFull,
-    #[error("an island has room for only {MAX_CHESTS} chests. Share one, or build on another island")]
+    #[error("this island has no room for another building that holds things")]
     TooManyChests,
     #[error("an offer needs something in it: up to {MAX_TRADED} things on each side, and none twice")]
     BadOffer,
@@ -239,4 +280,26 @@ pub enum Breach {
     NotRipe,
     #[error("that is not for sale at that price")]
     NotForSale,
+    #[error("that is too far away. Walk up to it")]
+    TooFar,
+    #[error("that takes longer. Stand beside it until the work is done")]
+    StillWorking,
+    #[error("that is too hard for what you carry. Craft a better pick")]
+    NeedsTool,
+    #[error("that creature is not about at this hour")]
+    Hiding,
+    #[error("that can be made only on an island with the right workshop, fully built")]
+    NeedsWorkshop,
+    #[error("you have too little wind to sail so far. Uncork a breeze, or cross island by island")]
+    Becalmed,
+    #[error("that is of no use here just now")]
+    NotWanted,
+    #[error("the ground must be settled before it is shaped any more")]
+    Unsettled,
+    #[error("that ground has been settled meanwhile")]
+    AlreadySettled,
+    #[error("that mailbox has no room for another friend")]
+    MailboxFull,
+    #[error("that is not done on an island, but posted")]
+    NeedsPosting,
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{Bytes, CellId, Malformed, PlayerId, Tick, decode, encode, printable};
 
-use crate::limits::{MAX_CARRIED, MAX_NAME};
+use crate::limits::{FIRST_WIND, MAX_CARRIED, MAX_NAME, MAX_WIND};
 use crate::{Event, Item, ItemId, Kind};
 
 /// Names a present avatar within one cell in a byte or two, where its key would take 32. It is given to another
@@ -32,7 +32,7 @@ impl Avatar {
             "" => format!("Drifter {player:.4}"),
             name => name.to_owned(),
         };
-        Self { player, name, satchel: Satchel::default() }
+        Self { player, name, satchel: Satchel { wind: FIRST_WIND, ..Satchel::default() } }
     }
 
     /// As it crosses a border, where the platform knows whose it is.
@@ -67,6 +67,8 @@ pub struct Satchel {
     pub feats: Vec<Feat>,
     /// The player's homestead.
     pub home: Option<CellId>,
+    /// The leagues that the player can sail.
+    pub wind: u8,
 }
 
 /// Something that a player has done at least once. The page shows them goals by these.
@@ -82,6 +84,9 @@ pub enum Feat {
     Planted,
     Harvested,
     Priced,
+    Used,
+    Gave,
+    Sculpted,
 }
 
 impl Feat {
@@ -99,6 +104,9 @@ impl Feat {
             Event::Planted { .. } => Some(Self::Planted),
             Event::Harvested { .. } => Some(Self::Harvested),
             Event::Priced { .. } => Some(Self::Priced),
+            Event::Used { .. } => Some(Self::Used),
+            Event::Gave { .. } => Some(Self::Gave),
+            Event::Sculpted { .. } => Some(Self::Sculpted),
             _ => None,
         }
     }
@@ -144,6 +152,10 @@ impl Satchel {
                 self.remove(&[*gave]);
                 self.items.push(*got);
             }
+            Event::Used { item, .. } => {
+                self.remove(&[*item]);
+                self.wind = self.wind.saturating_add(item.kind.info().wind).min(MAX_WIND);
+            }
             Event::Claimed { cell, .. } => self.home = Some(*cell),
             Event::Abandoned { .. } => self.home = None,
             // A journey, or a night's rest, is time enough for any craft.
@@ -165,13 +177,18 @@ impl Satchel {
         self.items.iter().filter(|item| item.kind == kind).count()
     }
 
+    /// That of the best pick in it, or zero.
+    pub fn power(&self) -> u8 {
+        self.items.iter().map(|item| item.kind.info().power).max().unwrap_or(0)
+    }
+
     /// How many more items fit.
     pub fn room(&self) -> usize {
         MAX_CARRIED.saturating_sub(self.items.len() + self.crafts.len())
     }
 
     /// The items that the rules would take for one of each of `kinds`, and for `any` more: the oldest of each kind,
-    /// then whatever there is most of, raw before crafted.
+    /// then whatever there is most of, raw before crafted, and never a pick.
     pub fn pick(&self, kinds: &[Kind], any: u8) -> Option<Vec<Item>> {
         let mut rest = self.items.clone();
         let mut picked = Vec::with_capacity(kinds.len() + usize::from(any));
@@ -180,7 +197,8 @@ impl Satchel {
         }
         for _ in 0..any {
             let plenty = |kind| rest.iter().filter(|item| item.kind == kind).count();
-            let index = (0..rest.len()).min_by_key(|&index| (Reverse(plenty(rest[index].kind)), rest[index].kind))?;
+            let spare = (0..rest.len()).filter(|&index| rest[index].kind.info().power == 0);
+            let index = spare.min_by_key(|&index| (Reverse(plenty(rest[index].kind)), rest[index].kind))?;
             picked.push(rest.remove(index));
         }
         Some(picked)

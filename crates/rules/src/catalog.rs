@@ -131,6 +131,31 @@ pub struct KindInfo {
     pub about: String,
     /// What a garden yields in which this is planted.
     pub grows: Option<Kind>,
+    /// The ticks that bare hands take to gather one.
+    pub takes: u16,
+    /// The least `power` that can gather it at all.
+    pub hardness: u8,
+    /// Above zero, it is a pick. The best that an avatar carries counts.
+    pub power: u8,
+    /// What sheds it, if it does not grow.
+    pub creature: Option<Creature>,
+    /// The leagues of wind that using it gives.
+    pub wind: u8,
+    /// Using it calls a festival.
+    pub festive: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Creature {
+    pub name: String,
+    pub hours: Hours,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Hours {
+    Day,
+    Night,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -144,6 +169,8 @@ pub struct Recipe {
     pub makes: Kind,
     pub cost: Cost,
     pub ticks: u32,
+    /// A building that must stand on the island.
+    pub needs: Option<Design>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -151,6 +178,7 @@ pub struct BiomeInfo {
     pub id: String,
     pub name: String,
     pub resources: Vec<Kind>,
+    pub vein: Kind,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -171,9 +199,21 @@ pub struct DesignInfo {
     pub every: Option<u32>,
     /// What it makes, unless that depends on what is planted in it.
     pub yields: Option<Kind>,
+    /// It is a workshop: each item that it makes uses up one of these, from among those put into it.
+    pub input: Option<Kind>,
     pub sells: bool,
     /// While it stands, everything on the island is made twice as fast.
     pub hastens: bool,
+    /// What it grows by, once it is built.
+    pub stages: Vec<Stage>,
+    /// Nobody builds it: a world has one, for everybody to finish.
+    pub shared: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Stage {
+    pub name: String,
+    pub wants: Vec<(Kind, u16)>,
 }
 
 /// What a craft or a building uses up.
@@ -221,6 +261,17 @@ struct Row {
     yields: Option<String>,
     sells: bool,
     hastens: bool,
+    takes: u16,
+    hardness: u8,
+    power: u8,
+    creature: Option<Creature>,
+    wind: u8,
+    festive: bool,
+    needs: Option<String>,
+    vein: String,
+    input: Option<String>,
+    stages: Vec<Row>,
+    shared: bool,
 }
 
 impl File {
@@ -238,18 +289,49 @@ impl File {
             name: row.name.clone(),
             about: row.about.clone(),
             grows: row.grows.as_ref().map(kind),
+            takes: row.takes,
+            hardness: row.hardness,
+            power: row.power,
+            creature: row.creature.clone(),
+            wind: row.wind,
+            festive: row.festive,
         };
-        let recipe = |row: &Row| Recipe { makes: kind(&row.id), cost: cost(row), ticks: row.ticks.max(1) };
+        let building = |id: &String| {
+            let index = self.designs.iter().position(|row| row.id == *id).and_then(|index| index.try_into().ok());
+            Design(index.unwrap_or_else(|| panic!("data/catalog.toml uses {id:?}, which is not among its designs")))
+        };
+        let recipe = |row: &Row| Recipe {
+            makes: kind(&row.id),
+            cost: cost(row),
+            ticks: row.ticks.max(1),
+            needs: row.needs.as_ref().map(building),
+        };
+        let stage = |row: &Row| Stage {
+            name: row.name.clone(),
+            wants: row.from.iter().map(|(id, count)| (kind(id), *count as u16)).collect(),
+        };
         let biome = |row: &Row| BiomeInfo {
             id: row.id.clone(),
             name: row.name.clone(),
             resources: row.resources.iter().map(kind).collect(),
+            vein: kind(&row.vein),
         };
-        let design = |row: &Row| {
-            let (KindInfo { id, name, about, .. }, &Row { holds, rank, size, homely, every, sells, hastens, .. }) =
-                (item(row), row);
-            let yields = row.yields.as_ref().map(kind);
-            DesignInfo { id, name, about, cost: cost(row), holds, rank, size, homely, every, yields, sells, hastens }
+        let design = |row: &Row| DesignInfo {
+            id: row.id.clone(),
+            name: row.name.clone(),
+            about: row.about.clone(),
+            cost: cost(row),
+            holds: row.holds,
+            rank: row.rank,
+            size: row.size,
+            homely: row.homely,
+            every: row.every,
+            yields: row.yields.as_ref().map(kind),
+            input: row.input.as_ref().map(kind),
+            sells: row.sells,
+            hastens: row.hastens,
+            stages: row.stages.iter().map(stage).collect(),
+            shared: row.shared,
         };
         Catalog {
             kinds: self.items.iter().map(item).collect(),

@@ -8,11 +8,13 @@ use wire::{Bytes, CellId, ChunkRef, Data, PlayerId, Tick, World};
 
 use crate::decide::Turn;
 use crate::grid::mix;
+use crate::limits::LANDING_REACH;
 use crate::logbook::{self, OpenPage};
+use crate::mail::Mailboxes;
 use crate::view::first_serial;
 use crate::{
-    Action, Avatar, Breach, BuildingId, Direction, Event, Inscription, Item, Ledger, Place, Satchel, Slot, Spot, View,
-    Who,
+    Action, Avatar, Breach, BuildingId, Direction, Event, Inscription, Item, Ledger, PatchId, PenFriend, Place,
+    Satchel, Slot, Spot, View, Who,
 };
 
 /// What a change to a cell leaves for its host to do.
@@ -34,6 +36,7 @@ pub struct Cell {
     /// The crafts in progress, soonest first, so that time passes without a look at any avatar.
     due: BTreeSet<(Tick, Slot, Item)>,
     open_page: OpenPage,
+    mail: Mailboxes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,7 @@ impl Cell {
             residents: BTreeMap::new(),
             due: BTreeSet::new(),
             open_page: OpenPage::default(),
+            mail: Mailboxes::default(),
         }
     }
 
@@ -67,11 +71,19 @@ impl Cell {
         self.view.mural = mural;
     }
 
+    /// Likewise gives it one patch of shaped ground.
+    pub fn landscape(&mut self, patch: PatchId, chunk: ChunkRef) {
+        self.view.patch_mut(patch).chunk = Some(chunk);
+    }
+
     /// See [`game::Cell::salvage`]. Buildings stay, since they never leave their island.
     pub fn salvage(&mut self, world: &World, loss: Loss) {
         self.view.serial = self.view.serial.max(first_serial(world));
         self.view.pages.retain(|page| !loss.chunks.contains(page));
         self.view.mural.take_if(|mural| loss.chunks.contains(mural));
+        for patch in &mut self.view.terrain {
+            patch.chunk.take_if(|chunk| loss.chunks.contains(chunk));
+        }
         if loss.movables {
             self.view.ground.clear();
             self.view.buildings.iter_mut().for_each(|building| building.items.clear());
@@ -105,13 +117,12 @@ impl Cell {
 
     /// Does any action but a crossing. It gives exactly one event, or else changes nothing.
     pub fn act(&mut self, player: PlayerId, action: &Action, out: &mut Effects) -> Result<(), Breach> {
-        let mut event = Turn::of(self, player)?.decide(action)?;
+        let mut event = Turn::of(self, player)?.decide(action, &mut out.sealed)?;
         match (&mut event, action) {
             (Event::Built { building, sealed, .. }, Action::Build { inscription, .. }) => {
                 *sealed = self.inscribe(player, Some(*building), inscription, out);
             }
             (Event::Wrote { sealed, .. }, Action::Write { data }) => *sealed = self.inscribe(player, None, data, out),
-            (Event::Painted { mural, .. }, Action::Paint { data }) => out.sealed.push((*mural, data.0.clone())),
             _ => {}
         }
         self.emit(event, out);
@@ -124,16 +135,45 @@ impl Cell {
             _ if !self.is_present(player) => Err(Breach::NotHere),
             None => Err(Breach::EdgeOfWorld),
             Some(to) if to == self.id() => Err(Breach::AlreadyThere),
-            Some(to) => Ok(to),
+            Some(to) => match (self.fare(player, to), action) {
+                (1.., Action::Cross { .. }) => Err(Breach::TooFar),
+                (fare, _) if fare > self.residents[&player].satchel.wind.into() => Err(Breach::Becalmed),
+                _ => Ok(to),
+            },
         })
+    }
+
+    /// The wind that a journey takes. It is no item, so a coordinator that forges a crossing can waste only that.
+    pub fn fare(&self, player: PlayerId, to: CellId) -> u32 {
+        let Some(resident) = self.residents.get(&player).filter(|_| self.is_present(player)) else { return 0 };
+        let landing = self.side_towards(to).map(|side| self.view.shape.landing(side));
+        let steps_across = landing.zip(self.spot_of(player)).is_some_and(|(a, b)| a.distance(b) <= LANDING_REACH);
+        let free = self.view.sandbox || steps_across || resident.satchel.home == Some(to) || self.view.has_fair_winds();
+        if free { 0 } else { self.grid.distance(self.id(), to) }
+    }
+
+    fn side_towards(&self, other: CellId) -> Option<Direction> {
+        Direction::ALL.into_iter().find(|side| self.grid.neighbour(self.id(), *side) == Some(other))
+    }
+
+    /// Takes in what was posted. See [`game::Cell::receive`].
+    pub fn receive(&mut self, from: PlayerId, to: PlayerId, action: &Action) -> Result<(), Breach> {
+        self.mail.receive(from, to, action)
+    }
+
+    /// The mailbox of a player whose post comes here.
+    pub fn friends_of(&self, player: PlayerId) -> Vec<PenFriend> {
+        self.mail.of(player)
     }
 
     /// Takes an avatar out of the cell, present or not, with all that it owns. Its crafts finish on the way.
     pub fn depart(&mut self, player: PlayerId, to: CellId, out: &mut Effects) -> Option<Avatar> {
         let items = self.residents.get(&player)?.satchel.all().map(|item| item.id).collect();
+        let fare = self.fare(player, to).try_into().unwrap_or(u8::MAX);
         self.forget_crafts(player);
         self.emit(Event::Departed { slot: self.slot_of(player), player, to, items }, out);
-        let Resident { name, satchel, .. } = self.residents.remove(&player)?;
+        let Resident { name, mut satchel, .. } = self.residents.remove(&player)?;
+        satchel.wind = satchel.wind.saturating_sub(fare);
         Some(Avatar { player, name, satchel })
     }
 
@@ -144,10 +184,10 @@ impl Cell {
     pub fn arrive(&mut self, avatar: Avatar, from: CellId, beside: Option<PlayerId>, present: bool, out: &mut Effects) {
         let Avatar { player, name, mut satchel } = avatar;
         let items: Vec<_> = satchel.items.drain(..).chain(satchel.crafts.drain(..).map(|craft| craft.item)).collect();
-        let shore = Direction::ALL.into_iter().find(|side| self.grid.neighbour(self.id(), *side) == Some(from));
-        let anchor = beside.and_then(|friend| self.spot_of(friend)).or(shore.map(Spot::landing));
+        let shore = self.side_towards(from).map(|side| self.view.shape.landing(side));
+        let anchor = beside.and_then(|friend| self.spot_of(friend)).or(shore);
         let luck = player.0.iter().fold(self.tick.0 as u32, |luck, byte| mix(luck, (*byte).into()));
-        let at = anchor.unwrap_or(Spot::CENTRE).near(10, luck);
+        let at = self.view.shape.ashore(anchor.unwrap_or(Spot::CENTRE).near(6, luck));
 
         let slot = self.slot_of(player).or_else(|| self.view.vacancy().filter(|_| present));
         let presence = slot.map_or(Presence::Absent(at), Presence::Present);
@@ -223,9 +263,14 @@ impl Cell {
         self.open_page.room()
     }
 
-    /// The chunks that belong to this cell, and must be kept with it: its pages, and then its mural.
+    /// The chunks that belong to this cell, and must be kept with it: its pages, its ground and its mural.
     pub fn chunks(&self) -> impl Iterator<Item = ChunkRef> + '_ {
-        self.view.pages.iter().copied().chain(self.view.mural)
+        self.view.pages.iter().copied().chain(self.ground()).chain(self.view.mural)
+    }
+
+    /// Two patches may be alike, and are then one chunk.
+    fn ground(&self) -> BTreeSet<ChunkRef> {
+        self.view.terrain.iter().filter_map(|patch| patch.chunk).collect()
     }
 
     pub fn ledger(&self) -> Ledger {
@@ -241,6 +286,7 @@ impl Cell {
             pages: self.view.pages.clone(),
             open_page: self.open_page(),
             mural: self.view.mural,
+            terrain: Vec::from_iter(self.ground()),
         }
     }
 

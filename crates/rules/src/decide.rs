@@ -2,13 +2,13 @@
 //!
 //! Deciding only reads the cell, which is why a breach can change nothing.
 
-use wire::{Data, PlayerId, Tick, printable};
+use wire::{Bytes, ChunkRef, Data, PlayerId, Tick, printable};
 
 use crate::item::distinct;
-use crate::limits::{MAX_CRAFTS, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, MAX_SAY, MAX_TRADED};
+use crate::limits::{MAX_CRAFTS, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, MAX_SAY, MAX_TRADED, MAX_WIND};
 use crate::{
-    Action, Breach, BuildingId, Cell, Cost, Design, Event, Feat, Item, ItemId, Kind, Node, NodeId, OfferId, Satchel,
-    Slot, Spot, View, logbook,
+    Action, Breach, BuildingId, Cell, Cost, Design, Event, Feat, Item, ItemId, Kind, NodeId, OfferId, Satchel, Slot,
+    Spot, View, logbook,
 };
 
 /// A cell as one present player faces it.
@@ -30,8 +30,9 @@ impl<'a> Turn<'a> {
         Ok(Self { cell, view, tick, who, at, satchel })
     }
 
-    /// An event's `sealed` is left empty, for the cell to fill in when it writes the page.
-    pub fn decide(&self, action: &Action) -> Result<Event, Breach> {
+    /// An event's `sealed` is left empty, for the cell to fill in when it writes the page. A chunk that the event
+    /// names is added to `stored`.
+    pub fn decide(&self, action: &Action, stored: &mut Vec<(ChunkRef, Bytes)>) -> Result<Event, Breach> {
         let (who, view) = (self.who, self.view);
         match action {
             Action::Build { .. } | Action::Put { .. } | Action::Take { .. } | Action::Paint { .. }
@@ -39,7 +40,7 @@ impl<'a> Turn<'a> {
             {
                 Err(Breach::NotYours)
             }
-            Action::Walk { to } => Ok(Event::Walked { who, to: to.ashore() }),
+            Action::Walk { to } => Ok(Event::Walked { who, to: *to }),
             Action::Gather { node } => self.gather(*node),
             Action::Craft { kind } => self.craft(*kind),
             Action::Build { design, at, inscription } => self.build(*design, *at, inscription),
@@ -51,8 +52,10 @@ impl<'a> Turn<'a> {
                 Ok(Event::PickedUp { who, item })
             }
             Action::Put { chest, item } => {
-                require(self.view.chest(*chest).ok_or(Breach::NoSuchChest)?.room() > 0, Breach::ChestFull)?;
-                Ok(Event::Put { who, chest: *chest, item: self.carried(*item)? })
+                let into = self.view.chest(*chest).ok_or(Breach::NoSuchChest)?;
+                require(into.room() > 0, Breach::ChestFull)?;
+                let item = self.carried(*item)?;
+                require(into.takes(item.kind), Breach::NotWanted).map(|()| Event::Put { who, chest: *chest, item })
             }
             Action::Take { chest, item } => {
                 let contents = &self.view.chest(*chest).ok_or(Breach::NoSuchChest)?.items;
@@ -72,7 +75,9 @@ impl<'a> Turn<'a> {
             }
             Action::Paint { data } => {
                 fits(data.0.len(), MAX_DATA)?;
-                Ok(Event::Painted { who, mural: logbook::name_of(&data.0) })
+                let mural = logbook::name_of(&data.0);
+                stored.push((mural, data.0.clone()));
+                Ok(Event::Painted { who, mural })
             }
             Action::Rename { name } => Ok(Event::Renamed { who, name: nameable(name)?.into() }),
             Action::Claim { title } => self.claim(title),
@@ -80,7 +85,7 @@ impl<'a> Turn<'a> {
             &Action::Share { player } => view.may_share(who, player).map(|()| Event::Shared { who, player }),
             &Action::Unshare { player } => view.may_unshare(who, player).map(|()| Event::Unshared { who, player }),
             &Action::Move { building, to } => {
-                view.may_move(who, building, to.ashore()).map(|()| Event::Moved { who, building, to: to.ashore() })
+                view.may_move(who, building, to).map(|()| Event::Moved { who, building, to })
             }
             &Action::Remove { building } => view.may_remove(who, building).map(|()| Event::Removed { who, building }),
             Action::Pave { surface, tiles } => {
@@ -91,34 +96,58 @@ impl<'a> Turn<'a> {
                 view.may_plant(who, garden, item.kind).map(|()| Event::Planted { who, garden, item, first })
             }
             &Action::Harvest { building } => {
-                let item = view.next_harvest(who, building, self.tick)?;
-                require(self.satchel.room() > 0, Breach::SatchelFull).map(|()| Event::Harvested { who, building, item })
+                let (item, input) = view.next_harvest(who, building, self.tick)?;
+                require(self.satchel.room() > 0, Breach::SatchelFull).map(|()| Event::Harvested {
+                    who,
+                    building,
+                    item,
+                    input,
+                })
             }
             &Action::Price { stall, price } => view.may_price(who, stall).map(|()| Event::Priced { who, stall, price }),
             &Action::Buy { stall, item, price } => {
                 let (got, paid) = (view.for_sale(stall, item, price)?, self.pay(&Cost { kinds: vec![price], any: 0 })?);
                 Ok(Event::Bought { who, stall, got, gave: paid[0] })
             }
+            &Action::Use { item } => {
+                let item = self.carried(item)?;
+                let fits = self.satchel.wind.checked_add(item.kind.info().wind).is_some_and(|wind| wind <= MAX_WIND);
+                require(fits && view.has_use_for(item.kind, self.tick), Breach::NotWanted)
+                    .map(|()| Event::Used { who, item })
+            }
+            &Action::Give { building, kind } => {
+                let wanted = view.wanted(building, kind);
+                require(wanted > 0, Breach::NotWanted)?;
+                let used: Vec<_> =
+                    self.satchel.items.iter().copied().filter(|it| it.kind == kind).take(wanted).collect();
+                require(!used.is_empty(), Breach::MissingItems).map(|()| Event::Gave { who, building, used })
+            }
+            &Action::Sculpt { brush, size, ref spots } => {
+                view.may_sculpt(who, size, spots).map(|()| Event::Sculpted { who, brush, size, spots: spots.clone() })
+            }
+            &Action::Settle { patch, ref old } => {
+                let contents = view.settle(who, patch, &old.0)?;
+                let chunk = logbook::name_of(&contents);
+                stored.push((chunk, contents));
+                Ok(Event::Settled { who, patch, chunk })
+            }
+            Action::Letter { .. } | Action::KeepCopy { .. } | Action::Forget { .. } => Err(Breach::NeedsPosting),
             Action::Cross { .. } | Action::Sail { .. } => Err(Breach::NeedsTransfer),
         }
     }
 
     fn gather(&self, asked: Option<NodeId>) -> Result<Event, Breach> {
-        let stocked = |node: &Node| node.stock(self.tick, self.view.present) > 0;
-        let (id, node) = match asked {
-            Some(id) => (id, self.view.nodes.get(usize::from(id.0)).ok_or(Breach::NoSuchNode)?),
-            None => {
-                let nodes = (0..=u8::MAX).map(NodeId).zip(&self.view.nodes).filter(|(_, node)| stocked(node));
-                nodes.min_by_key(|(_, node)| node.at.distance(self.at)).ok_or(Breach::Depleted)?
-            }
-        };
-        require(stocked(node), Breach::Depleted)?;
+        let id = asked.or_else(|| self.view.nearest_node(self.at, self.tick)).ok_or(Breach::Depleted)?;
+        let node = self.view.nodes.get(usize::from(id.0)).ok_or(Breach::NoSuchNode)?;
+        self.view.may_gather(self.who, node, self.satchel.power(), self.tick)?;
         require(self.satchel.room() > 0, Breach::SatchelFull)?;
         Ok(Event::Gathered { who: self.who, node: id, item: self.view.next_item(node.kind) })
     }
 
     fn craft(&self, kind: Kind) -> Result<Event, Breach> {
-        let used = self.pay(&kind.recipe().ok_or(Breach::NoRecipe)?.cost)?;
+        let recipe = kind.recipe().ok_or(Breach::NoRecipe)?;
+        let used = self.pay(&recipe.cost)?;
+        require(self.view.is_equipped_for(recipe), Breach::NeedsWorkshop)?;
         require(self.satchel.crafts.len() < MAX_CRAFTS, Breach::HandsFull)?;
         Ok(Event::CraftBegun { who: self.who, item: self.view.next_item(kind), used })
     }
@@ -128,7 +157,7 @@ impl<'a> Turn<'a> {
         require(inscription.0.is_empty() || !self.view.logbook_is_full(), Breach::LogbookFull)?;
         self.view.room_for(design)?;
         let (used, crumbled) = (self.pay(&design.info().cost)?, self.view.next_to_crumble());
-        let site = match at.map(Spot::ashore) {
+        let site = match at {
             Some(at) => self.view.is_clear(design, at, crumbled).then_some(at),
             None => self.view.site_near(design, self.at, crumbled),
         };

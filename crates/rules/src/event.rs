@@ -4,12 +4,15 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{CellId, ChunkRef, Data, PlayerId};
 
-use crate::{Action, BuildingId, Design, Item, ItemId, Kind, NodeId, OfferId, Slot, Spot, Surface, Tile, logbook};
+use crate::{
+    Action, Brush, BuildingId, Design, Item, ItemId, Kind, NodeId, OfferId, PatchId, Slot, Spot, Surface, Tile, logbook,
+};
 
 /// One step of a cell's history. With its tick, it is all that a watcher needs to keep a view or a satchel current.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
+    /// `to` may be in the open sky, which means the shore on the way to it.
     Walked {
         who: Slot,
         to: Spot,
@@ -165,11 +168,12 @@ pub enum Event {
         item: Item,
         first: bool,
     },
-    /// `item` is made.
+    /// `item` is made. A workshop's `input` is used up.
     Harvested {
         who: Slot,
         building: BuildingId,
         item: Item,
+        input: Option<Item>,
     },
     Priced {
         who: Slot,
@@ -182,6 +186,29 @@ pub enum Event {
         stall: BuildingId,
         got: Item,
         gave: Item,
+    },
+    /// `item` is used up.
+    Used {
+        who: Slot,
+        item: Item,
+    },
+    /// `used` are all of one kind, and are used up.
+    Gave {
+        who: Slot,
+        building: BuildingId,
+        used: Vec<Item>,
+    },
+    Sculpted {
+        who: Slot,
+        brush: Brush,
+        size: u8,
+        spots: Vec<Spot>,
+    },
+    /// The patch is now that chunk, with no dabs. It looks as it did.
+    Settled {
+        who: Slot,
+        patch: PatchId,
+        chunk: ChunkRef,
     },
 }
 
@@ -223,6 +250,10 @@ impl Event {
             | Self::Harvested { who, .. }
             | Self::Priced { who, .. }
             | Self::Bought { who, .. }
+            | Self::Used { who, .. }
+            | Self::Gave { who, .. }
+            | Self::Sculpted { who, .. }
+            | Self::Settled { who, .. }
             | Self::Painted { who, .. } => Some(*who),
             Self::Returned { slot, .. } | Self::Left { slot, .. } => Some(*slot),
             Self::Arrived { slot, .. } | Self::Departed { slot, .. } => *slot,
@@ -232,8 +263,8 @@ impl Event {
     /// The items that leave the actor's satchel.
     pub(crate) fn parted_with(&self) -> &[Item] {
         match self {
-            Self::CraftBegun { used, .. } | Self::Built { used, .. } => used,
-            Self::Dropped { item, .. } | Self::Put { item, .. } => std::slice::from_ref(item),
+            Self::CraftBegun { used, .. } | Self::Built { used, .. } | Self::Gave { used, .. } => used,
+            Self::Dropped { item, .. } | Self::Put { item, .. } | Self::Used { item, .. } => std::slice::from_ref(item),
             Self::Planted { item, .. } | Self::Bought { gave: item, .. } => std::slice::from_ref(item),
             Self::Traded { gave, .. } => gave,
             _ => &[],
@@ -243,11 +274,11 @@ impl Event {
     /// Whether this is an event that `action` could have been answered with. Who acted is for the caller to compare.
     pub fn answers(&self, action: &Action) -> bool {
         match (self, action) {
-            (Self::Walked { to, .. }, Action::Walk { to: asked }) => *to == asked.ashore(),
+            (Self::Walked { to, .. }, Action::Walk { to: asked }) => to == asked,
             (Self::Gathered { node, .. }, Action::Gather { node: asked }) => asked.is_none_or(|asked| asked == *node),
             (Self::CraftBegun { item, .. }, Action::Craft { kind }) => item.kind == *kind,
             (Self::Built { design, at, inscription, .. }, Action::Build { design: d, at: site, inscription: i }) => {
-                design == d && inscription == i && site.is_none_or(|site| site.ashore() == *at)
+                design == d && inscription == i && site.is_none_or(|site| site == *at)
             }
             (Self::Dropped { item, .. }, Action::Drop { item: asked })
             | (Self::PickedUp { item, .. }, Action::PickUp { item: asked }) => item.id == *asked,
@@ -266,9 +297,7 @@ impl Event {
             (Self::Abandoned { .. }, Action::Abandon {}) => true,
             (Self::Shared { player, .. }, Action::Share { player: asked })
             | (Self::Unshared { player, .. }, Action::Unshare { player: asked }) => player == asked,
-            (Self::Moved { building, to, .. }, Action::Move { building: b, to: t }) => {
-                building == b && *to == t.ashore()
-            }
+            (Self::Moved { building, to, .. }, Action::Move { building: b, to: t }) => building == b && to == t,
             (Self::Removed { building, .. }, Action::Remove { building: asked })
             | (Self::Harvested { building, .. }, Action::Harvest { building: asked }) => building == asked,
             (Self::Paved { surface, tiles, .. }, Action::Pave { surface: s, tiles: t }) => surface == s && tiles == t,
@@ -277,6 +306,14 @@ impl Event {
             (Self::Bought { stall, got, gave, .. }, Action::Buy { stall: s, item, price }) => {
                 stall == s && got.id == *item && gave.kind == *price
             }
+            (Self::Used { item, .. }, Action::Use { item: asked }) => item.id == *asked,
+            (Self::Gave { building, used, .. }, Action::Give { building: b, kind }) => {
+                building == b && used.iter().all(|item| item.kind == *kind)
+            }
+            (Self::Sculpted { brush, size, spots, .. }, Action::Sculpt { brush: b, size: r, spots: s }) => {
+                (brush, size, spots) == (b, r, s)
+            }
+            (Self::Settled { patch, .. }, Action::Settle { patch: asked, .. }) => patch == asked,
             (Self::Departed { to, .. }, Action::Sail { cell }) => to == cell,
             (Self::Departed { .. }, Action::Cross { .. }) => true,
             _ => false,

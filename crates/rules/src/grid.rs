@@ -15,6 +15,16 @@ pub fn neighbour(world: &World, cell: CellId, direction: Direction) -> Option<Ce
     Grid::of(world).neighbour(cell, direction)
 }
 
+/// What sailing from one cell to another costs in wind.
+pub fn leagues(world: &World, from: CellId, to: CellId) -> u32 {
+    Grid::of(world).distance(from, to)
+}
+
+/// The island on which the world was founded, and on which the Skyspire stands.
+pub fn hearth(world: &World) -> CellId {
+    Grid::of(world).middle()
+}
+
 /// Biomes lie in square patches with ragged edges. Only the seed's low 32 bits count.
 pub fn biome_of(seed: u64, width: u32, cell: CellId) -> Biome {
     let (seed, width) = (seed as u32, width.max(1));

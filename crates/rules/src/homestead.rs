@@ -9,8 +9,8 @@ use ts_rs::TS;
 use wire::{PlayerId, Tick};
 
 use crate::decide::require;
-use crate::limits::{FIRST_FRUIT_TICKS, ISLAND_RADIUS, MAX_FRIENDS, MAX_RIPE, MAX_STROKE, TILE_STEPS};
-use crate::{Breach, Building, BuildingId, Event, Item, ItemId, Kind, Slot, Spot, Surface, View};
+use crate::limits::{FIRST_FRUIT_TICKS, MAX_FRIENDS, MAX_RIPE, MAX_STROKE, TILE_STEPS};
+use crate::{Breach, Building, BuildingId, Event, Item, ItemId, Kind, Shape, Slot, Spot, Surface, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Homestead {
@@ -21,6 +21,12 @@ pub struct Homestead {
     pub tiles: Vec<Option<Surface>>,
     pub crops: Vec<Crop>,
     pub prices: Vec<Price>,
+}
+
+impl Homestead {
+    pub(crate) fn new(title: String, owner: Keeper) -> Self {
+        Self { title, owner, friends: Vec::new(), tiles: Vec::new(), crops: Vec::new(), prices: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -46,7 +52,7 @@ pub struct Price {
     pub kind: Kind,
 }
 
-/// A square of ground, counted row by row from the north-west, 32 to a row.
+/// A square of ground, counted row by row from the north-west, 64 to a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Tile(pub u16);
 
@@ -57,10 +63,10 @@ impl Tile {
         Self(u16::from(y / TILE_STEPS) * Self::ACROSS + u16::from(x / TILE_STEPS))
     }
 
-    fn is_land(self) -> bool {
+    fn is_land(self, shape: Shape) -> bool {
         let middle = |index: u16| index as u8 * TILE_STEPS + TILE_STEPS / 2;
         let (column, row) = (self.0 % Self::ACROSS, self.0 / Self::ACROSS);
-        row < Self::ACROSS && Spot { x: middle(column), y: middle(row) }.distance(Spot::CENTRE) <= ISLAND_RADIUS
+        row < Self::ACROSS && shape.is_land(Spot { x: middle(column), y: middle(row) })
     }
 }
 
@@ -82,9 +88,13 @@ impl View {
             .and_then(|home| require(Some(home.owner.player) == self.player_at(who), Breach::NotOwner).map(|()| home))
     }
 
-    /// A claim takes nothing from anybody: nobody else is there, and nothing grander than a cairn has been built.
+    /// A claim takes nothing from anybody: nobody else is there, nothing grander than a cairn has been built, and
+    /// the ground is as it was.
     pub fn is_wild(&self) -> bool {
-        self.homestead.is_none() && self.present == 1 && self.buildings.iter().all(|it| it.design.info().rank == 0)
+        self.homestead.is_none()
+            && self.present == 1
+            && self.terrain.is_empty()
+            && self.buildings.iter().all(|it| it.design.info().rank == 0)
     }
 
     pub(crate) fn may_share(&self, who: Slot, with: PlayerId) -> Result<(), Breach> {
@@ -112,7 +122,7 @@ impl View {
     pub(crate) fn may_pave(&self, who: Slot, tiles: &[Tile]) -> Result<(), Breach> {
         self.kept_by(who)?;
         crate::decide::fits(tiles.len(), MAX_STROKE)?;
-        require(tiles.iter().all(|tile| tile.is_land()), Breach::EdgeOfWorld)
+        require(tiles.iter().all(|tile| tile.is_land(self.shape)), Breach::EdgeOfWorld)
     }
 
     pub(crate) fn may_plant(&self, who: Slot, garden: BuildingId, seed: Kind) -> Result<(), Breach> {
@@ -120,11 +130,11 @@ impl View {
         require(seed.info().grows.is_some(), Breach::DoesNotGrow)
     }
 
-    /// The item that a harvest would give.
-    pub(crate) fn next_harvest(&self, who: Slot, id: BuildingId, tick: Tick) -> Result<Item, Breach> {
-        self.kept_building(who, id)?;
-        let crop = self.crop(id).filter(|crop| crop.ripe <= tick).ok_or(Breach::NotRipe)?;
-        Ok(self.next_item(crop.kind))
+    /// The item that a harvest would give, and the input that a workshop would use up for it.
+    pub(crate) fn next_harvest(&self, who: Slot, id: BuildingId, tick: Tick) -> Result<(Item, Option<Item>), Breach> {
+        let input = self.kept_building(who, id)?.items.first().copied();
+        let crop = self.crop(id).filter(|_| self.ripe(id, tick) > 0).ok_or(Breach::NotRipe)?;
+        Ok((self.next_item(crop.kind), input))
     }
 
     pub(crate) fn may_price(&self, who: Slot, stall: BuildingId) -> Result<(), Breach> {
@@ -151,7 +161,21 @@ impl View {
     /// How many items wait in a building at `tick`.
     pub fn ripe(&self, building: BuildingId, tick: Tick) -> u64 {
         let since = self.crop(building).and_then(|crop| tick.0.checked_sub(crop.ripe.0));
-        since.map_or(0, |since| (since / self.pace(building)).min(MAX_RIPE - 1) + 1)
+        let made = since.map_or(0, |since| (since / self.pace(building)).saturating_add(1));
+        made.min(self.inputs(building).unwrap_or(MAX_RIPE))
+    }
+
+    /// How many inputs a building holds, if it is a workshop. Those of finished items count until they are harvested.
+    fn inputs(&self, building: BuildingId) -> Option<u64> {
+        self.building(building).filter(|it| it.design.info().input.is_some()).map(|it| it.items.len() as u64)
+    }
+
+    /// A workshop is about to get another input. The time that it has stood idle is lost.
+    pub(crate) fn restock(&mut self, building: BuildingId, tick: Tick) -> Option<()> {
+        let (inputs, pace) = (self.inputs(building)?, self.pace(building));
+        let crop = self.homestead.as_mut()?.crops.iter_mut().find(|crop| crop.building == building)?;
+        crop.ripe.0 = crop.ripe.0.max(tick.0.saturating_add(pace).saturating_sub(inputs * pace));
+        Some(())
     }
 
     /// The ticks that a building takes for each item.
@@ -175,8 +199,7 @@ impl View {
         let keeper = |slot| self.figure(slot).map(|it| Keeper { player: it.player, name: it.name.clone() });
         match *event {
             Event::Claimed { ref title, .. } => {
-                let (owner, (friends, tiles, crops, prices)) = (keeper(slot)?, Default::default());
-                let fresh = Homestead { title: String::new(), owner, friends, tiles, crops, prices };
+                let fresh = Homestead::new(String::new(), keeper(slot)?);
                 self.homestead.get_or_insert(fresh.into()).title.clone_from(title);
             }
             Event::Abandoned { .. } => self.homestead = None,
@@ -191,6 +214,7 @@ impl View {
             }
             Event::Removed { building, .. } => {
                 self.buildings.retain(|it| it.id != building);
+                self.works.retain(|work| work.building != building);
                 let home = self.homestead.as_mut()?;
                 home.crops.retain(|crop| crop.building != building);
                 home.prices.retain(|price| price.stall != building);
@@ -206,12 +230,14 @@ impl View {
                 self.sow(garden, item.kind.info().grows?, tick, first);
                 return Some(self.building(garden)?.at);
             }
-            Event::Harvested { building, item, .. } => {
+            Event::Harvested { building, item, input, .. } => {
                 self.serial = item.id.serial.saturating_add(1);
-                let pace = self.pace(building);
+                let (pace, most) = (self.pace(building), self.inputs(building).unwrap_or(MAX_RIPE));
+                self.building_mut(building)?.items.retain(|item| Some(*item) != input);
                 let crop = self.homestead.as_mut()?.crops.iter_mut().find(|crop| crop.building == building)?;
                 // The time that it stood full is lost.
-                crop.ripe.0 = crop.ripe.0.max(tick.0.saturating_sub((MAX_RIPE - 1) * pace)).saturating_add(pace);
+                crop.ripe.0 =
+                    crop.ripe.0.max(tick.0.saturating_sub(most.saturating_sub(1) * pace)).saturating_add(pace);
                 return Some(self.building(building)?.at);
             }
             Event::Priced { stall, price, .. } => {

@@ -24,7 +24,7 @@ pub enum Place {
     /// In a satchel, or being crafted.
     Avatar(Who),
     Ground,
-    /// Or a stall.
+    /// Or a stall, or a workshop.
     Chest(BuildingId),
     /// On the way to or from that other cell.
     Abroad(CellId),
@@ -58,6 +58,7 @@ pub struct Ledger {
     pub pages: Vec<ChunkRef>,
     pub open_page: Data,
     pub mural: Option<ChunkRef>,
+    pub terrain: Vec<ChunkRef>,
 }
 
 impl Event {
@@ -68,11 +69,17 @@ impl Event {
         let used_up = |item, at| LedgerEntry::UsedUp { item, at };
         let moved = |item, from, to| LedgerEntry::Moved { item, from, to };
         let entries = match self {
-            Self::Gathered { who, item, .. } | Self::Harvested { who, item, .. } => vec![made(item, held(who))],
+            Self::Gathered { who, item, .. } => vec![made(item, held(who))],
+            Self::Harvested { who, building, item, input } => {
+                let input = input.map(|input| used_up(input.id, Place::Chest(*building)));
+                input.into_iter().chain([made(item, held(who))]).collect()
+            }
             Self::CraftBegun { who, item, used } => {
                 used.iter().map(|item| used_up(item.id, held(who))).chain([made(item, held(who))]).collect()
             }
-            Self::Built { who, used, .. } => used.iter().map(|item| used_up(item.id, held(who))).collect(),
+            Self::Built { who, used, .. } | Self::Gave { who, used, .. } => {
+                used.iter().map(|item| used_up(item.id, held(who))).collect()
+            }
             Self::Dropped { who, item, blown_away } => {
                 let lost = blown_away.map(|lost| used_up(lost, Place::Ground));
                 lost.into_iter().chain([moved(item.id, held(who), Place::Ground)]).collect()
@@ -84,7 +91,7 @@ impl Event {
                 let got = got.iter().map(|item| moved(item.id, held(with), held(who)));
                 got.chain(gave.iter().map(|item| moved(item.id, held(who), held(with)))).collect()
             }
-            Self::Planted { who, item, .. } => vec![used_up(item.id, held(who))],
+            Self::Planted { who, item, .. } | Self::Used { who, item } => vec![used_up(item.id, held(who))],
             Self::Bought { who, stall, got, gave } => {
                 vec![moved(got.id, Place::Chest(*stall), held(who)), moved(gave.id, held(who), Place::Chest(*stall))]
             }
@@ -98,6 +105,7 @@ impl Event {
             Self::Said { .. } | Self::Wrote { .. } | Self::Painted { .. } => Vec::new(),
             Self::Returned { .. } | Self::Left { .. } | Self::Renamed { .. } => Vec::new(),
             Self::Claimed { .. } | Self::Abandoned { .. } | Self::Shared { .. } | Self::Unshared { .. } => Vec::new(),
+            Self::Sculpted { .. } | Self::Settled { .. } => Vec::new(),
             Self::Moved { .. } | Self::Removed { .. } | Self::Paved { .. } | Self::Priced { .. } => Vec::new(),
         };
         entries.into_iter()

@@ -14,8 +14,8 @@
 //! whoever has a view and the events after it has the cell's view, byte for byte.
 //!
 //! Every event is sent to every watcher, so the rules are written to need few of them. Where a walker is, how far a
-//! node has regrown, what a garden has yielded and whether an offer has lapsed are all functions of the tick. Only a craft that finishes makes
-//! an event by itself.
+//! node has regrown, what a garden or a workshop has made, the hour, where a creature is and whether an offer has lapsed are
+//! all functions of the tick. Only a craft that finishes makes an event by itself.
 //!
 //! The platform sees all this as bytes, through [`Driftmoor`].
 //!
@@ -32,28 +32,39 @@ mod homestead;
 mod id;
 mod island;
 mod item;
+mod labour;
 mod ledger;
 pub mod limits;
 mod logbook;
+mod mail;
 mod permits;
 mod platform;
+mod shore;
 mod site;
+mod terrain;
 mod view;
+mod works;
 
 pub use action::{Action, Breach};
 pub use avatar::{Avatar, Craft, Feat, Satchel, Slot};
 pub use catalog::{
-    Biome, BiomeInfo, Catalog, Cost, Design, DesignInfo, Kind, KindInfo, Recipe, Surface, SurfaceInfo, catalog, recipes,
+    Biome, BiomeInfo, Catalog, Cost, Creature, Design, DesignInfo, Hours, Kind, KindInfo, Recipe, Stage, Surface,
+    SurfaceInfo, catalog, recipes,
 };
 pub use cell::{Cell, Effects};
 pub use event::Event;
 pub use game::Direction;
-pub use grid::{biome_of, neighbour};
+pub use grid::{biome_of, hearth, leagues, neighbour};
 pub use homestead::{Crop, Homestead, Keeper, Price, Tile};
 pub use id::id;
-pub use island::{Node, NodeId, Spot, Walk};
+pub use island::{Node, NodeId, Spot, Walk, is_night};
 pub use item::{Item, ItemId};
+pub use labour::Approach;
 pub use ledger::{Ledger, LedgerEntry, Place, Who};
 pub use logbook::{Inscription, read_page};
+pub use mail::{Letter, PenFriend};
 pub use platform::{Driftmoor, Private};
+pub use shore::Shape;
+pub use terrain::{Brush, Dab, PATCH_BYTES, Patch, PatchId};
 pub use view::{Building, BuildingId, Figure, Line, Litter, Offer, OfferId, View};
+pub use works::{Festival, Work};

@@ -7,7 +7,7 @@ use wire::{ChunkRef, PlayerId, Tick};
 use crate::decide::{fair_size, fits, nameable, require, sayable};
 use crate::item::distinct;
 use crate::limits::{MAX_CARRIED, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, PAGE_BYTES};
-use crate::{Breach, Cost, Event, Item, ItemId, Slot, Spot, View};
+use crate::{Breach, Cost, Event, Item, ItemId, Kind, PATCH_BYTES, Slot, Spot, View};
 
 type Verdict = Result<(), &'static str>;
 
@@ -42,7 +42,7 @@ impl View {
         require(self.slot_of(player).is_none(), "a player has two avatars")?;
         require(slot.is_none() || slot == self.vacancy(), "an avatar was not given the lowest free slot")?;
         require(fits(name.len(), MAX_NAME).is_ok(), "a name is empty or too long")?;
-        on_land(at)
+        require(self.shape.is_land(at), "the spot is in the open sky")
     }
 
     fn permits_deed(&self, tick: Tick, event: &Event) -> Verdict {
@@ -55,14 +55,19 @@ impl View {
             {
                 Err("a guest changed a homestead")
             }
-            Event::Walked { to, .. } => on_land(*to),
-            Event::Gathered { node, item, .. } => {
+            Event::Walked { .. } => Ok(()),
+            Event::Gathered { who, node, item } => {
                 let node = self.nodes.get(usize::from(node.0)).ok_or("there is no such node")?;
                 require(node.stock(tick, self.present) > 0, "the node was bare")?;
+                // A view does not show picks, so it allows for the best.
+                let best = Kind::all().map(|kind| kind.info().power).max().unwrap_or(0);
+                require(self.may_gather(*who, node, best, tick).is_ok(), "the avatar had not worked for it")?;
                 require(*item == self.next_item(node.kind), "the item is not the next that the node would give")
             }
             Event::CraftBegun { item, used, .. } => {
-                paid(&item.kind.recipe().ok_or("there is no such recipe")?.cost, used)?;
+                let recipe = item.kind.recipe().ok_or("there is no such recipe")?;
+                paid(&recipe.cost, used)?;
+                require(self.is_equipped_for(recipe), "the island lacks the workshop for it")?;
                 require(*item == self.next_item(item.kind), "the item does not have the next id")
             }
             Event::Crafted { item, .. } => {
@@ -71,7 +76,6 @@ impl View {
             }
             Event::Built { building, design, at, used, inscription, crumbled, sealed, .. } => {
                 paid(&design.info().cost, used)?;
-                on_land(*at)?;
                 require(building.0 == self.serial, "the building does not have the next id")?;
                 require(self.room_for(*design).is_ok(), "there was no room for another such building")?;
                 require(*crumbled == self.next_to_crumble(), "the wrong building crumbled")?;
@@ -87,7 +91,9 @@ impl View {
             Event::PickedUp { item, .. } => {
                 require(self.ground.iter().any(|litter| litter.item == *item), "the item was not on the ground")
             }
-            Event::Put { chest, .. } => require(self.chest(*chest).is_some_and(|c| c.room() > 0), "no chest had room"),
+            Event::Put { chest, item, .. } => {
+                require(self.chest(*chest).is_some_and(|c| c.room() > 0 && c.takes(item.kind)), "no chest had room")
+            }
             Event::Took { chest, item, .. } => {
                 require(self.chest(*chest).is_some_and(|c| c.items.contains(item)), "the item was not in the chest")
             }
@@ -117,16 +123,28 @@ impl View {
             &Event::Abandoned { who } => allowed(self.owned_by(who)),
             &Event::Shared { who, player } => allowed(self.may_share(who, player)),
             &Event::Unshared { who, player } => allowed(self.may_unshare(who, player)),
-            &Event::Moved { who, building, to } => on_land(to).and(allowed(self.may_move(who, building, to))),
+            &Event::Moved { who, building, to } => allowed(self.may_move(who, building, to)),
             &Event::Removed { who, building } => allowed(self.may_remove(who, building)),
             Event::Paved { who, tiles, .. } => allowed(self.may_pave(*who, tiles)),
             &Event::Planted { who, garden, item, .. } => allowed(self.may_plant(who, garden, item.kind)),
-            &Event::Harvested { who, building, item } => {
-                require(self.next_harvest(who, building, tick) == Ok(item), "no such item was ripe for that player")
-            }
+            &Event::Harvested { who, building, item, input } => require(
+                self.next_harvest(who, building, tick) == Ok((item, input)),
+                "no such item was ripe for that player",
+            ),
             &Event::Priced { who, stall, .. } => allowed(self.may_price(who, stall)),
             &Event::Bought { stall, got, gave, .. } => {
                 require(self.for_sale(stall, got.id, gave.kind) == Ok(got), "the item was not for sale at that price")
+            }
+            Event::Used { item, .. } => require(self.has_use_for(item.kind, tick), "the item was of no use"),
+            Event::Gave { building, used, .. } => {
+                let kind = used.first().ok_or("nothing was given")?.kind;
+                let alike = used.iter().all(|item| item.kind == kind);
+                require(alike && used.len() <= self.wanted(*building, kind), "the gift was not wanted")
+            }
+            Event::Sculpted { who, size, spots, .. } => allowed(self.may_sculpt(*who, *size, spots)),
+            &Event::Settled { who, patch, chunk } => {
+                require(chunk.len as usize == PATCH_BYTES, "that is no patch of ground")?;
+                allowed(self.may_settle(who, patch))
             }
             Event::Arrived { .. } | Event::Departed { .. } | Event::Returned { .. } | Event::Left { .. } => Ok(()),
         }
@@ -147,10 +165,6 @@ impl View {
 
 fn allowed<T>(verdict: Result<T, Breach>) -> Verdict {
     verdict.map(drop).map_err(|_| "the homestead did not allow it")
-}
-
-fn on_land(spot: Spot) -> Verdict {
-    require(spot == spot.ashore(), "the spot is in the open sky")
 }
 
 fn paid(cost: &Cost, used: &[Item]) -> Verdict {

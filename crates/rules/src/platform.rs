@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World, decode, encode};
 
 use crate::limits::MAX_NAME;
-use crate::{Action, Avatar, Breach, Cell, Effects, Event, Satchel, Slot, View};
+use crate::{Action, Avatar, Breach, Cell, Effects, Event, PenFriend, Satchel, Slot, View};
 
 /// The most that an inscription takes in a page beside its data: a name, and four numbers.
 const INSCRIPTION_OVERHEAD: usize = MAX_NAME + 32;
@@ -20,6 +20,8 @@ pub struct Private {
     /// First, so that an event about somebody else is passed over without decoding the satchel.
     pub slot: Option<Slot>,
     pub satchel: Satchel,
+    /// Empty, but in a glimpse of the cell that takes the player's post.
+    pub friends: Vec<PenFriend>,
 }
 
 impl Game for Driftmoor {
@@ -33,8 +35,8 @@ impl Game for Driftmoor {
 
     fn load(&self, saved: &Saved) -> Result<Box<dyn game::Cell>, Malformed> {
         let mut cell: Cell = decode(&saved.state)?;
-        let mural = cell.as_view().mural;
-        let pages = saved.chunks.strip_suffix(mural.as_slice()).ok_or(Malformed)?;
+        let (mural, rest) = (cell.as_view().mural, Vec::from_iter(cell.chunks()));
+        let pages = saved.chunks.strip_suffix(rest.as_slice()).ok_or(Malformed)?;
         cell.furnish(pages.to_vec(), mural);
         Ok(Box::new(cell))
     }
@@ -51,7 +53,7 @@ impl Game for Driftmoor {
         let action: Action = decode(action)?;
         let bulk = match &action {
             Action::Write { data } | Action::Build { inscription: data, .. } => data.0.len() + INSCRIPTION_OVERHEAD,
-            Action::Paint { .. } => usize::MAX,
+            Action::Paint { .. } | Action::Settle { .. } => usize::MAX,
             _ => 0,
         };
         Ok(Intent { signed: action.is_signed(), way: action.way(), bulk })
@@ -73,7 +75,7 @@ impl Game for Driftmoor {
         };
         if let Ok(Private { mut satchel, .. }) = decode(private) {
             slot.inspect(|&slot| satchel.apply(slot, tick, &event));
-            *private = encode(&Private { slot: next_slot, satchel });
+            *private = encode(&Private { slot: next_slot, satchel, friends: Vec::new() });
         }
         concern
     }
@@ -121,7 +123,20 @@ impl game::Cell for Cell {
     }
 
     fn private(&self, player: PlayerId) -> Bytes {
-        encode(&Private { slot: self.slot_of(player), satchel: self.satchel(player).unwrap_or_default() })
+        encode(&Private {
+            slot: self.slot_of(player),
+            satchel: self.satchel(player).unwrap_or_default(),
+            friends: Vec::new(),
+        })
+    }
+
+    fn glimpse(&self, player: PlayerId) -> Option<(Bytes, Bytes)> {
+        let private = Private { friends: self.friends_of(player), ..Private::default() };
+        Some((encode(&self.as_view().from_afar()), encode(&private)))
+    }
+
+    fn receive(&mut self, from: PlayerId, to: PlayerId, action: &[u8]) -> Result<(), game::Breach> {
+        Ok(self.receive(from, to, &decode(action).map_err(|_| Breach::Malformed)?)?)
     }
 
     fn audit(&self) -> Bytes {

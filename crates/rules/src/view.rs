@@ -8,8 +8,14 @@ use ts_rs::TS;
 use wire::{CellId, ChunkRef, PlayerId, Tick, World};
 
 use crate::decide::require;
-use crate::limits::{MAX_BUILDINGS, MAX_CHAT, MAX_CHESTS, MAX_LITTER, MAX_LOGBOOK, MAX_YIELDING, OFFER_TICKS};
-use crate::{Biome, Breach, Design, Event, Homestead, Item, ItemId, Kind, Node, Slot, Spot, Walk, biome_of};
+use crate::limits::{
+    FESTIVAL_TICKS, MAX_BUILDINGS, MAX_CHAT, MAX_CHESTS, MAX_HOME_CHESTS, MAX_LITTER, MAX_LOGBOOK, MAX_YIELDING,
+    OFFER_TICKS,
+};
+use crate::{
+    Biome, Breach, Dab, Design, Event, Festival, Homestead, Item, ItemId, Kind, Node, Patch, Shape, Slot, Spot, Walk,
+    Work, biome_of, hearth,
+};
 
 /// Names a building within its cell, for ever.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, TS)]
@@ -25,6 +31,9 @@ pub struct OfferId(pub u64);
 pub struct View {
     pub cell: CellId,
     pub biome: Biome,
+    pub shape: Shape,
+    /// Gathering takes no reach, time or tools here, crafting no workshop, and travel no wind.
+    pub sandbox: bool,
     pub nodes: Vec<Node>,
     /// Indexed by slot. It never ends in a vacancy.
     pub avatars: Vec<Option<Figure>>,
@@ -42,6 +51,11 @@ pub struct View {
     pub serial: u64,
     /// Null on common land.
     pub homestead: Option<Box<Homestead>>,
+    /// The patches of ground that have been shaped, in order. Their chunks are read on demand.
+    pub terrain: Vec<Patch>,
+    pub works: Vec<Work>,
+    /// The last that was called. It may have ended.
+    pub festival: Option<Festival>,
 }
 
 /// A present avatar, as others see it.
@@ -93,6 +107,11 @@ pub struct Building {
 }
 
 impl Building {
+    /// A workshop takes only its input.
+    pub fn takes(&self, kind: Kind) -> bool {
+        self.design.info().input.is_none_or(|input| input == kind)
+    }
+
     /// How many more items fit inside.
     pub fn room(&self) -> usize {
         usize::from(self.design.info().holds).saturating_sub(self.items.len())
@@ -106,6 +125,9 @@ pub struct Line {
     pub text: String,
 }
 
+/// Avatars that are shown from afar.
+const GLIMPSED: usize = 16;
+
 /// Each generation has numbers of its own, and all of them fit JSON's 53 bits.
 pub(crate) fn first_serial(world: &World) -> u64 {
     u64::from(world.generation) << 36
@@ -114,20 +136,49 @@ pub(crate) fn first_serial(world: &World) -> u64 {
 impl View {
     /// An island on which nobody has set foot.
     pub(crate) fn untouched(world: &World, cell: CellId) -> Self {
-        let biome = biome_of(world.seed, world.width, cell);
+        let (biome, shape) = (biome_of(world.seed, world.width, cell), Shape::of(world.seed, cell));
+        let shared = Design::all().find(|design| design.info().shared && cell == hearth(world) && !world.sandbox);
+        let id = BuildingId(first_serial(world));
+        let buildings =
+            Vec::from_iter(shared.map(|design| Building { id, design, at: Spot::SPIRE, items: Vec::new() }));
         Self {
             cell,
             biome,
-            nodes: Node::generate(world.seed, cell, biome),
+            shape,
+            sandbox: world.sandbox,
+            nodes: Node::generate(world, cell, biome, shape),
             avatars: Vec::new(),
             present: 0,
             ground: Vec::new(),
-            buildings: Vec::new(),
             chat: Vec::new(),
             pages: Vec::new(),
             mural: None,
-            serial: first_serial(world),
+            serial: id.0 + buildings.len() as u64,
+            buildings,
             homestead: None,
+            terrain: Vec::new(),
+            works: Vec::new(),
+            festival: None,
+        }
+    }
+
+    /// What can be made out from another island: a few of its people, its buildings, and what is going on.
+    pub fn from_afar(&self) -> Self {
+        let figures = self.figures().take(GLIMPSED).map(|(_, it)| Some(Figure { offer: None, ..it.clone() }));
+        let homestead = self.homestead.as_ref().map(|home| Homestead::new(home.title.clone(), home.owner.clone()));
+        Self {
+            nodes: Vec::new(),
+            avatars: figures.collect(),
+            ground: Vec::new(),
+            buildings: self.buildings.iter().map(|it| Building { items: Vec::new(), ..*it }).collect(),
+            chat: Vec::new(),
+            pages: Vec::new(),
+            mural: None,
+            homestead: homestead.map(Box::new),
+            terrain: Vec::new(),
+            works: self.works.clone(),
+            festival: self.festival.clone(),
+            ..*self
         }
     }
 
@@ -170,12 +221,15 @@ impl View {
     }
 
     pub(crate) fn room_for(&self, design: Design) -> Result<(), Breach> {
-        require(!design.is_chest() || self.chests().count() < MAX_CHESTS, Breach::TooManyChests)?;
+        let most = if self.homestead.is_some() { MAX_HOME_CHESTS } else { MAX_CHESTS };
+        require(!design.is_chest() || self.chests().count() < most, Breach::TooManyChests)?;
+        require(!design.info().shared, Breach::NotWanted)?;
         if self.homestead.is_none() {
             return require(!design.info().homely, Breach::NoHomestead);
         }
-        let yielding = self.buildings.iter().filter(|building| building.design.info().every.is_some());
-        require(design.info().every.is_none() || yielding.count() < MAX_YIELDING, Breach::TooManyYielding)?;
+        let yields = |design: Design| design.info().every.is_some() && design.info().input.is_none();
+        let yielding = self.buildings.iter().filter(|building| yields(building.design));
+        require(!yields(design) || yielding.count() < MAX_YIELDING, Breach::TooManyYielding)?;
         require(self.buildings.len() < MAX_BUILDINGS, Breach::TooManyBuildings)
     }
 
@@ -219,12 +273,12 @@ impl View {
     /// Makes the change that is particular to `event`, and says where it sends the avatar in `slot`, if anywhere.
     fn change(&mut self, slot: Slot, tick: Tick, event: &Event) -> Option<Spot> {
         match event {
-            Event::Walked { to, .. } => return Some(*to),
+            Event::Walked { to, .. } => return Some(self.shape.ashore(*to)),
             Event::Gathered { node, item, .. } => {
                 self.serial = item.id.serial.saturating_add(1);
                 let node = self.nodes.get_mut(usize::from(node.0))?;
                 node.deplete(tick, self.present);
-                return Some(node.at);
+                return node.spot(self.shape, tick);
             }
             Event::CraftBegun { item, .. } => self.serial = item.id.serial.saturating_add(1),
             Event::Crafted { .. } => {}
@@ -246,6 +300,7 @@ impl View {
                 return Some(self.ground.remove(index).at);
             }
             Event::Put { chest, item, .. } => {
+                self.restock(*chest, tick);
                 let chest = self.building_mut(*chest)?;
                 chest.items.push(*item);
                 return Some(chest.at);
@@ -282,6 +337,21 @@ impl View {
                 self.seat(slot, Figure { player: *player, name: name.clone(), walk, offer: None });
             }
             Event::Departed { .. } | Event::Left { .. } => self.vacate(slot),
+            Event::Used { item, .. } if item.kind.info().festive => {
+                let ends = Tick(tick.0.saturating_add(FESTIVAL_TICKS));
+                self.festival = Some(Festival { host: self.figure(slot)?.name.clone(), ends });
+            }
+            Event::Used { .. } => {}
+            Event::Gave { building, used, .. } => {
+                self.give(*building, used);
+                return Some(self.building(*building)?.at);
+            }
+            &Event::Sculpted { brush, size, ref spots, .. } => {
+                spots.iter().for_each(|&at| self.dab(Dab { brush, size, at }))
+            }
+            &Event::Settled { patch: id, chunk, .. } => {
+                *self.patch_mut(id) = Patch { id, chunk: Some(chunk), dabs: Vec::new() }
+            }
             Event::Claimed { .. }
             | Event::Abandoned { .. }
             | Event::Shared { .. }

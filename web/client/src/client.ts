@@ -1,7 +1,10 @@
-import { API_VERSION, breaches, refusals } from "./generated/rules";
+import { API_VERSION, breaches, refusals, TICKS_PER_SECOND } from "./generated/rules";
 import type * as Api from "./generated/types";
 import type { Action, ActionId, CellId, Committed, Outcome, Reply, Request, Scene } from "./generated/types";
+import { spotOf } from "./island";
+import { powerOf, workedAt } from "./labour";
 import { Sight } from "./sight";
+import { slotOf } from "./view";
 
 /** A little longer than the peer takes to answer anything. */
 const PATIENCE_MS = 13_000;
@@ -25,6 +28,7 @@ interface News {
   view: (scene: Scene) => void;
 }
 
+export type Posted = "posted" | "unknown" | Extract<Outcome, { against_rules: unknown }>;
 type Answer<Type> = Extract<Reply, { type: Type }>;
 type Question = Extract<Request, { tag: number }>;
 
@@ -104,12 +108,48 @@ export class Client {
     return (await this.question({ type: "look", tag: ++this.lastTag })).scene;
   }
 
+  /** Walks to a node, works for as long as one item takes, and gathers it. */
+  async gather(node: Api.NodeId): Promise<Outcome> {
+    for (;;) {
+      const { view, satchel, tick } = await this.look();
+      const [source, me] = [view.nodes[node], slotOf(view, this.hello!.player)];
+      const ready = source && me !== null ? workedAt(view, me, source, powerOf(satchel), tick) : 0;
+      if (ready === "too_far") {
+        const outcome = await this.act({ walk: { to: spotOf(source!, view.shape, tick)! } });
+        if (!isSaved(outcome)) return outcome;
+        continue;
+      }
+      if (typeof ready === "number" && ready > tick)
+        await new Promise((resolve) => setTimeout(resolve, ((ready + 1 - tick) / TICKS_PER_SECOND) * 1000));
+      const outcome = await this.act({ gather: { node } });
+      // A creature may have moved on meanwhile.
+      const why = outcome !== "unknown" && "against_rules" in outcome && outcome.against_rules.why;
+      if (why !== "too_far" && why !== "still_working") return outcome;
+    }
+  }
+
+  /** A cell from afar, or with none, the one that takes this player's post. One that nobody has entered does not answer. */
+  async peek(cell: CellId | null = null): Promise<Scene> {
+    return (await this.question({ type: "peek", tag: ++this.lastTag, cell })).scene;
+  }
+
+  /** Sends a letter or the like to a player who may be anywhere, again and again until it is answered or `patienceMs` ends. */
+  async post(to: Api.PeerId, action: Action, { patienceMs = PATIENCE_MS } = {}): Promise<Posted> {
+    for (const deadline = performance.now() + patienceMs; !this.closed && performance.now() < deadline;) {
+      const tag = ++this.lastTag;
+      const reply = await this.ask(`question ${tag}`, { type: "post", tag, to, action }, PATIENCE_MS);
+      if (reply?.type === "posted") return reply.breach ? { against_rules: { why: reply.breach } } : "posted";
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
+    return "unknown";
+  }
+
   /** Everything that a cell holds. */
   async audit(cell: CellId): Promise<Api.Audit> {
     return (await this.question({ type: "audit", tag: ++this.lastTag, cell })).audit;
   }
 
-  /** A page of a cell's logbook, or its mural. */
+  /** A page of a cell's logbook, its mural, or a patch of its ground. */
   async read(cell: CellId, hash: Api.Hash): Promise<Api.Data> {
     return (await this.question({ type: "read", tag: ++this.lastTag, cell, hash })).data;
   }

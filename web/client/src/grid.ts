@@ -13,6 +13,16 @@ export function neighbour({ width, cells }: WorldInfo, cell: CellId, direction: 
   return next >= 0 && next < cells ? next : null;
 }
 
+/** What sailing from one cell to another costs in wind. */
+export function leagues({ width }: WorldInfo, from: CellId, to: CellId): number {
+  return Math.abs((from % width) - (to % width)) + Math.abs(Math.floor(from / width) - Math.floor(to / width));
+}
+
+/** The island on which the world was founded, and on which the Skyspire stands. */
+export function hearth({ width, cells }: WorldInfo): CellId {
+  return Math.min(cells - 1, (Math.floor(cells / width) >> 1) * width + (width >> 1));
+}
+
 export function biomeOf({ seed, width }: WorldInfo, cell: CellId): Biome {
   const ragged = mix(seed, cell);
   const x = Math.floor(((cell % width) + (ragged & 1)) / PATCH);

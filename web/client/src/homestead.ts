@@ -1,13 +1,12 @@
 /** An island of one's own. Mirrors `crates/rules/src/homestead.rs`. */
 
-import { catalog, limits } from "./generated/rules";
-import type { BuildingId, Crop, Design, Event, Kind, PeerId, Slot, Spot, Tick, Tile, View } from "./generated/types";
-import { CENTRE, distance } from "./island";
+import { limits } from "./generated/rules";
+import type { BuildingId, Crop, Event, Kind, PeerId, Shape, Slot, Spot, Tick, Tile, View } from "./generated/types";
+import { designInfo as info, kindInfo } from "./island";
+import { isLand } from "./shore";
 import type { Flat } from "./view";
 
 const ACROSS = 256 / limits.TILE_STEPS;
-
-const info = (design: Design) => catalog.designs.find(({ id }) => id === design)!;
 
 export function middleOf(tile: Tile): Spot {
   const middle = (index: number) => (index + 0.5) * limits.TILE_STEPS;
@@ -15,18 +14,18 @@ export function middleOf(tile: Tile): Spot {
 }
 
 /** Null unless the tile is land. */
-export function tileUnder({ x, y }: Spot): Tile | null {
+export function tileUnder(shape: Shape, { x, y }: Spot): Tile | null {
   if (Math.min(x, y) < 0 || Math.max(x, y) >= 256) return null;
   const tile = Math.floor(y / limits.TILE_STEPS) * ACROSS + Math.floor(x / limits.TILE_STEPS);
-  return distance(middleOf(tile), CENTRE) <= limits.ISLAND_RADIUS ? tile : null;
+  return isLand(shape, middleOf(tile)) ? tile : null;
 }
 
 export function isKeeper({ homestead }: View, player: PeerId): boolean {
   return !!homestead && [homestead.owner, ...homestead.friends].some((keeper) => keeper.player === player);
 }
 
-export function isWild({ homestead, present, buildings }: View): boolean {
-  return !homestead && present === 1 && buildings.every(({ design }) => info(design).rank === 0);
+export function isWild({ homestead, present, buildings, terrain }: View): boolean {
+  return !homestead && present === 1 && !terrain.length && buildings.every(({ design }) => info(design).rank === 0);
 }
 
 export function cropOf(view: View, building: BuildingId): Crop | undefined {
@@ -40,7 +39,20 @@ export function priceOf(view: View, stall: BuildingId): Kind | undefined {
 /** How many items wait in a building at `tick`. */
 export function ripe(view: View, building: BuildingId, tick: Tick): number {
   const since = tick - (cropOf(view, building)?.ripe ?? Infinity);
-  return since < 0 ? 0 : Math.min(limits.MAX_RIPE, Math.floor(since / pace(view, building)) + 1);
+  return since < 0
+    ? 0
+    : Math.min(inputs(view, building) ?? limits.MAX_RIPE, Math.floor(since / pace(view, building)) + 1);
+}
+
+/** How many inputs a building holds, if it is a workshop. */
+function inputs({ buildings }: View, building: BuildingId): number | undefined {
+  return buildings.find(({ id, design }) => id === building && info(design).input)?.items.length;
+}
+
+/** A workshop is about to get another input. The time that it has stood idle is lost. */
+export function restock(view: View, building: BuildingId, tick: Tick): void {
+  const [crop, held] = [cropOf(view, building), inputs(view, building)];
+  if (crop && held !== undefined) crop.ripe = Math.max(crop.ripe, tick + pace(view, building) * (1 - held));
 }
 
 /** The ticks that a building takes for each item. */
@@ -84,6 +96,7 @@ export function changeHomestead(view: View, slot: Slot, tick: Tick, event: Flat<
     }
     case "removed":
       view.buildings = view.buildings.filter(({ id }) => id !== event.building);
+      view.works = view.works.filter(({ building }) => building !== event.building);
       home.crops = home.crops.filter(({ building }) => building !== event.building);
       return void (home.prices = home.prices.filter(({ stall }) => stall !== event.building));
     case "paved":
@@ -93,15 +106,17 @@ export function changeHomestead(view: View, slot: Slot, tick: Tick, event: Flat<
       }
       return;
     case "planted": {
-      const { grows } = catalog.kinds.find(({ id }) => id === event.item.kind)!;
+      const { grows } = kindInfo(event.item.kind);
       sow(event.garden, grows, event.first ? limits.FIRST_FRUIT_TICKS : undefined);
       return building(event.garden)?.at;
     }
     case "harvested": {
       view.serial = Number(event.item.id.split(".")[1]) + 1;
       const [crop, ticks] = [cropOf(view, event.building), pace(view, event.building)];
-      if (crop) crop.ripe = Math.max(crop.ripe, tick - (limits.MAX_RIPE - 1) * ticks) + ticks;
-      return building(event.building)?.at;
+      const [most, maker] = [inputs(view, event.building) ?? limits.MAX_RIPE, building(event.building)];
+      if (crop) crop.ripe = Math.max(crop.ripe, tick - (most - 1) * ticks) + ticks;
+      if (maker) maker.items = maker.items.filter(({ id }) => id !== event.input?.id);
+      return maker?.at;
     }
     case "priced":
       home.prices = home.prices.filter(({ stall }) => stall !== event.stall);

@@ -5,13 +5,17 @@
  * browsers. In Node, `@driftmoor/client/node` has all of it too, and finds a peer from its data folder.
  */
 
-export { Client, explain, isSaved, type Options, type Socket } from "./client";
+export { Client, explain, isSaved, type Options, type Posted, type Socket } from "./client";
 export * from "./generated/rules";
 export type * from "./generated/types";
 export * from "./grid";
 export * from "./homestead";
 export * from "./island";
+export * from "./labour";
 export * from "./logbook";
 export * from "./satchel";
+export * from "./shore";
 export { Sight } from "./sight";
+export * from "./terrain";
 export * from "./view";
+export * from "./works";

@@ -1,29 +1,42 @@
 /** Spots, walks and nodes. Mirrors `island.rs` and `site.rs` in `crates/rules/src`, whole-number arithmetic and all. */
 
 import { catalog, limits, MURAL_SPOT } from "./generated/rules";
-import type { BuildingId, Design, Node, Spot, Tick, View, Walk } from "./generated/types";
+import type { BuildingId, Design, Kind, Node, Shape, Spot, Tick, View, Walk } from "./generated/types";
+import { mix } from "./grid";
+import { ashore, distance, isLand, towards } from "./shore";
 
-export const CENTRE: Spot = { x: 128, y: 128 };
 /** Parts of a tick in which regrowth is counted. */
 const FINE = 1000;
 
-export function distance(a: Spot, b: Spot): number {
-  return Math.floor(Math.sqrt((a.x - b.x) ** 2 + (a.y - b.y) ** 2));
+export const kindInfo = (kind: Kind) => catalog.kinds.find(({ id }) => id === kind)!;
+export const designInfo = (design: Design) => catalog.designs.find(({ id }) => id === design)!;
+
+export function isNight(tick: Tick): boolean {
+  return tick % limits.DAY_TICKS >= limits.DAY_TICKS - limits.NIGHT_TICKS;
 }
 
-/** This spot, or if it is in the open sky, the shore on the way to it. */
-export function ashore(spot: Spot): Spot {
-  const far = distance(CENTRE, spot);
-  return far <= limits.ISLAND_RADIUS ? spot : towards(CENTRE, spot, limits.ISLAND_RADIUS, far + 1);
+/** Where a node is to be gathered at `tick`. A creature moves on now and then, and hides outside its hours. */
+export function spotOf({ kind, at }: Node, shape: Shape, tick: Tick): Spot | undefined {
+  const { creature } = kindInfo(kind);
+  if (!creature) return at;
+  if (isNight(tick) !== (creature.hours === "night")) return;
+  const luck = mix((at.x << 8) | at.y, Math.floor(tick / limits.ROAM_TICKS));
+  const stray = (from: number, luck: number) => from + (luck % (2 * limits.ROAM_STEPS + 1)) - limits.ROAM_STEPS;
+  return ashore(shape, { x: stray(at.x, luck), y: stray(at.y, luck >>> 16) });
 }
 
-/** Whether a building at `at` would touch nothing, once the one that is `leaving` has gone. */
+export function walkEnds({ from, to, since }: Walk): Tick {
+  return since + Math.ceil(distance(from, to) / limits.WALK_SPEED);
+}
+
+/** Whether a building at `at` would be on land and touch nothing, once the one that is `leaving` has gone. */
 export function isClear(view: View, design: Design, at: Spot, leaving?: BuildingId): boolean {
-  const sizeOf = (design: Design) => catalog.designs.find(({ id }) => id === design)!.size;
+  const sizeOf = (design: Design) => designInfo(design).size;
   const avoids = (other: Spot, size: number) => distance(at, other) >= size + sizeOf(design);
   return (
+    isLand(view.shape, at) &&
     view.buildings.every((it) => it.id === leaving || avoids(it.at, sizeOf(it.design))) &&
-    view.nodes.every((node) => avoids(node.at, limits.NODE_SIZE)) &&
+    view.nodes.every((node) => kindInfo(node.kind).creature || avoids(node.at, limits.NODE_SIZE)) &&
     avoids(MURAL_SPOT, limits.MURAL_SIZE)
   );
 }
@@ -45,9 +58,4 @@ export function deplete(node: Node, tick: Tick, present: number): void {
 
 function regrowthOfOne(present: number): number {
   return Math.max(1, Math.floor((limits.REGROW_TICKS * FINE) / limits.YIELD_PER_AVATAR / Math.max(1, present)));
-}
-
-function towards(from: Spot, goal: Spot, part: number, whole: number): Spot {
-  const along = (a: number, b: number) => a + Math.trunc(((b - a) * part) / whole);
-  return { x: along(from.x, goal.x), y: along(from.y, goal.y) };
 }

@@ -1,7 +1,8 @@
 /** What one player carries. Mirrors `crates/rules/src/avatar.rs`. */
 
-import { catalog } from "./generated/rules";
+import { catalog, limits } from "./generated/rules";
 import type { Cost, Event, Feat, Item, Kind, Recipe, Satchel, Slot, Tick } from "./generated/types";
+import { kindInfo } from "./island";
 import { type Flat, partedWith, subject } from "./view";
 
 export function recipeFor(kind: Kind): Recipe | undefined {
@@ -19,6 +20,9 @@ const FEATS: readonly string[] = [
   "planted",
   "harvested",
   "priced",
+  "used",
+  "gave",
+  "sculpted",
 ] satisfies Feat[];
 
 /** Keeps the satchel of the avatar in slot `me` current, until that avatar has left or departed. */
@@ -46,6 +50,9 @@ export function applyToSatchel(satchel: Satchel, me: Slot, tick: Tick, event: Fl
       return swap(event.gave, event.got);
     case "bought":
       return swap([event.gave], [event.got]);
+    case "used":
+      satchel.wind = Math.min(limits.MAX_WIND, satchel.wind + kindInfo(event.item.kind).wind);
+      return swap([event.item], []);
     case "claimed":
       return void (satchel.home = event.cell);
     case "abandoned":
@@ -64,11 +71,13 @@ export function count(items: Item[], kind: Kind): number {
   return items.filter((item) => item.kind === kind).length;
 }
 
-/** The items that the rules would take for a cost: the oldest of each kind, then whatever there is most of. */
+/** The items that the rules would take for a cost: the oldest of each kind, then whatever there is most of, but no pick. */
 export function pick(items: Item[], { kinds, any }: Cost): Item[] | null {
   const rest = [...items];
   const plentiful = () =>
-    catalog.kinds.reduce((most, kind) => (count(rest, kind.id) > count(rest, most.id) ? kind : most));
+    catalog.kinds
+      .filter(({ power }) => !power)
+      .reduce((most, kind) => (count(rest, kind.id) > count(rest, most.id) ? kind : most));
   const picked = [];
   while (picked.length < kinds.length + any) {
     const kind: Kind = kinds[picked.length] ?? plentiful().id;

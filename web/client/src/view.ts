@@ -2,8 +2,11 @@
 
 import { limits } from "./generated/rules";
 import type { Event, Figure, Item, Offer, PeerId, Slot, Spot, Tick, View } from "./generated/types";
-import { changeHomestead } from "./homestead";
-import { deplete, walkerAt } from "./island";
+import { changeHomestead, restock } from "./homestead";
+import { deplete, kindInfo, spotOf, walkerAt } from "./island";
+import { ashore } from "./shore";
+import { addDab, patchOf } from "./terrain";
+import { give } from "./works";
 
 /** `{ said: { text } }` as `{ type: "said", text }`, which a `switch` can tell apart. */
 export type Flat<T> = T extends unknown ? { [K in keyof T]: { type: K } & T[K] }[keyof T] : never;
@@ -22,7 +25,8 @@ export function subject(event: Flat<Event>): Slot | null {
 /** The items that leave the actor's satchel. */
 export function partedWith(event: Flat<Event>): Item[] {
   if ("used" in event) return event.used;
-  if (event.type === "dropped" || event.type === "put" || event.type === "planted") return [event.item];
+  if (event.type === "dropped" || event.type === "put" || event.type === "planted" || event.type === "used")
+    return [event.item];
   if (event.type === "bought") return [event.gave];
   return event.type === "traded" ? event.gave : [];
 }
@@ -57,12 +61,12 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
   const after = (item: Item) => Number(item.id.split(".")[1]) + 1;
   switch (event.type) {
     case "walked":
-      return event.to;
+      return ashore(view.shape, event.to);
     case "gathered": {
       view.serial = after(event.item);
       const node = view.nodes[event.node];
       if (node) deplete(node, tick, view.present);
-      return node?.at;
+      return node && spotOf(node, view.shape, tick);
     }
     case "craft_begun":
       view.serial = after(event.item);
@@ -89,6 +93,7 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
     case "took": {
       const chest = view.buildings.find(({ id }) => id === event.chest);
       if (!chest) return;
+      if (event.type === "put") restock(view, chest.id, tick);
       if (event.type === "put") chest.items.push(event.item);
       else chest.items = chest.items.filter(({ id }) => id !== event.item.id);
       return chest.at;
@@ -129,6 +134,19 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
     case "departed":
     case "left":
       vacate(view, slot);
+      return;
+    case "used":
+      if (figure && kindInfo(event.item.kind).festive)
+        view.festival = { host: figure.name, ends: tick + limits.FESTIVAL_TICKS };
+      return;
+    case "gave":
+      give(view, event.building, event.used);
+      return view.buildings.find(({ id }) => id === event.building)?.at;
+    case "sculpted":
+      for (const at of event.spots) addDab(view, { brush: event.brush, size: event.size, at });
+      return;
+    case "settled":
+      Object.assign(patchOf(view, event.patch), { chunk: event.chunk, dabs: [] });
       return;
     case "claimed":
     case "abandoned":

@@ -45,6 +45,28 @@ const tower =
       .line("#8d98bd88", 1, "M-19 -24h8M-2 -29h7M-20 -10h6");
   };
 
+/** With that many of its four stages finished. The next is in scaffolding. */
+export const skyspire =
+  (stages: number): Drawing =>
+  (p) => {
+    const top = [-8, -22, -92, -116, -116][stages]!;
+    p.shadow(46).disc(DARK_STONE, 0, 0, 42, 14).disc(STONE, 0, -4, 42, 13);
+    if (stages >= 1) p.fill(DARK_STONE, "M-30 -22V-6Q0 6 30 -6V-22Z").disc("#e2e7f5", 0, -22, 30, 9);
+    if (stages >= 2) {
+      p.fill(PLASTER, "M-19 -22L-11 -94H11L19 -22Q0 -14 -19 -22Z").fill("#dcc9b0", "M5 -94H11L19 -22L9 -19Z");
+      p.line("#4a72b8", 5, "M-15 -42L13 -50M-12 -68L11 -75").fill(DARK_WOOD, "M-6 -18V-30Q-1 -37 4 -30V-18Z");
+    }
+    if (stages >= 3)
+      p.box("#e0aa48", -19, -99, 38, 6, 3)
+        .line("#e0aa48", 2.4, "M-13 -98V-118M13 -98V-118M0 -98V-118")
+        .fill("#4a72b8", "M-18 -117L0 -150L18 -117Z");
+    if (stages >= 4) return p.glow(LIT, 0, -108, 56, 0.95).at(0, -108, 0.6, item("skyheart"));
+    p.line(DARK_WOOD, 2, `M-26 ${top + 4}v-44M26 ${top + 4}v-44M-31 ${top - 12}h62M-31 ${top - 32}h62`);
+    p.line(WOOD, 1.4, `M-26 ${top - 12}l52 -20M-26 ${top - 32}l52 20`)
+      .fill("#e0564a", `M26 ${top - 46}l14 4l-14 4Z`)
+      .line(DARK_WOOD, 1.4, `M26 ${top - 46}v8`);
+  };
+
 const designs: Record<Design, Drawing> = {
   cairn: (p) =>
     p
@@ -154,6 +176,50 @@ const designs: Record<Design, Drawing> = {
       p.fill(stripe % 2 ? PLASTER : "#e0564a", `M${top} -70h10L${bottom + 12.6} -52q-6.3 9 -12.6 0Z`);
     });
   },
+  workbench: (p) =>
+    p
+      .shadow(34)
+      .line(DARK_WOOD, 5, "M-24 1V-20M24 1V-20M-24 -7H24")
+      .box(DARK_WOOD, -32, -25, 64, 8, 2)
+      .box("#e5b677", -32, -31, 64, 9, 2)
+      .at(-14, -38, 0.6, item("gear"))
+      .at(13, -38, 0.7, item("stone_pick"), 0.5),
+  forge: (p) =>
+    p
+      .shadow(40)
+      .fill("#56608f", "M-32 2V-30L-16 -48L-12 -86H6L10 -48L26 -30V2Q-3 9 -32 2Z")
+      .fill("#414a75", "M0 -86H6L10 -48L26 -30V2L12 5V-30L2 -46Z")
+      .fill("#2d2230", "M-21 4V-16Q-8 -34 5 -16V5Z")
+      .glow("#ff8a3c", -8, -8, 30, 0.8)
+      .at(-8, 2, 0.9, flame)
+      .at(-3, -58, 0.36, item("star_iron"))
+      .fill("#3d3350", "M22 -12H50L42 -5H38V3H44V7H26V3H31V-5Z"),
+  storehouse: (p) =>
+    p
+      .shadow(50)
+      .fill("#b5523c", "M-40 2V-36L-24 -58H24L40 -36V2Q0 8 -40 2Z")
+      .line("#5d4032", 7, "M-43 -33L-25 -60H25L43 -33")
+      .box("#8a3c2e", -17, -31, 34, 35)
+      .line(PLASTER, 2.4, "M-17 4V-31H17V4M-17 -31L17 4M17 -31L-17 4")
+      .disc(LIT, 0, -45, 5),
+  sawmill: (p) =>
+    p
+      .shadow(42)
+      .line(DARK_WOOD, 4.5, "M-32 1V-50M32 1V-50")
+      .fill("#58a08f", "M-41 -46L-30 -66H30L41 -46Z")
+      .at(8, -24, 0.95, item("gear"))
+      .box(WOOD, -36, -19, 72, 9, 2)
+      .at(-14, -25, 1, log)
+      .at(20, 1, 0.7, item("plank"), 0.5),
+  kiln: (p) =>
+    p
+      .shadow(34)
+      .box(DARK_STONE, -6, -60, 12, 18)
+      .fill("#c9825a", "M-29 1Q-30 -48 0 -48T29 1Q0 9 -29 1Z")
+      .line("#a8623f", 1.2, "M-27 -14Q0 -8 27 -14M-21 -32Q0 -27 21 -32M-9 -29V-44M12 -12V-29")
+      .fill("#2d2230", "M-11 5V-8Q0 -22 11 -8V5Z")
+      .at(0, 4, 0.65, flame),
+  skyspire: (p) => skyspire(4)(p),
   world_tree: (p) => {
     p.shadow(58)
       .glow("#b5ffd9", 0, -98, 66, 0.7)

@@ -1,6 +1,6 @@
 /** An island, from its hanging roots of rock to the trees on its far shore. Its origin is the middle of its top. */
 
-import { CENTRE, limits, type Spot } from "@driftmoor/client";
+import { CENTRE, reach, type Shape, type Spot } from "@driftmoor/client";
 import type { Look } from "./biomes";
 import { flower, rock } from "./flora";
 import {
@@ -20,11 +20,13 @@ import {
 } from "./pen";
 
 /** The ground is seen at a slant: a step east is this wide, and a step south only part of that. */
-const STEP = 4;
+export const STEP = 8;
 export const SLANT = 0.56;
-/** Beyond where anybody can walk, which leaves a verge for scenery. */
-const RIM = limits.ISLAND_RADIUS * STEP + 58;
-export const ISLAND_FRAME: Frame = [-560, -420, 1120, 1060];
+/** Beyond where anybody can walk there is a verge, for scenery. */
+const VERGE = 66;
+export const ISLAND_FRAME: Frame = [-1120, -720, 2240, 1760];
+
+type Rim = (angle: number) => number;
 
 export function project({ x, y }: Spot): Point {
   return [(x - CENTRE.x) * STEP, (y - CENTRE.y) * STEP * SLANT];
@@ -40,28 +42,42 @@ function around(angle: number, radius: number): Point {
 }
 
 export const island =
-  (look: Look, seed: number): Drawing =>
+  (look: Look, seed: number, shape: Shape): Drawing =>
   (p) => {
     const roll = dice(seed);
-    const waves = [3, 5, 8, 13].map((count) => ({ count, phase: roll(0, 7) }));
-    const rim = (angle: number) =>
-      waves.reduce((r, { count, phase }) => r + (Math.sin(angle * count + phase) * 48) / (count + 1), RIM);
+    const waves = [11, 19].map((count) => ({ count, phase: roll(0, 7) }));
+    const land = (angle: number) => reach(shape, Math.cos(angle) * 1000, Math.sin(angle) * 1000) * STEP;
+    const rim: Rim = (angle) =>
+      waves.reduce((r, { count, phase }) => r + Math.sin(angle * count + phase) * 7, land(angle) + VERGE);
     const shore = times(120, (index) => around((index / 60) * Math.PI, rim((index / 60) * Math.PI)));
     const fall = oneOf([0.62, 0.95, 2.15, 2.5], roll);
-    underside(p, look, rim, roll);
+    p.at(0, 0, 1.6, () => underside(p, look, (angle) => rim(angle) / 1.6, roll));
     lip(p, look, shore, roll);
-    p.within(blob(shore), () => ground(p, look, roll));
+    p.within(blob(shore), () => ground(p, look, rim, roll));
     p.line(faint(blend(look.ground[0], "#ffffff", 0.4), 0.55), 2.5, blob(shore));
+    for (const side of [0, 1, 2, 3]) p.at(...around((side * Math.PI) / 2, rim((side * Math.PI) / 2)), 1, jetty(side));
     waterfall(p, look, fall, rim(fall), roll);
     scenery(p, look, rim, fall, roll);
   };
 
+/** Where a trail ends, on that side of the four. */
+const jetty =
+  (side: number): Drawing =>
+  (p) => {
+    const [width, height] = side % 2 ? [54, 56] : [100, 32];
+    p.box("#5d4032", -width / 2, -height / 2, width, height + 7, 3);
+    if (side % 2) times(7, (n) => p.box(n % 2 ? "#c08f58" : "#cf9f66", -width / 2, n * 8 - 28, width, 7));
+    else times(9, (n) => p.box(n % 2 ? "#c08f58" : "#cf9f66", n * 11.2 - 50, -height / 2, 10, height));
+    for (const x of [-width / 2, width / 2])
+      for (const y of [-height / 2, height / 2]) p.line("#7a5238", 6, `M${x} ${y + 4}v-18`);
+  };
+
 /** Rings of facets that narrow to a point, lit from the left. */
-function underside(p: Pen, look: Look, rim: (angle: number) => number, roll: Dice): void {
+function underside(p: Pen, look: Look, rim: Rim, roll: Dice): void {
   const [lit, dark] = look.stone;
   for (const side of [-1, 1, -1, 1, -1, 1]) {
-    const [x, width] = [side * roll(110, 350), roll(45, 75)];
-    const [top, tip] = [330 - Math.abs(x) * 0.6, 640 - Math.abs(x) * 0.8 - roll(0, 50)];
+    const [share, width] = [roll(0.22, 0.68), roll(45, 70)];
+    const [x, top, tip] = [side * share * rim(side > 0 ? 0 : Math.PI), 40, 640 - share * 370 - roll(0, 50)];
     p.fill(
       blend(lit, dark, 0.62),
       polygon([
@@ -82,7 +98,7 @@ function underside(p: Pen, look: Look, rim: (angle: number) => number, roll: Dic
       ]),
     );
   }
-  const [across, lean] = [20, roll(-50, 50)];
+  const [across, lean] = [30, roll(-50, 50)];
   const rings = (
     [
       [0.99, 0],
@@ -140,7 +156,7 @@ function lip(p: Pen, look: Look, shore: Point[], roll: Dice): void {
     faint(look.stone[1], 0.35),
     lowered(() => roll(26, 42)),
   );
-  for (const [x, y] of times(26, () => oneOf(shore.slice(2, 58), roll))) {
+  for (const [x, y] of times(52, () => oneOf(shore.slice(2, 58), roll))) {
     const length = roll(35, 125);
     p.line(look.vine, 2, `M${x} ${y}q${roll(-8, 8)} ${length / 2} 0 ${length}`);
     for (let down = 26; down < length; down += 9) p.disc(look.vine, x + roll(-4, 4), y + down, 4.4 - down / 55, 3);
@@ -151,25 +167,27 @@ function lip(p: Pen, look: Look, shore: Point[], roll: Dice): void {
   );
 }
 
-function ground(p: Pen, look: Look, roll: Dice): void {
+function ground(p: Pen, look: Look, rim: Rim, roll: Dice): void {
   const [lit, shade] = look.ground;
-  const anywhere = (least = 0) => around(roll(0, 7), RIM * Math.sqrt(roll(least, 1)));
+  const anywhere = (least = 0, angle = roll(0, 2 * Math.PI)) =>
+    around(angle, rim(angle) * Math.sqrt(roll(least / 3, 1)));
   const patch = ([x, y]: Point, size: number) =>
     blob(times(9, (index) => around(index * 0.698, size * roll(0.7, 1.2))).map(([dx, dy]) => [x + dx, y + dy]));
-  p.box(p.fade(-290, 290, shade, blend(lit, shade, 0.3), blend(lit, shade, 0.45)), ...ISLAND_FRAME).glow(
+  p.box(p.fade(-560, 560, shade, blend(lit, shade, 0.3), blend(lit, shade, 0.45)), ...ISLAND_FRAME).glow(
     lit,
-    -90,
+    -160,
     0,
-    380,
+    720,
     0.8,
   );
-  times(46, (index) => p.fill(faint(index % 2 ? lit : shade, 0.24), patch(anywhere(), roll(30, 95))));
+  times(130, (index) => p.fill(faint(index % 2 ? lit : shade, 0.24), patch(anywhere(), roll(35, 130))));
 
   // A trail leads from the middle to each landing.
   for (const angle of times(4, (index) => (index * Math.PI) / 2)) {
     const [bend, phase] = [roll(0.06, 0.12), roll(0, 7)];
-    const trail = times(46, (index) =>
-      around(angle + Math.sin(index / 6 + phase) * bend * (1 - index / 50), 40 + index * 10),
+    const length = Math.floor(rim(angle) / 10);
+    const trail = times(length, (index) =>
+      around(angle + Math.sin(index / 9 + phase) * bend * (1 - index / length), 40 + index * 10),
     );
     const path = trail.map(([x, y]) => oval(x, y, roll(15, 21), roll(9, 12))).join("");
     p.fill(faint(look.path, 0.6), path);
@@ -182,14 +200,14 @@ function ground(p: Pen, look: Look, roll: Dice): void {
   p.line(engraving, 1.5, oval(0, 0, 56, 56 * SLANT));
   p.fill(engraving, polygon(times(16, (index) => around((index * Math.PI) / 8, index % 2 ? 11 : index % 4 ? 30 : 52))));
 
-  times(420, () =>
+  times(1100, () =>
     p.line(faint(roll(0, 1) < 0.6 ? shade : lit, 0.75), 1.4, `M${anywhere(0.04)}m-3 -4l2 4l1 -6l1 6l2.5 -4`),
   );
-  for (const [x, y] of times(26, () => anywhere(0.08))) {
+  for (const [x, y] of times(70, () => anywhere(0.08))) {
     const bloom = flower(oneOf(look.flowers, roll));
     times(5, () => p.at(x + roll(-20, 20), y + roll(-10, 10), roll(0.25, 0.42), bloom));
   }
-  times(14, () => p.at(...anywhere(0.1), roll(0.15, 0.3), rock(blend(look.stone[0], "#cccccc", 0.5))));
+  times(40, () => p.at(...anywhere(0.1), roll(0.15, 0.36), rock(blend(look.stone[0], "#cccccc", 0.5))));
 }
 
 /** A pool on the verge, which spills into the sky. */
@@ -217,12 +235,12 @@ function waterfall(p: Pen, look: Look, angle: number, rim: number, roll: Dice): 
   times(7, (index) => p.disc(foam, x - 18 + index * 6, y + roll(-1, 4), roll(3.5, 5.5), 3));
 }
 
-function scenery(p: Pen, look: Look, rim: (angle: number) => number, fall: number, roll: Dice): void {
-  const props = times(130, () => roll(0, 2 * Math.PI)).flatMap((angle) => {
-    const offTrail = Math.abs(Math.sin(2 * angle)) > 0.2 && Math.abs(angle - fall) > 0.2;
-    const tall = Math.sin(angle) < 0.12 && roll(0, 1) < 0.72;
+function scenery(p: Pen, look: Look, rim: Rim, fall: number, roll: Dice): void {
+  const props = times(270, () => roll(0, 2 * Math.PI)).flatMap((angle) => {
+    const offTrail = Math.abs(Math.sin(2 * angle)) > 0.12 && Math.abs(angle - fall) > 0.1;
+    const tall = Math.sin(angle) < -0.1 && roll(0, 1) < 0.72;
     if (!offTrail || (!tall && roll(0, 1) < 0.45)) return [];
-    const at = around(angle, rim(angle) - roll(12, 46));
+    const at = around(angle, rim(angle) - roll(14, 52));
     return [{ at, scale: tall ? roll(0.75, 1.3) : roll(0.5, 0.95), draw: oneOf(tall ? look.tall : look.low, roll) }];
   });
   for (const { at, scale, draw } of props.sort((a, b) => a.at[1] - b.at[1])) p.at(...at, scale, draw);

@@ -2,7 +2,7 @@
 
 import type { Kind } from "@driftmoor/client";
 import { bush, crystals, flame, flower, log, mushroom, puff, reeds, rock, shard } from "./flora";
-import { type Drawing, type Frame, hashOf, oval, polygon, times } from "./pen";
+import { blend, type Drawing, type Frame, hashOf, oval, polygon, times } from "./pen";
 
 export const ITEM_FRAME: Frame = [-20, -20, 40, 40];
 export const NODE_FRAME: Frame = [-48, -76, 96, 96];
@@ -18,6 +18,55 @@ const star = (points: number, outer: number, inner: number) =>
 const berry: Drawing = (p) => p.disc("#f2762e", 0, 0, 7).disc("#ffa63d", -1, -1, 5.4).disc("#fff0b8", -2.4, -2.6, 1.8);
 
 const spark: Drawing = (p) => p.fill("#fff7d0", star(4, 4.5, 1.3));
+
+const pick =
+  (metal: string, edge: string): Drawing =>
+  (p) =>
+    p
+      .line("#a37a55", 4, "M-13 15L8 -8")
+      .fill(metal, "M-12 -14Q12 -20 17 10Q8 -8 -12 -14Z")
+      .line(edge, 1.6, "M-10 -14Q11 -18 16 6")
+      .disc(metal, 7, -8, 4.6);
+const bottle =
+  (air: string): Drawing =>
+  (p) =>
+    p
+      .disc("#c4ecffcc", 0, 5, 12.5)
+      .box("#c4ecffcc", -4, -13, 8, 9)
+      .box("#a37a55", -5, -17, 10, 5)
+      .disc(air, 0, 5, 10)
+      .line("#ffffff", 1.8, "M-7 3H3a3 3 0 1 0 -3 -4M-6 8H4a2.4 2.4 0 1 1 -2 4");
+
+/** Each is cut to its own number of sides, so that colour is not all that tells them apart. */
+const GEMS: Record<Kind, [string, number]> = {
+  sunstone: ["#ffc233", 8],
+  jade: ["#3fd08a", 6],
+  opal: ["#b58aff", 3],
+  sapphire: ["#4a9cff", 4],
+  ruby: ["#ff4f66", 5],
+  moonstone: ["#dfe6ff", 14],
+};
+const gem =
+  ([colour, sides]: [string, number]): Drawing =>
+  (p) =>
+    p
+      .glow(colour, 0, 0, 20, 0.6)
+      .fill(blend(colour, "#22224a", 0.3), star(sides, 17, 17 * Math.cos(Math.PI / sides)))
+      .fill(colour, star(sides, 12, 12 * Math.cos(Math.PI / sides)))
+      .fill(blend(colour, "#ffffff", 0.5), star(sides, 6.5, 6.5 * Math.cos(Math.PI / sides)))
+      .at(7, -8, 1.1, spark);
+
+/** What is only ever on a button. */
+const emblems: Record<string, Drawing> = {
+  letter: (p) =>
+    p.box("#fbf0d9", -16, -11, 32, 23, 3).line("#c9b48f", 1.6, "M-15 -10L0 3L15 -10").disc("#e0564a", 0, 3, 4),
+  spade: (p) =>
+    p
+      .line("#a37a55", 3.6, "M12 -13L-2 2M8 -17L16 -9")
+      .fill("#b2bbd8", "M-6 -4L4 6Q-4 17 -16 16Q-17 4 -6 -4Z")
+      .line("#e2e7f5", 1.4, "M-2 2L-9 9"),
+  wind: (p) => p.line("#bfe6ff", 3.2, "M-16 -4H5a5.5 5.5 0 1 0 -5 -8M-13 3H11a5 5 0 1 1 -5 7M-16 10H-4"),
+};
 
 const items: Record<Kind, Drawing> = {
   driftwood: (p) => p.at(0, 1, 1.05, log, -0.5),
@@ -228,6 +277,34 @@ const items: Record<Kind, Drawing> = {
     p
       .fill(p.fade(-16, 16, "#7dffc4", "#6fb8ff", "#d68aff"), "M-17 -10Q-8 -19 0 -11T17 -13V10Q8 19 0 11T-17 13Z")
       .line("#ffffff88", 1.4, "M-9 -12V8M0 -9V9M9 -6V13"),
+  stone_pick: pick("#a9b4cf", "#e2e7f5"),
+  copper_pick: pick("#d9834e", "#ffc9a0"),
+  star_pick: (p) => p.glow("#b5c4ff", 4, -4, 16, 0.7).at(0, 0, 1, pick("#7f8fe0", "#fff7d0")).at(7, -8, 1.2, spark),
+  down: (p) =>
+    p
+      .fill("#ffe9f0", "M-11 12Q-16 -12 15 -16Q16 10 -11 12Z")
+      .line("#e8a8c0", 1.5, "M-15 16Q-2 2 10 -11M-4 4L-6 -5M1 -1L9 1"),
+  mothdust: (p) =>
+    p
+      .glow("#c9ff8a", 0, 4, 19)
+      .fill("#c4ee7a", "M-15 13Q-3 8 0 -3Q4 8 15 13Q0 17 -15 13Z")
+      .at(-9, -5, 1.1, spark)
+      .at(8, -9, 1.4, spark),
+  breeze: bottle("#7fc8f0"),
+  gale: bottle("#5a4bc4"),
+  fireworks: (p) =>
+    p
+      .line("#a37a55", 2, "M-15 17L0 0")
+      .at(
+        2,
+        -2,
+        1,
+        () => p.box("#f0605a", -5.5, -7, 11, 17).box("#fbf0d9", -5.5, -1, 11, 4).fill("#ffd45e", "M-8 -7L0 -19L8 -7Z"),
+        0.72,
+      )
+      .at(-12, 4, 1, spark),
+  ...Object.fromEntries(Object.entries(GEMS).map(([kind, cut]) => [kind, gem(cut)])),
+  ...emblems,
   harp: (p) =>
     p
       .line("#fff0b8", 1, "M-5 -11V10M1 -8V6M7 -9V0")
@@ -245,6 +322,40 @@ export function item(kind: Kind): Drawing {
 
 /** A base that is always there, and what is gone from it while it is bare. */
 const nodes: Record<Kind, [Drawing, Drawing]> = {
+  ...Object.fromEntries(
+    Object.entries(GEMS).map(([kind, [colour]]): [Kind, [Drawing, Drawing]] => [
+      kind,
+      [
+        (p) => p.at(0, 0, 1.75, rock("#4f4a6e")).line(colour, 2, "M-22 -6L-10 -18L2 -14L12 -30"),
+        (p) => p.at(-13, -22, 0.66, item(kind)).at(7, -42, 0.8, item(kind)).at(19, -10, 0.6, item(kind)),
+      ],
+    ]),
+  ),
+  down: [
+    (p) =>
+      p
+        .shadow(17)
+        .line("#f5923e", 2.6, "M-5 -4V0h3M5 -4V0h3")
+        .fill("#f5c4d4", "M-14 -18L-26 -27L-22 -13Z")
+        .disc("#e8a8c0", 0, -18, 17.5, 16)
+        .disc("#fff0f5", 1, -19, 16, 14.5)
+        .disc("#f9d2df", -5, -15, 8, 5.5)
+        .disc("#2a2238", 8, -23, 1.9, 2.3)
+        .disc("#ff7a7a55", 7, -17, 3, 2)
+        .fill("#f5923e", "M14 -22L23 -18L14 -15Z"),
+    (p) => p.at(-1, -39, 0.5, item("down"), -0.7).at(6, -38, 0.4, item("down")),
+  ],
+  mothdust: [
+    (p) =>
+      p
+        .shadow(10)
+        .fill("#e4ffb0", "M0 -38Q-28 -62 -24 -36Q-20 -18 0 -34Q20 -18 24 -36Q28 -62 0 -38Z")
+        .disc("#9fd07a", -14, -41, 3.6)
+        .disc("#9fd07a", 14, -41, 3.6)
+        .line("#6b5a8a", 5, "M0 -43V-30")
+        .line("#6b5a8a", 1.2, "M0 -44L-5 -53M0 -44L5 -53"),
+    (p) => p.glow("#eaff9a", 0, -30, 28, 0.7).disc("#fffbd0", 0, -26, 4),
+  ],
   driftwood: [
     (p) => p.shadow(32).disc("#8d664755", 0, 0, 28, 10),
     (p) => p.at(-8, -5, 1.35, log, 0.1).at(9, -2, 1.25, log, -0.15).at(0, -17, 1.3, log, -0.22),

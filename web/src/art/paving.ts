@@ -5,7 +5,7 @@ import { flower } from "./flora";
 import { project, SLANT } from "./island";
 import { type Dice, dice, type Drawing, type Frame, oneOf, type Pen, times } from "./pen";
 
-export const PAVING_FRAME: Frame = [-430, -245, 860, 490];
+export const PAVING_FRAME: Frame = [-1030, -580, 2060, 1160];
 const WIDTH = project({ x: 128 + limits.TILE_STEPS, y: 128 })[0];
 const HEIGHT = WIDTH * SLANT;
 
@@ -70,6 +70,6 @@ export const paving =
 
 /** Four tiles, and a frame that holds them. */
 export function swatch(surface: Surface): [Frame, Drawing] {
-  const tiles = Object.assign([], { 495: surface, 496: surface, 527: surface, 528: surface });
+  const tiles = Object.assign([], { 2015: surface, 2016: surface, 2079: surface, 2080: surface });
   return [[-38, -38, 76, 76], paving(tiles)];
 }

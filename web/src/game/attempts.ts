@@ -15,6 +15,7 @@ import {
   isSaved,
   type ItemId,
   type OfferId,
+  type PeerId,
   pick,
   recipeFor,
   type Slot,
@@ -66,8 +67,8 @@ export class Attempts {
     return (this.client.sight.scene?.satchel.items ?? []).filter(({ id }) => !spent.includes(id));
   }
 
-  /** Says whether it was saved. */
-  async act(action: Action): Promise<boolean> {
+  /** Says whether it was saved. With `to`, it is posted to that player, and not done here. */
+  async act(action: Action, to?: PeerId): Promise<boolean> {
     const { hello, sight } = this.client;
     if (!hello || !sight.scene) return false;
     const words = describe(action, sight.scene, hello.world);
@@ -82,8 +83,9 @@ export class Attempts {
       spends: this.cost(flat(action)),
     };
     const crowded = this.all.filter(({ state }) => state === "pending").length >= MAX_PENDING;
-    // Walks are many and each replaces the last, so only the latest is worth a line.
-    const replaced = (old: Attempt) => old.action.type === "walk" && "walk" in action && old.state !== "pending";
+    // These come in runs, of which only the latest is worth a line.
+    const runs = "walk" in action || "sculpt" in action;
+    const replaced = (old: Attempt) => runs && old.action.type === attempt.action.type && old.state !== "pending";
     this.all = [...this.all.filter((old) => !replaced(old)), attempt];
     if (this.all.length > MAX_KEPT)
       this.all.splice(
@@ -94,7 +96,7 @@ export class Attempts {
 
     const began = performance.now();
     const options = { patienceMs: PATIENCE_MS, onId: (id: ActionId) => void (attempt.id = id) };
-    const outcome = crowded ? { refused: { why: "overloaded" as const } } : await this.client.act(action, options);
+    const outcome = crowded ? { refused: { why: "overloaded" as const } } : await this.send(action, to, options);
     const state = isSaved(outcome) ? "saved" : outcome === "unknown" ? "unknown" : "undone";
     attempt.state = state;
     if (state === "undone") this.onUndone();
@@ -123,6 +125,13 @@ export class Attempts {
     this.forget(news, SHOWN_MS.undone);
   }
 
+  private async send(action: Action, to: PeerId | undefined, options: Parameters<Client["act"]>[1]) {
+    if (!to) return this.client.act(action, options);
+    const posted = await this.client.post(to, action, options);
+    // No event will tell of it.
+    return posted === "posted" ? { saved: { cell: -1, version: 0 } } : posted;
+  }
+
   private forget(attempt: Attempt, afterMs: number): void {
     setTimeout(() => {
       this.all = this.all.filter((kept) => kept !== attempt);
@@ -131,7 +140,8 @@ export class Attempts {
   }
 
   private cost(action: Flat<Action>): ItemId[] {
-    if (action.type === "drop" || action.type === "put" || action.type === "plant") return [action.item];
+    if (action.type === "drop" || action.type === "put" || action.type === "plant" || action.type === "use")
+      return [action.item];
     const offer = action.type === "accept" && this.client.sight.scene?.view.avatars[action.from]?.offer;
     const cost =
       (action.type === "craft" && recipeFor(action.kind)?.cost) ||

@@ -2,13 +2,19 @@
 
 import {
   type Action,
-  ashore,
+  type Brush,
   type BuildingId,
   type CellId,
   CENTRE,
   type Client,
   type Design,
   distance,
+  hasFairWinds,
+  kindInfo,
+  leagues,
+  spotOf,
+  ashore,
+  type Item,
   type Event,
   type Flat,
   flat,
@@ -29,14 +35,21 @@ import {
   type WorldInfo,
 } from "@driftmoor/client";
 import { clamp } from "../art/pen";
+import { Afar } from "./afar";
 import { Attempts } from "./attempts";
+import { Errands } from "./errands";
 import { type Goal, nextGoal } from "./goals";
+import { Ground } from "./ground";
+import { Mail } from "./mail";
 
 /** A cell tells its time at least once a second. Beyond this it has fallen silent, and its clock is not run on. */
 const MAX_GUESSED_TICKS = 20;
 
+/** Actions that leave the avatar where it stands, so that it can go on with its errand. */
+const STANDING = ["say", "craft", "drop", "offer", "cancel", "write", "paint", "use", "rename", "price", "pave"];
+
 export type Panel =
-  | { name: "craft" | "build" | "map" | "logbook" | "mural" | "help" | "name" | "home" }
+  | { name: "craft" | "build" | "map" | "logbook" | "mural" | "help" | "name" | "home" | "ground" | "friends" }
   | { name: "trade"; partner?: PeerId }
   | { name: "invitations" }
   | { name: "building"; id: BuildingId };
@@ -44,6 +57,10 @@ export type Panel =
 /** Exists once the first scene has come. From then on there is always one to show, though it may be stale. */
 export class Game {
   readonly attempts: Attempts;
+  readonly errands = new Errands(this);
+  readonly afar = new Afar(this);
+  readonly mail = new Mail(this);
+  readonly ground: Ground;
   readonly player: PeerId;
   readonly world: WorldInfo;
   panel: Panel | null = null;
@@ -51,6 +68,10 @@ export class Game {
   siting: { design: Design; inscription: string; moving?: BuildingId } | null = null;
   /** What tiles are being laid with, and those of the stroke that the hand is making. */
   paving: { surface: Surface | null; stroke: Tile[] } | null = null;
+  /** What the ground is being shaped with. */
+  sculpting: { brush: Brush; size: number } | null = null;
+  /** Whether the camera has drawn back to show the whole island. */
+  overview = false;
   /** Where the player's avatar is drawn, which is ahead of the scene while a walk is pending. */
   here: Spot = CENTRE;
   me: Slot | null = null;
@@ -64,6 +85,7 @@ export class Game {
     ({ player: this.player, world: this.world } = client.hello!);
     this.cell = this.scene.cell;
     this.attempts = new Attempts(client, () => this.changed());
+    this.ground = new Ground(this);
     client.on("event", ({ event }) => this.note(flat(event)));
     client.on("change", () => this.follow());
     this.follow();
@@ -104,29 +126,50 @@ export class Game {
   }
 
   act(action: Action): Promise<boolean> {
+    if (!STANDING.includes(flat(action).type)) this.errands.current = null;
     return this.attempts.act(action);
   }
 
+  /** Fireworks also invite all the player's friends. */
+  async use({ id, kind }: Item): Promise<void> {
+    const { cell } = this.scene;
+    if (!(await this.act({ use: { item: id } })) || !kindInfo(kind).festive) return;
+    for (const friend of this.mail.friends) this.mail.write(friend, "Come to my festival!", cell);
+  }
+
+  /** The wind that sailing there would take. */
+  fare(to: CellId): number {
+    const { cell, view, satchel } = this.scene;
+    return view.sandbox || to === satchel.home || hasFairWinds(view) ? 0 : leagues(this.world, cell, to);
+  }
+
+  toggleOverview(): void {
+    this.overview = !this.overview;
+    this.changed();
+  }
+
   open(panel: Panel | null): void {
-    [this.panel, this.siting, this.paving] = [panel, null, null];
+    [this.panel, this.siting, this.paving, this.sculpting] = [panel, null, null, null];
     this.changed();
   }
 
   walk(to: Spot): void {
-    this.act({ walk: { to: whole(to) } });
+    this.act({ walk: { to: ashore(this.scene.view.shape, whole(to)) } });
   }
 
   /** From the nearest node that has something, or picks up what lies nearer. */
   gatherNearest(): void {
-    const { nodes, ground, present } = this.scene.view;
-    const choices: [Spot, Action][] = [
-      ...nodes.flatMap((it, node): [Spot, Action][] =>
-        stock(it, this.tick, present) ? [[it.at, { gather: { node } }]] : [],
-      ),
-      ...ground.map(({ at, item }): [Spot, Action] => [at, { pick_up: { item: item.id } }]),
-    ];
+    const { nodes, ground, present, shape } = this.scene.view;
+    const choices = ground.map(({ at, item }): [Spot, () => unknown] => [
+      at,
+      () => this.act({ pick_up: { item: item.id } }),
+    ]);
+    nodes.forEach((it, gather) => {
+      const at = spotOf(it, shape, this.tick);
+      if (at && stock(it, this.tick, present)) choices.push([at, () => this.errands.begin({ gather })]);
+    });
     choices.sort(([a], [b]) => distance(a, this.here) - distance(b, this.here));
-    this.act(choices[0]?.[1] ?? { gather: { node: null } });
+    choices[0]?.[1]();
   }
 
   /** With no spot, on the nearest clear ground. A spot that is taken is refused, and another can be chosen. */
@@ -138,13 +181,16 @@ export class Game {
     else this.act({ move: { building: moving, to: at ?? whole(this.here) } });
   }
 
+  /** The hand, held down, is over this spot. */
   paveAt(spot: Spot): void {
-    const tile = tileUnder(spot);
+    if (this.sculpting) return this.ground.dab(whole(spot), this.sculpting.size);
+    const tile = tileUnder(this.scene.view.shape, spot);
     if (!this.paving || tile === null || this.paving.stroke.includes(tile)) return;
     if (this.paving.stroke.push(tile) === limits.MAX_STROKE) this.endStroke();
   }
 
   endStroke(): void {
+    this.ground.dab(null);
     if (this.paving?.stroke.length)
       this.act({ pave: { surface: this.paving.surface, tiles: this.paving.stroke.splice(0) } });
   }
@@ -153,13 +199,15 @@ export class Game {
   pendingGoal(): Spot | undefined {
     const goals = this.attempts.all.map(({ awaited, action }) => {
       if (!awaited) return;
-      if (action.type === "gather") return this.scene.view.nodes[action.node ?? -1]?.at;
+      const node = action.type === "gather" && this.scene.view.nodes[action.node ?? -1];
+      if (node) return spotOf(node, this.scene.view.shape, this.tick);
       return action.type === "walk" ? action.to : action.type === "build" ? action.at : undefined;
     });
     return goals.findLast(Boolean) ?? undefined;
   }
 
   private note(event: Flat<Event>): void {
+    if (event.type === "departed") this.afar.expect(event.to);
     if (this.me === null) return;
     if (event.type === "traded" && event.with === this.me) {
       this.attempts.offerTaken(this.scene.view.avatars[event.who]?.name ?? "Somebody", this.me, event.offer);
@@ -169,7 +217,12 @@ export class Game {
   private follow(): void {
     const { cell, tick, view } = this.scene;
     if (tick !== this.clock.tick) this.clock = { tick, heard: performance.now() };
-    if (cell !== this.cell) [this.cell, this.panel, this.siting, this.paving] = [cell, null, null, null];
+    if (cell !== this.cell) {
+      [this.cell, this.errands.current] = [cell, null];
+      this.ground.forget();
+      this.open(null);
+    }
+    this.ground.follow();
     if (view.avatars[this.me ?? -1]?.player !== this.player) this.me = slotOf(view, this.player);
     this.fetchMural();
     this.changed();
@@ -189,5 +242,5 @@ export class Game {
 
 /** The nearest spot that the rules have. */
 export function whole({ x, y }: Spot): Spot {
-  return ashore({ x: clamp(Math.round(x), 0, 255), y: clamp(Math.round(y), 0, 255) });
+  return { x: clamp(Math.round(x), 0, 255), y: clamp(Math.round(y), 0, 255) };
 }

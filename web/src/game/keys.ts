@@ -8,6 +8,8 @@ export const TOOLS = [
   { key: "B", name: "build", label: "Build" },
   { key: "T", name: "trade", label: "Trade" },
   { key: "H", name: "home", label: "Home" },
+  { key: "G", name: "ground", label: "Ground" },
+  { key: "F", name: "friends", label: "Friends" },
   { key: "M", name: "map", label: "Map" },
   { key: "L", name: "logbook", label: "Logbook" },
   { key: "P", name: "mural", label: "Paint" },
@@ -20,7 +22,7 @@ export const HEADINGS: Record<string, Direction> = {
 };
 
 /** A held key walks to a waypoint this many steps ahead, and sets the next before that one is reached. */
-const STRIDE = 28;
+const STRIDE = 14;
 const STRIDE_MS = 400;
 
 export function listenToKeys(game: Game): void {
@@ -51,11 +53,12 @@ export function listenToKeys(game: Game): void {
     const [heading, key] = [HEADINGS[event.code], event.key.toUpperCase()];
     const tool = key === "?" ? "help" : TOOLS.find((tool) => tool.key === key)?.name;
     if (event.repeat) return;
-    if (heading && event.shiftKey) game.act({ cross: { direction: heading } });
+    if (heading && event.shiftKey) game.errands.begin({ cross: heading });
     else if (heading) held.add(heading) && stride();
     else if (tool) game.open(game.panel?.name === tool ? null : { name: tool });
-    else if (key === " " && game.paving && !target.matches("button")) paveUnderfoot();
+    else if (key === " " && (game.paving || game.sculpting) && !target.matches("button")) paveUnderfoot();
     else if (key === "E") game.gatherNearest();
+    else if (key === "Z") game.toggleOverview();
     else if (key === "I") document.querySelector<HTMLElement>(".satchel button")?.focus();
     else if (key === "ENTER" && game.siting) game.buildAt();
     else if (key === "ENTER") document.querySelector<HTMLElement>(".chat input")?.focus();

@@ -5,7 +5,9 @@ import {
   type Biome,
   catalog,
   type CellId,
-  type Design,
+  designInfo,
+  kindInfo,
+  limits,
   flat,
   type Kind,
   mix,
@@ -14,21 +16,29 @@ import {
   type WorldInfo,
 } from "@driftmoor/client";
 
-const HEADS =
-  "Ash Bram Cinder Dew Elder Fallow Gull Hazel Ivy Jack Kite Lark Marl Nether Osier Pipit Quill Rook Sorrel Thistle Umber Vesper Wren Yarrow".split(
-    " ",
-  );
-const TAILS = "holm ay wick mere fell haven stead reach combe ness garth down rest moor holt barrow".split(" ");
+const words = (list: string) => list.trim().split(/\s+/);
+const EPITHETS = words(`
+  Little Great Old New High Low Upper Nether Far Near Lone Lost Long Broad Fair Wild Still Quiet Windy Misty Rainy Sunny
+  Starry Mossy Stony Dewy Hazy Sleepy Merry Brave Proud Kind Shy Bold Bright Dim Pale Dark Green Blue Grey Gold Silver
+  Amber Rosy White Black Red Hollow Hidden Sunken Risen Tilted Bonny Lofty Gentle Early Late First Last Twin Inner Outer Saint`);
+const HEADS = words(`
+  Ash Bram Cinder Dew Elder Fallow Gull Hazel Ivy Jack Kite Lark Marl Nettle Osier Pipit Quill Rook Sorrel Thistle Umber
+  Vesper Wren Yarrow Alder Birch Clover Dove Ember Fern Gorse Heron Iris Jay Kelp Linden Mallow Newt Oak Plover Quince
+  Rowan Sedge Teasel Vetch Willow Yew Aspen Briar Crow Dunlin Elm Finch Gale Hare Lapwing Merle Otter Pine Raven Swift Tansy Wool Zephyr`);
+const TAILS = words(`
+  holm ay wick mere fell haven stead reach combe ness garth down rest moor holt barrow bank beck bourne brae bury by cliff
+  cote crag croft dale dene field fold ford gate glen grove ham head heath hill hope hurst knoll lea loft mead mount mouth
+  over peak perch ridge rigg rock scar shaw side spur stow thorpe toft ton vale well wold worth`);
 
-/** Only a nickname, which several islands share. A cell's number is what tells it from all others. */
+/** The cell's number is shuffled into three words, so no two of a world's first 262,144 islands share a name. */
 export function islandName(world: WorldInfo, cell: CellId): string {
-  const luck = mix(world.seed + 1, cell);
-  return HEADS[luck % HEADS.length]! + TAILS[(luck >>> 16) % TAILS.length]!;
+  let [a, b, c] = [cell & 63, (cell >> 6) & 63, (cell >> 12) & 63];
+  for (let round = 0; round < 6; round++) [a, b, c] = [b, c, (a + mix(world.seed + round, b * 64 + c)) & 63];
+  return `${EPITHETS[a]} ${HEADS[b]}${TAILS[c]}`;
 }
 
-export const kindInfo = (kind: Kind) => catalog.kinds.find(({ id }) => id === kind)!;
+export { designInfo, kindInfo };
 export const biomeInfo = (biome: Biome) => catalog.biomes.find(({ id }) => id === biome)!;
-export const designInfo = (design: Design) => catalog.designs.find(({ id }) => id === design)!;
 
 export function sentence(words: string): string {
   return `${words.charAt(0).toUpperCase()}${words.slice(1)}.`;
@@ -42,6 +52,11 @@ export function span(ticks: number): string {
   return [minutes >= 60 && `${Math.floor(minutes / 60)} h`, minutes % 60 && `${minutes % 60} min`]
     .filter(Boolean)
     .join(" ");
+}
+
+export function hourName(tick: number): string {
+  const [hour, dusk] = [tick % limits.DAY_TICKS, limits.DAY_TICKS - limits.NIGHT_TICKS];
+  return hour >= dusk ? "night" : ["morning", "midday", "afternoon", "evening"][Math.floor((hour / dusk) * 4)]!;
 }
 
 /** An action in a few words, as the scene stands before it. */
@@ -109,6 +124,23 @@ export function describe(action: Action, { view, satchel }: Scene, world: WorldI
       return about.price ? `Sell for ${named(about.price)}` : "Close the stall";
     case "buy":
       return `Buy ${thing}`;
+    case "use":
+      return `Use ${thing}`;
+    case "give":
+      return `Give ${named(about.kind)}`;
+    case "sculpt":
+    case "settle":
+      return "Shape the ground";
+    case "letter":
+      return about.letter.festival !== null
+        ? "Send an invitation"
+        : about.letter.text
+          ? "Send a letter"
+          : "Send a card";
+    case "keep_copy":
+      return "Keep a copy";
+    case "forget":
+      return "Forget a friend";
     case "cross":
       return `Cross ${about.direction}`;
     case "sail":

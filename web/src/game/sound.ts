@@ -27,6 +27,8 @@ const TUNES: Partial<Record<Flat<Event>["type"], Tune>> = {
   planted: [-3, 4],
   harvested: [9, 14, 21],
   bought: [19, 24],
+  used: [0, 12, 19, 28],
+  gave: [-5, 2, 7, 14],
 };
 const [LANDING, UNDONE]: [Tune, Tune] = [
   [0, 7, 14, 16],

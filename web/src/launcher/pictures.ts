@@ -9,6 +9,7 @@ const drawn = new Map<string, string>();
 export function islandPicture(name: string, resolution = 0.4): string {
   const seed = hashOf(name);
   const biome = name ? oneOf(catalog.biomes, dice(seed)).id : "meadow";
-  if (!drawn.has(name)) drawn.set(name, paint(ISLAND_FRAME, resolution, island(lookOf(biome), seed)).toDataURL());
+  if (!drawn.has(name))
+    drawn.set(name, paint(ISLAND_FRAME, resolution / 2, island(lookOf(biome), seed, seed & 0xffff)).toDataURL());
   return drawn.get(name)!;
 }

@@ -10,12 +10,21 @@ import {
   limits,
   pace,
   priceOf,
+  progress,
   ripe,
+  stagesDone,
+  type View,
 } from "@driftmoor/client";
+import { times } from "../art/pen";
 import { designInfo, kindInfo, span } from "../game/names";
 import { Icon, kindsOf, type Props, Stacks, Twice, Window } from "./parts";
 
+import { designPicture } from "./pictures";
+
 type Part = Props & { building: Built };
+
+/** Fewer than may be pending. */
+const MOST_AT_ONCE = 20;
 
 const oneOf = (items: Item[], kind: Kind) => items.find((item) => item.kind === kind)!.id;
 
@@ -23,7 +32,7 @@ export function Building({ game }: Props) {
   const { view } = game.scene;
   const building = view.buildings.find(({ id }) => game.panel?.name === "building" && id === game.panel.id);
   if (!building) return null;
-  const { name, about, holds, sells, every } = designInfo(building.design);
+  const { name, about, holds, sells, every, stages } = designInfo(building.design);
   const locked = view.homestead && !game.keeps;
   const move = () => {
     game.open(null);
@@ -32,6 +41,7 @@ export function Building({ game }: Props) {
   const remove = async () => (await game.act({ remove: { building: building.id } })) && game.open(null);
   return (
     <Window game={game} title={name} about={locked && sells ? `${view.homestead!.owner.name}'s.` : about}>
+      {stages.length > 0 && <Growth view={view} building={building} game={game} />}
       {holds > 0 && !locked && <Contents {...{ game, building }} />}
       {holds > 0 && locked && !sells && <Stacks kinds={kindsOf(building.items)} empty="It is locked, and empty." />}
       {sells && locked && <Goods {...{ game, building }} />}
@@ -49,8 +59,50 @@ export function Building({ game }: Props) {
   );
 }
 
+/** How far a great work has come. With `game`, it is here, and can be given to. */
+export function Growth({ view, building: { id, design }, game }: Partial<Props> & { view: View; building: Built }) {
+  const [{ stages }, done] = [designInfo(design), stagesDone(view, id)];
+  const carried = game?.attempts.freeItems() ?? [];
+  return (
+    <div class="growth">
+      <ol>
+        {stages.map(({ name }, index) => (
+          <li class={index < done ? "met" : index === done ? "next" : ""}>{name}</li>
+        ))}
+      </ol>
+      {done === stages.length && game && <img src={designPicture(design)} alt="" />}
+      {done === stages.length && <strong>It is finished.</strong>}
+      {progress(view, id).map(([kind, has, needs]) => (
+        <p key={kind}>
+          <Icon kind={kind} />
+          <label>
+            {game && kindInfo(kind).name}
+            <small>
+              {has}/{needs}
+            </small>
+            <progress value={has} max={needs} />
+          </label>
+          {game && (
+            <button
+              class="primary"
+              aria-label={`Give ${kindInfo(kind).name}`}
+              disabled={has >= needs || !count(carried, kind)}
+              onClick={() => game.act({ give: { building: id, kind } })}
+            >
+              Give {Math.min(needs - has, count(carried, kind)) || ""}
+            </button>
+          )}
+        </p>
+      ))}
+    </div>
+  );
+}
+
 function Contents({ game, building: { id: chest, design, items } }: Part) {
-  const carried = game.attempts.freeItems();
+  const { input, holds } = designInfo(design);
+  const carried = game.attempts.freeItems().filter(({ kind }) => !input || kind === input);
+  const some = (from: Item[], kind: Kind, all: boolean, room: number) =>
+    from.filter((item) => item.kind === kind).slice(0, all ? Math.max(1, Math.min(room, MOST_AT_ONCE)) : 1);
   const inside = items.filter(({ id }) => !game.attempts.awaited("take").some(({ item }) => item === id));
   return (
     <div class="sides">
@@ -59,20 +111,26 @@ function Contents({ game, building: { id: chest, design, items } }: Part) {
         <Stacks
           kinds={kindsOf(carried)}
           verb="Put"
-          empty="You carry nothing."
-          onPick={(kind) => game.act({ put: { chest, item: oneOf(carried, kind) } })}
+          empty={input ? `Bring ${kindInfo(input).name}.` : "You carry nothing."}
+          onPick={(kind, all) =>
+            some(carried, kind, all, holds - items.length).forEach(({ id }) => game.act({ put: { chest, item: id } }))
+          }
         />
       </section>
       <i>⇄</i>
       <section>
         <h3>
-          Inside, {items.length} of {designInfo(design).holds}
+          Inside, {items.length} of {holds}
         </h3>
         <Stacks
           kinds={kindsOf(inside)}
           verb="Take"
-          empty="Click a thing to put it in."
-          onPick={(kind) => game.act({ take: { chest, item: oneOf(inside, kind) } })}
+          empty="Click a thing to put it in. Shift moves many."
+          onPick={(kind, all) =>
+            some(inside, kind, all, limits.MAX_CARRIED - game.scene.satchel.items.length).forEach(({ id }) =>
+              game.act({ take: { chest, item: id } }),
+            )
+          }
         />
       </section>
     </div>
@@ -120,7 +178,9 @@ function Goods({ game, building: { id: stall, items } }: Part) {
   );
 }
 
-function Growing({ game, building: { id, design } }: Part) {
+function Growing({ game, building: { id, design, items } }: Part) {
+  const { input } = designInfo(design);
+  const collect = () => times(Math.min(ready, MOST_AT_ONCE), () => game.act({ harvest: { building: id } }));
   const [{ view }, carried] = [game.scene, game.attempts.freeItems()];
   const [crop, ready] = [cropOf(view, id), ripe(view, id, game.tick)];
   const seeds = kindsOf(carried).filter((kind) => kindInfo(kind).grows);
@@ -130,10 +190,16 @@ function Growing({ game, building: { id, design } }: Part) {
       {crop && (
         <p class="inline">
           <Icon kind={crop.kind} /> {kindInfo(crop.kind).name}:{" "}
-          {ready ? `${ready} ready.` : `the next in ${span(crop.ripe - game.tick)}.`}
+          {ready ? `${ready} ready.` : input && !items.length ? "idle." : `the next in ${span(crop.ripe - game.tick)}.`}
           <em>
-            One every {span(pace(view, id))}, up to {limits.MAX_RIPE}.
+            One every {span(pace(view, id))},{" "}
+            {input ? `each from one ${kindInfo(input).name}` : `up to ${limits.MAX_RIPE}`}.
           </em>
+          {input && ready > 0 && (
+            <button class="primary" disabled={game.attempts.awaited("harvest").length > 0} onClick={collect}>
+              Collect
+            </button>
+          )}
         </p>
       )}
       {!designInfo(design).yields && (

@@ -8,10 +8,11 @@ const CONTROLS = [
   ["Click, E", "Gather, or pick up"],
   ["Click, Shift+arrow", "Cross to a neighbour"],
   ["C, B, T, H", "Craft, build, trade, home"],
+  ["G, F", "Shape the ground, friends"],
   ["M, L, P", "Map, logbook, paint"],
   ["I, Tab", "Satchel, any button"],
   ["Enter, Esc", "Chat, close"],
-  ["Wheel, Pinch", "Zoom"],
+  ["Wheel, Pinch, Z", "Zoom, overview"],
 ] as const;
 
 export function Name({ game }: Props) {

@@ -1,10 +1,10 @@
 /** Claiming an island, and what its keepers can do with it. */
 
-import { catalog, type Homestead, isKeeper, isWild, limits, type Surface } from "@driftmoor/client";
+import { type Homestead, isKeeper, isWild, limits } from "@driftmoor/client";
 import { useState } from "preact/hooks";
 import { islandName } from "../game/names";
 import { fit, type Props, Twice, Window } from "./parts";
-import { portrait, surfacePicture } from "./pictures";
+import { portrait } from "./pictures";
 
 /** In a crowd, this many are offered as friends. */
 const LISTED = 12;
@@ -19,7 +19,9 @@ export function Home({ game }: Props) {
       about={home ? `${home.owner.name}'s homestead.` : "One island may be yours."}
     >
       {!home && !away && <Claim game={game} />}
-      {home && game.keeps && <Surfaces game={game} />}
+      {home?.owner.player === game.player && (
+        <p>You gather twice as fast here, and can always sail home for nothing.</p>
+      )}
       {home && <Keepers game={game} home={home} />}
       {home?.owner.player === game.player && (
         <>
@@ -32,7 +34,7 @@ export function Home({ game }: Props) {
       )}
       {away && (
         <footer>
-          <p>Your own homestead is at cell {satchel.home}.</p>
+          <p>Your own homestead is at cell {satchel.home}. The way home takes no wind.</p>
           <button class="primary" onClick={() => game.act({ sail: { cell: satchel.home! } })}>
             Sail home
           </button>
@@ -48,13 +50,14 @@ function Claim({ game }: Props) {
     <>
       <p>
         On a homestead only you and your friends can build. Nothing crumbles, chests are locked, and the ground is yours
-        to lay. Gardens grow and stalls sell while you are away.
+        to lay. You gather twice as fast. Gardens grow and stalls sell while you are away.
       </p>
       {isWild(view) ? (
         <Title game={game} verb="Claim it" initial={islandName(game.world, cell)} />
       ) : (
         <em>
-          This island is not wild: {view.present > 1 ? "others are on it" : "somebody has built on it"}. Try another.
+          This island is not wild: {view.present > 1 ? "others are on it" : "somebody has built on it, or shaped it"}.
+          Try another.
         </em>
       )}
     </>
@@ -78,30 +81,6 @@ function Title({ game, verb, initial }: Props & { verb: string; initial: string 
         {verb}
       </button>
     </form>
-  );
-}
-
-function Surfaces({ game }: Props) {
-  const choose = (surface: Surface | null) => () => {
-    game.open(null);
-    game.paving = { surface, stroke: [] };
-  };
-  return (
-    <>
-      <h3>Lay the ground</h3>
-      <div class="surfaces">
-        {catalog.surfaces.map(({ id, name }) => (
-          <button onClick={choose(id)}>
-            <img src={surfacePicture(id)} alt="" />
-            {name}
-          </button>
-        ))}
-        <button onClick={choose(null)}>
-          <i />
-          Bare
-        </button>
-      </div>
-    </>
   );
 }
 

@@ -5,7 +5,12 @@ import {
   cropOf,
   priceOf,
   ripe,
-  biomeOf,
+  festivalAt,
+  powerOf,
+  spotOf,
+  stageOf,
+  stagesDone,
+  catalog,
   count,
   DIRECTIONS,
   MURAL_SPOT,
@@ -15,12 +20,25 @@ import {
 } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
 import { project } from "../art/island";
-import { biomeInfo, designInfo, islandName, kindInfo, span } from "../game/names";
-import { berths } from "../world/archipelago";
+import { times } from "../art/pen";
+import { designInfo, kindInfo, span } from "../game/names";
+import { berthOf } from "../world/archipelago";
 import { strewn } from "../world/things";
 import { Icon, type Props } from "./parts";
 
-const ARROWS = { north: "↑", east: "→", south: "↓", west: "←" };
+/** What gives light at night, and how far. */
+const LIGHTS: Record<string, number> = {
+  lamp: 260,
+  campfire: 240,
+  beacon: 620,
+  cottage: 150,
+  inn: 220,
+  forge: 190,
+  kiln: 140,
+  shrine: 110,
+  stall: 130,
+  world_tree: 380,
+};
 
 function Hotspot(props: {
   at: Spot;
@@ -28,6 +46,8 @@ function Hotspot(props: {
   label: string;
   note?: string;
   badge?: ComponentChildren;
+  /** How much of the work on it is done. */
+  done?: number;
   onClick: () => void;
 }) {
   const [x, y] = project(props.at);
@@ -38,6 +58,7 @@ function Hotspot(props: {
       aria-label={props.label}
       onClick={props.onClick}
     >
+      {props.done !== undefined && <progress value={props.done} />}
       {props.badge && <span class="badge">{props.badge}</span>}
       <span class="tip">
         {props.label} {props.note && <small>{props.note}</small>}
@@ -48,20 +69,28 @@ function Hotspot(props: {
 
 /** A click harvests what is ripe, or else opens the building, if there is anything to do in it. */
 function Door({ game, building: { id, design, at, items } }: Props & { building: Building }) {
-  const [{ view }, { name, holds }] = [game.scene, designInfo(design)];
-  if (!holds && !game.keeps) return null;
+  const [{ view }, { name, holds, stages, size }] = [game.scene, designInfo(design)];
+  if (!holds && !stages.length && !game.keeps) return null;
   const [crop, price, sort] = [
     cropOf(view, id),
     priceOf(view, id),
-    designInfo(design).size > 6 ? "door" : "door small",
+    size >= 10 ? "door tall" : size > 4 ? "door" : "door small",
   ];
   const ready = ripe(view, id, game.tick) - game.attempts.awaited("harvest").filter((it) => it.building === id).length;
-  if (crop && ready > 0) {
+  if (crop && ready > 0 && game.keeps && !holds) {
     const [label, badge] = [`Harvest ${kindInfo(crop.kind).name}`, [<Icon kind={crop.kind} />, ready]];
     return <Hotspot {...{ at, sort, label, badge }} onClick={() => game.act({ harvest: { building: id } })} />;
   }
-  const note = holds ? `${items.length} of ${holds}` : crop && `in ${span(crop.ripe - game.tick)}`;
-  const badge = price && ["⇄", <Icon kind={price} />];
+  const note = holds
+    ? `${items.length} of ${holds}`
+    : crop
+      ? `in ${span(crop.ripe - game.tick)}`
+      : stageOf(view, id)?.name;
+  const badge = price
+    ? ["⇄", <Icon kind={price} />]
+    : crop
+      ? ready > 0 && [<Icon kind={crop.kind} />, ready]
+      : stageOf(view, id) && `${stagesDone(view, id)}/${stages.length}`;
   return (
     <Hotspot
       {...{ at, sort, note, badge }}
@@ -77,12 +106,31 @@ export function Hotspots({ game }: Props) {
   const wantsWood = goal === "gathered" || (goal === "crafted" && count(satchel.items, "driftwood") < 2);
   return (
     <>
-      {view.nodes.map((it, node) => {
-        const left = stock(it, game.tick, view.present);
-        const sort = `node ${left ? "" : "bare"} ${wantsWood && it.kind === "driftwood" ? "wanted" : ""}`;
-        const [label, note] = [`Gather ${kindInfo(it.kind).name}`, left ? `${left} left` : "growing back"];
+      {view.buildings.map(
+        ({ id, design, at }) => LIGHTS[design] && <Light key={`light ${id}`} at={at} size={LIGHTS[design]} />,
+      )}
+      {festivalAt(view, game.tick) && (
+        <Fireworks x={project(game.here)[0] / 2} y={project(game.here)[1] / 2} scale={1} />
+      )}
+      {view.nodes.map((it, gather) => {
+        const [at, left, { name, creature, hardness }] = [
+          spotOf(it, view.shape, game.tick),
+          stock(it, game.tick, view.present),
+          kindInfo(it.kind),
+        ];
+        if (!at) return null;
+        const pick =
+          !view.sandbox && hardness > powerOf(satchel) && catalog.kinds.find(({ power }) => power === hardness);
+        const sort = `node ${left && !pick ? "" : "bare"} ${creature ? creature.hours : ""} ${wantsWood && it.kind === "driftwood" ? "wanted" : ""}`;
+        const note = pick ? `takes a ${pick.name}` : left ? `${left} left` : "growing back";
+        const done = game.errands.done(gather);
         return (
-          <Hotspot key={node} at={it.at} {...{ sort, label, note }} onClick={() => game.act({ gather: { node } })} />
+          <Hotspot
+            key={gather}
+            {...{ at, sort, note, done }}
+            label={`Gather ${name}`}
+            onClick={() => game.errands.begin({ gather })}
+          />
         );
       })}
       {view.buildings.map((building) => (
@@ -98,24 +146,49 @@ export function Hotspots({ game }: Props) {
         />
       ))}
       <Hotspot at={MURAL_SPOT} sort="board" label="Paint the mural" onClick={() => game.open({ name: "mural" })} />
-      {DIRECTIONS.map((direction) => {
-        const [other, { x, y, scale }] = [neighbour(game.world, cell, direction), berths()[direction]];
+      {DIRECTIONS.map((cross) => {
+        const [other, { x, y, scale }] = [neighbour(game.world, cell, cross), berthOf(view.shape, cross)];
         if (other === null) return null;
+        const seen = game.afar.of(other);
+        // The same is at the edge of the screen, with a name.
         return (
-          <button
-            key={direction}
-            class={`berth ${goal === "departed" ? "wanted" : ""}`}
-            style={{ left: `${x}px`, top: `${y}px`, "--size": `${scale * 900}px` }}
-            aria-label={`Cross ${direction}`}
-            onClick={() => game.act({ cross: { direction } })}
-          >
-            <span>
-              {ARROWS[direction]} {islandName(game.world, other)}{" "}
-              <small>{biomeInfo(biomeOf(game.world, other)).name}</small>
-            </span>
-          </button>
+          <>
+            <div
+              key={cross}
+              class="berth"
+              style={{ left: `${x}px`, top: `${y}px`, "--size": `${scale * 1700}px` }}
+              onClick={() => game.errands.begin({ cross })}
+            />
+            {seen && festivalAt(seen.view, seen.tick) && <Fireworks {...{ x, y }} scale={0.45} />}
+          </>
         );
       })}
     </>
+  );
+}
+
+function Light({ at, size }: { at: Spot; size: number }) {
+  const [x, y] = project(at);
+  return <i class="light" style={{ left: `${x}px`, top: `${y}px`, width: `${size}px` }} />;
+}
+
+function Fireworks({ x, y, scale }: { x: number; y: number; scale: number }) {
+  const burst = (index: number) => (
+    <i
+      style={{
+        left: `${Math.sin(index * 2.4) * 520}px`,
+        top: `${Math.cos(index * 3.7) * 110 - 230}px`,
+        color: `hsl(${index * 47} 100% 72%)`,
+        animationDelay: `${index * -0.37}s`,
+      }}
+    />
+  );
+  return (
+    <div
+      class="fireworks"
+      style={{ left: `${Math.round(x / 200) * 200}px`, top: `${Math.round(y / 100) * 100}px`, scale }}
+    >
+      {times(8, burst)}
+    </div>
   );
 }

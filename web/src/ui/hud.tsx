@@ -1,12 +1,14 @@
 /** All that lies over the world. */
 
-import { offerOf } from "@driftmoor/client";
-import { CHAPTERS } from "../game/goals";
+import { festivalAt, offerOf } from "@driftmoor/client";
+import { CHAPTERS, isMet } from "../game/goals";
 import { TOOLS } from "../game/keys";
-import { biomeInfo, islandName } from "../game/names";
+import { biomeInfo, hourName, islandName, span } from "../game/names";
 import { sound } from "../game/sound";
 import { Building } from "./building";
 import { Chat } from "./chat";
+import { Friends } from "./friends";
+import { Ground } from "./ground";
 import { Help, Name } from "./help";
 import { Invitations } from "./invitations";
 import { Home } from "./home";
@@ -17,6 +19,7 @@ import type { Props } from "./parts";
 import { designPicture, itemPicture } from "./pictures";
 import { Satchel } from "./satchel";
 import { Trade } from "./trade";
+import { Ways } from "./ways";
 import { Logbook, Mural } from "./writing";
 
 const WINDOWS = {
@@ -25,6 +28,8 @@ const WINDOWS = {
   trade: Trade,
   building: Building,
   home: Home,
+  ground: Ground,
+  friends: Friends,
   map: WorldMap,
   logbook: Logbook,
   mural: Mural,
@@ -36,6 +41,8 @@ const TOOL_ICONS = {
   craft: "gear",
   build: "brick",
   trade: "amber",
+  ground: "spade",
+  friends: "letter",
   map: "compass",
   logbook: "lantern",
   mural: "kite",
@@ -49,11 +56,21 @@ export function Hud({ game }: Props) {
         <Place game={game} />
         <Goals game={game} />
       </div>
+      <Ways game={game} />
       <Banner game={game} />
       <nav class="top-right">
         <a class="glass wide" href="/atlas" target="atlas">
           Atlas
         </a>
+        <button
+          class="glass"
+          aria-label="Overview"
+          title="The whole island (Z)"
+          aria-pressed={game.overview}
+          onClick={() => game.toggleOverview()}
+        >
+          {game.overview ? "+" : "−"}
+        </button>
         <button class="glass sound" aria-label="Sound" aria-pressed={sound.on} onClick={() => sound.toggle(game)}>
           ♪
         </button>
@@ -72,13 +89,25 @@ export function Hud({ game }: Props) {
 
 function Place({ game }: Props) {
   const { cell, view } = game.scene;
+  const [festival, { missing }] = [festivalAt(view, game.tick), game.ground];
   return (
     <header class="place" data-cell={cell}>
       <h1>{view.homestead?.title ?? islandName(game.world, cell)}</h1>
       <p>
         {view.homestead ? `${view.homestead.owner.name}'s` : biomeInfo(view.biome).name} · cell {cell} · {view.present}{" "}
-        here
+        here · {hourName(game.tick)}
       </p>
+      {festival && (
+        <p class="festival">
+          <bdi>{festival.host}</bdi>'s festival, for {span(festival.ends - game.tick)}: in company, all work goes twice
+          as fast
+        </p>
+      )}
+      {missing > 0 && (
+        <p class="arriving">
+          The ground is still arriving: {view.terrain.length - missing} of {view.terrain.length}
+        </p>
+      )}
     </header>
   );
 }
@@ -90,7 +119,10 @@ function Goals({ game }: Props) {
     return (
       <section class="goals glass" aria-label="Goals">
         <h2>The World Tree</h2>
-        <p>It takes more than one homestead can yield at once. Trade with friends, and light the Great Beacon.</p>
+        <p>
+          Plant one at home, and feed it from every biome. You gather twice as fast on your own land, and so do your
+          friends on theirs: trade.
+        </p>
       </section>
     );
   }
@@ -99,7 +131,7 @@ function Goals({ game }: Props) {
       <h2>{chapter.title}</h2>
       <ol>
         {chapter.goals.map((goal) => (
-          <li class={game.scene.satchel.feats.includes(goal.feat) ? "met" : goal === next ? "next" : ""}>
+          <li class={isMet(goal, game.scene.satchel) ? "met" : goal === next ? "next" : ""}>
             {goal.title}
             {goal === next && <p>{goal.hint}</p>}
           </li>
@@ -114,6 +146,7 @@ function Tools({ game }: Props) {
   const offers = view.avatars.filter(
     (_, slot) => game.me !== null && offerOf(view, slot, game.tick)?.to === game.me,
   ).length;
+  const letters = game.mail.friends.reduce((sum, friend) => sum + game.mail.unread(friend), 0);
   return (
     <nav class="tools glass">
       {TOOLS.map(({ key, name, label }) => (
@@ -127,6 +160,7 @@ function Tools({ game }: Props) {
           {label}
           <kbd>{key}</kbd>
           {name === "trade" && offers > 0 && <b title="Offers made to you">{offers}</b>}
+          {name === "friends" && letters > 0 && <b title="Unread letters">{letters}</b>}
         </button>
       ))}
     </nav>

@@ -1,21 +1,33 @@
 /** The recipe book, and the book of designs. */
 
-import { catalog, type Cost, type Kind, limits, pick, recipeFor, TICKS_PER_SECOND } from "@driftmoor/client";
+import {
+  catalog,
+  type Cost,
+  isEquippedFor,
+  type Kind,
+  limits,
+  pick,
+  type Recipe,
+  recipeFor,
+  TICKS_PER_SECOND,
+} from "@driftmoor/client";
 import { useState } from "preact/hooks";
-import { kindInfo, span } from "../game/names";
+import { designInfo, kindInfo, span } from "../game/names";
 import { fit, Price, type Props, Window } from "./parts";
 import { designPicture, itemPicture } from "./pictures";
 
 /** Where each thing that a cost takes comes from. */
 function sources({ kinds }: Cost): string {
   const source = (kind: Kind) => {
-    const biomes = catalog.biomes.filter(({ resources }) => resources.includes(kind));
+    const biomes = catalog.biomes.filter(({ resources, vein }) => resources.includes(kind) || vein === kind);
     const where = biomes.length === catalog.biomes.length ? "any island" : biomes.map(({ name }) => name).join(", ");
     const [seed, maker] = [
       catalog.kinds.find(({ grows }) => grows === kind),
       catalog.designs.find(({ yields }) => yields === kind),
     ];
-    const made = seed ? `planted ${seed.name}` : maker ? maker.name : recipeFor(kind) && "crafted";
+    const { creature } = kindInfo(kind);
+    if (creature) return `${kindInfo(kind).name} (a ${creature.name}, by ${creature.hours})`;
+    const made = seed ? `planted ${seed.name}` : recipeFor(kind) ? "crafted" : maker?.name;
     return `${kindInfo(kind).name} (${made || where})`;
   };
   return kinds.length ? `Takes ${[...new Set(kinds)].map(source).join(", ")}.` : "Takes whatever you have most of.";
@@ -26,6 +38,8 @@ interface Entry {
   about: string;
   picture: string;
   cost: Cost;
+  /** The workshop that the island lacks for it. */
+  lacks?: string;
   make: () => void;
 }
 
@@ -36,8 +50,8 @@ function Book({ game, verb, entries }: Props & { verb: string; entries: Entry[] 
   return (
     <>
       <div class="book">
-        {entries.map(({ name, picture, cost, make }, index) => {
-          const affordable = pick(items, cost) !== null;
+        {entries.map(({ name, picture, cost, lacks, make }, index) => {
+          const affordable = !lacks && pick(items, cost) !== null;
           return (
             <button
               aria-label={`${verb} ${name}`}
@@ -48,6 +62,7 @@ function Book({ game, verb, entries }: Props & { verb: string; entries: Entry[] 
             >
               <img src={picture} alt="" />
               <strong>{name}</strong>
+              {lacks && <small>{lacks}</small>}
               <Price cost={cost} items={items} />
             </button>
           );
@@ -61,13 +76,21 @@ function Book({ game, verb, entries }: Props & { verb: string; entries: Entry[] 
 }
 
 export function Craft({ game }: Props) {
-  const entries = catalog.recipes.map(({ makes: kind, cost, ticks }) => ({
-    name: kindInfo(kind).name,
-    about: `${kindInfo(kind).about} Ready in ${ticks / TICKS_PER_SECOND} s.`,
-    picture: itemPicture(kind),
-    cost,
-    make: () => game.act({ craft: { kind } }),
-  }));
+  // Tier by tier, as the workshops open them.
+  const tier = ({ needs }: Recipe) => (needs ? designInfo(needs).rank : 0);
+  const entries = catalog.recipes
+    .toSorted((a, b) => tier(a) - tier(b))
+    .map((recipe) => {
+      const { makes: kind, cost, ticks, needs } = recipe;
+      return {
+        name: kindInfo(kind).name,
+        about: `${kindInfo(kind).about} Ready in ${ticks / TICKS_PER_SECOND} s${needs ? `, at a ${designInfo(needs).name}` : ""}.`,
+        picture: itemPicture(kind),
+        cost,
+        lacks: isEquippedFor(game.scene.view, recipe) ? undefined : designInfo(needs!).name,
+        make: () => game.act({ craft: { kind } }),
+      };
+    });
   return (
     <Window game={game} title="Recipe book" about={`Click to craft, up to ${limits.MAX_CRAFTS} things at once.`}>
       <Book game={game} verb="Craft" entries={entries} />
@@ -77,7 +100,7 @@ export function Craft({ game }: Props) {
 
 export function Build({ game }: Props) {
   const [inscription, inscribe] = useState("");
-  const designs = catalog.designs.filter(({ homely }) => game.keeps || !homely);
+  const designs = catalog.designs.filter(({ homely, shared }) => !shared && (game.keeps || !homely));
   const entries = designs
     .toSorted((a, b) => a.rank - b.rank)
     .map(({ id: design, name, about, cost, yields, every, hastens }) => {

@@ -1,16 +1,19 @@
 /** The sky chart. Biomes follow from the world's seed, so it can be drawn without asking any cell. */
 
-import { type Biome, biomeOf, catalog, type CellId, mix } from "@driftmoor/client";
+import { type Biome, biomeOf, catalog, type CellId, designInfo, hearth, mix } from "@driftmoor/client";
 import { useMemo, useState } from "preact/hooks";
 import { lookOf } from "../art/biomes";
 import { ISLAND_FRAME } from "../art/island";
 import { clamp, paint, times } from "../art/pen";
 import { HEADINGS } from "../game/keys";
+import { homeOf } from "../game/mail";
 import { biomeInfo, islandName, kindInfo } from "../game/names";
 import { islandOf } from "../world/archipelago";
+import { Growth } from "./building";
 import { Icon, type Props, Window } from "./parts";
 
 const [COLUMNS, ROWS] = [13, 9];
+const FRESH_MS = 10_000;
 const STEPS = { north: [0, -1], east: [1, 0], south: [0, 1], west: [-1, 0] } satisfies Record<string, [number, number]>;
 const tokens = new Map<Biome, string>();
 
@@ -56,6 +59,12 @@ export function WorldMap({ game }: Props) {
     event.preventDefault();
   };
 
+  const places = [
+    { label: "You", cell: scene.cell, sort: "here" },
+    { label: "Home", cell: scene.satchel.home, sort: "home" },
+    ...game.mail.friends.map((friend) => ({ label: friend.name, cell: homeOf(friend), sort: "friend" })),
+    { label: "Skyspire", cell: world.sandbox ? null : hearth(world), sort: "spire" },
+  ].filter(({ cell }) => cell !== null);
   const tile = (index: number) => {
     const [x, y] = [left + (index % COLUMNS), top + Math.floor(index / COLUMNS)];
     const cell = y * world.width + x;
@@ -64,23 +73,28 @@ export function WorldMap({ game }: Props) {
     return (
       <button
         tabIndex={-1}
-        class={cell === scene.cell ? "here" : cell === scene.satchel.home ? "home" : ""}
+        class={game.fare(cell) > scene.satchel.wind ? "becalmed" : ""}
         aria-pressed={cell === chosen}
         title={islandName(world, cell)}
         onClick={() => choose(cell)}
         onDblClick={sail}
       >
         <img src={token(biomeOf(world, cell))} alt="" style={{ translate: adrift }} />
+        <span class="pins">{places.map((it) => it.cell === cell && <bdi class={it.sort}>{it.label}</bdi>)}</span>
       </button>
     );
   };
   const biome = biomeInfo(biomeOf(world, chosen));
-  const picture = useMemo(() => paint(ISLAND_FRAME, 0.3, islandOf(world, chosen)).toDataURL(), [chosen]);
+  // Only an island that is known to have been entered is asked about.
+  if (places.some(({ cell }) => cell === chosen)) game.afar.look(chosen, FRESH_MS);
+  const [seen, fare] = [game.afar.of(chosen)?.view, game.fare(chosen)];
+  const spire = seen?.buildings.find(({ design }) => designInfo(design).shared);
+  const picture = useMemo(() => paint(ISLAND_FRAME, 0.16, islandOf(world, chosen)).toDataURL(), [chosen]);
   return (
     <Window
       game={game}
       title="Sky chart"
-      about={`${world.cells.toLocaleString("en")} islands in ${catalog.biomes.length} biomes. You can sail to any of them.`}
+      about={`${world.cells.toLocaleString("en")} islands in ${catalog.biomes.length} biomes. ${world.sandbox ? "You can sail to any of them." : `You have wind for ${scene.satchel.wind} leagues.`}`}
     >
       <div
         class="chart"
@@ -102,8 +116,8 @@ export function WorldMap({ game }: Props) {
         ))}
       </div>
       <aside>
-        <img src={picture} alt="" />
-        <h3>{islandName(world, chosen)}</h3>
+        {spire ? <Growth view={seen!} building={spire} /> : <img src={picture} alt="" />}
+        <h3>{seen?.homestead?.title ?? islandName(world, chosen)}</h3>
         <label>
           {biome.name}, cell{" "}
           <input
@@ -116,7 +130,7 @@ export function WorldMap({ game }: Props) {
           />
         </label>
         <ul>
-          {biome.resources.map((kind) => (
+          {[...biome.resources.slice(2), ...(world.sandbox ? [] : [biome.vein])].map((kind) => (
             <li>
               <Icon kind={kind} /> {kindInfo(kind).name}
             </li>
@@ -124,12 +138,24 @@ export function WorldMap({ game }: Props) {
         </ul>
         <button
           class="primary"
-          disabled={chosen === scene.cell || game.attempts.awaited("sail").length > 0}
+          disabled={chosen === scene.cell || fare > scene.satchel.wind || game.attempts.awaited("sail").length > 0}
           onClick={sail}
         >
           {chosen === scene.cell ? "You are here" : "Set sail"}
         </button>
+        {chosen !== scene.cell && !world.sandbox && (
+          <small>
+            {fare ? `It takes ${fare} of your ${scene.satchel.wind} leagues of wind.` : "It takes no wind."}
+          </small>
+        )}
       </aside>
+      <nav class="places">
+        {places.map(({ label, cell, sort }) => (
+          <button class={sort} aria-label={`Find ${label}`} onClick={() => goTo(cell!)}>
+            <bdi>{label}</bdi>
+          </button>
+        ))}
+      </nav>
     </Window>
   );
 }

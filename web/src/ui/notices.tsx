@@ -5,6 +5,7 @@ import type { Game } from "../game/game";
 import { designInfo, islandName, sentence } from "../game/names";
 import { AlarmNotice } from "./alarms";
 import { notAdmitted } from "./invitations";
+import { brushName } from "./ground";
 import type { Props } from "./parts";
 import { awaited, useStatus } from "./status";
 
@@ -38,7 +39,7 @@ export function Splash({ client }: { client: Client | null }) {
 }
 
 function notice(
-  { client, scene, siting, paving, world }: Game,
+  { client, scene, siting, paving, sculpting, world }: Game,
   friends?: string,
 ): { tone: string; title: string; words: string } | undefined {
   const { waiting } = client.sight;
@@ -65,6 +66,12 @@ function notice(
       words: "Click where it should stand, or press Enter.",
     };
   }
+  if (sculpting)
+    return {
+      tone: "",
+      title: brushName(sculpting.brush),
+      words: "Drag over the island, or press Space where you stand.",
+    };
   if (paving)
     return { tone: "", title: "Lay the ground", words: "Drag over the island, or press Space where you stand." };
 }
@@ -77,9 +84,9 @@ export function Banner({ game }: Props) {
       {shown && (
         <p class={`glass ${shown.tone}`}>
           <strong>{shown.title}</strong> {shown.words}
-          {(game.siting || game.paving) && (
+          {(game.siting || game.paving || game.sculpting) && (
             <button class="plain" onClick={() => game.open(null)}>
-              {game.paving ? "Done" : "Cancel"}
+              {game.siting ? "Cancel" : "Done"}
             </button>
           )}
         </p>

@@ -34,7 +34,9 @@ export function Window({
 }
 
 export function Icon({ kind }: { kind: Kind }) {
-  return <img class="icon" src={itemPicture(kind)} alt={kindInfo(kind).name} title={kindInfo(kind).name} />;
+  // Emblems, such as the wind's, are not in the catalog.
+  const name = kindInfo(kind)?.name ?? kind;
+  return <img class="icon" src={itemPicture(kind)} alt={name} title={name} />;
 }
 
 /** A button for what cannot be undone. It takes two clicks. */
@@ -67,7 +69,8 @@ export function Stacks({
 }: {
   kinds: Kind[];
   verb?: string;
-  onPick?: (kind: Kind) => void;
+  /** With Shift, the player means all of them. */
+  onPick?: (kind: Kind, all: boolean) => void;
   empty?: string;
 }) {
   const stack = ([kind, many]: [Kind, number]) => {
@@ -79,7 +82,12 @@ export function Stacks({
         </span>
       );
     return (
-      <button key={kind} class="slot" aria-label={`${verb} ${kindInfo(kind).name}`} onClick={() => onPick(kind)}>
+      <button
+        key={kind}
+        class="slot"
+        aria-label={`${verb} ${kindInfo(kind).name}`}
+        onClick={({ shiftKey }) => onPick(kind, shiftKey)}
+      >
         {inside}
       </button>
     );

@@ -52,13 +52,24 @@ export function Satchel({ game }: Props) {
       </div>
       <small>
         {satchel.items.length + satchel.crafts.length}/{limits.MAX_CARRIED}
+        {!view.sandbox && (
+          <span class="wind" title="The leagues that you can sail">
+            <Icon kind="wind" />
+            {satchel.wind}
+          </span>
+        )}
       </small>
       {spare && !game.panel && (
         <div class="chosen glass">
           <p>
             <strong>{kindInfo(spare.kind).name}</strong> {kindInfo(spare.kind).about}
           </p>
-          <button class="primary" onClick={() => game.act({ drop: { item: spare.id } })}>
+          {(kindInfo(spare.kind).wind > 0 || kindInfo(spare.kind).festive) && (
+            <button class="primary" onClick={() => game.use(spare)}>
+              {kindInfo(spare.kind).festive ? "Call a festival" : "Uncork"}
+            </button>
+          )}
+          <button class="plain" onClick={() => game.act({ drop: { item: spare.id } })}>
             Drop one
           </button>
         </div>

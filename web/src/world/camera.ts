@@ -1,19 +1,22 @@
-/** Which part of the drawing is on the screen. At rest it is the whole island; zoomed in, it follows the avatar. */
+/** Which part of the drawing is on the screen. It follows the avatar, unless it has drawn back to show the whole island. */
 
 import { clamp, type Point } from "../art/pen";
 
-/** What must fit in the window at rest, and the point that is then in its middle. */
-const [WIDTH, HEIGHT, MIDDLE_Y] = [1640, 930, 55];
-const UPRIGHT_WIDTH = 1020;
-const MAX_ZOOM = 2.4;
+/** What fits in the window at rest, and in the overview, when the window is wide and when it is upright. */
+const WIDE = { rest: [1400, 790], overview: [3150, 1900] } as const;
+const UPRIGHT = { rest: [600, 790], overview: [2150, 1900] } as const;
+const MAX_ZOOM = 1.8;
 /** The share of the way to its goal that it goes in a second is 1 - e^-this. */
 const EASE = 5;
 
-export const isUpright = () => innerHeight > 1.4 * innerWidth;
+const scaleOf = (view: "rest" | "overview") => {
+  const [width, height] = (innerHeight > 1.4 * innerWidth ? UPRIGHT : WIDE)[view];
+  return Math.min(innerWidth / width, innerHeight / height);
+};
 
 export class Camera {
   private x = 0;
-  private y = MIDDLE_Y;
+  private y = 0;
   private zoom = 1;
   private wanted = 1;
 
@@ -22,7 +25,7 @@ export class Camera {
   }
 
   get scaleAtRest(): number {
-    return Math.min(innerWidth / (isUpright() ? UPRIGHT_WIDTH : WIDTH), innerHeight / HEIGHT);
+    return scaleOf("rest");
   }
 
   /** Where the drawing's origin is on the screen. */
@@ -35,21 +38,23 @@ export class Camera {
   }
 
   zoomBy(factor: number): void {
-    this.wanted = clamp(this.wanted * factor, 1, MAX_ZOOM);
+    this.wanted = clamp(this.wanted * factor, scaleOf("overview") / this.scaleAtRest, MAX_ZOOM);
   }
 
-  /** Starts with the island far off at `x`, `y`, so that easing back to rest flies there. */
+  /** Starts far off, at `x`, `y`, so that easing back to the avatar flies in from there. */
   approachFrom(x: number, y: number): void {
-    [this.x, this.y, this.zoom] = [-x * 1.4, MIDDLE_Y - y * 1.4, 0.55];
+    [this.x, this.y, this.zoom] = [x, y, 0.5];
   }
 
-  follow([x, y]: Point, seconds: number): void {
-    const closeness = Math.min(1, this.wanted - 1);
+  follow([x, y]: Point, overview: boolean, seconds: number): void {
+    const least = scaleOf("overview") / this.scaleAtRest;
+    const wanted = overview ? least : Math.max(least, this.wanted);
+    const closeness = Math.min(1, (wanted - least) / (0.8 - least));
     // It must come to a stop, or the page would lay its text out again in every frame.
     const ease = (from: number, to: number, near: number) =>
       Math.abs(to - from) < near ? to : to + (from - to) * Math.exp(-EASE * seconds);
-    this.zoom = ease(this.zoom, this.wanted, 0.0005);
+    this.zoom = ease(this.zoom, wanted, 0.0005);
     this.x = ease(this.x, x * closeness, 0.3);
-    this.y = ease(this.y, MIDDLE_Y + (y - MIDDLE_Y) * closeness, 0.3);
+    this.y = ease(this.y, 60 + (y - 70) * closeness, 0.3);
   }
 }

@@ -9,8 +9,8 @@ import type { Crowd, Walker } from "./crowd";
 const [ALL_NAMED_UP_TO, NEAREST, MAX_SPEAKING, MAX_FLOATING] = [24, 8, 5, 12];
 const CHOOSE_EVERY_MS = 300;
 const SPEECH_MS = 6000;
-/** About the size of a name, in the world's pixels. Measuring it would lay the page out in the middle of a frame. */
-const NAME = { height: 22, letter: 8 };
+/** About the size of a name, in rem. Measuring it would lay the page out in the middle of a frame. */
+const NAME = { height: 1.2, letter: 0.45 };
 
 export class Labels {
   pointedAt: Walker | undefined;
@@ -47,8 +47,8 @@ export class Labels {
     }, 1200);
   }
 
-  show(game: Game): void {
-    if (performance.now() - this.chosenAt > CHOOSE_EVERY_MS) this.choose(game);
+  show(game: Game, scale: number): void {
+    if (performance.now() - this.chosenAt > CHOOSE_EVERY_MS) this.choose(game, scale);
     for (const [{ sprite }, tag] of this.tags) {
       tag.style.transform = sprite.destroyed
         ? "scale(0)"
@@ -56,7 +56,7 @@ export class Labels {
     }
   }
 
-  private choose(game: Game): void {
+  private choose(game: Game, scale: number): void {
     this.chosenAt = performance.now();
     for (const [player, { until }] of this.speech) if (until < this.chosenAt) this.speech.delete(player);
     const { walkers } = this.crowd;
@@ -77,7 +77,7 @@ export class Labels {
       const [bubble, text] = [tag.querySelector("q")!, this.speech.get(walker.player)?.text ?? ""];
       if (bubble.textContent !== text) bubble.textContent = text;
     }
-    stack(this.tags);
+    stack(this.tags, parseFloat(getComputedStyle(document.documentElement).fontSize) / scale);
   }
 
   private tag(walker: Walker): HTMLElement {
@@ -94,22 +94,23 @@ function legible(walkers: Walker[]): Walker[] {
   if (walkers.length <= ALL_NAMED_UP_TO) return walkers;
   const chosen: Walker[] = [];
   for (const walker of walkers) {
-    const covers = ({ at }: Walker) => Math.abs(at.x - walker.at.x) < 30 && Math.abs(at.y - walker.at.y) < 24;
+    const covers = ({ at }: Walker) => Math.abs(at.x - walker.at.x) < 15 && Math.abs(at.y - walker.at.y) < 12;
     if (!chosen.some(covers) && chosen.push(walker) === NEAREST) break;
   }
   return chosen;
 }
 
 /** Lifts each name above those that it would cover. The nearest to the viewer stay where they are. */
-function stack(tags: Map<Walker, HTMLElement>): void {
+function stack(tags: Map<Walker, HTMLElement>, rem: number): void {
+  const [height, letter] = [NAME.height * rem, NAME.letter * rem];
   const walkers = [...tags.keys()].filter(({ sprite }) => !sprite.destroyed);
   const placed: { x: number; y: number; width: number }[] = [];
   for (const walker of walkers.sort((a, b) => b.sprite.zIndex - a.sprite.zIndex)) {
     const { x, zIndex } = walker.sprite;
-    const box = { x, y: zIndex, width: NAME.height + NAME.letter * walker.name.length };
+    const box = { x, y: zIndex, width: height + letter * walker.name.length };
     for (const other of placed.sort((a, b) => b.y - a.y)) {
-      const covers = 2 * Math.abs(other.x - x) < other.width + box.width && Math.abs(other.y - box.y) < NAME.height;
-      if (covers) box.y = other.y - NAME.height;
+      const covers = 2 * Math.abs(other.x - x) < other.width + box.width && Math.abs(other.y - box.y) < height;
+      if (covers) box.y = other.y - height;
     }
     placed.push(box);
     tags.get(walker)!.style.setProperty("--lift", `${box.y - zIndex}px`);

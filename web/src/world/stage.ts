@@ -2,21 +2,33 @@
 
 // Despite its name, this is what lets Pixi do without `eval`, which the page's policy forbids.
 import "pixi.js/unsafe-eval";
-import { type CellId, CENTRE, DIRECTIONS, flat, limits, neighbour, type Spot } from "@driftmoor/client";
+import {
+  type CellId,
+  CENTRE,
+  DIRECTIONS,
+  flat,
+  hasFairWinds,
+  hearth,
+  neighbour,
+  reach,
+  type Spot,
+} from "@driftmoor/client";
 import { Application, Container } from "pixi.js";
 import { lookOf } from "../art/biomes";
 import { project, unproject } from "../art/island";
 import { clamp, times } from "../art/pen";
 import { type Game, whole } from "../game/game";
-import { Archipelago, berths } from "./archipelago";
-import { Camera, isUpright } from "./camera";
+import { Archipelago, berthOf } from "./archipelago";
+import { Camera } from "./camera";
 import { Crowd } from "./crowd";
 import { Labels } from "./labels";
-import { Sky } from "./sky";
+import { Landscape } from "./landscape";
+import { darkness, Sky } from "./sky";
+import { drifterTextures } from "./sprites";
 import { Things } from "./things";
 
 /** A click this many steps beyond the shore still means the shore. */
-const VERGE = 20;
+const VERGE = 12;
 /** For those who have asked for less motion: nothing drifts, and the picture changes only this often. */
 const CALM_FPS = 5;
 const calm = matchMedia("(prefers-reduced-motion: reduce)").matches;
@@ -35,16 +47,18 @@ export async function raiseStage(game: Game, host: HTMLElement, overlay: HTMLEle
 class Stage {
   private readonly camera = new Camera();
   private readonly sky = new Sky();
-  private readonly islands = new Archipelago();
+  private readonly drifters = drifterTextures();
+  private readonly islands = new Archipelago(this.drifters);
+  private readonly landscape = new Landscape();
   private readonly land = new Container();
   private readonly standing = new Container({ sortableChildren: true });
   private readonly things = new Things(this.standing);
-  private readonly crowd = new Crowd(this.standing);
+  private readonly crowd = new Crowd(this.standing, this.drifters);
   private readonly labels: Labels;
   private cell: CellId | null = null;
   private pointer: Spot = CENTRE;
   private transform = "";
-  private upright = isUpright();
+  private dark = "";
 
   constructor(
     private readonly game: Game,
@@ -52,7 +66,7 @@ class Stage {
     private readonly overlay: HTMLElement,
   ) {
     this.labels = new Labels(overlay.querySelector("#labels")!, this.crowd);
-    this.land.addChild(this.islands.far, this.islands.near, this.standing);
+    this.land.addChild(this.islands.layer, this.landscape.sprite, this.standing);
     root.addChild(this.sky.behind, this.land, this.sky.inFront);
     game.client.on("event", ({ event }) => this.labels.note(flat(event), game));
   }
@@ -67,17 +81,18 @@ class Stage {
       const [x, y] = camera.pointAt(event);
       const [dx, dy] = [event.movementX / camera.scale, event.movementY / camera.scale];
       if (event.buttons === 1)
-        times(16, (step) => game.paveAt(unproject([x - (dx * step) / 16, y - (dy * step) / 16])));
+        times(16, (step) => game.paveAt(unproject([x - (dx * (15 - step)) / 16, y - (dy * (15 - step)) / 16])));
       this.pointer = whole(unproject(camera.pointAt(event)));
       this.labels.pointedAt = other(event);
       canvas.classList.toggle("pointing", !!this.labels.pointedAt);
     });
     canvas.addEventListener("click", (event) => {
       const [spot, partner] = [unproject(camera.pointAt(event)), other(event)?.player];
-      if (game.paving) return;
+      const [dx, dy] = [spot.x - CENTRE.x, spot.y - CENTRE.y];
+      if (game.paving || game.sculpting) return;
       if (game.siting) game.buildAt(spot);
       else if (partner) game.open({ name: "trade", partner });
-      else if (Math.hypot(spot.x - CENTRE.x, spot.y - CENTRE.y) < limits.ISLAND_RADIUS + VERGE) game.walk(spot);
+      else if (Math.hypot(dx, dy) < reach(game.scene.view.shape, dx, dy) + VERGE) game.walk(spot);
     });
     canvas.parentElement!.addEventListener("wheel", ({ deltaY }) => camera.zoomBy(Math.exp(-deltaY / 600)), {
       passive: true,
@@ -94,20 +109,26 @@ class Stage {
   frame(seconds: number): void {
     const { game, camera, sky } = this;
     const now = calm ? 0 : performance.now() / 1000;
-    if (game.scene.cell !== this.cell || isUpright() !== this.upright) this.arrive(game.scene.cell);
+    if (game.scene.cell !== this.cell) this.arrive(game.scene.cell);
     // After a long time in a hidden tab, the clouds carry on from where they were.
     sky.drift(calm ? 0 : Math.min(seconds, 0.2), now);
-    this.islands.bob(now);
-    this.things.show(game, this.pointer);
+    const spire = game.scene.cell !== hearth(game.world) && game.afar.of(hearth(game.world));
+    sky.spire.visible = !!spire && hasFairWinds(spire.view);
+    const dark = darkness(game.tick).toFixed(2);
+    if (dark !== this.dark) this.overlay.parentElement!.style.setProperty("--dark", (this.dark = dark));
+    this.islands.live(game, now);
+    this.landscape.show(game);
+    this.things.show(game, this.pointer, seconds, now);
     this.crowd.show(game, seconds, now);
-    this.labels.show(game);
+    this.labels.show(game, camera.scale);
 
-    camera.follow(project(game.here), calm ? Infinity : Math.min(seconds, 0.2));
+    camera.follow(project(game.here), game.overview, calm ? Infinity : Math.min(seconds, 0.2));
     const { origin, scale, scaleAtRest } = camera;
     for (const layer of [sky.behind, sky.inFront]) {
       layer.position.set(innerWidth / 2, innerHeight / 2 - 55 * scaleAtRest);
-      layer.scale.set(Math.max(scaleAtRest, innerHeight / 1000));
+      layer.scale.set(Math.max(innerWidth / 1640, innerHeight / 1000));
     }
+    sky.spire.x = (0.4 * innerWidth) / sky.behind.scale.x;
     const transform = `translate(${origin[0]}px, ${origin[1]}px) scale(${scale})`;
     if (transform === this.transform) return;
     this.land.position.set(...origin);
@@ -118,12 +139,12 @@ class Stage {
 
   private arrive(cell: CellId): void {
     const { game, camera, cell: from } = this;
-    const heading = DIRECTIONS.find((direction) => from !== null && neighbour(game.world, from, direction) === cell);
-    const { x, y } = heading ? berths()[heading] : { x: 0, y: -120 };
+    const heading = DIRECTIONS.find((direction) => from !== null && neighbour(game.world, cell, direction) === from);
+    const { x, y } = heading ? berthOf(game.scene.view.shape, heading) : { x: 0, y: 300 };
     camera.approachFrom(x, y);
-    [this.cell, this.upright] = [cell, isUpright()];
+    this.cell = cell;
     this.crowd.clear();
     this.sky.wear(lookOf(game.scene.view.biome));
-    this.islands.show(game.world, cell, clamp(camera.scaleAtRest * devicePixelRatio * 2, 1, 3));
+    this.islands.show(game.world, cell, clamp(camera.scaleAtRest * devicePixelRatio * 1.2, 0.9, 1.8));
   }
 }

@@ -1,14 +1,15 @@
 //! Company for the visitor: bots that potter about, stray to other islands, and drift back.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use api::Scene;
 use bot::Deed;
 use rules::limits::MAX_TRADED;
-use rules::{Action, Design, Direction, Kind, NodeId, Spot};
+use rules::{Action, Approach, Design, Direction, Kind, NodeId, Spot};
 use tokio::sync::watch;
 use tokio::time::sleep;
-use wire::{CellId, Data, PlayerId, Rng};
+use wire::{CellId, Data, PlayerId, Rng, Tick};
 
 use crate::Client;
 
@@ -24,14 +25,14 @@ const SAYINGS: [&str; 10] = [
     "Mind the edge.",
     "The next island over grows quite different things.",
     "A wild island is anybody's for the claiming.",
-    "One day I will build the Great Beacon.",
+    "One day the Skyspire will be finished. Bring it some floatstone!",
     "Give a bare node a minute, and it grows back.",
     "Lovely clouds today.",
 ];
 /// Between a bot's actions: slow enough for a person to follow.
 const PAUSE_MS: std::ops::Range<u64> = 1000..4000;
 /// Steps that a bot leaves between what it builds and anything else.
-const ELBOW_ROOM: i32 = 28;
+const ELBOW_ROOM: i32 = 18;
 
 pub fn name(peer: usize) -> String {
     let (round, name) = ((peer - 1) / NAMES.len(), NAMES[(peer - 1) % NAMES.len()]);
@@ -51,11 +52,41 @@ pub async fn play(client: Client, visitor: Client, summoned: watch::Receiver<boo
         let home = haunt.unwrap_or(scene.cell);
         let action = match oblige(&scene, client.player(), visitor.player()) {
             Some(action) => action,
-            None if *summoned.borrow() && scene.cell != home => Action::Sail { cell: home },
+            None if *summoned.borrow() && scene.cell != home => head_for(home, &scene, client.world().width),
             None => choose(&client, &scene, home, &mut rng),
         };
+        while let Approach::Walk(to) = approach(&client, &action).await {
+            if !matches!(client.act(Action::Walk { to }).await, api::Outcome::Saved { .. }) {
+                break;
+            }
+        }
         client.act(action).await;
     }
+}
+
+/// Waits until the action can be done, unless that takes a walk.
+async fn approach(client: &Client, action: &Action) -> Approach {
+    let Ok(Scene { view, satchel, tick, .. }) = client.look().await else { return Approach::Wait(0) };
+    let next = view.approach(client.player(), &satchel, tick, action);
+    if let Approach::Wait(ticks @ 1..) = next {
+        sleep(Duration::from_millis((ticks + 1) * 1000 / Tick::PER_SECOND)).await;
+    }
+    next
+}
+
+/// Under sail while the wind lasts, and then island by island.
+fn head_for(cell: CellId, scene: &Scene, width: u32) -> Action {
+    let [(x, y), (to_x, to_y)] = [scene.cell, cell].map(|cell| (cell.0 % width, cell.0 / width));
+    let direction = match (to_x.cmp(&x), to_y > y) {
+        _ if scene.view.sandbox || x.abs_diff(to_x) + y.abs_diff(to_y) <= scene.satchel.wind.into() => {
+            return Action::Sail { cell };
+        }
+        (Ordering::Greater, _) => Direction::East,
+        (Ordering::Less, _) => Direction::West,
+        (_, true) => Direction::South,
+        (_, false) => Direction::North,
+    };
+    Action::Cross { direction }
 }
 
 /// A newcomer's first offer should find a taker, so a bot accepts the visitor's, or gathers what that takes.
@@ -78,7 +109,7 @@ fn choose(client: &Client, scene: &Scene, home: CellId, rng: &mut Rng) -> Action
     let deed = match rng.u8(..100) {
         0..3 => return Action::Cross { direction: Direction::ALL[rng.usize(..Direction::ALL.len())] },
         3..5 if !recent.any(|line| line.text == saying) => return Action::Say { text: saying.into() },
-        5..11 if scene.cell != home => return Action::Sail { cell: home },
+        5..11 if scene.cell != home => return head_for(home, scene, client.world().width),
         5..50 => Deed::Walk,
         50..75 => Deed::Gather,
         75..87 => Deed::Craft,
@@ -86,7 +117,9 @@ fn choose(client: &Client, scene: &Scene, home: CellId, rng: &mut Rng) -> Action
         _ => Deed::Trade,
     };
     match bot::choose(deed, client.player(), &scene.view, &scene.satchel, scene.tick, &[], rng) {
-        Action::Build { design, .. } => build(scene, design, Spot::CENTRE.near(80, rng.u32(..)).ashore()),
+        Action::Build { design, .. } => {
+            build(scene, design, scene.view.shape.ashore(Spot::CENTRE.near(80, rng.u32(..))))
+        }
         action => action,
     }
 }

@@ -89,12 +89,13 @@ impl Launcher {
     }
 
     /// Founds the world or wakes it, and gives the address of the visitor's page.
-    pub async fn start(&mut self, peers: usize, name: &str) -> Result<String> {
+    pub async fn start(&mut self, peers: usize, name: &str, sandbox: bool) -> Result<String> {
         let old = self.processes.size();
         self.wanted = old.max(peers);
         if old == 0 {
+            let rules: &[_] = if sandbox { &["--sandbox"] } else { &[] };
             println!("Founding a world of {} peers...", self.wanted);
-            self.processes.start(VISITOR, &["new", "--local", "--name", name]).await?;
+            self.processes.start(VISITOR, &[&["new", "--local", "--name", name], rules].concat()).await?;
         } else {
             println!("Waking the world, with {} peers...", self.wanted);
             for peer in 0..old {

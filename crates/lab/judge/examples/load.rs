@@ -26,8 +26,20 @@ impl Island {
         let join = |key| {
             let (stale, coordinator, voters, satchel, mural, last_action) = Default::default();
             let (epoch, tick, view) = (Epoch(1), Tick(0), game.view());
-            let scene =
-                Scene { cell, epoch, version, tick, stale, coordinator, voters, view, satchel, mural, last_action };
+            let scene = Scene {
+                cell,
+                epoch,
+                version,
+                tick,
+                stale,
+                coordinator,
+                voters,
+                view,
+                satchel,
+                friends: Vec::new(),
+                mural,
+                last_action,
+            };
             let mut recorder = Recorder::new(key);
             recorder.life(Time(0), Life::Started);
             recorder.got(Time(0), &Reply::View { scene: Box::new(scene) });

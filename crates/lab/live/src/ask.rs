@@ -88,7 +88,8 @@ impl Auditors {
         let Some(Reply::Audit { audit, .. }) = self.ask(turn, Request::Audit { tag: 0, cell }).await else {
             return vec![Happening::AuditFailed(cell)];
         };
-        let listed = audit.view.pages.iter().chain(&audit.view.mural).map(|chunk| chunk.hash);
+        let listed =
+            audit.view.pages.iter().chain(&audit.view.mural).chain(&audit.ledger.terrain).map(|chunk| chunk.hash);
         let mut hashes: Vec<_> = seeded.map(|seeded| seeded.into_iter().chain(listed).collect()).unwrap_or_default();
         hashes.sort();
         hashes.dedup();

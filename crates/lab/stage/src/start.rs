@@ -8,13 +8,13 @@ use peer::placement::{Candidate, Domains, Spread, WIDER_NEIGHBOURHOOD};
 use peer::{Mark, stored};
 use rayon::prelude::*;
 use rules::limits::PAGE_BYTES;
-use rules::{Avatar, Cell, Effects, Ledger};
-use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Lineage, Map, MemberId, PlayerId};
+use rules::{Avatar, Cell, Effects, Ledger, PATCH_BYTES, PatchId, Shape};
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, Lineage, Map, MemberId, PlayerId};
 
 use crate::scenario::Nat;
 use crate::{PeerNo, Population, dice};
 
-/// One chunk of a cell's starting contents: a page of its logbook, or its mural.
+/// One chunk of a cell's starting contents: a page of its logbook, its mural, or a patch of its ground.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Page {
     seed: u64,
@@ -24,6 +24,19 @@ pub struct Page {
 }
 
 impl Page {
+    pub(crate) fn of_ground(seed: u64, cell: CellId, patch: PatchId) -> Self {
+        Self { seed, cell, index: GROUND + u32::from(patch.0), len: PATCH_BYTES as u32 }
+    }
+
+    fn patch(&self) -> Option<PatchId> {
+        self.index.checked_sub(GROUND).map(|id| PatchId(id as u8))
+    }
+
+    /// Its name in a simulation. A patch needs its true one, by which the rules check whoever settles it.
+    pub fn simulated(&self) -> ChunkRef {
+        if self.patch().is_some() { Blob::Bytes(self.bytes()).name() } else { self.stand_in() }
+    }
+
     /// Random bytes that no peer can compress or derive.
     pub fn bytes(&self) -> Bytes {
         let mut bytes = vec![0; self.len as usize];
@@ -114,7 +127,11 @@ impl StartingWorld {
             let id = CellId(id);
             let chunks: Vec<_> = pages(population, id).into_iter().map(|page| (name(page), page)).collect();
             let mut game = Cell::new(world, id);
-            let of_kind = |mural| chunks.iter().filter(move |(_, page)| (page.index == MURAL) == mural).map(|c| c.0);
+            let written = chunks.iter().filter(|(_, page)| page.patch().is_none());
+            let of_kind = |mural| written.clone().filter(move |(_, page)| (page.index == MURAL) == mural).map(|c| c.0);
+            for (chunk, patch) in chunks.iter().filter_map(|(chunk, page)| Some((*chunk, page.patch()?))) {
+                game.landscape(patch, chunk);
+            }
             game.furnish(of_kind(false).collect(), of_kind(true).next());
             let players: Vec<PlayerId> = avatars.iter().map(Avatar::player).collect();
             for avatar in avatars {
@@ -183,16 +200,28 @@ fn lineages(population: &Population) -> Vec<Lineage> {
 
 /// The index of the page that is a cell's mural.
 const MURAL: u32 = 0;
+/// And of the first that is a patch of ground.
+const GROUND: u32 = 1 << 31;
 
-/// The mural is the `view_kb` that a client needs at once, and pages hold the rest of the cell's size.
+/// The mural is the `view_kb` that a client needs at once, and pages hold the rest of the cell's size. Where players
+/// reshape the ground, that comes first: as much of the island as the size allows.
 fn pages(population: &Population, cell: CellId) -> Vec<Page> {
     let (seed, world) = (population.scenario().seed, &population.scenario().world);
     let (luck, sigma) = (dice::normal(&mut dice::rng(seed, "size", &[cell.0.into()])), world.cell_kb_sigma);
     let total = (1e3 * world.cell_kb * (sigma * luck - sigma * sigma / 2.0).exp()) as usize;
     let mural = (1e3 * world.view_kb) as usize;
+    let shape = Shape::of(population.world().seed, cell);
+    let land = (0..=u8::MAX).map(PatchId).filter(|patch| shape.ashore(patch.middle()).distance(patch.middle()) <= 12);
+    let most = if population.scenario().players.reshape > 0.0 { total.saturating_sub(mural) / PATCH_BYTES } else { 0 };
+    let ground: Vec<_> = land.take(most).map(|patch| Page::of_ground(seed, cell, patch)).collect();
+    let total = total - ground.len() * PATCH_BYTES;
     let rest = (mural..total).step_by(PAGE_BYTES).map(|start| PAGE_BYTES.min(total - start));
     let pages = (MURAL..).zip([mural].into_iter().chain(rest));
-    pages.filter(|(_, len)| *len > 0).map(|(index, len)| Page { seed, cell, index, len: len as u32 }).collect()
+    pages
+        .filter(|(_, len)| *len > 0)
+        .map(|(index, len)| Page { seed, cell, index, len: len as u32 })
+        .chain(ground)
+        .collect()
 }
 
 /// Gives each peer behind a NAT the open peer closest to its key, as it would itself.

@@ -46,5 +46,5 @@ pub fn home_of(world: &World, player: PlayerId) -> CellId {
 
 /// Where a founder starts: the middle of the map.
 pub(crate) fn middle(world: &World) -> CellId {
-    CellId((world.cells / world.width / 2 * world.width + world.width / 2).min(world.cells - 1))
+    game::Grid::of(world).middle()
 }

@@ -426,7 +426,7 @@ impl Routes {
     }
 
     /// For a cell that nobody is waiting for.
-    fn search(&mut self, net: &mut Net, cell: CellId) {
+    pub fn search(&mut self, net: &mut Net, cell: CellId) {
         if self.may_search(net, cell) {
             self.open_search(net, cell, false, 0);
         }

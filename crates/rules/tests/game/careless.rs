@@ -94,6 +94,45 @@ pub fn settle(seed: u64, steps: usize) -> Island {
     island
 }
 
+/// Two players who work for what they get: on the island with the Skyspire, or on one that the first claims.
+pub fn toil(seed: u64, steps: usize, at_home: bool) -> Island {
+    let (mut rng, mut island) = (Rng::with_seed(seed), Island::earnest(if at_home { 6 } else { 12 }, &[ADA]));
+    let _ = island.act(ADA, Action::Claim { title: "Haven".into() });
+    island.bestow(ADA, &[["plank"; 4], ["brick"; 4], ["rope", "skyheart", "star_pick", "driftwood"]].concat());
+    let _ = ["sawmill", "world_tree"].map(|design| island.act(ADA, build(design)));
+    island.welcome(BOB);
+    for _ in 0..steps {
+        let (player, spot) = (if rng.bool() { ADA } else { BOB }, Spot::CENTRE.near(rng.u8(1..100), rng.u32(..)));
+        let own = one_of(island.satchel(player).items, &mut rng);
+        let Some(building) = one_of(&island.view.buildings, &mut rng).map(|it| it.id) else { continue };
+        let action = match (rng.u8(..16), own) {
+            (0, _) => {
+                island.wait(rng.u64(..1500));
+                continue;
+            }
+            (1, _) if island.satchel(player).room() > 20 => {
+                let gift = one_of(["plank", "brick", "driftwood", "floatstone", "breeze", "fireworks"], &mut rng);
+                island.bestow(player, &vec![gift.unwrap_or("plank"); rng.u8(1..20).into()]);
+                continue;
+            }
+            (2..=4, _) => Some(Action::Gather { node: Some(NodeId(rng.u8(..11))) }),
+            (5, Some(item)) => Some(Action::Use { item: item.id }),
+            (6..=8, Some(item)) => Some(Action::Give { building, kind: item.kind }),
+            (9, Some(item)) => Some(Action::Put { chest: building, item: item.id }),
+            (10, _) => Some(Action::Harvest { building }),
+            (11, _) => one_of(Brush::ALL, &mut rng).map(|brush| Action::Sculpt {
+                brush,
+                size: rng.u8(..10),
+                spots: vec![spot],
+            }),
+            (12, _) => one_of(&island.view.terrain, &mut rng).map(|patch| island.settling(patch)),
+            (_, own) => own.map(|item| Action::Drop { item: item.id }),
+        };
+        action.map(|action| island.work(player, action));
+    }
+    island
+}
+
 /// Five players on two islands. `wait` lets time pass on one of them.
 pub fn play_with(seed: u64, steps: usize, wait: fn(&mut Island, u64)) -> [Island; 2] {
     let players = [1, 2, 3, 4, 5].map(|byte| PeerId([byte; 32]));

@@ -7,7 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 use wire::{CellId, Hash, PeerId, Rng, World, decode, encode};
 
-use crate::careless::{careless, play, settle};
+use crate::careless::{careless, play, settle, toil};
 use crate::island::*;
 
 fn survives<T: Serialize + DeserializeOwned + PartialEq + Debug>(value: &T) {
@@ -19,7 +19,7 @@ fn survives<T: Serialize + DeserializeOwned + PartialEq + Debug>(value: &T) {
 fn everything_survives_both_encodings() {
     let mut rng = Rng::with_seed(1);
     survives(catalog());
-    for island in play(1, 4000).into_iter().chain([settle(1, 4000)]) {
+    for island in play(1, 4000).into_iter().chain([settle(1, 4000), toil(1, 1000, true)]) {
         survives(&(island.cell.clone(), island.cell.ledger(), island.history.clone()));
         for player in island.cell.ledger().avatars {
             survives(&Vec::from_iter((0..100).map(|_| careless(&island, player, &mut rng))));
@@ -44,9 +44,10 @@ fn a_kind_that_is_not_in_the_catalog_does_not_decode() {
 
 #[test]
 fn an_untouched_cell_is_a_few_dozen_bytes_and_keeps_no_secret() {
-    let cell = |secret| encode(&Cell::new(&World::new(secret, u64::MAX, 200_000), CellId(199_999)));
+    let cell =
+        |secret| encode(&Cell::new(&World { sandbox: true, ..World::new(secret, u64::MAX, 200_000) }, CellId(199_999)));
     assert_eq!(cell([1; 32]), cell([2; 32]));
-    assert_eq!(cell([1; 32]).len(), 55);
+    assert_eq!(cell([1; 32]).len(), 63);
 }
 
 #[test]
@@ -56,7 +57,7 @@ fn an_avatar_costs_about_fifty_bytes_in_the_view_or_out_of_it() {
         cell.arrive(Avatar::new(PeerId([byte; 32]), ""), CellId(0), None, byte < 100, &mut out);
     }
     assert!(encode(&cell.view()).len() < 100 * 55);
-    assert!(encode(&cell).len() < 100 * 55 + 200 * 52);
+    assert!(encode(&cell).len() < 100 * 55 + 200 * 53);
 }
 
 /// Programs that gave different events for one log would fork the world, and only the rules' id keeps them apart.
@@ -68,7 +69,10 @@ fn the_rules_do_not_change_without_their_version() {
         .with::<Event>()
         .with::<Inscription>()
         .with::<Private>();
-    let history =
-        Hash::of(&encode(&(play(1, 4000).map(|island| (island.history, island.cell)), settle(1, 4000).history)));
+    let history = Hash::of(&encode(&(
+        play(1, 4000).map(|island| (island.history, island.cell)),
+        settle(1, 4000).history,
+        toil(1, 1000, true).history,
+    )));
     formats::check!("game", limits::RULES_VERSION, format!("{schema}\nrules {}\nrandom play {history:.16}\n", id()));
 }

@@ -6,7 +6,7 @@ use driftmoor_rules::*;
 use proptest::prelude::*;
 use wire::{Rng, Tick, decode, encode};
 
-use crate::careless::{play, play_with, settle};
+use crate::careless::{play, play_with, settle, toil};
 use crate::island::*;
 
 proptest! {
@@ -16,6 +16,7 @@ proptest! {
     fn events_tell_the_whole_story_and_no_item_is_made_twice(seed: u64) {
         let islands = play(seed, 2000);
         settle(seed, 1000);
+        toil(seed, 500, seed % 2 == 0);
         let entries = islands.iter().flat_map(|island| &island.history).flat_map(|(_, event)| event.ledger());
         let mut made = BTreeSet::new();
         for entry in entries {
@@ -46,9 +47,9 @@ proptest! {
     #[test]
     fn no_event_however_garbled_or_misplaced_causes_a_panic(seed: u64) {
         let ([mut island, other], mut rng) = (play(seed, 500), Rng::with_seed(seed));
-        let settled = settle(seed, 500);
+        let (settled, toiled) = (settle(seed, 500), toil(seed, 300, true));
         let mut satchel = Satchel::default();
-        for (_, event) in island.history.iter().chain(&other.history).chain(&settled.history).cycle().take(5000) {
+        for (_, event) in island.history.iter().chain(&other.history).chain(&settled.history).chain(&toiled.history).cycle().take(5000) {
             let mut bytes = encode(event).to_vec();
             let index = rng.usize(..bytes.len());
             bytes[index] = rng.u8(..);
@@ -64,6 +65,13 @@ proptest! {
 fn careless_players_bring_about_every_sort_of_event() {
     let [island, _] = play(1, 4000);
     let settled = settle(1, 4000);
-    let sorts: BTreeSet<_> = island.history.iter().chain(&settled.history).map(|(_, event)| encode(event)[0]).collect();
-    assert_eq!(sorts.len(), 31);
+    let toiled = toil(1, 1000, true);
+    let sorts: BTreeSet<_> = island
+        .history
+        .iter()
+        .chain(&settled.history)
+        .chain(&toiled.history)
+        .map(|(_, event)| encode(event)[0])
+        .collect();
+    assert_eq!(sorts.len(), 35);
 }

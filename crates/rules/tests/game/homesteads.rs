@@ -13,21 +13,21 @@ fn claim(title: &str) -> Action {
 }
 
 /// Ada's, with Bob as a guest.
-fn homestead() -> Island {
+pub fn homestead() -> Island {
     let mut island = Island::with(&[ADA]);
     island.act(ADA, claim("Haven")).unwrap();
     island.welcome(BOB);
     island
 }
 
-fn try_raising(island: &mut Island, design: &str) -> Result<BuildingId, Breach> {
+pub fn try_raising(island: &mut Island, design: &str) -> Result<BuildingId, Breach> {
     let cost = &design.parse::<Design>().unwrap().info().cost;
     let kinds = cost.kinds.iter().map(|kind| kind.info().id.as_str());
     island.bestow(ADA, &Vec::from_iter(kinds.chain(std::iter::repeat_n("amber", cost.any.into()))));
     island.act(ADA, build(design)).map(|_| island.view.buildings.last().unwrap().id)
 }
 
-fn raise(island: &mut Island, design: &str) -> BuildingId {
+pub fn raise(island: &mut Island, design: &str) -> BuildingId {
     try_raising(island, design).unwrap()
 }
 
@@ -87,7 +87,7 @@ fn a_guest_may_gather_and_write_but_change_nothing_until_it_is_shared() {
         Action::Paint { data: data(3, 1) },
         Action::Pave { surface: Surface::all().next(), tiles: vec![Tile::under(Spot::CENTRE)] },
         Action::Price { stall, price: Some(kind("amber")) },
-        Action::Move { building: chest, to: Spot { x: 128, y: 225 } },
+        Action::Move { building: chest, to: Spot { x: 128, y: 190 } },
         Action::Remove { building: garden },
     ];
     let all_refused = |island: &mut Island| {
@@ -179,10 +179,35 @@ fn a_stall_sells_while_its_owner_is_away_and_only_at_the_price_that_the_buyer_na
 }
 
 #[test]
-fn only_land_can_be_paved_and_all_of_it_is_under_two_kilobytes() {
+fn only_land_can_be_paved_and_all_of_it_is_a_few_kilobytes() {
     let mut island = homestead();
     let (bare, surface) = (wire::encode(&island.view).len(), Surface::all().next());
-    let laid = (0..=1100).filter(|tile| island.act(ADA, Action::Pave { surface, tiles: vec![Tile(*tile)] }).is_ok());
-    assert_eq!(laid.count(), 500);
-    assert!(wire::encode(&island.view).len() < bare + 2000);
+    let laid = (0..=4200).filter(|tile| island.act(ADA, Action::Pave { surface, tiles: vec![Tile(*tile)] }).is_ok());
+    assert!((1700..2000).contains(&laid.count()));
+    assert!(wire::encode(&island.view).len() < bare + 6000);
+}
+
+#[test]
+fn a_workshop_works_through_what_is_put_in_it_and_saves_up_no_idle_time() {
+    let mut island = homestead();
+    let mill = raise(&mut island, "sawmill");
+    let every = u64::from(island.view.building(mill).unwrap().design.info().every.unwrap());
+    let feed = |island: &mut Island, what, count| {
+        island.bestow(ADA, &vec![what; count]);
+        let items = island.satchel(ADA).items.into_iter().filter(|item| item.kind == kind(what));
+        items.map(|item| island.act(ADA, Action::Put { chest: mill, item: item.id })).last().unwrap().map(drop)
+    };
+    assert_eq!(feed(&mut island, "amber", 1), Err(Breach::NotWanted));
+    island.wait(10 * HOUR);
+    feed(&mut island, "driftwood", 8).unwrap();
+    island.wait(3 * every - 1);
+    assert_eq!(harvest_all(&mut island, mill), 2);
+    island.wait(10 * HOUR);
+    // The six that are done stay done, and the two new ones take their time.
+    feed(&mut island, "driftwood", 2).unwrap();
+    let harvests = [every - 1, 1, every, HOUR].map(|ticks| {
+        island.wait(ticks);
+        harvest_all(&mut island, mill)
+    });
+    assert_eq!((harvests, island.satchel(ADA).count(kind("plank"))), ([6, 1, 1, 0], 10));
 }

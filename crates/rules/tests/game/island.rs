@@ -14,6 +14,11 @@ pub fn world() -> World {
     World { sandbox: true, ..World::new([0xa5; 32], 7, 23) }
 }
 
+/// The same map, with the whole game's costs. Cell 12 is its hearth.
+pub fn in_earnest() -> World {
+    World { sandbox: false, ..world() }
+}
+
 pub fn kind(id: &str) -> Kind {
     id.parse().unwrap()
 }
@@ -38,6 +43,12 @@ pub struct Island {
 impl Island {
     pub fn at(id: u32) -> Self {
         Self::watch(Cell::new(&world(), CellId(id)))
+    }
+
+    pub fn earnest(id: u32, players: &[PlayerId]) -> Self {
+        let mut island = Self::watch(Cell::new(&in_earnest(), CellId(id)));
+        players.iter().for_each(|player| island.welcome(*player));
+        island
     }
 
     pub fn watch(cell: Cell) -> Self {
@@ -125,6 +136,25 @@ impl Island {
         NodeId(self.view.nodes.iter().position(|node| node.kind == kind(id)).unwrap() as u8)
     }
 
+    /// Walks and waits as a client would, and then acts.
+    pub fn work(&mut self, player: PlayerId, action: Action) -> Result<Event, Breach> {
+        loop {
+            match self.view.approach(player, &self.satchel(player), self.cell.tick(), &action) {
+                Approach::Walk(to) => _ = self.act(player, Action::Walk { to })?,
+                Approach::Wait(0) => return self.act(player, action),
+                Approach::Wait(ticks) => self.wait(ticks),
+            }
+        }
+    }
+
+    /// The action that settles a patch, with its present contents.
+    pub fn settling(&self, patch: &Patch) -> Action {
+        Action::Settle {
+            patch: patch.id,
+            old: Data(patch.chunk.map(|name| self.chunks[&name].clone()).unwrap_or_default()),
+        }
+    }
+
     /// Gathers one item, first waiting for it to grow if need be.
     pub fn gather(&mut self, player: PlayerId, id: &str) -> Item {
         loop {
@@ -149,8 +179,10 @@ impl Island {
 
     /// Hands a player things out of thin air, by way of a journey.
     pub fn bestow(&mut self, player: PlayerId, kinds: &[&str]) {
+        let wind = self.satchel(player).wind;
         let avatar = self.change(|cell, out| cell.depart(player, CellId(22), out)).unwrap();
         let (name, mut satchel): (String, Satchel) = wire::decode(&avatar.pack()).unwrap();
+        satchel.wind = wind;
         let ids = (self.history.len() as u64 * 100..).map(|serial| ItemId { cell: CellId(22), serial });
         satchel.items.extend(ids.zip(kinds).map(|(id, name)| Item { id, kind: kind(name) }));
         let avatar = Avatar::unpack(player, &encode(&(name, satchel))).unwrap();

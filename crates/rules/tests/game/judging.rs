@@ -17,7 +17,15 @@ fn events_that_the_rules_would_not_give_are_not_permitted() {
 
     let forged = [
         (Event::Walked { who: Slot(3), to: at }, "the actor is not present"),
-        (Event::Walked { who, to: Spot { x: 0, y: 0 } }, "the spot is in the open sky"),
+        (
+            Event::Returned {
+                slot: Slot(3),
+                player: wire::PeerId([9; 32]),
+                name: "Dee".into(),
+                at: Spot { x: 0, y: 0 },
+            },
+            "the spot is in the open sky",
+        ),
         (Event::Gathered { who, node, item: wood }, "the item is not the next that the node would give"),
         (Event::Gathered { who, node, item: next("skyheart") }, "the item is not the next that the node would give"),
         (Event::CraftBegun { who, item: next("plank"), used: vec![wood] }, "what was used up is not what it costs"),

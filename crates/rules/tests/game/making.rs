@@ -12,16 +12,42 @@ fn a_walk_needs_no_more_events_and_stops_at_the_shore() {
     let start = island.spot(ADA);
     island.act(ADA, Action::Walk { to: Spot { x: 255, y: 128 } }).unwrap();
     island.wait(10);
-    assert!((38..=40).contains(&start.distance(island.spot(ADA))));
-    island.wait(50);
-    assert_eq!(island.spot(ADA), Spot { x: 227, y: 128 });
+    assert!((18..=20).contains(&start.distance(island.spot(ADA))));
+    island.wait(100);
+    let Spot { x, y } = island.spot(ADA);
+    assert!(y == 128 && island.view.shape.is_land(Spot { x, y }) && !island.view.shape.is_land(Spot { x: x + 1, y }));
     assert_eq!(island.history.len(), 2);
 }
 
 #[test]
 fn every_waypoint_leads_to_land() {
-    for spot in (0..=u16::MAX).map(|both| Spot { x: both as u8, y: (both >> 8) as u8 }) {
-        assert!(Spot::CENTRE.distance(spot.ashore()) <= ISLAND_RADIUS);
+    for shape in [0, 1, 77, u16::MAX].map(Shape) {
+        assert!(everywhere().all(|spot| shape.is_land(shape.ashore(spot))));
+    }
+}
+
+fn everywhere() -> impl Iterator<Item = Spot> {
+    (0..=u16::MAX).map(|both| Spot { x: both as u8, y: (both >> 8) as u8 })
+}
+
+#[test]
+fn neighbours_differ_in_shape_and_all_that_they_begin_with_is_on_land_and_apart() {
+    let world = wire::World::new([0; 32], 3, 200_000);
+    let view = |cell| Cell::new(&world, CellId(cell)).view();
+    for [a, b] in (0..20).map(|cell| [view(cell).shape, view(cell + 1).shape]) {
+        assert!(everywhere().filter(|spot| a.is_land(*spot) != b.is_land(*spot)).count() > 2000);
+    }
+    for View { shape, nodes, .. } in (0..20_000).map(view) {
+        let fixed = nodes.iter().filter(|node| !node.is_creature()).map(|node| node.at);
+        let spots = Vec::from_iter(
+            fixed.chain([Spot::MURAL, Spot::SPIRE]).chain(Direction::ALL.map(|side| shape.landing(side))),
+        );
+        assert!(
+            spots
+                .iter()
+                .enumerate()
+                .all(|(n, a)| shape.is_land(*a) && spots[..n].iter().all(|b| a.distance(*b) > REACH))
+        );
     }
 }
 
@@ -88,11 +114,13 @@ fn everything_in_the_catalog_can_be_had_and_the_best_takes_more_than_one_biome()
         had
     };
     let wild = Biome::all().flat_map(|biome| biome.info().resources.clone());
+    let shed = Kind::all().filter(|kind| kind.info().creature.is_some());
+    let wild = wild.chain(Biome::all().map(|biome| biome.info().vein)).chain(shed);
     let grown = wild.clone().filter_map(|seed| seed.info().grows);
     let everywhere = within_reach(wild.chain(grown).chain(Design::all().filter_map(|it| it.info().yields)).collect());
     assert!(Kind::all().all(|kind| everywhere.contains(&kind)));
     assert!(Biome::all().all(|biome| !within_reach(biome.info().resources.clone()).contains(&kind("skyheart"))));
-    assert!(Design::all().all(|design| design.info().cost.count() > 0));
+    assert!(Design::all().all(|design| design.info().shared || design.info().cost.count() > 0));
     assert!(Kind::all().all(|each| kind(&each.info().id) == each), "an id is used twice");
 }
 
@@ -117,15 +145,15 @@ fn nothing_is_built_inside_anything_else() {
     let cairn_at = |at| Action::Build { design: "cairn".parse().unwrap(), at: Some(at), inscription: data(0, 0) };
     island.gather_many(ADA, "floatstone", 6);
     island.act(ADA, cairn_at(Spot::CENTRE)).unwrap();
-    for taken in [Spot::CENTRE, Spot { x: 135, y: 128 }, island.view.nodes[3].at, Spot::MURAL] {
+    for taken in [Spot::CENTRE, Spot { x: 131, y: 128 }, island.view.nodes[3].at, Spot::MURAL, Spot { x: 0, y: 0 }] {
         assert_eq!(island.act(ADA, cairn_at(taken)), Err(Breach::SiteTaken));
     }
-    island.act(ADA, cairn_at(Spot { x: 136, y: 128 })).unwrap();
+    island.act(ADA, cairn_at(Spot { x: 132, y: 128 })).unwrap();
 
     // With no site named, it goes beside whatever the builder is standing at.
     island.wait(100);
     let Ok(Event::Built { at, .. }) = island.act(ADA, build("cairn")) else { panic!() };
-    assert_eq!(at.distance(Spot { x: 136, y: 128 }), 8);
+    assert_eq!(at.distance(Spot { x: 132, y: 128 }), 4);
 }
 
 #[test]

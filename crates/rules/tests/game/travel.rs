@@ -50,7 +50,7 @@ fn a_traveller_lands_on_the_near_shore_with_everything_and_the_craft_finished() 
     west.send(ADA, &mut east);
     assert_eq!((west.cell.holds(ADA), west.cell.next_due(), west.cell.ledger().items), (false, None, vec![]));
     assert_eq!(east.satchel(ADA).items, owned);
-    assert!(east.spot(ADA).x < 64);
+    assert!(east.spot(ADA).distance(east.view.shape.landing(Direction::West)) <= limits::LANDING_REACH);
 }
 
 #[test]
@@ -95,4 +95,28 @@ fn a_name_is_printable_short_and_never_empty() {
     assert_eq!(name("  A\u{1b}da\u{202e}\n"), "Ada");
     assert_eq!(name("☁☁☁☁☁☁☁☁"), "☁☁☁☁☁☁");
     assert_eq!(name("\t"), "Drifter 0101");
+}
+
+#[test]
+fn crossing_takes_a_walk_to_the_shore_and_sailing_takes_wind_unless_it_leads_home() {
+    let (mut home, mut far, mut next) =
+        (Island::earnest(0, &[ADA]), Island::earnest(22, &[]), Island::earnest(21, &[]));
+    home.act(ADA, Action::Claim { title: "Haven".into() }).unwrap();
+    home.send(ADA, &mut far);
+    assert_eq!(far.satchel(ADA).wind, limits::FIRST_WIND - 6);
+
+    let west = Action::Cross { direction: Direction::West };
+    assert_eq!(far.cell.destination(ADA, &west), Some(Err(Breach::TooFar)));
+    assert_eq!(far.work(ADA, west.clone()), Err(Breach::NeedsTransfer));
+    assert_eq!(far.cell.destination(ADA, &west), Some(Ok(CellId(21))));
+    far.send(ADA, &mut next);
+    assert_eq!(next.satchel(ADA).wind, 6);
+
+    let sail = |cell| Action::Sail { cell: CellId(cell) };
+    assert_eq!(next.cell.destination(ADA, &sail(4)), Some(Err(Breach::Becalmed)));
+    next.bestow(ADA, &["breeze"]);
+    next.act(ADA, Action::Use { item: next.satchel(ADA).items[0].id }).unwrap();
+    assert_eq!(next.cell.destination(ADA, &sail(4)), Some(Ok(CellId(4))));
+    next.send(ADA, &mut home);
+    assert_eq!(home.satchel(ADA).wind, 11);
 }

@@ -1,9 +1,9 @@
 // Generated from the Rust sources by `cargo xtask types`. Do not edit.
 
 /**
- * Nothing is ever too far away: an action takes effect at once, and the avatar walks over by itself.
+ * Only gathering and crossing need the avatar to be near. The rest take effect at once, and it walks over by itself.
  */
-export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | null, } } | { "craft": { kind: Kind, } } | { "build": { design: Design, at: Spot | null, inscription: Data, } } | { "drop": { item: ItemId, } } | { "pick_up": { item: ItemId, } } | { "put": { chest: BuildingId, item: ItemId, } } | { "take": { chest: BuildingId, item: ItemId, } } | { "offer": { to: PeerId | null, give: Array<ItemId>, want: Array<Kind>, } } | { "accept": { from: Slot, offer: OfferId, } } | { "cancel": { offer: OfferId, } } | { "say": { text: string, } } | { "write": { data: Data, } } | { "paint": { data: Data, } } | { "cross": { direction: Direction, } } | { "sail": { cell: CellId, } } | { "rename": { name: string, } } | { "claim": { title: string, } } | { "abandon": Record<string, never> } | { "share": { player: PeerId, } } | { "unshare": { player: PeerId, } } | { "move": { building: BuildingId, to: Spot, } } | { "remove": { building: BuildingId, } } | { "pave": { surface: Surface | null, tiles: Array<Tile>, } } | { "plant": { garden: BuildingId, item: ItemId, } } | { "harvest": { building: BuildingId, } } | { "price": { stall: BuildingId, price: Kind | null, } } | { "buy": { stall: BuildingId, item: ItemId, price: Kind, } };
+export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | null, } } | { "craft": { kind: Kind, } } | { "build": { design: Design, at: Spot | null, inscription: Data, } } | { "drop": { item: ItemId, } } | { "pick_up": { item: ItemId, } } | { "put": { chest: BuildingId, item: ItemId, } } | { "take": { chest: BuildingId, item: ItemId, } } | { "offer": { to: PeerId | null, give: Array<ItemId>, want: Array<Kind>, } } | { "accept": { from: Slot, offer: OfferId, } } | { "cancel": { offer: OfferId, } } | { "say": { text: string, } } | { "write": { data: Data, } } | { "paint": { data: Data, } } | { "cross": { direction: Direction, } } | { "sail": { cell: CellId, } } | { "rename": { name: string, } } | { "claim": { title: string, } } | { "abandon": Record<string, never> } | { "share": { player: PeerId, } } | { "unshare": { player: PeerId, } } | { "move": { building: BuildingId, to: Spot, } } | { "remove": { building: BuildingId, } } | { "pave": { surface: Surface | null, tiles: Array<Tile>, } } | { "plant": { garden: BuildingId, item: ItemId, } } | { "harvest": { building: BuildingId, } } | { "price": { stall: BuildingId, price: Kind | null, } } | { "buy": { stall: BuildingId, item: ItemId, price: Kind, } } | { "use": { item: ItemId, } } | { "give": { building: BuildingId, kind: Kind, } } | { "sculpt": { brush: Brush, size: number, spots: Array<Spot>, } } | { "settle": { patch: PatchId, old: Data, } } | { "letter": { name: string, letter: Letter, } } | { "keep_copy": { friend: PeerId, name: string, letter: Letter, } } | { "forget": { friend: PeerId, } };
 
 /**
  * Names one action of one player for ever, so that a retry can be told from a new action.
@@ -35,7 +35,7 @@ outbound: Array<Outbound>, };
  */
 export type Biome = string;
 
-export type BiomeInfo = { id: string, name: string, resources: Array<Kind>, };
+export type BiomeInfo = { id: string, name: string, resources: Array<Kind>, vein: Kind, };
 
 /**
  * Names one invite, and so everybody who was admitted through it, with all whom they invited.
@@ -45,7 +45,12 @@ export type Branch = Hash;
 /**
  * Why an action is against the rules, in words for the player.
  */
-export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale";
+export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting";
+
+/**
+ * The first three change heights. Each of the rest lays a colour, whose number is its place among them.
+ */
+export type Brush = "raise" | "dig" | "level" | "wild" | "sand" | "moss" | "heather" | "clay" | "snow";
 
 export type Building = { id: BuildingId, design: Design, at: Spot,
 /**
@@ -102,6 +107,8 @@ any: number, };
  */
 export type Craft = { item: Item, ready: Tick, };
 
+export type Creature = { name: string, hours: Hours, };
+
 /**
  * What one building is making.
  */
@@ -110,6 +117,12 @@ export type Crop = { building: BuildingId, kind: Kind,
  * When the oldest item that has not been harvested is, or was, ready.
  */
 ripe: Tick, };
+
+export type Dab = { brush: Brush,
+/**
+ * Its radius, in steps.
+ */
+size: number, at: Spot, };
 
 /**
  * Bytes that a client sends or reads: base64 in JSON.
@@ -145,11 +158,23 @@ every: number | null,
 /**
  * What it makes, unless that depends on what is planted in it.
  */
-yields: Kind | null, sells: boolean,
+yields: Kind | null,
+/**
+ * It is a workshop: each item that it makes uses up one of these, from among those put into it.
+ */
+input: Kind | null, sells: boolean,
 /**
  * While it stands, everything on the island is made twice as fast.
  */
-hastens: boolean, };
+hastens: boolean,
+/**
+ * What it grows by, once it is built.
+ */
+stages: Array<Stage>,
+/**
+ * Nobody builds it: a world has one, for everybody to finish.
+ */
+shared: boolean, };
 
 /**
  * North is towards row 0, and west towards column 0.
@@ -172,12 +197,18 @@ crumbled: BuildingId | null,
 /**
  * The page of the logbook that the inscription filled.
  */
-sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } } | { "claimed": { who: Slot, cell: CellId, title: string, } } | { "abandoned": { who: Slot, } } | { "shared": { who: Slot, player: PeerId, } } | { "unshared": { who: Slot, player: PeerId, } } | { "moved": { who: Slot, building: BuildingId, to: Spot, } } | { "removed": { who: Slot, building: BuildingId, } } | { "paved": { who: Slot, surface: Surface | null, tiles: Array<Tile>, } } | { "planted": { who: Slot, garden: BuildingId, item: Item, first: boolean, } } | { "harvested": { who: Slot, building: BuildingId, item: Item, } } | { "priced": { who: Slot, stall: BuildingId, price: Kind | null, } } | { "bought": { who: Slot, stall: BuildingId, got: Item, gave: Item, } };
+sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } } | { "claimed": { who: Slot, cell: CellId, title: string, } } | { "abandoned": { who: Slot, } } | { "shared": { who: Slot, player: PeerId, } } | { "unshared": { who: Slot, player: PeerId, } } | { "moved": { who: Slot, building: BuildingId, to: Spot, } } | { "removed": { who: Slot, building: BuildingId, } } | { "paved": { who: Slot, surface: Surface | null, tiles: Array<Tile>, } } | { "planted": { who: Slot, garden: BuildingId, item: Item, first: boolean, } } | { "harvested": { who: Slot, building: BuildingId, item: Item, input: Item | null, } } | { "priced": { who: Slot, stall: BuildingId, price: Kind | null, } } | { "bought": { who: Slot, stall: BuildingId, got: Item, gave: Item, } } | { "used": { who: Slot, item: Item, } } | { "gave": { who: Slot, building: BuildingId, used: Array<Item>, } } | { "sculpted": { who: Slot, brush: Brush, size: number, spots: Array<Spot>, } } | { "settled": { who: Slot, patch: PatchId, chunk: ChunkRef, } };
 
 /**
  * Something that a player has done at least once. The page shows them goals by these.
  */
-export type Feat = "gathered" | "crafted" | "traded" | "built" | "departed" | "claimed" | "planted" | "harvested" | "priced";
+export type Feat = "gathered" | "crafted" | "traded" | "built" | "departed" | "claimed" | "planted" | "harvested" | "priced" | "used" | "gave" | "sculpted";
+
+export type Festival = {
+/**
+ * The name of whoever called it.
+ */
+host: string, ends: Tick, };
 
 /**
  * A present avatar, as others see it.
@@ -222,6 +253,8 @@ export type Hosted = { cell: CellId, role: Role, epoch: Epoch, coordinator: Peer
  * Voters that this peer can reach, itself included.
  */
 voters_up: number, awake: boolean, };
+
+export type Hours = "day" | "night";
 
 /**
  * One invite, and those who came by it.
@@ -284,7 +317,31 @@ export type KindInfo = { id: string, name: string, about: string,
 /**
  * What a garden yields in which this is planted.
  */
-grows: Kind | null, };
+grows: Kind | null,
+/**
+ * The ticks that bare hands take to gather one.
+ */
+takes: number,
+/**
+ * The least `power` that can gather it at all.
+ */
+hardness: number,
+/**
+ * Above zero, it is a pick. The best that an avatar carries counts.
+ */
+power: number,
+/**
+ * What sheds it, if it does not grow.
+ */
+creature: Creature | null,
+/**
+ * The leagues of wind that using it gives.
+ */
+wind: number,
+/**
+ * Using it calls a festival.
+ */
+festive: boolean, };
 
 /**
  * All that a cell holds.
@@ -297,7 +354,25 @@ avatars: Array<PeerId>,
 /**
  * Avatars are named by player here, never by slot.
  */
-items: Array<[Item, Place]>, pages: Array<ChunkRef>, open_page: Data, mural: ChunkRef | null, };
+items: Array<[Item, Place]>, pages: Array<ChunkRef>, open_page: Data, mural: ChunkRef | null, terrain: Array<ChunkRef>, };
+
+export type Letter = {
+/**
+ * In milliseconds since 1970, by the writer's clock. It only orders letters.
+ */
+sent: number,
+/**
+ * With none, it is a calling card, which only says who and where the writer is.
+ */
+text: string,
+/**
+ * The writer's homestead.
+ */
+home: CellId | null,
+/**
+ * An island to which the reader is invited.
+ */
+festival: CellId | null, };
 
 export type Limit = "disk" | "upload";
 
@@ -312,7 +387,7 @@ export type Line = { name: string, text: string, };
 export type Litter = { item: Item, at: Spot, };
 
 /**
- * Somewhere that one kind of resource grows.
+ * Somewhere that one kind of resource grows, or the haunt of a creature that sheds it.
  */
 export type Node = { kind: Kind, at: Spot,
 /**
@@ -350,10 +425,34 @@ export type Outbound = { player: PeerId, to: CellId, items: Array<Item>, };
  */
 export type Outcome = { "saved": { cell: CellId, version: Version, } } | { "against_rules": { why: Breach, } } | { "refused": { why: Refusal, } } | "unknown";
 
+export type Patch = { id: PatchId,
+/**
+ * Null until it is first settled.
+ */
+chunk: ChunkRef | null,
+/**
+ * Oldest first.
+ */
+dabs: Array<Dab>, };
+
+/**
+ * Counted row by row from the north-west, 16 to a row.
+ */
+export type PatchId = number;
+
 /**
  * A peer's public key.
  */
 export type PeerId = string;
+
+/**
+ * Somebody who has written to the player, or been written to.
+ */
+export type PenFriend = { player: PeerId, name: string,
+/**
+ * From the friend, and to them. Each is oldest first, and only its last may be a calling card.
+ */
+received: Array<Letter>, sent: Array<Letter>, };
 
 /**
  * Where an item is, as one cell sees it.
@@ -375,7 +474,11 @@ export type Price = { stall: BuildingId, kind: Kind, };
  */
 export type Reach = "unknown" | "open" | "cone" | "symmetric";
 
-export type Recipe = { makes: Kind, cost: Cost, ticks: number, };
+export type Recipe = { makes: Kind, cost: Cost, ticks: number,
+/**
+ * A building that must stand on the island.
+ */
+needs: Design | null, };
 
 export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken";
 
@@ -431,7 +534,11 @@ feats: Array<Feat>,
 /**
  * The player's homestead.
  */
-home: CellId | null, };
+home: CellId | null,
+/**
+ * The leagues that the player can sail.
+ */
+wind: number, };
 
 /**
  * All that a player needs in order to act in a cell.
@@ -442,6 +549,10 @@ export type Scene = { cell: CellId, epoch: Epoch, version: Version, tick: Tick,
  */
 stale: Staleness | null, coordinator: PeerId | null, voters: Array<PeerId>, view: View, satchel: Satchel,
 /**
+ * The player's mailbox, in a peek at the cell that takes their post. Otherwise empty.
+ */
+friends: Array<PenFriend>,
+/**
  * The contents of the view's mural. Empty if there is none, or if it could not be had.
  */
 mural: Data,
@@ -451,15 +562,22 @@ mural: Data,
 last_action: ActionId, };
 
 /**
+ * Picks one of 65,536 outlines.
+ */
+export type Shape = number;
+
+/**
  * Names a present avatar within one cell in a byte or two, where its key would take 32. It is given to another
  * once the avatar has left or departed.
  */
 export type Slot = number;
 
 /**
- * A place in a cell, in steps east and south. The land is a disc of radius 100 around (128, 128).
+ * A place in a cell, in steps east and south. The land lies around (128, 128), as its [`Shape`] says.
  */
 export type Spot = { x: number, y: number, };
+
+export type Stage = { name: string, wants: Array<[Kind, number]>, };
 
 /**
  * Why a view may lack saved actions. What it does show was committed.
@@ -558,7 +676,7 @@ promised: number, };
 export type Tick = number;
 
 /**
- * A square of ground, counted row by row from the north-west, 32 to a row.
+ * A square of ground, counted row by row from the north-west, 64 to a row.
  */
 export type Tile = number;
 
@@ -583,7 +701,11 @@ sent: Record<string, number>, };
  */
 export type Version = number;
 
-export type View = { cell: CellId, biome: Biome, nodes: Array<Node>,
+export type View = { cell: CellId, biome: Biome, shape: Shape,
+/**
+ * Gathering takes no reach, time or tools here, crafting no workshop, and travel no wind.
+ */
+sandbox: boolean, nodes: Array<Node>,
 /**
  * Indexed by slot. It never ends in a vacancy.
  */
@@ -607,7 +729,15 @@ serial: number,
 /**
  * Null on common land.
  */
-homestead: Homestead | null, };
+homestead: Homestead | null,
+/**
+ * The patches of ground that have been shaped, in order. Their chunks are read on demand.
+ */
+terrain: Array<Patch>, works: Array<Work>,
+/**
+ * The last that was called. It may have ended.
+ */
+festival: Festival | null, };
 
 export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories" | { "not_admitted": { admission: Admission, } };
 
@@ -641,6 +771,19 @@ export type Walk = { from: Spot, to: Spot, since: Tick, };
  * An avatar, named as its event names it.
  */
 export type Who = { "slot": Slot } | { "player": PeerId };
+
+/**
+ * How far a building has grown, once anything has been given to it.
+ */
+export type Work = { building: BuildingId,
+/**
+ * How many stages are finished.
+ */
+stage: number,
+/**
+ * Towards the next, in the order of what that wants.
+ */
+given: Array<number>, };
 
 /**
  * The public part of a [`wire::World`].

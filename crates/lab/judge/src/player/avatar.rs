@@ -5,7 +5,10 @@
 //! explained by an event that others saw, or by an action of which nobody saw the event.
 
 use api::Position;
-use rules::{Action, Event, Item, ItemId, LedgerEntry, Place, Slot, limits::MAX_TRADED};
+use rules::{
+    Action, Event, Item, ItemId, LedgerEntry, Place, Slot,
+    limits::{MAX_CARRIED, MAX_TRADED},
+};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Map, Version};
 
@@ -46,12 +49,13 @@ impl Leeway {
             Action::Gather { .. } | Action::Harvest { .. } => Self { gains: 1, ..none },
             Action::Craft { kind } => Self { gains: 1, losses: kind.recipe().map_or(0, |r| r.cost.count()), ..none },
             Action::Build { design, .. } => Self { losses: design.info().cost.count(), ..none },
-            Action::Drop { item } | Action::Put { item, .. } | Action::Plant { item, .. } => {
+            Action::Drop { item } | Action::Put { item, .. } | Action::Plant { item, .. } | Action::Use { item } => {
                 Self { may_lose: vec![*item], ..none }
             }
             Action::PickUp { item } | Action::Take { item, .. } => Self { may_gain: vec![*item], ..none },
             Action::Buy { item, .. } => Self { may_gain: vec![*item], losses: 1, ..none },
             Action::Offer { give, want, .. } => Self::of_offer(give.iter().copied(), want.len()),
+            Action::Give { .. } => Self { losses: MAX_CARRIED, ..none },
             Action::Accept { .. } => Self { gains: MAX_TRADED, losses: MAX_TRADED, ..none },
             _ => Self { crossings: usize::from(action.is_crossing()), ..none },
         }

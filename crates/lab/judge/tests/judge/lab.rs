@@ -206,7 +206,20 @@ impl Lab {
         let (tick, view, satchel) = (game.tick(), game.view(), game.satchel(key(peer)).unwrap_or_default());
         let (stale, coordinator, voters, mural, last_action) = Default::default();
         let (epoch, version) = (Epoch(1), *version);
-        Box::new(Scene { cell, epoch, version, tick, stale, coordinator, voters, view, satchel, mural, last_action })
+        Box::new(Scene {
+            cell,
+            epoch,
+            version,
+            tick,
+            stale,
+            coordinator,
+            voters,
+            view,
+            satchel,
+            friends: Vec::new(),
+            mural,
+            last_action,
+        })
     }
 
     pub fn view(&mut self, peer: u8, cell: CellId) {

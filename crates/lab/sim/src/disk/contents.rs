@@ -14,7 +14,7 @@ pub struct Contents {
     pub records: Records,
     /// The lengths of the starting world's pages, by their short names. A large world has 60 million.
     stand_ins: PackedMap<[u8; 8], u32>,
-    /// Chunks that were made during the run.
+    /// Chunks with true names: those that were made during the run, and patches of ground.
     others: Map<Hash, Blob>,
     /// Still listed, until they are read.
     damaged: Set<Hash>,
@@ -22,8 +22,14 @@ pub struct Contents {
 
 impl Contents {
     pub fn new(records: Vec<(Key, Bytes)>, stand_ins: impl Iterator<Item = ChunkRef>) -> Self {
-        let short = |chunk: ChunkRef| (Page::short_name(chunk.hash).expect("it is a stand-in"), chunk.len);
-        let mut contents = Self { stand_ins: stand_ins.map(short).collect(), ..Self::default() };
+        let mut others = Map::default();
+        let short = |chunk: ChunkRef| {
+            let name = Page::short_name(chunk.hash);
+            others.extend(name.is_none().then_some((chunk.hash, Blob::StandIn(chunk))));
+            Some((name?, chunk.len))
+        };
+        let stand_ins = stand_ins.filter_map(short).collect();
+        let mut contents = Self { stand_ins, others, ..Self::default() };
         records.into_iter().for_each(|(key, value)| drop(contents.records.put(key, value)));
         contents
     }

@@ -41,7 +41,7 @@ fn audit(world: &wire::World, cell: CellId, disks: &[&Contents]) -> Vec<Happenin
     let shelf = stored::group_key(cell).shelf;
     let replicas = disks.iter().filter_map(|disk| stage::judging::audit(world, &disk.shelf(shelf)));
     let Some((_, audit)) = replicas.max_by_key(|(index, _)| *index) else { return vec![Happening::AuditFailed(cell)] };
-    let pages = audit.ledger.pages.iter().chain(&audit.ledger.mural);
+    let pages = audit.ledger.pages.iter().chain(&audit.ledger.mural).chain(&audit.ledger.terrain);
     let lost = pages.filter(|page| !disks.iter().any(|disk| disk.has_intact(page.hash)));
     let mut findings: Vec<_> = lost.map(|page| Happening::PageRead { cell, hash: page.hash, intact: false }).collect();
     findings.push(Happening::Audited(Box::new(audit)));

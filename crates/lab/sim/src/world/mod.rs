@@ -198,7 +198,7 @@ impl Sim {
     fn seed(&mut self) {
         let (population, options) = (&self.population, &self.options);
         let world =
-            StartingWorld::new(population, |peer| address::main(population.addresses(), peer), |page| page.stand_in());
+            StartingWorld::new(population, |peer| address::main(population.addresses(), peer), |page| page.simulated());
         judging::seeded(&world).for_each(|cell| self.judge.observe(Time(0), cell));
         let back_up = options.scripted || population.scenario().needs_old_disks();
         self.engine.with_all(|host, context| {

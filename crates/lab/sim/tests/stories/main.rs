@@ -1,5 +1,6 @@
 //! Short stories of whole worlds, in virtual time. Each ends with the judge's audit of every promise.
 
+mod afar;
 mod always_on;
 mod births;
 mod clients;
@@ -7,6 +8,7 @@ mod connectivity;
 mod crowds;
 mod disks;
 mod floods;
+mod ground;
 mod homes;
 mod homesteads;
 mod interrupted_crossings;

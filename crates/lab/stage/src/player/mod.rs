@@ -4,6 +4,7 @@
 //! does, so that the checker has something to judge: it resumes and retries after its peer restarts, asks again
 //! after an unknown outcome, and now and then repeats a saved action or asks for a fresh look.
 
+mod reshaping;
 mod roaming;
 mod sight;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use std::time::Duration;
 use api::{Outcome, Position, Reply, Request, Scene, Tag};
 use bot::Deed;
 use judge::Recorder;
+use reshaping::Reshaping;
 use roaming::Roaming;
 use rules::{Action, Spot};
 pub use sight::Sight;
@@ -98,6 +100,7 @@ pub struct Player {
     me: PlayerId,
     rng: Rng,
     roaming: Roaming,
+    reshaping: Reshaping,
     /// The share of saved actions after which it looks, and likewise repeats. A large world needs few such checks
     /// and should not be loaded by them, where a small one needs many.
     nosiness: f64,
@@ -122,6 +125,7 @@ impl Player {
             me,
             rng: population.rng("player", peer),
             roaming: Roaming::new(population, peer),
+            reshaping: Reshaping::new(population),
             nosiness: (4.0 / f64::from(population.scenario().peers.online)).clamp(0.002, 0.1),
             connection: Connection::Closed,
             sight: None,
@@ -231,6 +235,12 @@ impl Player {
                 }
             }
             Reply::Outcome { id, outcome } => self.learn(now, *id, *outcome, moves),
+            Reply::Read { tag, data } => {
+                let sight = self.sight.as_ref().filter(|_| self.can_act() && self.crossing.is_none() && !self.settled);
+                if let Some(settle) = sight.and_then(|sight| self.reshaping.on_read(&sight.view, *tag, &data.0)) {
+                    self.act(now, settle, moves);
+                }
+            }
             _ => {}
         }
     }
@@ -271,6 +281,17 @@ impl Player {
         self.pending.retain(|_, pending| !matches!(pending.state, Awaiting::Event(at) if !sight.is_before(at)));
         let rng = &mut self.rng;
         let crossing = self.crossing.is_none().then(|| self.roaming.crossing(sight.position.cell, rng)).flatten();
+        let stays = crossing.is_none() && self.crossing.is_none();
+        if let Some(stroke) = stays.then(|| self.reshaping.stroke(&sight.view, rng)).flatten() {
+            self.last_tag += 1;
+            let is_settling = self.pending.values().any(|pending| matches!(pending.action, Action::Settle { .. }));
+            let settle = if is_settling { None } else { self.reshaping.settle(&sight.view, self.last_tag) };
+            self.act(due, stroke, moves);
+            return match settle {
+                Some(Ok(action)) => _ = self.act(due, action, moves),
+                read => moves.extend(read.and_then(Result::err).map(|request| Move::Send { due, request })),
+            };
+        }
         let action = crossing.unwrap_or_else(|| {
             // In the middle of a crossing only a walk is sure to be legal, whichever cell gets it.
             let deed = if self.crossing.is_some() { Deed::Walk } else { self.roaming.deed(rng) };

@@ -17,6 +17,7 @@ fn population(rate: f64) -> Population {
 fn view(cell: u32) -> Reply {
     let cell = CellId(cell);
     let scene = Scene {
+        friends: Vec::new(),
         cell,
         epoch: Epoch(1),
         version: Version(7),

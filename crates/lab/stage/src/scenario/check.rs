@@ -55,6 +55,7 @@ impl Scenario {
         }
         within("network.last_mile_ms", [network.last_mile_ms.1], AMOUNT)?;
         within("network.last_mile_ms", [network.last_mile_ms.0], 0.0..=network.last_mile_ms.1)?;
+        within("players.reshape", [players.reshape], SHARE)?;
         within("network.jitter_ms", [network.jitter_ms], AMOUNT)?;
         within("network.loss", [network.loss], SHARE)?;
         if matches!(churn.median_session, Session::Median(median) if median.as_millis() == 0) {

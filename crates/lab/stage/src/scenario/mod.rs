@@ -146,6 +146,13 @@ pub struct Players {
     pub actions_per_s: f64,
     pub zipf: f64,
     pub mix: Mix,
+    /// The share of the mix's deeds in whose place a player shapes the ground. With any, a cell's bulk is its ground.
+    #[serde(skip_serializing_if = "is_none")]
+    pub reshape: f64,
+}
+
+fn is_none(share: &f64) -> bool {
+    *share == 0.0
 }
 
 /// The share of each kind of action. A kind that a file's mix leaves out has none.
@@ -326,6 +333,6 @@ impl Default for Week {
 impl Default for Players {
     fn default() -> Self {
         let mix = Mix { walk: 0.55, gather: 0.20, craft: 0.06, build: 0.04, trade: 0.05, say: 0.07, cross: 0.03 };
-        Self { actions_per_s: 1.0, zipf: 0.7, mix }
+        Self { actions_per_s: 1.0, zipf: 0.7, mix, reshape: 0.0 }
     }
 }

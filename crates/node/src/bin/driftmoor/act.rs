@@ -1,21 +1,25 @@
 //! `driftmoor act`: from words to an action, and from its outcome to an exit code.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use api::{Outcome, Scene};
 use driftmoor::cli::{complain, print};
-use rules::{Action, Breach, BuildingId, Design, Direction, Item, ItemId, Kind, NodeId, OfferId, Spot, Surface, Tile};
-use tokio::time::{Instant, timeout_at};
-use wire::{CellId, Data, PlayerId};
+use rules::{
+    Action, Approach, Breach, Brush, BuildingId, Design, Direction, Item, ItemId, Kind, Letter, NodeId, OfferId, Spot,
+    Surface, Tile,
+};
+use tokio::time::{Instant, sleep, timeout_at};
+use wire::{CellId, Data, PlayerId, Tick};
 
 use crate::Client;
 
 pub const EXIT_CODES: &str = "A THING is a kind, like `plank`, or an item's id from `driftmoor look`, like 12.345.\n\n\
-    Answers within 15 s, and exits with\n  \
+    Answers within 15 s, beside the time that it takes to walk and to work, and exits with\n  \
     0  saved\n  \
     1  against the rules\n  \
     2  usage\n  \
@@ -35,7 +39,7 @@ pub enum Verb {
     },
     /// Walk to a spot. The island's centre is 128 128
     Walk { x: u8, y: u8 },
-    /// Gather a kind, like `driftwood`, or from a node by its number. By default, whatever is nearest
+    /// Walk up to a kind, like `driftwood`, or to a node by its number, and gather one. By default, whatever is nearest
     Gather { what: Option<Source> },
     /// Craft an item from what you carry
     Craft { kind: Kind },
@@ -78,12 +82,12 @@ pub enum Verb {
     },
     /// Replace the island's mural with the contents of a file
     Paint { file: PathBuf },
-    /// Cross to the island to the north, east, south or west
+    /// Walk to the shore, and cross to the island to the north, east, south or west
     Cross {
-        #[arg(value_parser = direction)]
+        #[arg(value_parser = word::<Direction>)]
         direction: Direction,
     },
-    /// Sail to any island, by its cell's number
+    /// Sail to any island, by its cell's number. It takes wind, unless it is your home
     Sail { cell: u32 },
     /// Change your name
     #[command(disable_help_flag = true)]
@@ -111,6 +115,20 @@ pub enum Verb {
     Price { stall: u64, kind: Option<Kind> },
     /// Buy something from a stall, for one of a kind
     Buy { stall: u64, thing: Thing, price: Kind },
+    /// Uncork a bottle for its wind, or light fireworks to call a festival
+    Use { thing: Thing },
+    /// Give a growing building all that it wants of one kind
+    Give { building: u64, kind: Kind },
+    /// Dab the ground at a spot with a brush: raise, dig, level, wild, sand, moss, heather, clay or snow
+    Sculpt {
+        #[arg(value_parser = word::<Brush>)]
+        brush: Brush,
+        x: u8,
+        y: u8,
+    },
+    /// Write to a friend who may be anywhere, or to somebody here, who then is one. `driftmoor letters` shows the answers
+    #[command(disable_help_flag = true)]
+    Letter { player: String, text: Vec<String> },
 }
 
 #[derive(Clone, Copy)]
@@ -141,8 +159,8 @@ impl FromStr for Thing {
     }
 }
 
-fn direction(text: &str) -> Result<Direction, &'static str> {
-    serde_json::from_value(text.into()).map_err(|_| "choose from: north, east, south, west")
+fn word<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
+    serde_json::from_value(text.into())
 }
 
 /// Why no action was sent.
@@ -153,14 +171,12 @@ enum Unsent {
 }
 
 pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
-    let deadline = Instant::now() + ANSWER_WITHIN;
-    let prepare = async {
-        let client = Client::in_folder(dir).await.map_err(Unsent::Unreachable)?;
-        Ok((verb.resolve(&client).await?, client))
-    };
-    let outcome = match timeout_at(deadline, prepare).await.unwrap_or(Err(Unsent::Unreachable(client::Error::TimedOut)))
-    {
-        Ok((action, client)) => client.act_within(deadline - Instant::now(), action).await,
+    let outcome = match attempt(dir, verb).await {
+        Ok(Some(outcome)) => outcome,
+        Ok(None) => {
+            print(if json { r#"{"outcome":"posted"}"# } else { "Saved, in their mailbox." });
+            return 0.into();
+        }
         Err(Unsent::Breach(why)) => Outcome::AgainstRules { why },
         Err(Unsent::Usage(why)) => {
             complain(&why);
@@ -179,6 +195,59 @@ pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
     };
     print(&if json { serde_json::json!({ "outcome": outcome }).to_string() } else { words });
     code.into()
+}
+
+/// `None` is a letter that has arrived.
+async fn attempt(dir: &Path, verb: Verb) -> Result<Option<Outcome>, Unsent> {
+    let mut deadline = Instant::now() + ANSWER_WITHIN;
+    let client = by(deadline, Client::in_folder(dir)).await?;
+    if let Verb::Letter { player, text } = verb {
+        return write(&client, deadline, &player, text.join(" ")).await;
+    }
+    let action = by(deadline, async { Ok(verb.resolve(&client).await) }).await??;
+    loop {
+        let outcome = client.act_within(deadline - Instant::now(), action.clone()).await;
+        let Outcome::AgainstRules { why: Breach::TooFar | Breach::StillWorking } = outcome else {
+            return Ok(Some(outcome));
+        };
+        let Scene { view, satchel, tick, .. } = by(deadline, client.look()).await?;
+        match view.approach(client.player(), &satchel, tick, &action) {
+            Approach::Walk(to) => match client.act_within(deadline - Instant::now(), Action::Walk { to }).await {
+                Outcome::Saved { .. } => {}
+                Outcome::Unknown => return Err(Unsent::Unreachable(client::Error::TimedOut)),
+                other => return Ok(Some(other)),
+            },
+            Approach::Wait(ticks) => {
+                let wait = Duration::from_millis((ticks + 1) * 1000 / Tick::PER_SECOND);
+                deadline += wait;
+                sleep(wait).await;
+            }
+        }
+    }
+}
+
+async fn by<T>(deadline: Instant, answer: impl Future<Output = Result<T, client::Error>>) -> Result<T, Unsent> {
+    timeout_at(deadline, answer).await.unwrap_or(Err(client::Error::TimedOut)).map_err(Unsent::Unreachable)
+}
+
+async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Result<Option<Outcome>, Unsent> {
+    let (scene, mailbox) = (by(deadline, client.look()).await?, by(deadline, client.peek(None)).await?);
+    let mut known: BTreeMap<_, _> = present(&scene).collect();
+    known.extend(mailbox.friends.iter().map(|friend| (friend.player, friend.name.as_str())));
+    let name = known.remove(&client.player()).unwrap_or("A drifter").to_owned();
+    let friend = player_called(known.clone().into_iter(), to)?;
+    let sent = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+    let letter = Letter { sent, text, home: scene.satchel.home, festival: None };
+    match by(deadline, client.post(friend, Action::Letter { name, letter: letter.clone() })).await {
+        Ok(None) => {}
+        Ok(Some(why)) => return Err(Unsent::Breach(why)),
+        Err(_) => return Ok(Some(Outcome::Unknown)),
+    }
+    let copy = Action::KeepCopy { friend, name: known[&friend].into(), letter };
+    if !matches!(by(deadline, client.post(client.player(), copy)).await, Ok(None)) {
+        complain("your own copy may not have been kept");
+    }
+    Ok(None)
 }
 
 impl Verb {
@@ -262,6 +331,20 @@ impl Verb {
             }
             Self::Harvest { building } => Action::Harvest { building: BuildingId(building) },
             Self::Price { stall, kind } => Action::Price { stall: BuildingId(stall), price: kind },
+            Self::Use { thing } => Action::Use { item: find(thing, &carried, Breach::NotCarried).await? },
+            Self::Give { building, kind } => Action::Give { building: BuildingId(building), kind },
+            Self::Sculpt { brush, x, y } => {
+                let Scene { cell, view, .. } = look().await?;
+                if let Some(patch) = view.unsettled() {
+                    let old = match patch.chunk {
+                        Some(chunk) => client.read(cell, chunk.hash).await.map_err(Unsent::Unreachable)?,
+                        None => Default::default(),
+                    };
+                    client.act(Action::Settle { patch: patch.id, old: Data(old) }).await;
+                }
+                Action::Sculpt { brush, size: rules::limits::MAX_BRUSH, spots: vec![Spot { x, y }] }
+            }
+            Self::Letter { .. } => return Err(Unsent::Breach(Breach::NeedsPosting)),
             Self::Buy { stall, thing, price } => {
                 let stall = BuildingId(stall);
                 Action::Buy { stall, item: find(thing, &|scene| inside(scene, stall), Breach::Gone).await?, price }

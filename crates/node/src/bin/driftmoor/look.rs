@@ -37,6 +37,22 @@ pub async fn look(client: &Client, as_json: bool) -> Result<String> {
     Ok(if as_json { json(&scene, player, status).to_string() } else { describe(&scene, player, status) })
 }
 
+pub async fn letters(client: &Client) -> Result<String> {
+    let mut sheet = Sheet::default();
+    for friend in client.peek(None).await?.friends {
+        let home = friend.received.last().and_then(|letter| letter.home).map(|home| format!(", of cell {home}"));
+        sheet.line(&format!("{} {:.8}{}", friend.name, friend.player, home.unwrap_or_default()));
+        let mut letters: Vec<_> =
+            friend.received.iter().map(|it| (it, '<')).chain(friend.sent.iter().map(|it| (it, '>'))).collect();
+        letters.sort();
+        for (letter, way) in letters.into_iter().filter(|(letter, _)| !letter.text.is_empty()) {
+            let festival = letter.festival.map(|cell| format!(" (at cell {cell})"));
+            sheet.line(&format!("  {way} {}{}", letter.text, festival.unwrap_or_default()));
+        }
+    }
+    Ok(if sheet.0.is_empty() { "No letters yet. Write one with `driftmoor act letter`.".into() } else { sheet.0 })
+}
+
 fn json(scene: &Scene, player: PlayerId, status: Option<Status>) -> Value {
     json!({
         "player": player,
@@ -52,6 +68,7 @@ fn json(scene: &Scene, player: PlayerId, status: Option<Status>) -> Value {
         "inventory": scene.satchel.items,
         "crafting": scene.satchel.crafts,
         "home": scene.satchel.home,
+        "wind": scene.satchel.wind,
         "chat": scene.view.chat,
         "view": scene.view,
     })
@@ -64,6 +81,9 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
     if let Some(home) = &view.homestead {
         let friends = home.friends.iter().map(|friend| format!(", and {}'s", friend.name));
         sheet.line(&format!("{}, {}'s homestead{}", home.title, home.owner.name, String::from_iter(friends)));
+    }
+    if let Some(festival) = view.festival_at(*tick) {
+        sheet.line(&format!("{} has called a festival", festival.host));
     }
     if let Some(status) = status {
         sheet.line("STALE: this is the island as it was last seen.");
@@ -89,6 +109,11 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
         Some(_) => sheet.section("Built", buildings.map(|building| at_home(view, building, *tick))),
         None => sheet.section("Built", tally(buildings.map(|building| building.design))),
     }
+    let works = view.buildings.iter().filter_map(|building| {
+        let wants = list(view.wants(building.id).map(|(kind, count)| format!("{count} {kind}")));
+        Some(format!("{}: {}, {}, wants {wants}", building.id.0, building.design, view.stage(building.id)?.name))
+    });
+    sheet.section("Growing", works);
     let chests = view.chests().map(|chest| {
         let price = view.price(chest.id).map(|kind| format!(" (for sale, at one {kind} each)"));
         format!("{}: {}{}", chest.id.0, kinds(&chest.items), price.unwrap_or_default())
@@ -110,6 +135,7 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
     let crafts = satchel.crafts.iter().map(|craft| format!("{}, ready in {} s", craft.item.kind, seconds(craft.ready)));
     sheet.section("Crafting", crafts);
 
+    sheet.section("Wind", (!view.sandbox).then(|| format!("{} leagues", satchel.wind)));
     sheet.section("Home", satchel.home.map(|home| format!("cell {home}")));
 
     let chat = view.chat.iter().skip(view.chat.len().saturating_sub(MAX_ROWS));
@@ -124,7 +150,7 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
 
 fn at_home(view: &View, Building { id, design, at, .. }: &Building, tick: Tick) -> String {
     let crop = view.crop(*id).map(|crop| match view.ripe(*id, tick) {
-        0 => format!(", {} in {} min", crop.kind, (crop.ripe.0 - tick.0).div_ceil(60 * Tick::PER_SECOND)),
+        0 => format!(", {} in {} min", crop.kind, crop.ripe.0.saturating_sub(tick.0).div_ceil(60 * Tick::PER_SECOND)),
         ripe => format!(", {ripe} {} ready", crop.kind),
     });
     format!("{}: {design} at {}{}", id.0, spot(*at), crop.unwrap_or_default())

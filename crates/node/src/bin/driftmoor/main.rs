@@ -32,6 +32,8 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Show your friends, and your letters
+    Letters,
     /// Do something
     #[command(after_help = act::EXIT_CODES, subcommand_value_name = "ACTION", subcommand_help_heading = "Actions")]
     Act {
@@ -48,6 +50,10 @@ impl Play for Command {
         match self {
             Self::Look { json } => {
                 print(&look::look(&Client::in_folder(dir).await?, json).await?);
+                Ok(ExitCode::SUCCESS)
+            }
+            Self::Letters => {
+                print(&look::letters(&Client::in_folder(dir).await?).await?);
                 Ok(ExitCode::SUCCESS)
             }
             Self::Act { json, verb } => Ok(act::act(dir, verb, json).await),

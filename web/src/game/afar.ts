@@ -1,0 +1,58 @@
+/** What can be seen of other islands: the four neighbours, and the one with the Skyspire. */
+
+import { type CellId, DIRECTIONS, hearth, neighbour, type Scene, TICKS_PER_SECOND, type View } from "@driftmoor/client";
+import type { Game } from "./game";
+
+/** For a neighbour with people on it, for one without, and for one that nobody seems ever to have entered. */
+const [LIVELY_MS, QUIET_MS, UNBORN_MS] = [2500, 8000, 45_000];
+/** By when somebody who has set off has landed. */
+const CROSSING_MS = 2000;
+/** A crowd looks, between all of it, only as often as this many players would. */
+const ONLOOKERS = 8;
+/** A whole world looks at this one island. */
+const HEARTH_MS = 600_000;
+
+export class Afar {
+  private readonly seen = new Map<CellId, { scene?: Scene; heard: number; asking: boolean }>();
+
+  constructor(private readonly game: Game) {
+    setInterval(() => this.lookAround(), 500);
+  }
+
+  /** Somebody has set off for that island, which may be the first that anybody has. */
+  expect(cell: CellId): void {
+    setTimeout(() => this.seen.get(cell)?.scene ?? this.seen.delete(cell), CROSSING_MS);
+  }
+
+  /** The island as it was last seen, and its time, run on since. */
+  of(cell: CellId): { view: View; tick: number } | undefined {
+    const { game } = this;
+    if (cell === game.scene.cell) return { view: game.scene.view, tick: game.tick };
+    const { scene, heard = 0 } = this.seen.get(cell) ?? {};
+    return scene && { view: scene.view, tick: scene.tick + ((performance.now() - heard) / 1000) * TICKS_PER_SECOND };
+  }
+
+  /** Asks again, unless the last answer is younger than `ageMs`. */
+  async look(cell: CellId, ageMs: number): Promise<void> {
+    const known = this.seen.get(cell) ?? { heard: -Infinity, asking: false };
+    if (known.asking || performance.now() - known.heard < ageMs || cell === this.game.scene.cell) return;
+    this.seen.set(cell, Object.assign(known, { asking: true }));
+    const scene = await this.game.client.peek(cell).catch(() => undefined);
+    Object.assign(known, { asking: false, heard: performance.now() });
+    // Another host may answer each time, and may be behind the last.
+    if (!scene || scene.version >= (known.scene?.version ?? 0)) known.scene = scene;
+  }
+
+  private lookAround(): void {
+    const { world, scene, client } = this.game;
+    if (document.hidden || !client.connected) return;
+    for (const direction of DIRECTIONS) {
+      const cell = neighbour(world, scene.cell, direction);
+      if (cell === null) continue;
+      const seen = this.of(cell);
+      const every = !seen ? UNBORN_MS : seen.view.present ? LIVELY_MS : QUIET_MS;
+      this.look(cell, every * Math.max(1, scene.view.present / ONLOOKERS));
+    }
+    if (!world.sandbox) this.look(hearth(world), HEARTH_MS);
+  }
+}

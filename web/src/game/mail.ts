@@ -1,0 +1,60 @@
+/** The player's friends and their letters. The mailbox is in the world; only what has been read is kept in the browser. */
+
+import type { CellId, Letter, PeerId, PenFriend } from "@driftmoor/client";
+import type { Game } from "./game";
+
+const [CHECK_EVERY_MS, WHILE_OPEN_MS] = [12_000, 2000];
+
+export const homeOf = ({ received }: PenFriend): CellId | null => received.at(-1)?.home ?? null;
+
+export class Mail {
+  friends: PenFriend[] = [];
+  private checked = -Infinity;
+  private busy = false;
+  /** The home that each friend was last sent a card about, so that one which fails is not sent for ever. */
+  private readonly told = new Map<PeerId, CellId | null>();
+
+  constructor(private readonly game: Game) {
+    setInterval(() => this.check(), 500);
+  }
+
+  unread({ player, received }: PenFriend): number {
+    const read = Number(localStorage.getItem(`read ${this.game.player} ${player}`));
+    return received.filter(({ sent, text }) => text && sent > read).length;
+  }
+
+  markRead({ player, received }: PenFriend): void {
+    localStorage.setItem(`read ${this.game.player} ${player}`, `${received.at(-1)?.sent ?? 0}`);
+  }
+
+  /** With no text it is a calling card, which makes the two friends. Says whether it was saved. */
+  async write(friend: { player: PeerId; name: string }, text = "", festival: CellId | null = null): Promise<boolean> {
+    const { game } = this;
+    const letter: Letter = { sent: Date.now(), text, home: game.scene.satchel.home, festival };
+    this.told.set(friend.player, letter.home);
+    if (!(await game.attempts.act({ letter: { name: game.name || "A drifter", letter } }, friend.player))) return false;
+    await game.client.post(game.player, { keep_copy: { friend: friend.player, name: friend.name, letter } });
+    this.checked = -Infinity;
+    return true;
+  }
+
+  async forget(friend: PeerId): Promise<void> {
+    await this.game.attempts.act({ forget: { friend } }, this.game.player);
+    this.checked = -Infinity;
+  }
+
+  private async check(): Promise<void> {
+    const { game } = this;
+    const every = game.panel?.name === "friends" || game.panel?.name === "map" ? WHILE_OPEN_MS : CHECK_EVERY_MS;
+    if (this.busy || !game.client.connected || performance.now() - this.checked < every) return;
+    [this.busy, this.checked] = [true, performance.now()];
+    this.friends = (await game.client.peek().catch(() => this)).friends;
+    this.busy = false;
+    // Those to whom the player has written learn where the player lives now.
+    const { home } = game.scene.satchel;
+    for (const friend of this.friends) {
+      const last = friend.sent.at(-1);
+      if (last && last.home !== home && this.told.get(friend.player) !== home) this.write(friend);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+/** The way to each neighbour, at the edge of the screen, with what can be seen of it. */
+
+import { biomeOf, DIRECTIONS, festivalAt, neighbour } from "@driftmoor/client";
+import { biomeInfo, islandName } from "../game/names";
+import { Icon, type Props } from "./parts";
+
+const ARROWS = { north: "↑", east: "→", south: "↓", west: "←" };
+
+export function Ways({ game }: Props) {
+  const { world, scene, errands } = game;
+  return (
+    <nav aria-label="Neighbours">
+      {DIRECTIONS.map((cross) => {
+        const other = neighbour(world, scene.cell, cross);
+        if (other === null) return null;
+        const seen = game.afar.of(other);
+        return (
+          <button
+            key={cross}
+            class={`way glass ${cross} ${game.goal?.feat === "departed" ? "wanted" : ""}`}
+            aria-label={`Cross ${cross}`}
+            aria-pressed={!!errands.current && "cross" in errands.current && errands.current.cross === cross}
+            onClick={() => errands.begin({ cross })}
+          >
+            <span>
+              {ARROWS[cross]} <bdi>{seen?.view.homestead?.title ?? islandName(world, other)}</bdi>
+            </span>
+            <small>
+              {seen && festivalAt(seen.view, seen.tick)
+                ? [<Icon kind="fireworks" />, "Festival"]
+                : biomeInfo(biomeOf(world, other)).name}
+              {!!seen?.view.present && <b> · {seen.view.present} there</b>}
+            </small>
+          </button>
+        );
+      })}
+    </nav>
+  );
+}
