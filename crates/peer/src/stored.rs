@@ -104,9 +104,9 @@ pub fn leads(
     Some((committed, lead))
 }
 
-/// The cells that this one is thawing, as far as a replica knows its log to be committed.
-pub fn wards(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<Vec<CellId>> {
-    Some(replay(rules, world, shelf)?.1.custody.thaws.into_keys().collect())
+/// The cells that this one is thawing and how many promises it holds for each, as far as a replica knows its log to be committed.
+pub fn wards(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<Vec<(CellId, usize)>> {
+    Some(replay(rules, world, shelf)?.1.custody.thaws.into_iter().map(|(ward, it)| (ward, it.promised.len())).collect())
 }
 
 fn replay(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, State)> {

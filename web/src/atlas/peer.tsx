@@ -25,8 +25,10 @@ export function Group({ watch, status }: Props) {
   const { cell, coordinator, voters } = scene;
   const learners = [...(survey?.cells ?? []), ...status.hosted].find((it) => it.cell === cell)?.learners ?? [];
   const others = [...new Set([...voters, ...learners])].filter((peer) => peer !== coordinator);
+  const awaited = status.waiting.find(({ cells }) => cells.includes(cell))?.absent ?? [];
   const member = (peer: PeerId, x: number, y: number) => {
-    const away = survey?.peers.some(({ id, state }) => id === peer && state !== "up");
+    const away =
+      awaited.some((it) => it.peer === peer) || survey?.peers.some(({ id, state }) => id === peer && state !== "up");
     const tone = away ? "bad" : peer === coordinator ? "warn" : voters.includes(peer) ? "good" : "calm";
     return (
       <g key={peer} class={tone} transform={`translate(${x} ${y})`}>
@@ -75,7 +77,7 @@ function repair({ cell, role, voters, voters_up, learners }: Hosted): [Tone, str
   if (down) return ["warn", `Cell ${cell}: ${down} of ${voters.length} voters away`];
 }
 
-function awaited(watch: Watch, { cells, needed, absent, thaw }: Waiting): string {
+function waitsFor(watch: Watch, { cells, needed, absent, thaw }: Waiting): string {
   const subject = cells.length === 1 ? `Cell ${cells[0]} waits` : `Cells ${cells.join(", ")} wait`;
   const names = absent.map(({ peer, name }) => name ?? watch.nameOf(peer)).join(", ");
   const how = thaw
@@ -98,7 +100,7 @@ export function Repairs({ watch, status }: Props) {
       <Figures of={{ "under way": repairs.length - frozen, frozen, "recruits since you came": watch.recruited }} />
       <ul class="list">
         {status.waiting.map((waiting) => (
-          <li class="bad">{awaited(watch, waiting)}</li>
+          <li class="bad">{waitsFor(watch, waiting)}</li>
         ))}
         {repairs.map(([tone, words]) => (
           <li class={tone}>{words}</li>

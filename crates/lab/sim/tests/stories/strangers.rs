@@ -74,7 +74,7 @@ fn a_stranger_can_neither_begin_a_thaw_nor_prepare_a_successor_though_a_voter_co
     let (liar, hosts) = (stranger_to(&sim, &[root, ward]), sim.voters(root));
     let is_thawing = |sim: &Sim| {
         let wards = |host| peer::stored::wards(&rules::Driftmoor, sim.population().world(), &sim.shelf(host, root));
-        sim.voters(root).into_iter().filter_map(wards).any(|wards| wards.contains(&ward))
+        sim.voters(root).into_iter().filter_map(wards).any(|wards| wards.contains(&(ward, 0)))
     };
     insist(&mut sim, 15, liar, &hosts, ward, &Lie::Frozen(root));
     assert!(!is_thawing(&sim));

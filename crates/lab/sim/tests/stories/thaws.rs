@@ -64,6 +64,12 @@ fn told(sim: &mut Sim, peer: PeerNo, cell: CellId) -> Option<(Thaw, u32, Vec<Pee
     Some((waiting.thaw?, waiting.needed, absent))
 }
 
+/// With the number of promises that it holds for each.
+fn wards_of_root(sim: &mut Sim) -> Vec<(CellId, usize)> {
+    let coordinator = sim.coordinator(ROOT).unwrap();
+    peer::stored::wards(&rules::Driftmoor, sim.population().world(), &sim.shelf(coordinator, ROOT)).unwrap()
+}
+
 fn await_promises(sim: &mut Sim, asker: PeerNo, cell: CellId, promised: u32) {
     for _ in 0..60 {
         if told(sim, asker, cell).is_some_and(|(thaw, ..)| thaw.promised == promised) {
@@ -191,7 +197,26 @@ fn a_bare_majority_that_comes_back_by_itself_is_let_go() {
 }
 
 #[test]
-fn so_is_one_for_whose_rebooted_member_its_owner_vouches() {
+fn a_promise_that_arrives_after_its_release_counts_for_nothing() {
+    let mut sim = world();
+    let (cell, player) = ward(&mut sim);
+    let voters = sim.voters(cell);
+    voters[..5].iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
+    let mut tape = sim.record(|sim| await_promises(sim, voters[8], cell, 4));
+    tape.retain(|(from, ..)| voters.contains(from));
+    sim.restart(voters[0]);
+    sim.gets_through(10, player);
+    // The request to begin is among them, so there is a thaw again. It freezes again too, so nobody calls that off.
+    power_cut(&mut sim, &voters);
+    sim.play_back(&tape);
+    sim.run_for(secs(2));
+    sim.play_back(&tape);
+    sim.run_for(secs(25));
+    assert_eq!(wards_of_root(&mut sim), [(cell, 0)]);
+}
+
+#[test]
+fn a_bare_majority_is_let_go_once_the_owner_vouches_for_its_rebooted_member() {
     let mut sim = world();
     let (cell, player) = ward(&mut sim);
     let (gone, _) = freeze(&mut sim, cell);
@@ -240,11 +265,7 @@ fn a_group_that_is_alive_behind_a_partition_gets_no_successor() {
     sim.run_for(secs(90));
     players.iter().for_each(|player| sim.gets_through(5, *player));
     assert!(!sim.has_taken(Rare::Thawed, Time(0)));
-    let custodian = sim.coordinator(ROOT).unwrap();
-    assert_eq!(
-        peer::stored::wards(&rules::Driftmoor, sim.population().world(), &sim.shelf(custodian, ROOT)),
-        Some(vec![])
-    );
+    assert_eq!(wards_of_root(&mut sim), []);
     sim.assert_promises_kept();
 }
 
