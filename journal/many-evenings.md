@@ -44,7 +44,9 @@ The lab's bots, as in [homesteads.md](homesteads.md):
 | 900 | 0.01%, as before | 9.4, as before | 68,163, from 68,156 |
 | 60 wanderers | 0.01%, as before | 12.7, as before | 4,047, from 4,040 |
 
-`scenarios/own/reshaping.toml` has 600 peers on 3,000 islands of 2 MB, and one deed in five is a stroke. It keeps every promise, and misses three of `evening`'s lines:
+A well-used island is 1.98 MB of ground and a view of 14 KB.
+
+`scenarios/own/reshaping.toml` has 600 peers on 3,000 islands of 2 MB, and one deed in five is a stroke. With patches settled at 48 dabs, it kept every promise, and missed three of `evening`'s lines:
 `seen_ms.p99` is 325, `failover_ms.p99` 3,576 and `repair_s.p99` 79.
 
 ## What went wrong

@@ -1,0 +1,10 @@
+import { button, launch, newPage } from "../test/browser";
+const b = await launch(), faults: string[] = [], page = await newPage(b, faults, { width: 1280, height: 720 });
+await page.goto(process.argv[2]!); await page.locator(".tag.mine").waitFor({ state: "attached" });
+await page.waitForTimeout(3000); await page.screenshot({ path: "/tmp/g/r0.png" });
+await button(page, "Gather Driftwood").press("Enter"); await page.waitForTimeout(9000); await page.screenshot({ path: "/tmp/g/r1.png" });
+await page.keyboard.press("z"); await page.waitForTimeout(5000); await page.screenshot({ path: "/tmp/g/r2.png" });
+await page.keyboard.press("m"); await page.waitForTimeout(2000); await page.screenshot({ path: "/tmp/g/r3.png" });
+await page.keyboard.press("?"); await page.waitForTimeout(2000); await page.screenshot({ path: "/tmp/g/r4.png" });
+await page.goto(new URL("/atlas", process.argv[2]).href); await page.waitForTimeout(5000); await page.screenshot({ path: "/tmp/g/r5.png" });
+console.log(faults); await b.close();
