@@ -1,6 +1,6 @@
 /** The program with no arguments, driven only through its page, as a player who never opens a terminal would. */
 
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import {
   existsSync,
@@ -277,6 +277,19 @@ test("a damaged invite or backup is refused in words, and leaves no folder behin
   await button(ada.page, "Found it").click();
   await ada.page.getByRole("alert").getByText("neither a backup").waitFor();
   expect(existsSync(ada.folder())).toBe(false);
+});
+
+test("a player whose invite has been withdrawn is told so, and gets in by pasting a new one", async () => {
+  const [ada, bo] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  const invite = await ada.invite("Skyhaven");
+  execFileSync(built("driftmoor"), ["withdraw", invite, "--dir", ada.folder()]);
+  await bo.fill("Join a world", { Invite: invite, "Your name": "Bo", "World's title": "Ada's" });
+  await bo.submit();
+  await bo.card("Ada's").getByText("Your invite has been withdrawn").waitFor();
+  await bo.screenshot("turned-away");
+  await bo.fill("Join a world", { Invite: await ada.invite("Skyhaven") });
+  await bo.submit();
+  await bo.play("Ada's", ["Bo"]);
 });
 
 test("a second start opens the first one's page, by an address that is good only once", async () => {

@@ -27,6 +27,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
       <>
         <p class="about">Send this to somebody you trust. They start Driftmoor, and paste it into “Join a world”.</p>
         <Copyable label="Invite" text={out} />
+        <small>It admits anybody who has it. To limit or withdraw it, open “Help &amp; invite” in the game.</small>
         {err && (
           <p class="note">{sentence(err.replace(/^note: /, "").replace("`driftmoor doctor`", "the check-up"))}</p>
         )}
@@ -94,12 +95,12 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
       <img src={islandPicture(about?.world ?? "")} alt="" class={hosting ? "" : "asleep"} />
       <div>
         <h2>{titleOf(world)}</h2>
-        <p class={`state ${hosting ? "hosting" : world.life}`}>{stateOf(world)}</p>
+        <p class={`state ${hosting?.turned_away ? "failed" : hosting ? "hosting" : world.life}`}>{stateOf(world)}</p>
         {hosting?.verdict && (
           <p class={/^Friends can /.test(hosting.verdict) ? "note good" : "note"}>{hosting.verdict}</p>
         )}
         {hosting?.waiting.map((words) => (
-          <p class="note">{words}</p>
+          <p class="note">{sentence(words)}</p>
         ))}
         {hosting?.disk_stalled && <Failure words="the disk is full or stalled, so nothing is saved here. Make room" />}
         {hosting && (hosting.restored || (hosting.unconfirmed && hosting.waiting.length > 0)) && (
@@ -110,7 +111,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
             </button>
           </p>
         )}
-        <Failure words={error || world.trouble} />
+        <Failure words={error || world.trouble || hosting?.turned_away || null} />
         <footer>
           {about && button("Play", play, "primary")}
           {hosting && button("Invite", invite)}
@@ -143,6 +144,7 @@ function stateOf({ life, hosting, about }: api.World): string {
   const count = (count: number, thing: string) => `${count} ${thing}${count === 1 ? "" : "s"}`;
   if (!hosting)
     return { running: "Starting…", failed: "Stopped", stopped: about ? "Not hosting" : "Cannot be opened" }[life];
+  if (hosting.turned_away) return "Not let in";
   if (!hosting.cells) return "Online, and hosting nothing yet";
   return `Hosting ${count(hosting.cells, "island")}, ${hosting.peers ? `with ${count(hosting.peers, "other")}` : "alone"}`;
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use client::Address;
-use protocol::{Restored, Role, Status};
+use protocol::{Admission, Restored, Role, Status};
 use serde::{Deserialize, Serialize};
 use store::{Folder, Source};
 use tokio::process::Command;
@@ -48,6 +48,8 @@ struct Hosting {
     peers: u32,
     /// Whether friends can reach a founder.
     verdict: Option<String>,
+    /// Why the world does not let this player in.
+    turned_away: Option<String>,
     waiting: Vec<String>,
     disk_stalled: bool,
     unconfirmed: bool,
@@ -98,12 +100,15 @@ impl Launcher {
     async fn hosting(&self, number: Number) -> Result<Hosting> {
         let dir = self.folders.path(number);
         let (status, output): (Status, _) = (Client::in_folder(&dir).await?.status().await?, self.peers.output(number));
+        let is_turned_away = matches!(status.admission, Admission::Rejected { .. } | Admission::Expelled { .. });
+        let applying = matches!(status.admission, Admission::Applying { .. }).then(|| status.admission.to_string());
         Ok(Hosting {
             page: Address::in_folder(&dir)?.page(),
             cells: status.hosted.len(),
             peers: status.partners.saturating_sub(status.partners_down),
             verdict: output.split("\n\n").find(|words| words.contains(VERDICT)).map(|it| it.replace('\n', " ")),
-            waiting: waiting::sentences(&status).collect(),
+            turned_away: is_turned_away.then(|| status.admission.to_string()),
+            waiting: waiting::sentences(&status).chain(applying).collect(),
             disk_stalled: status.disk_stalled,
             unconfirmed: status.hosted.iter().any(|cell| cell.role == Role::Unconfirmed),
             restored: status.restored,
