@@ -191,8 +191,8 @@ it took the peer that was still leaving for one that somebody else was running. 
 fail. It waited for the folder's lock after each round, but Linux does not see Wine's locks. That line is gone, so the race stays in the test, and the last
 round now ends only when the peer no longer answers.
 
-The tests' harness now also gives a restarted Windows peer another port if Wine still holds its old one. That has not been seen in 30 kills, but the same leak
-has for a TCP socket: see [installing.md](installing.md).
+The tests' harness now also gives a restarted Windows peer another port if Wine still holds its old one. On a busy machine Wine leaks a killed program's
+sockets now and then, UDP and TCP alike: see [installing.md](installing.md).
 
 **Not yet checked by a second reader.**
 

@@ -35,7 +35,7 @@ canonicalise a long path, so those are prefixed by hand.
 
 Once, on a machine with a load of 150, a killed Windows peer came back and its test's client never saw it. Wine's server listed a connected socket of the dead process
 among what it had leaked, so the client's connection had neither ended nor lived. That is Wine's fault, but a tunnel can do the same. The Rust client now gives up a
-connection that owes it an answer and has said nothing for 13 seconds.
+connection that owes it an answer and has said nothing for 13 seconds. The next run leaked a TCP and a UDP socket, and passed.
 
 ## The launcher runs peers as children
 

@@ -76,7 +76,8 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
     };
     const body = (
       <>
-        <p>{isOld ? ACCEPT_LOSS : NOT_A_COPY}</p>
+        {/* It takes the focus, so that a second press of Enter gives no word. */}
+        <p tabIndex={0}>{isOld ? ACCEPT_LOSS : NOT_A_COPY}</p>
         <button class="plain danger" onClick={act(give)}>
           {isOld ? "Go on, and lose what was saved since" : "It is no old copy: go on"}
         </button>
