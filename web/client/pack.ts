@@ -19,7 +19,12 @@ execFileSync("npx", ["tsc", "--project", "tsconfig.pack.json", "--outDir", stage
 // Node wants the extensions that a bundler does without.
 for (const name of readdirSync(stage, { recursive: true, encoding: "utf8" }).filter((name) => /\.[jt]s$/.test(name))) {
   const path = join(stage, name);
-  writeFileSync(path, readFileSync(path, "utf8").replace(/(from |import\()"(\.[^"]*)"/g, '$1"$2.js"'));
+  writeFileSync(
+    path,
+    readFileSync(path, "utf8")
+      .replaceAll('import(".")', 'import("./index")')
+      .replace(/(from |import\()"(\.[^"]*)"/g, '$1"$2.js"'),
+  );
 }
 const manifest = JSON.parse(readFileSync(join(here, "package.json"), "utf8").replace(/src\/(\w+)\.ts/g, "$1.js"));
 writeFileSync(join(stage, "package.json"), JSON.stringify({ ...manifest, private: undefined }, null, 2));
