@@ -65,7 +65,12 @@ impl Venue {
             Change::Holds(replica) => replica.group.index.0,
             Change::Dropped(_) => u64::MAX,
         });
-        changes.into_iter().for_each(|(seat, change)| seat.record(change));
+        for (seat, change) in changes {
+            seat.record(change);
+            // The judge has only the times to order two peers' facts by.
+            let recorded = self.clock.now();
+            while self.clock.now() == recorded {}
+        }
         Ok(())
     }
 }
