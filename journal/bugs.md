@@ -259,6 +259,7 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
 | A coordinator that had lost half of an even group logged a removal, and was elected by the smaller group. | **Half of a group saved,** against promise 4. Nothing was lost or forked. | The outside audit; `half_of_the_voters_save_nothing_…`, `half_of_a_group_cannot_make_itself_a_majority`. | An even group first commits an entry: `roster-ahead.md`. |
 | Each `look` or `subscribe` reset the count of unanswered knocks, and only every fourth goes to the avatar's home. | A friend who had crashed just after a crossing was locked out for 41 s, until its client stopped asking. | The outside audit; `an_impatient_client_…`. | The count stays, and a cell that has forgotten the avatar sends the player home at once. |
 | A friend who returned was invited to every cell at once, and only 16 unproven messages of one sender are held. | Up to 28 s in which three were online and one could not be spared. | `fragile_s` in a week; `friends_who_were_dropped_from_many_groups_…`. | See `votes.md`. |
+| Of two voters, the one who stays longer handed over because its line was full, and the other handed back in order to lose its vote. | Five elections a second and no change of voters, for 17 s in one week and for as long as an upload lasts. | `fragile_s` in a week of thirty; `a_pair_does_not_pass_a_cell_to_and_fro_…`. | A pair first settles who votes. |
 | The live lab recorded a new pair from the first disk that it read, half a millisecond before it read the second. | Cells counted as frozen that never were. | A week on real processes. | A survey records older configurations first. |
 | A scene took its epoch from the events and its coordinator from an older route. | The dead coordinator named for its successor's epoch. | The outside audit; `a_scene_never_names_the_coordinator_of_an_earlier_epoch`. | It names nobody meanwhile. |
 | Answering a forwarded call opens the router to the caller, whose next call then passed for a stranger's. | A hidden peer took itself for open, for ten minutes. | `every_peer_finds_out_what_it_is_behind_…`, on a new draw. | Such a call proves nothing. |

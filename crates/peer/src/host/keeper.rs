@@ -160,7 +160,9 @@ impl Keeper {
         // any line when it moves, and is reviewed every second anyway.
         let is_strained =
             net.links.own_vitals().is_strained() && crowd < CROWD && (watchers > 0 || !net.is_backed_up());
-        if is_strained && watchers > 0 && group.is_established() && !group.is_handing_over() {
+        // A pair first settles who votes, or the one who is to give up its vote would hand the cell straight back.
+        let is_pair = group.roster().voters().count() == 2;
+        if is_strained && watchers > 0 && !is_pair && group.is_established() && !group.is_handing_over() {
             // Before any change of the roster, which would have to pass the same queue.
             self.seek_relief(net, group, (watchers, crowd), own_cost);
         }

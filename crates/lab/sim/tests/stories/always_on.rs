@@ -152,6 +152,16 @@ fn an_always_on_peer_that_is_cut_off_from_two_friends_has_no_say() {
 }
 
 #[test]
+fn a_pair_does_not_pass_a_cell_to_and_fro_because_the_one_who_stays_has_a_full_line() {
+    let mut sim = world(3, 1);
+    sim.condition(SPARE, |line| line.upload = true);
+    sim.run_for(secs(10));
+    sim.leave(BEN);
+    until_the_voters_are(&mut sim, &[SPARE]);
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn half_of_the_voters_save_nothing_when_the_other_half_dies_at_once() {
     for (peers, seed) in [4, 6, 8].into_iter().flat_map(|peers| (1..=4).map(move |seed| (peers, seed))) {
         let mut sim = Sim::story(&format!("seed = {seed}\npeers.online = {peers}\nworld.cells_per_peer = 2"));
