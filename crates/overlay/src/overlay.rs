@@ -197,6 +197,12 @@ impl<V: Serialize> Overlay<V> {
         self.table.radius()
     }
 
+    /// How many peers are online, this one included: counted if they are few, and otherwise estimated to about a fifth.
+    pub fn population(&self) -> u64 {
+        let neighbours = crate::table::NEIGHBOURS as u64;
+        self.radius().map_or(self.len() as u64 + 1, |radius| u64::MAX / (radius.0 / neighbours).max(1))
+    }
+
     /// What is worth remembering on disk. The absent come last: a peer that is cut off knows nobody else.
     pub fn contacts(&self) -> Vec<Contact> {
         self.table.entries().iter().map(|entry| entry.contact).chain(self.table.absent().iter().copied()).collect()

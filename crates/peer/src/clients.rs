@@ -152,6 +152,7 @@ impl Peer {
                 is_shared: net.links.is_uplink_shared(),
                 sent,
             },
+            dominated: net.dominated(&hosted),
             hosted,
             copying,
             feeding: self.env.feeds.children() as u32,

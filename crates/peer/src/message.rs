@@ -500,6 +500,8 @@ pub(crate) enum OfferTalk {
         burden: u32,
     },
     Unwilling,
+    /// Its owner allows it no more seats.
+    Full,
     /// Not just now: too many cells are being copied for one with so many `ahead`.
     Busy {
         ahead: usize,

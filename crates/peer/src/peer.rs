@@ -130,6 +130,7 @@ impl Peer {
             world,
             rng: rng.fork(),
             backlog: Default::default(),
+            full_peers: Default::default(),
             quests: Default::default(),
             signals: Default::default(),
             effects: Vec::new(),

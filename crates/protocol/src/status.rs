@@ -51,6 +51,17 @@ pub struct Status {
     pub alarms: Vec<Alarm>,
     /// For whom the player's cell waits, and those that this peer hosts.
     pub waiting: Vec<Waiting>,
+    /// The branches that have a majority in cells that this peer hosts, the one with most cells first.
+    pub dominated: Vec<Dominated>,
+}
+
+/// Cells in which most voters came by one invite, or by invites of those who did. They freeze if those all leave.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Dominated {
+    /// Who made that invite.
+    pub invited_by: PeerId,
+    pub branch: wire::Branch,
+    pub cells: Vec<CellId>,
 }
 
 /// Cells that save nothing until more of their voters are online, as far as this peer knows who those are.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use overlay::{Directory, Key, ideal_table};
 use peer::genesis::{self, GROUP_SIZE, SeededCell};
-use peer::placement::{Candidate, Domains, Spread, WIDER_NEIGHBOURHOOD};
+use peer::placement::{Candidate, Domains, Spread, WIDER_NEIGHBOURHOOD, branches_of};
 use peer::{Mark, stored};
 use rayon::prelude::*;
 use rules::limits::PAGE_BYTES;
@@ -113,7 +113,7 @@ impl StartingWorld {
         name_go_betweens(population, &mut contacts);
         let directory = Directory::new(&contacts);
         let lineages = lineages(population);
-        let (groups, seats) = place(population, &contacts, &directory);
+        let (groups, seats) = place(population, &contacts, &lineages, &directory);
 
         let mut residents = vec![Vec::new(); groups.len()];
         let mut homed = vec![Vec::new(); groups.len()];
@@ -239,7 +239,12 @@ type Voters = Vec<(MemberId, PeerNo)>;
 type Seats = Vec<(CellId, MemberId)>;
 
 /// Gives each cell the best of the peers closest to its key, as the peers themselves would.
-fn place(population: &Population, contacts: &[Contact], directory: &Directory) -> (Vec<Voters>, Vec<Seats>) {
+fn place(
+    population: &Population,
+    contacts: &[Contact],
+    lineages: &[Lineage],
+    directory: &Directory,
+) -> (Vec<Voters>, Vec<Seats>) {
     let world = population.world();
     let numbers: Map<_, _> = contacts.iter().map(|contact| contact.id).zip(population.first()).collect();
     let near = |cell| -> Vec<PeerNo> {
@@ -250,8 +255,10 @@ fn place(population: &Population, contacts: &[Contact], directory: &Directory) -
     let mut seats = vec![Seats::new(); contacts.len()];
     let mut rng = dice::rng(population.scenario().seed, "members", &[]);
     let table = population.addresses().table();
-    let domains =
-        |peer: PeerNo| Domains { provider: table.provider_of(contacts[peer.index()].addr.ip()), branches: Vec::new() };
+    let domains = |peer: PeerNo| Domains {
+        provider: table.provider_of(contacts[peer.index()].addr.ip()),
+        branches: branches_of(&lineages[peer.index()]),
+    };
     let groups = (0..).map(CellId).zip(neighbourhoods).map(|(cell, near)| {
         let load = |peer: PeerNo| seats[peer.index()].len() as u32;
         let candidate = |(rank, peer)| Candidate { peer, domains: domains(peer), rank, load: load(peer) };

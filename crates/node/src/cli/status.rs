@@ -1,6 +1,6 @@
 //! `driftmoor status`.
 
-use protocol::{Admission, Hosted, Limit, Restored, Role, Status};
+use protocol::{Admission, Dominated, Hosted, Limit, Restored, Role, Status};
 use wire::Reach;
 
 use super::text::{Sheet, bytes, list, wrap};
@@ -37,6 +37,7 @@ pub fn describe(status: &Status) -> String {
     sheet.section("Disk", disk.into_iter().chain(status.disk_stalled.then(|| stalled.into())));
     sheet.section("Folder", status.restored.into_iter().flat_map(|why| wrap(restored(why))));
     sheet.section("Limit", status.at_limit.into_iter().flat_map(|limit| wrap(&at_limit(limit))));
+    sheet.section("Warning", status.dominated.first().into_iter().flat_map(|it| wrap(&dominated(it))));
     sheet.section("Copying", (!status.copying.is_empty()).then(|| format!("cells {}", list(&status.copying))));
     sheet.section("Relaying", (status.feeding > 0).then(|| format!("events to {} watchers", status.feeding)));
 
@@ -95,6 +96,14 @@ pub fn restored(why: Restored) -> &'static str {
              friends to come online, or put the newest copy back. If that is gone for good, see `driftmoor vouch`."
         }
     }
+}
+
+fn dominated(Dominated { invited_by, cells, .. }: &Dominated) -> String {
+    format!(
+        "In {} of this peer's cells most voters came by one invite of {invited_by:.8}'s, or were invited by those who did. \
+         If they all leave at once, those cells freeze. Keep more peers online that came by other invites.",
+        cells.len()
+    )
 }
 
 pub fn at_limit(limit: Limit) -> String {

@@ -100,6 +100,9 @@ impl Coordinator {
         self.births.retain(|&child, birth| match &mut birth.stage {
             _ if now < birth.until => true,
             Stage::Preparing { asked, founders } if founders.len() >= asked.len().min(SHED_FLOOR) => {
+                // They are recruited later, as learners.
+                let withheld = desk.env.net.withheld(founders, |(_, founder)| founder.id);
+                founders.retain(|founder| !withheld.contains(founder));
                 ready.push(Command::Beget(child, std::mem::take(founders)));
                 (birth.stage, birth.until) = (Stage::Proposed, now + FIND);
                 true

@@ -9,9 +9,8 @@ use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
-use super::{Backlog, Lineages, Providers};
+use super::{Backlog, FullPeers, Lineages, Providers};
 use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, Needs, Petition, SeatTalk};
-use crate::placement::{Candidate, Domains, WIDER_NEIGHBOURHOOD};
 use crate::sizes::CROWD;
 use crate::sizes::GROUP_SIZE;
 use crate::{ClientId, Effect, Note, Rare};
@@ -73,6 +72,7 @@ pub(crate) struct Net {
     pub providers: Providers,
     pub backlog: Backlog,
     pub lineages: Lineages,
+    pub full_peers: FullPeers,
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
@@ -204,27 +204,6 @@ impl Net {
 
     pub fn key(&self, cell: CellId) -> Key {
         Key::of_cell(&self.world, cell)
-    }
-
-    pub fn domains(&self, contact: Contact) -> Domains {
-        Domains { provider: self.providers.table.provider_of(self.freshen(contact).addr.ip()), branches: Vec::new() }
-    }
-
-    /// Those who could host the cell, closest first and as yet of equal load: the peers that a lookup has `found`, and
-    /// those beyond them that the routing table has.
-    pub fn candidates(&self, cell: CellId, found: &[Contact]) -> Vec<Candidate<Contact>> {
-        let key = self.key(cell);
-        let distance = |contact: &Contact| key.distance(Key::of_peer(contact.id));
-        let mut peers = found.to_vec();
-        peers.sort_by_cached_key(distance);
-        // Nearer ones that the lookup has not found did not answer.
-        if let Some(edge) = peers.get(overlay::CLOSEST - 1).map(distance) {
-            let known = self.overlay.closest(key, WIDER_NEIGHBOURHOOD).into_iter();
-            peers.extend(known.filter(|known| distance(known) > edge && found.iter().all(|it| it.id != known.id)));
-            peers.sort_by_cached_key(distance);
-        }
-        let candidate = |(rank, peer)| Candidate { peer, domains: self.domains(peer), rank, load: 0 };
-        peers.into_iter().enumerate().map(candidate).collect()
     }
 
     pub fn vitals(&self, peer: PeerId) -> Vitals {

@@ -280,6 +280,9 @@ impl Keeper {
             let spare = voters.drain(strong_seats(crowd)..).filter(|voter| crowd < CROWD || voter.id != group.me());
             return self.recruiter.least_needed(net, group, spare).map(Change::Remove);
         }
+        if let Some(change) = self.recruiter.drop_bystander(net, group) {
+            return Some(change);
+        }
         if !self.compare {
             return None;
         }

@@ -2,6 +2,7 @@
 
 mod consistency;
 mod deposits;
+mod electorate;
 mod heir;
 mod images;
 mod keeper;
@@ -358,6 +359,7 @@ impl Host {
                     Message::Offer(cell, OfferTalk::Willing { burden: load + WITHOUT_CHUNKS * u32::from(lacking) }),
                 );
             }
+            SeatTalk::Canvass { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
             SeatTalk::Invite { chunks, mut voters, ahead, tick } if willing && self.may_copy(env, cell, &chunks) => {
                 voters.truncate(Roster::MAX);
                 self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);

@@ -11,7 +11,7 @@ use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, MemberId, PeerId, Tick, Time};
 
-use super::votes::loss;
+use super::votes::{electorate, loss};
 use crate::env::{Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
 use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOURHOOD};
@@ -122,8 +122,12 @@ impl Recruiter {
 
     /// Those on their way to a vote.
     pub fn coming(&self, net: &Net, group: &Group) -> impl Iterator<Item = PeerId> {
-        let learners = group.roster().members.iter().filter(|member| !member.voter).map(|member| member.contact.id);
-        let learners = learners.filter(|learner| net.standing(*learner) != Standing::Down);
+        let is_running_learner = |it: &&Member| !it.voter && net.standing(it.contact.id) != Standing::Down;
+        let learners = group.roster().members.iter().filter(is_running_learner);
+        let bystanders = learners.clone().next().map_or(Vec::new(), |_| electorate(net, group).bystanders());
+        let bystanders: Vec<_> = bystanders.iter().map(|bystander| bystander.id).collect();
+        let learners =
+            learners.filter(move |learner| !bystanders.contains(&learner.id)).map(|learner| learner.contact.id);
         self.recruits.iter().map(|recruit| recruit.contact.id).chain(learners)
     }
 
@@ -230,8 +234,10 @@ impl Recruiter {
 
     pub fn on_offer(&mut self, net: &mut Net, group: &Group, from: Contact, offer: OfferTalk) {
         let now = net.now;
-        if let OfferTalk::Busy { ahead } = offer {
-            net.backlog.note(now, from.id, ahead);
+        match offer {
+            OfferTalk::Busy { ahead } => net.backlog.note(now, from.id, ahead),
+            OfferTalk::Full => net.full_peers.note(now, from.id),
+            _ => {}
         }
         // A small world has a seat for everybody, also for one who answers late because it had an old replica to give up.
         if let OfferTalk::Willing { burden } = offer
@@ -285,6 +291,13 @@ impl Recruiter {
         among.max_by_key(need).map(|voter| voter.id)
     }
 
+    /// A group that has one member too many, and withholds some votes, drops one of those who have none.
+    pub fn drop_bystander(&self, net: &Net, group: &Group) -> Option<Change> {
+        let is_too_large = group.roster().members.len() > GROUP_SIZE && serving(net, group) > GROUP_SIZE;
+        let bystanders = is_too_large.then(|| electorate(net, group).bystanders())?;
+        self.least_needed(net, group, bystanders.into_iter()).map(Change::Remove)
+    }
+
     fn vacancies(&self, net: &Net, group: &Group) -> usize {
         let admitted = usize::from(!group.can_change() && group.is_admitting());
         (GROUP_SIZE + usize::from(self.swap.is_some() || self.retiring.is_some()))
@@ -328,6 +341,9 @@ impl Recruiter {
             }
             Search::Canvassing { willing, .. } => {
                 let mut willing = std::mem::take(willing);
+                // A candidate's lineage may have come only with its answer.
+                let spread = self.spread(net, group);
+                willing.retain(|it| self.swap != Some(Swap::Spread) || spread.gains_by(&it.domains));
                 willing.sort_by_key(|candidate| candidate.peer.id);
                 let wanted = self.recruits.len() + vacancies;
                 while self.recruits.len() < wanted {
@@ -335,6 +351,8 @@ impl Recruiter {
                     let Some(best) = self.spread(net, group).seat_best(&mut willing) else { break };
                     self.recruit(net, best.peer);
                 }
+                // A swap is tried again in the next slow round, if it is still worth it.
+                self.swap.take_if(|swap| *swap == Swap::Spread && self.recruits.is_empty());
                 if self.recruits.len() >= wanted {
                     (self.search, self.fruitless) = (Search::NotBefore(net.now + SEARCH_AGAIN), 0);
                     return Time::NEVER;

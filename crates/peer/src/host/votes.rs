@@ -12,14 +12,17 @@
 //! Two voters can spare neither, so of two the one that is expected to stay longer votes alone. Every group makes the
 //! same choice, since it goes by a figure that is fixed for a peer's run. Equals both keep their votes.
 //!
+//! No branch of the invitation tree gets a majority while those outside it can outvote it: see [`Electorate`].
+//!
 //! All this is policy. Each step is one committed change of the roster, so a wrong guess can cost time and nothing else.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
 
 use group::{Change, Group, Member, Standing};
 use link::{Condition, Health};
 use wire::PeerId;
 
+use super::electorate::Electorate;
 use crate::env::Net;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
@@ -49,6 +52,10 @@ pub(super) fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
 }
 
+pub(super) fn electorate<'a>(net: &'a Net, group: &'a Group) -> Electorate<'a> {
+    Electorate::new(net, group, |voter| loss(net, group, voter).is_some())
+}
+
 /// What to do about a member that is lost.
 pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
     let (roster, is_small) = (group.roster(), net.is_small_world());
@@ -67,7 +74,8 @@ pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
             || is_small && serving > voters / 2 && !is_worth_waiting_for(net, group, member))
         .then(|| never_heard(net, group).unwrap_or(member)),
     })?;
-    Some(if keeps_its_copy(lost) { Change::Demote(lost.id) } else { Change::Remove(lost.id) })
+    let change = if keeps_its_copy(lost) { Change::Demote(lost.id) } else { Change::Remove(lost.id) };
+    electorate(net, group).demotion_before_shedding().or(Some(change))
 }
 
 /// A group's own messages need no lineage, so its coordinator has to ask.
@@ -108,15 +116,24 @@ fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
     group.roster().voters().find(|voter| is_unheard(voter.contact.id))
 }
 
-/// Gives a vote to a learner that is ready for it, or takes one from a pair.
+/// Gives a vote to a learner that is ready for it, or takes one from a branch that has too many, or from a pair.
 pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
     let is_ready = |member: &&Member| {
         !member.voter && net.standing(member.contact.id) == Standing::Up && group.keeps_up(net.now, member.id)
     };
-    let ready: Vec<_> = group.roster().members.iter().filter(is_ready).collect();
+    let mut ready: Vec<_> = group.roster().members.iter().filter(is_ready).collect();
+    let electorate = electorate(net, group);
+    let withheld = electorate.withheld(&ready);
+    ready.retain(|learner| !withheld.contains(learner) && net.lineage(learner.contact.id).is_some());
+    if ready.is_empty() && !withheld.is_empty() {
+        return electorate.demotion(&withheld);
+    }
+    // Outsiders go first, or a branch would have the majority on the way.
+    let is_alone = group.roster().voters().count() == 1;
+    let kin = |learner: &Member| Reverse(if is_alone { 0 } else { electorate.kin_of(learner.contact.id) });
     // A lone voter depends on the first whom it promotes, until the second. A death may not have been noticed yet.
     let next = match net.condition() {
-        Condition::Well => ready.iter().max_by_key(|learner| net.links.heard_at(learner.contact.id)),
+        Condition::Well => ready.iter().max_by_key(|learner| (kin(learner), net.links.heard_at(learner.contact.id))),
         _ => ready.iter().max_by_key(|successor| net.vitals(successor.contact.id).stay),
     };
     let mut others = group.roster().voters().filter(|voter| voter.id != group.me());

@@ -235,6 +235,7 @@ mod tests {
             feeding: 0,
             alarms: Vec::new(),
             waiting: Vec::new(),
+            dominated: Vec::new(),
         }
     }
 

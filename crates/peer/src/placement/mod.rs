@@ -7,7 +7,9 @@
 //!
 //! Births, recruiting and the lab's seeded worlds all choose by this module. It is policy: a wrong choice breaks no promise.
 
-use wire::Provider;
+pub(crate) mod minority;
+
+use wire::{Branch, Lineage, Provider};
 
 use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD};
 
@@ -19,8 +21,12 @@ const BRANCH_QUOTA: usize = (GROUP_SIZE - 1) / 2;
 /// table has about so many. It also bounds the load on a scarce provider's peers, at 32/9 of the mean.
 pub const WIDER_NEIGHBOURHOOD: usize = 2 * NEIGHBOURHOOD;
 
-/// Everybody who was admitted through one invite, with all whom they invited, at any depth.
-pub type Branch = u64;
+/// The branches that a peer is in, the widest first.
+pub fn branches_of(lineage: &Lineage) -> Vec<Branch> {
+    let mut branches: Vec<_> = lineage.branches().collect();
+    branches.reverse();
+    branches
+}
 
 /// The failure domains that one peer is in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,7 +137,7 @@ mod tests {
     /// A letter is a provider, and the digits after it are branches.
     fn domains(peer: &str) -> Domains {
         let provider = Provider::Listed(peer.as_bytes()[0].into());
-        Domains { provider, branches: peer.bytes().skip(1).map(Branch::from).collect() }
+        Domains { provider, branches: peer.bytes().skip(1).map(|it| Branch(wire::Hash([it; 32]))).collect() }
     }
 
     fn group(peers: &str) -> Spread {

@@ -1,0 +1,183 @@
+//! One invited person who runs thirty unaltered peers among five friends.
+
+use api::{InviteOptions, Reply, Request};
+use driftmoor_sim::Sim;
+use stage::scenario::DiskFate;
+use stage::{FOUNDER, PeerNo};
+use wire::{CellId, Invite};
+
+use crate::telling::{Telling, secs};
+
+const FRIENDS: u32 = 5;
+
+fn is_guest(peer: PeerNo) -> bool {
+    peer.0 >= FRIENDS
+}
+
+fn invite(sim: &mut Sim, maker: PeerNo) -> Invite {
+    match sim.ask(maker, |tag| Request::Invite { tag, options: InviteOptions::default() }) {
+        Reply::Invite { invite, .. } => invite.parse().unwrap(),
+        other => panic!("{maker} gave no invite: {other:?}"),
+    }
+}
+
+/// Everybody plays, and so cells are born all through the story.
+fn founded(peers: u32) -> Sim {
+    let cells_per_peer = 40.0 / f64::from(peers);
+    let keys = "world.start = 'founded'\nplayers.actions_per_s = 0.3";
+    Sim::story(&format!("{keys}\npeers.online = {peers}\nworld.cells_per_peer = {cells_per_peer}"))
+}
+
+/// The friends' and the guest's votes, in each cell that has been born.
+fn votes(sim: &mut Sim) -> Vec<(usize, usize)> {
+    sim.judge();
+    let groups = (0..sim.population().world().cells).map(|cell| sim.voters(CellId(cell))).filter(|it| !it.is_empty());
+    let count = |voters: Vec<_>| {
+        let guests = voters.iter().filter(|voter| is_guest(**voter)).count();
+        (voters.len() - guests, guests)
+    };
+    groups.map(count).collect()
+}
+
+/// Looks at every group as its disks show it, every few milliseconds.
+#[track_caller]
+fn watch(sim: &mut Sim, seconds: u64) {
+    let has_majority = |sim: &mut Sim| votes(sim).iter().any(|(friends, guests)| guests > friends);
+    assert!(!sim.run_until(secs(seconds), has_majority), "the guest has a majority: {:?}", votes(sim));
+}
+
+/// Every group comes to have so many voters, with the guest in the minority.
+#[track_caller]
+fn settles_at(sim: &mut Sim, voters: usize) {
+    watch(sim, 20);
+    for _ in 0..20 {
+        if votes(sim).iter().all(|(friends, guests)| friends + guests == voters && guests < friends) {
+            return;
+        }
+        // A cell may have just been born.
+        watch(sim, 1);
+    }
+    panic!("not all have {voters} voters: {:?}", votes(sim));
+}
+
+/// The first ten come by the guest's own invite, and they invite the rest.
+fn thirty_guests(sim: &mut Sim, inviter: PeerNo) -> Vec<PeerNo> {
+    let (own, mut guests) = (invite(sim, inviter), Vec::new());
+    for number in 0..30 {
+        guests.push(if number < 10 { sim.join_with(own.clone()) } else { sim.join(guests[number - 10]) });
+        watch(sim, 1);
+    }
+    guests
+}
+
+fn is_warned(sim: &mut Sim, friend: PeerNo) -> bool {
+    !sim.status(friend).dominated.is_empty()
+}
+
+fn quits_and_freezes_nothing(mut sim: Sim, guests: &[PeerNo], online: &[PeerNo]) {
+    guests.iter().for_each(|guest| sim.crash(*guest, DiskFate::Empty));
+    online.iter().for_each(|friend| sim.gets_through(30, *friend));
+    sim.run_for(secs(30));
+    let report = sim.conclude();
+    assert!(report.violations().is_empty() && report.figure("frozen.cells_ever") == Some(0.0), "{}", report.summary());
+}
+
+#[test]
+fn a_guest_with_thirty_peers_never_has_a_majority_and_its_quitting_freezes_nothing() {
+    let mut sim = founded(FRIENDS);
+    let guests = thirty_guests(&mut sim, FOUNDER);
+    settles_at(&mut sim, 9);
+
+    // Each friend takes a break, the founder too, until only two are online.
+    let [ada, bob, cid, dot, eve] = [0, 1, 2, 3, 4].map(PeerNo);
+    sim.leave(ada);
+    settles_at(&mut sim, 7);
+    sim.crash(bob, DiskFate::UnsyncedLost);
+    sim.crash(cid, DiskFate::Kept);
+    settles_at(&mut sim, 3);
+    for (comes, goes) in [(ada, dot), (bob, eve)] {
+        sim.restart(comes);
+        settles_at(&mut sim, 5);
+        sim.crash(goes, DiskFate::Kept);
+        settles_at(&mut sim, 3);
+    }
+    assert!(!is_warned(&mut sim, ada) && !is_warned(&mut sim, bob));
+    quits_and_freezes_nothing(sim, &guests, &[ada, bob]);
+}
+
+#[test]
+fn nor_does_one_that_comes_while_only_two_friends_are_online() {
+    let mut sim = founded(FRIENDS);
+    [0, 3, 4].into_iter().for_each(|friend| sim.leave(PeerNo(friend)));
+    let guests = thirty_guests(&mut sim, PeerNo(1));
+    settles_at(&mut sim, 3);
+    [0, 3, 4].into_iter().for_each(|friend| sim.restart(PeerNo(friend)));
+    // The branch of the friend who invited the guest is a minority too.
+    settles_at(&mut sim, 7);
+    quits_and_freezes_nothing(sim, &guests, &[0, 1, 2, 3, 4].map(PeerNo));
+}
+
+#[test]
+fn nor_does_one_whose_friends_all_came_by_one_invite() {
+    let mut sim = founded(1);
+    let shared = invite(&mut sim, FOUNDER);
+    let friends: Vec<_> = (1..FRIENDS).map(|_| sim.join_with(shared.clone())).collect();
+    sim.run_for(secs(20));
+    let guests = thirty_guests(&mut sim, friends[0]);
+    settles_at(&mut sim, 9);
+    [FOUNDER, friends[0], friends[1]].into_iter().for_each(|friend| sim.leave(friend));
+    settles_at(&mut sim, 3);
+    quits_and_freezes_nothing(sim, &guests, &friends[2..]);
+}
+
+#[test]
+fn where_too_few_are_outside_a_branch_groups_are_whole_and_status_warns_until_there_are_enough() {
+    let mut sim = founded(1);
+    let public = invite(&mut sim, FOUNDER);
+    (0..12).for_each(|_| _ = sim.join_with(public.clone()));
+    let sizes = |sim: &mut Sim| votes(sim).into_iter().map(|(one, other)| one + other).collect::<Vec<_>>();
+    sim.run_for(secs(30));
+    assert!(sizes(&mut sim).iter().all(|size| *size == 9));
+    let status = sim.status(FOUNDER);
+    assert_eq!(status.dominated.len(), 1);
+    assert_eq!(
+        (status.dominated[0].invited_by, status.dominated[0].cells.len()),
+        (sim.id(FOUNDER), status.hosted.len())
+    );
+
+    let second = sim.join(FOUNDER);
+    sim.within(60, "the two outvote the rest", |sim| sizes(sim).iter().all(|size| *size == 3));
+    sim.run_for(secs(2));
+    assert!(!is_warned(&mut sim, FOUNDER) && !is_warned(&mut sim, second));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_friend_who_can_take_no_seats_keeps_no_group_small() {
+    let mut sim = founded(1);
+    let public = invite(&mut sim, FOUNDER);
+    (0..12).for_each(|_| _ = sim.join_with(public.clone()));
+    sim.run_for(secs(20));
+    let second = sim.join(FOUNDER);
+    sim.limit(second, peer::Limits { disk: Some(1 << 20), upload_kbit: None });
+    sim.run_for(secs(40));
+    // It still helps to found cells, which weigh nothing at first.
+    sim.judge();
+    let groups = (0..sim.population().world().cells).map(|cell| sim.voters(CellId(cell)));
+    let sizes: Vec<_> = groups.filter(|it| !it.is_empty() && !it.contains(&second)).map(|it| it.len()).collect();
+    assert!(sizes.len() >= 10 && sizes.iter().all(|size| *size == 9), "{sizes:?}");
+    assert!(is_warned(&mut sim, FOUNDER));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_large_world_in_which_nearly_everybody_came_by_one_invite_has_whole_groups() {
+    let mut sim = founded(3);
+    let public = invite(&mut sim, FOUNDER);
+    for _ in 0..150 {
+        sim.join_with(public.clone());
+        sim.run_for(secs(1) / 20);
+    }
+    sim.within(60, "every group has nine voters", |sim| votes(sim).iter().all(|(one, other)| one + other == 9));
+    sim.assert_promises_kept();
+}

@@ -1,0 +1,116 @@
+//! What this peer knows of others' failure domains, in the form that [`crate::placement`] wants.
+
+use std::time::Duration;
+
+use group::Standing;
+use overlay::Key;
+use protocol::{Dominated, Hosted};
+use wire::{Branch, CellId, Contact, Lineage, PeerId, Time};
+
+use super::Net;
+use crate::placement::{Candidate, Domains, WIDER_NEIGHBOURHOOD, minority};
+use crate::sizes::GROUP_SIZE;
+
+/// Where a few outsiders sit in every group, each has a ninth as many times the mean peer's seats as there are peers. Ten
+/// times is what the night asks of a peer, and no more is asked for the sake of a branch.
+const MOST_PEERS_BORNE: u64 = 10 * GROUP_SIZE as u64;
+/// A group that wants a peer asks it again every ten seconds.
+const FULL_FOR: Duration = Duration::from_secs(60);
+
+/// Peers that have lately refused a seat because they are at their owners' limits.
+#[derive(Default)]
+pub(crate) struct FullPeers(Vec<(PeerId, Time)>);
+
+impl FullPeers {
+    pub fn note(&mut self, now: Time, peer: PeerId) {
+        self.0.retain(|&(other, until)| other != peer && now < until);
+        self.0.push((peer, now + FULL_FOR));
+    }
+
+    fn has(&self, now: Time, peer: PeerId) -> bool {
+        self.0.iter().any(|&(full, until)| full == peer && now < until)
+    }
+}
+
+impl Net {
+    /// The widest first. None for the founder, nor for a peer that has yet to show its lineage.
+    pub fn branches(&self, peer: PeerId) -> Vec<Branch> {
+        self.lineage(peer).map_or(Vec::new(), crate::placement::branches_of)
+    }
+
+    pub fn domains(&self, contact: Contact) -> Domains {
+        let provider = self.providers.table.provider_of(self.freshen(contact).addr.ip());
+        Domains { provider, branches: self.branches(contact.id) }
+    }
+
+    /// Those who could host the cell, closest first and as yet of equal load: the peers that a lookup has `found`, and
+    /// those beyond them that the routing table has.
+    pub fn candidates(&self, cell: CellId, found: &[Contact]) -> Vec<Candidate<Contact>> {
+        let key = self.key(cell);
+        let distance = |contact: &Contact| key.distance(Key::of_peer(contact.id));
+        let mut peers = found.to_vec();
+        peers.sort_by_cached_key(distance);
+        // Nearer ones that the lookup has not found did not answer.
+        if let Some(edge) = peers.get(overlay::CLOSEST - 1).map(distance) {
+            let known = self.overlay.closest(key, WIDER_NEIGHBOURHOOD).into_iter();
+            peers.extend(known.filter(|known| distance(known) > edge && found.iter().all(|it| it.id != known.id)));
+            peers.extend(self.outsiders_beside(&peers));
+            peers.sort_by_cached_key(distance);
+        }
+        let candidate = |(rank, peer)| Candidate { peer, domains: self.domains(peer), rank, load: 0 };
+        peers.into_iter().enumerate().map(candidate).collect()
+    }
+
+    /// If most of these are in one branch, in a world where a few can outvote it: the other peers outside it, however far.
+    fn outsiders_beside(&self, peers: &[Contact]) -> Vec<Contact> {
+        let branches = || peers.iter().map(|peer| self.branches(peer.id)).collect::<Vec<_>>();
+        let is_borne = self.overlay.population() <= MOST_PEERS_BORNE;
+        let Some(branch) = is_borne.then(|| minority::dominant(&branches())).flatten() else { return Vec::new() };
+        let is_new = |contact: &Contact| peers.iter().all(|peer| peer.id != contact.id);
+        self.online().filter(|it| is_new(it) && !self.branches(it.id).contains(&branch)).collect()
+    }
+
+    fn online(&self) -> impl Iterator<Item = Contact> {
+        self.overlay.contacts().into_iter().take(self.overlay.len())
+    }
+
+    /// Those among a group's `members` who should not vote, the later first. Any whose lineage is unknown are left out of the count.
+    pub fn withheld<T: Copy>(&self, members: &[T], peer_of: impl Fn(T) -> PeerId) -> Vec<T> {
+        if self.overlay.population() > MOST_PEERS_BORNE {
+            return Vec::new();
+        }
+        let members: Vec<_> =
+            members.iter().copied().filter(|&member| self.lineages.is_admitted(peer_of(member))).collect();
+        let others = || {
+            let could_serve = |peer: &PeerId| {
+                members.iter().all(|&member| peer_of(member) != *peer)
+                    && self.lineages.is_admitted(*peer)
+                    && self.standing(*peer) == Standing::Up
+                    && !self.full_peers.has(self.now, *peer)
+            };
+            let online = self.online().map(|contact| contact.id);
+            online.chain([self.me.id]).filter(could_serve).map(|peer| self.branches(peer)).collect()
+        };
+        let branches: Vec<_> = members.iter().map(|&member| self.branches(peer_of(member))).collect();
+        minority::withheld(&branches, others).into_iter().map(|at| members[at]).collect()
+    }
+
+    /// For the peer's status. Among fewer than three voters somebody always has half, which is no news.
+    pub fn dominated(&self, hosted: &[Hosted]) -> Vec<Dominated> {
+        let mut all = Vec::<Dominated>::new();
+        for Hosted { cell, voters, .. } in hosted.iter().filter(|hosted| hosted.voters.len() >= minority::FEWEST) {
+            let branches: Vec<_> = voters.iter().map(|&voter| self.branches(voter)).collect();
+            let Some(branch) = minority::dominant(&branches) else { continue };
+            let mut ancestors = voters.iter().filter_map(|&voter| self.lineage(voter)).flat_map(Lineage::ancestry);
+            let maker = ancestors.find(|it| it.branch() == Some(branch)).and_then(Lineage::inviter);
+            match all.iter_mut().find(|known| known.branch == branch) {
+                Some(known) => known.cells.push(*cell),
+                None => {
+                    all.extend(maker.map(|maker| Dominated { invited_by: maker.peer(), branch, cells: vec![*cell] }))
+                }
+            }
+        }
+        all.sort_by_key(|it| std::cmp::Reverse(it.cells.len()));
+        all
+    }
+}
