@@ -50,7 +50,7 @@ enum Command {
     Swarm(swarm::Swarm),
     /// Simulate every scenario at a small size. Fail on a violation, or on a line that held in the last kept result
     Gate(gate::Gate),
-    /// Estimate how many of 200,000 cells freeze in a year, from reports of the evening, the storm and the night
+    /// Estimate how many of 200,000 cells freeze in a year, and how many are lost, from reports of the evening, the storm and the night
     Durability(durability::Durability),
     /// Judge a recorded run again
     Check {

@@ -34,7 +34,7 @@ mod share;
 mod tally;
 mod violation;
 
-pub use durability::{Estimate, Evidence, NoEvidence};
+pub use durability::{Blow, Estimate, Evidence, NoEvidence, Toll};
 pub use fact::{CutKind, Happening, Household, Life, Replica, Stock, Tape, Usage, Voters};
 pub use judge::{Judge, check};
 pub use record::Error;

@@ -8,12 +8,14 @@
 //!
 //! No estimate from runs covers a stall that is too rare to have happened in them.
 
+mod blows;
 mod model;
 
 use std::ops::Add;
 
+pub use blows::{Blow, Toll};
 use model::{Churn, Pace};
-use peer::genesis::GROUP_SIZE;
+use peer::genesis::{GROUP_SIZE, SHED_FLOOR};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -170,6 +172,21 @@ impl Evidence {
         let error = (2.0 * variance.sqrt()).exp();
         let low = likely.min(freezes(&even, 0.0, 1.0));
         Estimate { low: low / error, likely, high: freezes(&paces, 1.0, growth.max(STEEPEST_GROWTH)) * error }
+    }
+
+    /// What one such blow would do to one cell, at a random moment of these runs.
+    pub fn toll_of(&self, blow: Blow) -> Toll {
+        let stays = self.record.stays.iter().filter(|stay| stay.strength.margin() > 0);
+        stays.map(|stay| blow.toll(stay.strength).times(stay.cell_s / self.cell_s())).sum()
+    }
+
+    /// Cells that churn freezes, for each cell, while the repairs after the one blow in these runs go on. The blow's own are
+    /// not counted. It is the time that groups spent shortest of voters, times the chance of the losses that were still to come.
+    pub fn aftermath(&self, hazard: f64) -> f64 {
+        let cells = self.cell_s() / self.duration_s();
+        let stays = self.record.stays.iter().filter(|stay| stay.strength.alive == SHED_FLOOR + 1);
+        let (seconds, falls) = stays.fold((0.0, 0), |(seconds, falls), it| (seconds + it.cell_s, falls + it.falls));
+        falls as f64 / cells * blows::chance_of_freezing(seconds / falls.max(1) as f64, hazard)
     }
 
     /// The share of the estimate that is owed to the one in a thousand losses that add most to it.
