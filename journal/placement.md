@@ -23,7 +23,7 @@ first.
   takes its seat again for the price of the image.
 - **Drift is mended only when it matters.** If fewer than four members are among the 20 closest, the keeper takes a
   tenth and drops the farthest. Under steady churn that is rare. In a growing world it is what moves the groups.
-- **A newborn cell goes to the nine closest,** unweighed. A canvass would add a round trip to a crossing that a player is
+- **A newborn cell goes to the nine closest that meet the quotas** ([spread.md](spread.md)), unweighed. A canvass would add a round trip to a crossing that a player is
   waiting for, and an empty cell weighs nothing.
 
 ## Wrong guesses
