@@ -141,7 +141,7 @@ impl Recruiter {
         self.rounds += 1;
         if !self.recruits.is_empty()
             || !matches!(self.search, Search::NotBefore(_))
-            || group.roster().members.len() != GROUP_SIZE
+            || serving(net, group) != GROUP_SIZE
             || !may_look(net, group)
         {
             return;

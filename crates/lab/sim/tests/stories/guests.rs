@@ -28,15 +28,19 @@ fn founded(peers: u32) -> Sim {
     Sim::story(&format!("{keys}\npeers.online = {peers}\nworld.cells_per_peer = {cells_per_peer}"))
 }
 
-/// The friends' and the guest's votes, in each cell that has been born.
-fn votes(sim: &mut Sim) -> Vec<(usize, usize)> {
+/// The voters of each cell that has been born.
+fn groups(sim: &mut Sim) -> Vec<Vec<PeerNo>> {
     sim.judge();
-    let groups = (0..sim.population().world().cells).map(|cell| sim.voters(CellId(cell))).filter(|it| !it.is_empty());
+    (0..sim.population().world().cells).map(|cell| sim.voters(CellId(cell))).filter(|it| !it.is_empty()).collect()
+}
+
+/// The friends' and the guest's votes, in each of them.
+fn votes(sim: &mut Sim) -> Vec<(usize, usize)> {
     let count = |voters: Vec<_>| {
         let guests = voters.iter().filter(|voter| is_guest(**voter)).count();
         (voters.len() - guests, guests)
     };
-    groups.map(count).collect()
+    groups(sim).into_iter().map(count).collect()
 }
 
 /// Looks at every group as its disks show it, every few milliseconds.
@@ -51,13 +55,14 @@ fn watch(sim: &mut Sim, seconds: u64) {
 fn settles_at(sim: &mut Sim, voters: usize) {
     watch(sim, 20);
     for _ in 0..20 {
-        if votes(sim).iter().all(|(friends, guests)| friends + guests == voters && guests < friends) {
+        let is_settled = votes(sim).iter().all(|(friends, guests)| friends + guests == voters && guests < friends);
+        if is_settled && groups(sim).concat().iter().all(|voter| sim.is_running(*voter)) {
             return;
         }
         // A cell may have just been born.
         watch(sim, 1);
     }
-    panic!("not all have {voters} voters: {:?}", votes(sim));
+    panic!("not all have {voters} running voters: {:?}", groups(sim));
 }
 
 /// The first ten come by the guest's own invite, and they invite the rest.
@@ -162,9 +167,7 @@ fn a_friend_who_can_take_no_seats_keeps_no_group_small() {
     sim.limit(second, peer::Limits { disk: Some(1 << 20), upload_kbit: None });
     sim.run_for(secs(40));
     // It still helps to found cells, which weigh nothing at first.
-    sim.judge();
-    let groups = (0..sim.population().world().cells).map(|cell| sim.voters(CellId(cell)));
-    let sizes: Vec<_> = groups.filter(|it| !it.is_empty() && !it.contains(&second)).map(|it| it.len()).collect();
+    let sizes: Vec<_> = groups(&mut sim).iter().filter(|it| !it.contains(&second)).map(|it| it.len()).collect();
     assert!(sizes.len() >= 10 && sizes.iter().all(|size| *size == 9), "{sizes:?}");
     assert!(is_warned(&mut sim, FOUNDER));
     sim.assert_promises_kept();
