@@ -203,7 +203,7 @@ Both were changed after their first runs had failed, before they were ever part 
 - `providers::after_an_hour_of_churn...` audited while peers were still arriving: its scenario lasted 70 minutes and the story 61. A trace showed the "stuck" transfer to be that of
   a newcomer who had started 5.4 s before the audit. The scenario now ends its churn at 60 minutes, before the provider goes dark. Peers, seed and checks are the same.
 - `guests::` expected five friends and four guests everywhere. Where a friend invited the guest, that friend's own branch is held to a minority too, so seven voters are right. They now
-  name the number of voters, and demand that the guest has fewer than half. A group gets up to 40 s to settle, not 30, since cells are born all the while. That the guest
+  name the number of voters, and demand that all of them run and that the guest has fewer than half. A group gets up to 40 s to settle, not 30, since cells are born all the while. That the guest
   never has a majority is checked every 5 ms throughout, as before. The same failures also showed a real fault, which was mended: a friend beyond the 32 peers nearest to a cell was never recruited.
 
 ## Still looser than the promises

@@ -50,4 +50,6 @@ Two branches with nobody outside both cannot both be minorities. Age would be th
 ## Wrong guesses
 
 - **That 32 candidates are everybody in a world of 35.** A friend who was among the two farthest from a cell's key was never recruited. Outsiders are now looked for in the whole table.
+- **That a dead voter should be replaced before it is shed,** as it is in any small group. When the guest quit, a coordinator noticed one of its peers first, and promoted another that was just as
+  dead: two of four, and 2 of 34 cells froze. Where votes are withheld, the lost are now shed first.
 - **That five friends make five and four.** If a friend invited the guest, they are one branch, and four outsiders allow seven voters.

@@ -25,11 +25,17 @@ impl<'a> Electorate<'a> {
 
     /// The learners that run and will get no vote.
     pub fn bystanders(&self) -> Vec<&'a Member> {
-        let is_running_learner = |it: &&Member| !it.voter && self.net.standing(it.contact.id) == Standing::Up;
-        let learners: Vec<_> = self.group.roster().members.iter().filter(is_running_learner).collect();
+        let learners: Vec<_> = self.running_learners().collect();
         let mut withheld = if learners.is_empty() { learners } else { self.withheld(&learners) };
         withheld.retain(|member| !member.voter);
         withheld
+    }
+
+    /// Whether some branch would have half of the votes if every learner were promoted while the lost still count. Then the
+    /// lost are shed before they are replaced: a branch fails together, and its next member may be dead as well.
+    pub fn has_no_room(&self) -> bool {
+        let learners: Vec<_> = self.running_learners().collect();
+        !learners.is_empty() && !self.withheld_among(self.group.roster().voters().chain(learners)).is_empty()
     }
 
     /// If a branch has half of the votes already, shedding an outsider would give it the majority. So it loses one first.
@@ -51,6 +57,10 @@ impl<'a> Electorate<'a> {
         let branches = self.net.branches(peer);
         let theirs = self.group.roster().voters().flat_map(|voter| self.net.branches(voter.contact.id));
         theirs.filter(|branch| branches.contains(branch)).count()
+    }
+
+    fn running_learners(&self) -> impl Iterator<Item = &'a Member> {
+        self.group.roster().members.iter().filter(|it| !it.voter && self.net.standing(it.contact.id) == Standing::Up)
     }
 
     /// The lost go first, then learners, and the coordinator last.

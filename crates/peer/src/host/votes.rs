@@ -71,6 +71,7 @@ pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
         // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
         Loss::Suspected => (voters > SHED_FLOOR
             || voters == 4
+            || serving > voters / 2 && electorate(net, group).has_no_room()
             || is_small && serving > voters / 2 && !is_worth_waiting_for(net, group, member))
         .then(|| never_heard(net, group).unwrap_or(member)),
     })?;
