@@ -206,14 +206,10 @@ impl Replica {
                 env.chunks.store(&mut env.net, name, wire::Blob::Bytes(contents));
             }
         }
-        if !env.chunks.has_all(&self.chunks()) {
+        let kept: Vec<_> = self.chunks().into_iter().filter(|chunk| self.group.me().keeps(chunk)).collect();
+        if !env.chunks.has_all(&kept) {
             env.net.rare(self.cell, Rare::ChunkMended);
-            env.chunks.fetch(
-                &mut env.net,
-                self.cell,
-                &self.chunks(),
-                self.group.roster().voters().map(|m| m.contact).collect(),
-            );
+            env.chunks.fetch(&mut env.net, self.cell, &kept, self.group.roster().voters().map(|m| m.contact).collect());
         }
     }
 
