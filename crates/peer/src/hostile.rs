@@ -126,10 +126,9 @@ impl Peer {
             }
             Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
             Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),
-            Lie::Invite => Message::Seat(
-                cell,
-                SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], ahead: 1, witness: false, tick: Tick(0) },
-            ),
+            Lie::Invite => {
+                Message::Seat(cell, SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], ahead: 1, tick: Tick(0) })
+            }
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell }),
             Lie::Wake(child, voters) => Message::Seat(child, SeatTalk::Wake { parent: cell, voters }),
             Lie::Frozen(custodian) => {

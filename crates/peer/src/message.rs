@@ -484,8 +484,8 @@ pub(crate) enum SeatTalk {
     /// Would you? `sample` is one of the cell's chunks, and `ahead` is how many running members and
     /// recruits it has before you. The fewer, the more urgent is your copy.
     Canvass { sample: Option<Hash>, ahead: usize },
-    /// Copy these from the voters. Repeated for as long as it stands.
-    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, witness: bool, tick: Tick },
+    /// Copy these from the voters, to whom a small world adds its running learners. Repeated for as long as it stands.
+    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick },
     /// Keep a seat on disk in a cell that `parent` may beget.
     Prepare { parent: CellId },
     /// The parent has committed this founding roster.

@@ -2,8 +2,6 @@
 
 /// How many voters a whole group has.
 pub const GROUP_SIZE: usize = 9;
-/// So many of them hold the cell's bulk. The others are witnesses.
-pub const HOLDERS: usize = GROUP_SIZE / 2 + 1;
 /// Suspicion alone never shrinks a group below this while there are recruits: a wrong guess must not leave a cell on one or two disks.
 pub const SHED_FLOOR: usize = 5;
 /// A group that is down to this many voters gets recruits who have no room for others. It takes seven losses in a row

@@ -62,20 +62,7 @@ impl MemberId {
     /// Only the group may know it, since whoever does can speak to its holder as a new member.
     pub fn draw(secrets: &mut crate::Secrets) -> Self {
         // Raft reserves zero for "nobody".
-        Self(secrets.u64().max(1)).as_witness(false)
-    }
-
-    /// A witness keeps the log, and of the chunks only the short ones, such as the one that a view needs.
-    pub fn is_witness(self) -> bool {
-        self.0 & 1 == 1
-    }
-
-    pub fn as_witness(self, is_witness: bool) -> Self {
-        Self(self.0.max(2) & !1 | u64::from(is_witness))
-    }
-
-    pub fn keeps(self, chunk: &crate::ChunkRef) -> bool {
-        !self.is_witness() || chunk.len <= 16 << 10
+        Self(secrets.u64().max(1))
     }
 }
 

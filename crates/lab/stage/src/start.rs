@@ -174,7 +174,7 @@ impl StartingWorld {
         for (cell, member) in &self.seats[peer.index()] {
             let cell = &self.cells[cell.0 as usize];
             records.extend(cell.seeded.records(*member));
-            chunks.extend(cell.chunks.iter().filter(|(chunk, _)| member.keeps(chunk)));
+            chunks.extend(&cell.chunks);
         }
         if self.population.scenario().week.as_ref().is_some_and(|week| week.copies) {
             chunks = self.cells.iter().flat_map(|cell| &cell.chunks).copied().collect();
@@ -263,13 +263,7 @@ fn place(
         let load = |peer: PeerNo| seats[peer.index()].len() as u32;
         let candidate = |(rank, peer)| Candidate { peer, domains: domains(peer), rank, load: load(peer) };
         let chosen = Spread::default().choose(near.into_iter().enumerate().map(candidate).collect(), GROUP_SIZE);
-        let voters: Voters = chosen
-            .into_iter()
-            .enumerate()
-            .map(|(at, peer)| {
-                (MemberId(rng.u64(1..)).as_witness((at + cell.0 as usize) % GROUP_SIZE >= genesis::HOLDERS), peer)
-            })
-            .collect();
+        let voters: Voters = chosen.into_iter().map(|peer| (MemberId(rng.u64(1..)), peer)).collect();
         voters.iter().for_each(|(member, peer)| seats[peer.index()].push((cell, *member)));
         voters
     });

@@ -28,8 +28,7 @@ impl Images {
     pub fn admit(&mut self, env: &mut Env, cell: CellId, from: Contact, message: Message) -> Option<Message> {
         let Some(image) = message.image() else { return Some(message) };
         env.net.note(Note::Copied { cell, bytes: image.checkpoint.state.len() as u64 });
-        let mut chunks = image.checkpoint.chunks.to_vec();
-        chunks.retain(|chunk| message.addressee().keeps(chunk));
+        let chunks = image.checkpoint.chunks.to_vec();
         if env.chunks.has_all(&chunks) {
             return Some(message);
         }

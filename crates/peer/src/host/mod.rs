@@ -360,12 +360,9 @@ impl Host {
                 );
             }
             SeatTalk::Canvass { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
-            SeatTalk::Invite { chunks, mut voters, ahead, witness, tick }
-                if willing && self.may_copy(env, cell, &chunks) =>
-            {
+            SeatTalk::Invite { chunks, mut voters, ahead, tick } if willing && self.may_copy(env, cell, &chunks) => {
                 voters.truncate(Roster::MAX);
                 self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);
-                self.seats.set_witness(cell, witness);
             }
             SeatTalk::Canvass { .. } | SeatTalk::Invite { .. } => {
                 // If we have a replica, the group seems not to count it. Or it is another group.

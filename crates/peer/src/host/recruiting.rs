@@ -15,7 +15,7 @@ use super::votes::{electorate, loss};
 use crate::env::{Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
 use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOURHOOD};
-use crate::sizes::{ENDANGERED, GROUP_SIZE, HOLDERS, NEIGHBOURHOOD};
+use crate::sizes::{ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
 
 /// The candidates have just answered a lookup, so their connections are open.
 const CANVASS: Duration = Duration::from_millis(400);
@@ -50,7 +50,6 @@ pub(super) struct Recruiter {
     reach_checked: u64,
     rounds: u32,
     may_spread: bool,
-    witnesses_wanted: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,7 +76,6 @@ struct Recruit {
     takes_turns: bool,
     /// Once it has every chunk.
     seat: Option<MemberId>,
-    is_witness: bool,
 }
 
 impl Recruiter {
@@ -94,7 +92,6 @@ impl Recruiter {
             reach_checked: u64::MAX,
             rounds: 0,
             may_spread: false,
-            witnesses_wanted: 0,
         }
     }
 
@@ -227,9 +224,7 @@ impl Recruiter {
             None => candidates = spread.shortlist(candidates, nearest, vacancies),
         }
         let sample = group.checkpoint().chunks.to_vec().first().map(|chunk| chunk.hash);
-        let witnesses = self.recruits.iter().filter(|it| it.is_witness).count();
-        let copies = holders(net, group).count() + self.recruits.len() - witnesses;
-        let ahead = if self.witnesses_wanted > witnesses { 0 } else { 2 * copies };
+        let ahead = serving(net, group) + self.recruits.len();
         candidates.retain(|it| !net.backlog.is_busy(net.now, it.peer.id, ahead));
         for candidate in &candidates {
             net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::Canvass { sample, ahead }));
@@ -273,8 +268,6 @@ impl Recruiter {
     /// Takes the next step, and returns when there may be another without anything else happening.
     pub fn tend(&mut self, net: &mut Net, group: &Group, tick: Tick, retiring: Option<MemberId>) -> Time {
         self.retiring = retiring;
-        self.witnesses_wanted =
-            (GROUP_SIZE - HOLDERS).saturating_sub(serving(net, group) - holders(net, group).count());
         self.search(net, group).min(self.tend_recruits(net, group, tick))
     }
 
@@ -385,10 +378,8 @@ impl Recruiter {
     pub fn recruit(&mut self, net: &mut Net, contact: Contact) {
         tracing::debug!(cell = self.cell.0, vitals = ?net.vitals(contact.id), "recruiting");
         net.hold(contact);
-        let is_witness = self.witnesses_wanted > self.recruits.iter().filter(|it| it.is_witness).count();
         self.recruits.push(Recruit {
             contact,
-            is_witness,
             since: net.now,
             heard: net.now,
             invite_at: net.now,
@@ -403,7 +394,7 @@ impl Recruiter {
         let mut copying = 0;
         self.recruits.retain_mut(|recruit| {
             copying += usize::from(recruit.takes_turns);
-            if recruit.takes_turns && now >= recruit.invite_at && copying > holders(net, group).count() {
+            if recruit.takes_turns && now >= recruit.invite_at && copying > holders(net, group).len() {
                 (recruit.since, recruit.heard, recruit.invite_at) = (now, now, now + NEXT_TURN);
             }
             let lost = net.standing(recruit.contact.id) == Standing::Down
@@ -416,15 +407,11 @@ impl Recruiter {
                 net.release(recruit.contact.id);
             } else if now >= recruit.invite_at {
                 recruit.invite_at = now + INVITE_AGAIN;
-                let (voters, witness): (Vec<_>, _) =
-                    (holders(net, group).map(|it| net.freshen(it.contact)).collect(), recruit.is_witness);
-                let ahead = if witness { 0 } else { 2 * (voters.len() + place) };
-                let mut chunks = group.checkpoint().chunks.to_vec();
-                chunks.retain(|chunk| MemberId(2).as_witness(witness).keeps(chunk));
-                let invite = SeatTalk::Invite { chunks, voters, ahead, witness, tick };
+                let (voters, ahead) = (holders(net, group), serving(net, group) + place);
+                let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick };
                 net.send(&recruit.contact, Message::Seat(self.cell, invite));
             }
-            place += usize::from(!lost && !recruit.is_witness);
+            place += usize::from(!lost);
             !lost
         });
         let replace = if self.recruits.len() < before { now } else { Time::NEVER };
@@ -438,8 +425,11 @@ fn serving(net: &Net, group: &Group) -> usize {
     staying.filter(|member| loss(net, group, member).is_none()).count()
 }
 
-fn holders<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item = &'a Member> {
-    group.roster().members.iter().filter(|member| !member.id.is_witness() && loss(net, group, member).is_none())
+/// The voters, and in a small world the running learners too: there may be only one voter, and one uplink to copy through.
+fn holders(net: &Net, group: &Group) -> Vec<Contact> {
+    let helps = |learner: &Member| net.is_small_world() && net.standing(learner.contact.id) == Standing::Up;
+    let members = group.roster().members.iter().filter(|member| member.voter || helps(member));
+    members.map(|member| net.freshen(member.contact)).collect()
 }
 
 fn may_look(net: &Net, group: &Group) -> bool {

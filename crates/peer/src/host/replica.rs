@@ -206,10 +206,14 @@ impl Replica {
                 env.chunks.store(&mut env.net, name, wire::Blob::Bytes(contents));
             }
         }
-        let kept: Vec<_> = self.chunks().into_iter().filter(|chunk| self.group.me().keeps(chunk)).collect();
-        if !env.chunks.has_all(&kept) {
+        if !env.chunks.has_all(&self.chunks()) {
             env.net.rare(self.cell, Rare::ChunkMended);
-            env.chunks.fetch(&mut env.net, self.cell, &kept, self.group.roster().voters().map(|m| m.contact).collect());
+            env.chunks.fetch(
+                &mut env.net,
+                self.cell,
+                &self.chunks(),
+                self.group.roster().voters().map(|m| m.contact).collect(),
+            );
         }
     }
 

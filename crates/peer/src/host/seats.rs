@@ -107,10 +107,6 @@ impl Seats {
         self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until: now + INVITATION });
     }
 
-    pub fn set_witness(&mut self, cell: CellId, is_witness: bool) {
-        self.invited.entry(cell).and_modify(|invited| invited.seat = invited.seat.as_witness(is_witness));
-    }
-
     pub fn on_copied(&self, env: &mut Env, cell: CellId) {
         if let Some(invited) = self.invited.get(&cell).filter(|invited| env.chunks.has_all(&invited.chunks)) {
             env.net.send(&invited.inviter, Message::Offer(cell, OfferTalk::Ready(invited.seat)));

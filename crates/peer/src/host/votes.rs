@@ -61,16 +61,6 @@ pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
     let (roster, is_small) = (group.roster(), net.is_small_world());
     let voters = roster.voters().count();
     let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
-    // A majority of the voters must hold the bulk.
-    if voters > SHED_FLOOR && spare_votes(net, group) < 0 {
-        let witnesses = roster.voters().filter(|it| it.id.is_witness());
-        let witness = witnesses.min_by_key(|it| (it.id == group.me(), loss(net, group, it).is_none()));
-        if let Some(witness) =
-            witness.filter(|it| serving - usize::from(loss(net, group, it).is_none()) > (voters - 1) / 2)
-        {
-            return Some(Change::Demote(witness.id));
-        }
-    }
     let keeps_its_copy = |member: &Member| {
         let is_of_no_use = group.is_vacant(member.id) || group.is_stuck(net.now, member.id);
         is_small && !is_of_no_use && (member.voter || roster.members.len() <= MOST_MEMBERS)
@@ -113,12 +103,6 @@ pub(super) fn replace_expelled(net: &Net, group: &Group) -> Option<Change> {
     expelled.filter(can_go).min_by_key(|it| is_up(it)).map(|member| Change::Remove(member.id))
 }
 
-/// How many more witnesses may vote.
-fn spare_votes(net: &Net, group: &Group) -> isize {
-    let holders = group.roster().voters().filter(|it| !it.id.is_witness() && loss(net, group, it).is_none()).count();
-    holders as isize - 1 - group.roster().voters().filter(|it| it.id.is_witness()).count() as isize
-}
-
 /// A third voter that still runs, as with a full disk, if the other two are equals. They could spare neither as a pair.
 fn is_worth_waiting_for(net: &Net, group: &Group, suspect: &Member) -> bool {
     let others: Vec<_> = group.roster().voters().filter(|it| it.id != suspect.id && it.id != group.me()).collect();
@@ -136,10 +120,7 @@ fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
 /// Gives a vote to a learner that is ready for it, or takes one from a branch that has too many, or from a pair.
 pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
     let is_ready = |member: &&Member| {
-        !member.voter
-            && (!member.id.is_witness() || spare_votes(net, group) > 0)
-            && net.standing(member.contact.id) == Standing::Up
-            && group.keeps_up(net.now, member.id)
+        !member.voter && net.standing(member.contact.id) == Standing::Up && group.keeps_up(net.now, member.id)
     };
     let mut ready: Vec<_> = group.roster().members.iter().filter(is_ready).collect();
     let electorate = electorate(net, group);

@@ -70,7 +70,7 @@ impl Shelves {
             return recorder.replica_gone(now, cell);
         };
         let needed = stored::chunks(&contents.shelf(shelf));
-        let hashes = needed.iter().flatten().filter(|chunk| member.keeps(chunk)).map(|chunk| chunk.hash);
+        let hashes = needed.iter().flatten().map(|chunk| chunk.hash);
         let missing: Vec<_> = hashes.filter(|hash| !contents.has_intact(*hash)).collect();
         let whole = needed.is_some() && missing.is_empty();
         let bytes = needed.iter().flatten().map(|chunk| u64::from(chunk.len)).sum();
