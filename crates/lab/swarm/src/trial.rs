@@ -174,10 +174,27 @@ fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
     let (voters, serving) = (sim.voters(cell), serving(sim, cell).len());
     let running = sim.peers().filter(|peer| sim.is_running(*peer)).count();
     // Of two, one may vote alone.
-    if serving < voters.len().max(GROUP_SIZE.min(if running == 2 { 1 } else { running })) {
+    let seats = GROUP_SIZE.min(if running == 2 { 1 } else { running });
+    if serving < voters.len() || serving < seats && !rightly_withholds_votes(sim, cell, seats) {
         return Err(format!("cell {cell} has only {serving} voters that run with its data, of {voters:?}"));
     }
     Ok(())
+}
+
+/// Whether a group of three or more has a running replica for each of its `seats`, and a vote for any other running peer would
+/// end the minority of a branch.
+fn rightly_withholds_votes(sim: &Sim, cell: CellId, seats: usize) -> bool {
+    let (voters, running) = (sim.voters(cell), sim.peers().filter(|peer| sim.is_running(*peer)));
+    let branches = |peer| sim.lineage(peer).map_or(Vec::new(), |lineage| lineage.branches().collect());
+    let is_largest_minority = |branch: &wire::Branch| {
+        let votes = voters.iter().filter(|voter| branches(**voter).contains(branch)).count();
+        2 * votes + 1 == voters.len()
+    };
+    let (with_copy, others): (Vec<_>, Vec<_>) = running.partition(|peer| !sim.shelf(*peer, cell).is_empty());
+    let mut without_vote = with_copy.iter().chain(&others).filter(|peer| !voters.contains(peer));
+    voters.len() >= 3
+        && with_copy.len() >= seats
+        && without_vote.all(|peer| branches(*peer).iter().any(is_largest_minority))
 }
 
 #[cfg(test)]
