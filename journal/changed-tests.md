@@ -206,6 +206,11 @@ Both were changed after their first runs had failed, before they were ever part 
   name the number of voters, and demand that all of them run and that the guest has fewer than half. A group gets up to 40 s to settle, not 30, since cells are born all the while. That the guest
   never has a majority is checked every 5 ms throughout, as before. The same failures also showed a real fault, which was mended: a friend beyond the 32 peers nearest to a cell was never recruited.
 
+**The swarm's demand for whole groups** wanted a vote for every running peer, up to nine. That contradicts holding a branch to a minority. It now also accepts a group of three or more in which every voter serves,
+as many peers as before run with a replica, and every running peer without a vote is in a branch that has exactly the largest minority. Seeds, faults and limits are the same.
+
+**Not yet checked by a second reader.**
+
 ## Still looser than the promises
 
 - In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its

@@ -71,6 +71,31 @@ its slowest thousandth of repairs,** and ten seats that were never filled are no
 
 With that mended and a storm of 40,000 (`9f50a48`), the night gives 3.2 (0.1 to 33), of which 47% is from its slowest thousandth, and the storm 0.3 (0.16 to 0.6). A year is **3.5 (0.28 to 34).**
 
+## With outages, and with thaws
+
+The estimate now adds two blows, each at a random hour: a provider that has three seats in every group goes dark each month, and a random tenth of the peers vanishes once a year. The runs say how much of
+their time groups spend at each strength, and the rest is counting. A frozen cell is lost if too few of its voters ever return. One in ten never does, and a thaw is taken to need one more than a majority.
+That loses one in 2,200 of the cells that had nine voters, and one in 36 of those that were down to five or six.
+
+    driftmoor-lab durability --evening results/households-sim-4000*.json --storm results/storm-sim-40000.json \
+        --night results/trough-sim-80.json --outage results/blackout-sim-600.json
+
+| cause | frozen a year, of 200,000 | of which lost for good |
+| --- | --- | --- |
+| churn | 83 (0.26 to 9,500) | 2.3 |
+| a provider's outage each month | 200 | 4.1 |
+| a scattered loss of a tenth | 220 | 0.32 |
+| churn during the repairs after an outage by day | 0.06 | 0.002 |
+| **all** | **500** | **6.7** |
+
+**That is under the limit of 20, but it does not show that the limit is met.**
+
+- The night rests on 19 departures, and on the default lines. Its run on household lines (`own/household-trough`) has not been made, and will be worse.
+- The repairs after an outage *at night* are left out: `own/night-blackout` has not been run. If they last ten times as long as by day, the same formula adds about 300 frozen and 8 lost.
+- The storm is on the default lines, and all these runs are older than the changes in [night.md](night.md).
+
+An outage never freezes a whole group, only one that is short already, so nearly all of its toll is at night. The aim of one lost a year would take shorter repairs there, or a thaw that needs only a majority.
+
 ## Why repairs are slow, and what we changed
 
 Noticing is not the trouble: `shed_s` is 0.95 s at the median and 1.4 s at p99. Repairs wait for uplinks. A dead peer's cells all have the

@@ -182,6 +182,15 @@ shared: boolean, };
 export type Direction = "north" | "east" | "south" | "west";
 
 /**
+ * Cells in which most voters came by one invite, or by invites of those who did. They freeze if those all leave.
+ */
+export type Dominated = {
+/**
+ * Who made that invite.
+ */
+invited_by: PeerId, branch: Branch, cells: Array<CellId>, };
+
+/**
  * A coordinator's reign over one cell: the Raft term.
  */
 export type Epoch = number;
@@ -652,7 +661,11 @@ alarms: Array<Alarm>,
 /**
  * For whom the player's cell waits, and those that this peer hosts.
  */
-waiting: Array<Waiting>, };
+waiting: Array<Waiting>,
+/**
+ * The branches that have a majority in cells that this peer hosts, the one with most cells first.
+ */
+dominated: Array<Dominated>, };
 
 /**
  * What a tile is laid with, such as `"cobbles"`.
