@@ -28,7 +28,8 @@ rank copies by how many there are ahead of each, where all recruits of a group h
 | after (`262b3fa`) | **1** | 29 | 1,321 | 27 | 692 |
 
 **It still misses.** At its end 12% of the peers leave each minute, which asks about twice what the uplinks carry. We kept the scenario as it is. Having seen that, we gave `own/day-and-night` the shape of a cosine, whose fall
-eases off at the bottom, and not an even pace. HOURS
+eases off at the bottom, and not an even pace. **The whole of that day has not been run.** Its hardest 36 minutes have (`own/small-hours`: 2,500 cells, from 163 peers to 50 and up again). No cell froze or came within one failure of it, and every seat was filled.
+But `repair_s.p99` was 804 s, `seen_ms.p99` 354, and there were 186 needless elections.
 
 What is left: in the short run, about 2,400 of 8,200 members that were shed were still running. Most were on lines that had sagged to 0.5 Mbit/s. With 400 replicas, such a peer is taken for dead.
 
