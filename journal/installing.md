@@ -37,6 +37,10 @@ Once, on a machine with a load of 150, a killed Windows peer came back and its t
 among what it had leaked, so the client's connection had neither ended nor lived. That is Wine's fault, but a tunnel can do the same. The Rust client now gives up a
 connection that owes it an answer and has said nothing for 13 seconds. The next run leaked a TCP and a UDP socket, and passed.
 
+The tests under Wine can fail. With a registry key that lasts, a fingerprint without times, and a console handler that returns at once, the three tests for those did.
+Once, by hand, the archives also played one world together: ARM under QEMU, x86-64 on Debian 11's libraries, and Windows under Wine, with a kill, a restart and a goodbye. And in
+network namespaces a Windows founder with the default address found its gateway, mapped its port by NAT-PMP, and was joined from Linux.
+
 ## The launcher runs peers as children
 
 Peers inside the launcher would be one process. But a peer keeps its folder locked until the process ends, since its disk threads may still be writing,
