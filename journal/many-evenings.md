@@ -47,7 +47,10 @@ The lab's bots, as in [homesteads.md](homesteads.md):
 A well-used island is 1.98 MB of ground and a view of 14 KB.
 
 `scenarios/own/reshaping.toml` has 600 peers on 3,000 islands of 2 MB, and one deed in five is a stroke. With patches settled at 48 dabs, it kept every promise, and missed three of `evening`'s lines:
-`seen_ms.p99` is 325, `failover_ms.p99` 3,576 and `repair_s.p99` 79.
+`seen_ms.p99` is 325, `failover_ms.p99` 3,576 and `repair_s.p99` 79. Each settling puts 12 KB in the log, so patches are now settled at 192 dabs.
+With 200 peers for 8 minutes those figures are then 204, 1,413 and 49, and only the last still misses, against 30. That run is smaller, and replication had become thriftier
+meanwhile, so it does not show how much the change alone gained. The likely cause of the slow repairs is untested: a copy asks each holder for one chunk at a time, and an island
+is 160 chunks where a logbook of its size is 32. Counting that window in bytes should mend it.
 
 ## What went wrong
 
