@@ -59,5 +59,6 @@ counterexample without it.
 | Promises one by one, late promises and releases, among three or four | 64 to 597 thousand |
 | Two custodians, with releases or with an old disk | 54 and 93 thousand |
 
-Five voters from a cold start, with two custodians and an old disk, held in 24 M states, once. The model leaves out deposits, which only liveness rests on, and the
+Five voters from a cold start, with two custodians and an old disk, held in 24 M states, once. A change of five voters, an election and an old disk all at once did not finish, so each pair of those is checked, and
+the swarm has all three. The model leaves out deposits, which only liveness rests on, and the
 successor's own birth.

@@ -34,7 +34,6 @@ const OF_THREE: &[Step] = &[vote(2), append(0, 1), append(2, 1), commit(1)];
 
 /// The least group that can be thawed without all its voters.
 const FIVE_VOTERS: Thaws = scene(&[FIVE], &[vote(2), vote(3)], 2);
-const FIVE_SHED_ONE: Thaws = scene(&[FIVE, FOUR], OF_FIVE, 2);
 const FIVE_SHED_THE_RESTARTED: Thaws = scene(&[FIVE, Members::of(&[1, 2, 3, 4])], OF_FIVE, 2);
 const FIVE_SHED_TWO: Thaws = scene(&[FIVE, FOUR, THREE], OF_FIVE, 2);
 const FIVE_SHED_THREE: Thaws = scene(&[FIVE, FOUR, THREE, Members::of(&[0, 1])], OF_FIVE, 1);
@@ -73,12 +72,6 @@ fn so_is_one_whose_coordinator_is_deposed_in_the_middle_of_a_change() {
 #[test]
 fn so_is_one_that_changes_its_voters_and_has_an_old_disk() {
     [FIVE_SHED_THREE, FIVE_SHED_THE_RESTARTED, THREE_GAIN_TWO].map(without_elections).into_iter().for_each(verify);
-}
-
-#[test]
-#[ignore = "takes many minutes"]
-fn so_is_one_with_all_of_that_at_once() {
-    [FIVE_SHED_ONE, FIVE_SHED_THE_RESTARTED, FOUR_GAIN_ONE].into_iter().for_each(verify);
 }
 
 #[test]
