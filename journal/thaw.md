@@ -62,3 +62,21 @@ counterexample without it.
 Five voters from a cold start, with two custodians and an old disk, held in 24 M states, once. A change of five voters, an election and an old disk all at once did not finish, so each pair of those is checked, and
 the swarm has all three. The model leaves out deposits, which only liveness rests on, and the
 successor's own birth.
+
+## Results
+
+`scattered` at its size, 600 peers and 3,000 cells, with the model of QUIC. Those that were not thawed came back by themselves.
+
+| | frozen | thawed | frozen at the end | `final_seen_ms.p99` | violations |
+| --- | --- | --- | --- | --- | --- |
+| seed 1, before (0bce6ea) | 122 | | 100 | never | 0 |
+| seed 1 (62594d2) | 129 | 108 | **0** | 176 | 0 |
+| seed 2 (62594d2) | 223 | 215 | **0** | 172 | 0 |
+
+The swarm's first 60 seeds with long outages pass: voters were released in 53 and a cell was thawed in 15. In 11 a cell stayed frozen and was waived. The swarm does not work out
+whether such a cell had seen enough of its voters for long enough, so only the stories and `scattered` demand a thaw. With a thaw planted that needs a third of the voters, it finds a violation.
+
+At the gate's sizes `outage` and `split` hold their lines. In `outage`, `saved_within_1s` went from 0.9910 to 0.9904, and `seen_ms.p99`, which lies on that edge, from 264 to 360. Placement
+changed between the two runs too, and we have not told the causes apart. Voters that have promised do need a commit at their custodian before they can go on.
+
+**Not measured:** a custodian with hundreds of wards of 2 MB, and the load on the root and the middle cell when tens of thousands of stranded peers ask them whether they have a thaw.
