@@ -192,7 +192,7 @@ class World:
     async def invite(self, rng):
         for _ in range(100):
             running = [p for p in self.peers if p.process and p.player.mirror]
-            reply = running and await within(2, rng.choice(running).player.ask("invite"))
+            reply = running and await within(6, rng.choice(running).player.ask("invite"))
             if reply and "invite" in reply:
                 return reply["invite"]
             await asyncio.sleep(0.2)

@@ -211,6 +211,19 @@ as many peers as before run with a replica, and every running peer without a vot
 
 **Not yet checked by a second reader.**
 
+## Keys that cost nothing
+
+A guarded world now refuses such keys at the handshake and for avatars. These tests used them in guarded worlds, and failed. Only their setups changed: no limit, timing, load or seed did.
+
+- The three floods of connections in `link/src/transport/tests/floods.rs` need thousands of keys, at seconds each. Their transports skip the check of the work, and keep the rules on addresses. A new test there holds the handshake to the work.
+- `detours_and_quics_own_traffic_count_against_the_upload_limit` now finds two real keys, before its clock starts.
+- The tests of lodging, of backups' surveys, of the random log's format and of the QUIC model now use relaxed worlds.
+- `log_in_elsewhere`, in the clients' stories, now has a real invite.
+
+The audit waited 2 s for an invite, which was given at once. It now waits 6, since a peer whose home cell does not answer gives one after 4.
+
+**Not yet checked by a second reader.**
+
 ## Still looser than the promises
 
 - In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its

@@ -114,12 +114,14 @@ pub enum BadInvite {
 
 const PREFIX: &str = "driftmoor-";
 const CHECKSUM: usize = 4;
+/// More than the longest long invite. Reading base 58 takes time that grows with the square of the length.
+const MAX_LEN: usize = 20_000;
 
 impl fmt::Display for Invite {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = [&WIRE_VERSION.to_le_bytes(), &encode(self)[..]].concat();
         bytes.extend_from_slice(&Hash::of(&bytes).0[..CHECKSUM]);
-        write!(f, "{PREFIX}{}", BASE32_DNSSEC.encode(&bytes))
+        write!(f, "{PREFIX}{}", bs58::encode(bytes).into_string())
     }
 }
 
@@ -128,12 +130,16 @@ impl FromStr for Invite {
 
     fn from_str(text: &str) -> Result<Self, BadInvite> {
         let text = text.trim().strip_prefix(PREFIX).ok_or(BadInvite::NotAnInvite)?;
-        let bytes = BASE32_DNSSEC.decode(text.as_bytes()).map_err(|_| BadInvite::Damaged)?;
-        let (bytes, checksum) = bytes.split_last_chunk::<CHECKSUM>().ok_or(BadInvite::Damaged)?;
-        let (version, body) = bytes.split_first_chunk().ok_or(BadInvite::Damaged)?;
-        if !Hash::of(bytes).0.starts_with(checksum) {
+        if text.len() > MAX_LEN {
             return Err(BadInvite::Damaged);
         }
+        // Earlier releases wrote base 32, and their invites are still told apart from damaged ones.
+        let readings = [bs58::decode(text).into_vec().ok(), BASE32_DNSSEC.decode(text.as_bytes()).ok()];
+        let bytes = readings.iter().flatten().find_map(|bytes| {
+            let (bytes, checksum) = bytes.split_last_chunk::<CHECKSUM>()?;
+            Hash::of(bytes).0.starts_with(checksum).then_some(bytes)
+        });
+        let (version, body) = bytes.and_then(<[u8]>::split_first_chunk).ok_or(BadInvite::Damaged)?;
         match u16::from_le_bytes(*version) {
             WIRE_VERSION => {}
             other => return Err(BadInvite::OtherVersion(other)),
