@@ -260,12 +260,13 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
 | Each `look` or `subscribe` reset the count of unanswered knocks, and only every fourth goes to the avatar's home. | A friend who had crashed just after a crossing was locked out for 41 s, until its client stopped asking. | The outside audit; `an_impatient_client_…`. | The count stays, and a cell that has forgotten the avatar sends the player home at once. |
 | A friend who returned was invited to every cell at once, and only 16 unproven messages of one sender are held. | Up to 28 s in which three were online and one could not be spared. | `fragile_s` in a week; `friends_who_were_dropped_from_many_groups_…`. | See `votes.md`. |
 | Of two voters, the one who stays longer handed over because its line was full, and the other handed back in order to lose its vote. | Five elections a second and no change of voters, for 17 s in one week and for as long as an upload lasts. | `fragile_s` in a week of thirty; `a_pair_does_not_pass_a_cell_to_and_fro_…`. | A pair first settles who votes. |
-| The live lab recorded a new pair from the first disk that it read, half a millisecond before it read the second. | Cells counted as frozen that never were. | A week on real processes. | A survey records older configurations first. |
+| The live lab recorded a new pair from the first disk that it read, half a millisecond before it read the second. | Cells counted as frozen that never were. | A week on real processes. | A survey records older configurations and new replicas first. |
 | A scene took its epoch from the events and its coordinator from an older route. | The dead coordinator named for its successor's epoch. | The outside audit; `a_scene_never_names_the_coordinator_of_an_earlier_epoch`. | It names nobody meanwhile. |
 | Answering a forwarded call opens the router to the caller, whose next call then passed for a stranger's. | A hidden peer took itself for open, for ten minutes. | `every_peer_finds_out_what_it_is_behind_…`, on a new draw. | Such a call proves nothing. |
 
 ## Open
 
+- **One visit in 527 was kept waiting among thirty friends without an always-on peer** (`results/week-no-spare-sim-30.json`). With fixed addresses that seed has none. Not traced.
 - **A failed relay's children have too little slack under their second.** With 30 orphans on 2 Mbit/s lines most wait 0.8 s, of which 0.4 s is noticing, and in one draw the last waited
   1.02 s. A shorter queue at the new relay did not help it (1.03 s). The two stories that failed on that draw pass now only because a change to the game gave them another. One of them has since failed on one more draw, on the new network layer.
 - **A hidden peer passes for open until it has found out,** so an invite may name nobody who can be called. Invites now prefer those who serve as go-betweens, which mends swarm seed 5404.

@@ -159,7 +159,7 @@ Nobody else has checked these yet.
 | Four stories of the group let the coordinator log its change before they hold back its messages: three that use `die_having_committed`, and `half_of_a_group_finishes_a_logged_removal_…`. In the last, the entry that must be saved now follows the removal. | They are about a change that is in the log. An even group now commits an entry first, so holding messages at once kept the change from being logged. No assertion was changed. The old timing is now `half_of_a_group_cannot_make_itself_a_majority`, with the opposite outcome, which is the fix. |
 | `nobody_is_fed_by_a_coordinator_or_a_relay_that_they_were_not_assigned_to` compares the most watchers fed with the same world without the demands, not with the moment before. | On a new draw the coordinator itself assigned a watcher to the root 60 ms before the failing count. Where the tree stands still, the two are the same test. |
 | `a_cell_that_outgrows_most_of_its_hosts_…` demands that nine in ten of the last 80 writings are refused as overloaded and the rest saved, where it demanded the refusal of the 241st. | On a new draw all five full hosts reported 74 KB of room two seconds before that one, as their logs had shrunk, and the cell took five writings. It had refused the 113 before them. |
-| The live lab reads all disks before it records any, and records older configurations first. | `frozen.cells_ever` counted 16 and 6 cells in two weeks. Each that we traced had both of its voters running, and the second disk was read 0.1 to 0.5 ms after the first. The checker is unchanged. |
+| The live lab reads all disks before it records any, and records older configurations and new replicas first. | `frozen.cells_ever` counted 16 and 6 cells in two weeks. Each that we traced had both of its voters running, and the second disk was read 0.1 to 0.5 ms after the first. The checker is unchanged. |
 | In a `[week]`, each friend starts with every cell's chunks, unless `copies = false`. | Real peers of a small world keep those, and the simulator has no shell to do it. It makes the week lighter, so `votes.md` reports both. |
 
 ## Finding a world

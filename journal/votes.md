@@ -53,15 +53,32 @@ was kept waiting once its cell's voters had run for 10 s, where the old rule kep
 
 The model check needed no new guard. It now has members who keep their replicas without a vote, and seven scenes in which the last votes change hands.
 
+## Three online, and one could not be spared
+
+`fragile_s` times each stretch in which three or more run and some cell has no voter to spare. Among 20 or 30 friends it reached 23 s. We had blamed the copying,
+but with empty cells it was as long. The trace showed protocol:
+
+| cause | remedy |
+| --- | --- |
+| A returning friend is invited to every cell at once. Only 16 unproven messages of one sender are held, and the rest were repeated after 3 s, or given up. | Among few, an invitation needs no proof. Any single witness was believed there already. |
+| At its start a peer took all whom it remembered for running, and so the world for large. | It counts those who have answered in this run. |
+| The coordinator learned of the friend from its lookups, which wait for the absent, and then at its next round of chores. | Any message will do, at once. |
+| A friend that had to give up an old replica first was asked again only after a pause. | It says when it has, and is recruited then. |
+| Real friends fetched chunks that lay in their own copy of the world. | They are linked in at the start. |
+| Two friends fetched the same chunks through the one voter's uplink. | They take turns, and learners serve too. |
+
+Keeping absent friends as members of every group would have needed rosters of 40, and would not help a friend who had never been a member. It was not built.
+
 ## What holds, and what misses
+
+Simulated weeks have five-minute evenings, and real ones 69 s.
 
 | | result |
 | --- | --- |
-| With an always-on peer, 2 to 10 friends, 25 seeds each | All 1,759 visits played within 5 s, and no cell froze. |
-| The same, 30 friends, 6 seeds | All 640 visits played, all but one within 5 s, and no cell froze. |
-| The same on real processes, 5 and 10 friends, in evenings of 69 s | All 55 visits played within 3.2 s, and no action was refused. With 10 the run **missed** `frozen.cells_ever`: five cells counted as frozen, for 2.6 ms in all. Most likely the lab read a new pair on one disk before it read the second voter's. The checker is unchanged. |
-| 200 drain to two always-on peers over three hours, and fill again | No cell froze, and no action was refused. One seed, before the last fixes above. |
-| Three are online, and any one may be destroyed | From 1.6 s after the third has come, with 3 or 5 friends. **It misses with 10 and 20:** a friend who left while nine were online was dropped and must copy the world again, which took up to 7 s and 28 s. The median is 1.5 s. |
-| Without one, and with new addresses | **Misses:** one visit in thirty is kept waiting, which none is with fixed addresses. The simulator has no rendezvous. |
-| Without one, within 5 s | Only 19%: a lone voter that has rebooted polls its absent friends for six seconds. |
-| The swarm, 2,000 small worlds | No promise broken. One failed to recover, as above, and two more led to the waiver in [changed-tests.md](changed-tests.md). In 13% a cell was lost for good, since wiping one disk of two can do that. |
+| With an always-on peer: 2, 3, 5 and 10 friends on ten seeds each, 20 and 30 on six | All 1,764 visits played, all but one within 5 s, and no cell froze. |
+| Three are online, and any one may be destroyed | Within 1.9 s with up to 10 friends, and 2.1 s with 20. With 30, five seeds hold and **one misses,** at 2.57 s. A friend who has no copy yet must fetch it: with `copies = false` it is 2.2 s for 10, and **7.7 s for 20.** |
+| On real processes, 10 friends, two seeds | All 75 visits played within 5 s, and `fragile_s` was at most 1.5. Both **missed** `frozen.cells_ever`, by 0.2 ms in all: the lab recorded a new pair from one disk just before the other's. Its survey was mended twice in vain before those runs, and once more after them. |
+| Without one | Of 65, 105, 159, 346, 344 and 527 visits among 2, 3, 5, 10, 20 and 30 friends, 71%, 71%, 44%, 41%, 40% and 47% played, and about a fifth within 5 s. The old rule gave real peers 60%, in a week whose visits overlap more. |
+| Kept waiting, though their voters had run for 10 s | **One of 1,546,** among 30 friends. Without the rendezvous it is 24 of 610. |
+| 200 drain to two always-on peers over three hours, and fill again | No cell froze, and no action was refused. |
+| The swarm, 2,000 small worlds | No promise broken, and none failed to recover. In 13% a cell was lost for good, since wiping one disk of two can do that. |

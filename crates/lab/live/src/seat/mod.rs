@@ -50,7 +50,7 @@ impl Venue {
         self.seats.read().values().cloned().collect()
     }
 
-    /// Reads every disk before it records any, and records older configurations first. A recruit can be admitted and
+    /// Reads every disk before it records any, and records older configurations and new replicas first. A recruit can be admitted and
     /// promoted between two surveys, and would pass for a voter without a replica until its own disk's turn had come.
     pub fn survey(&self) -> Result<()> {
         let (seats, mut changes, mut locks) = (self.all_seats(), Vec::new(), Vec::new());
@@ -62,8 +62,9 @@ impl Venue {
             changes.extend(found.into_iter().map(|change| (seat, change)));
         }
         changes.sort_by_key(|(_, change)| match change {
-            Change::Holds(replica) => replica.group.index.0,
-            Change::Dropped(_) => u64::MAX,
+            Change::Gained(replica) => (replica.group.index.0, false),
+            Change::Holds(replica) => (replica.group.index.0, true),
+            Change::Dropped(_) => (u64::MAX, true),
         });
         for (seat, change) in changes {
             seat.record(change);
@@ -217,7 +218,7 @@ impl Seat {
 
     fn record(&self, change: Change) {
         self.desk.record(|recorder, now| match change {
-            Change::Holds(replica) => recorder.replica(now, replica),
+            Change::Gained(replica) | Change::Holds(replica) => recorder.replica(now, replica),
             Change::Dropped(cell) => recorder.replica_gone(now, cell),
         });
     }

@@ -22,6 +22,8 @@ pub struct Shelves {
 
 #[derive(Debug)]
 pub enum Change {
+    /// A replica that was not there, or not whole, at the last survey.
+    Gained(Replica),
     Holds(Replica),
     Dropped(CellId),
 }
@@ -85,7 +87,9 @@ impl Shelves {
             whole: needed.is_some_and(|needed| needed.iter().all(|chunk| self.has(chunk))),
         };
         let same = |told: Replica| (told.member, &told.group, told.whole) == (member, &replica.group, replica.whole);
-        (!self.told.insert(shelf, replica.clone()).is_some_and(same)).then_some(Change::Holds(replica))
+        let before = self.told.insert(shelf, replica.clone());
+        let was_there = before.as_ref().is_some_and(|told| told.member == member && told.whole);
+        (!before.is_some_and(same)).then_some(if was_there { Change::Holds(replica) } else { Change::Gained(replica) })
     }
 
     fn has(&self, chunk: &ChunkRef) -> bool {
