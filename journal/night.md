@@ -35,7 +35,7 @@ What is left: in the short run, about 2,400 of 8,200 members that were shed were
 
 ## Nine full copies, or five
 
-We built the other design (the commit "Try five holders of a cell's bulk and four witnesses"). Five *holders* keep a cell's chunks. Four *witnesses* keep the log and the mural, and are replaced in a second or two.
+We built the other design (`498f52b`, measured on top of `262b3fa`). Five *holders* keep a cell's chunks. Four *witnesses* keep the log and the mural, and are replaced in a second or two.
 What is acknowledged must be on a majority's disks, so a witness votes only while holders outnumber witnesses. In the short run above:
 
 | | disk a peer, MB | copied, as a share of the full copies lost | seats empty at the end | falls to within one failure | frozen, of 2,400 |
