@@ -21,9 +21,11 @@ the rest. We did not build the other.
 | `copied_per_lost_byte`, whole run | 0.74, as frozen cells copy nothing | 1.10 |
 
 So spreading costs nothing in `seen_ms` here, where providers overlap on the map. If they were continents, every commit would cross an ocean.
-In ordinary churn it costs 1% in bytes: 1.01 for each byte lost, over an hour at 80 peers, in which no group was ever seen over a quota. After an outage it costs 10%, since a
+In ordinary churn it costs 1% in bytes: 1.01 for each byte lost, over an hour at 80 peers, in which no group was ever seen over a quota (`3507b71`). After an outage it costs 10%, since a
 group in danger takes whoever has room, and swaps later. **The cost that we had not foreseen is balance.** A neighbourhood with few peers of the small providers
 gives them a seat in every group, and the fullest peers hold half as much again.
+
+In `live` it has run only at 100 peers, with cells of 200 KB, for 150 s, in a debug build on a machine with four times more work than cores. No cell froze and no promise was broken, but the three lines on time were missed.
 
 ## The table
 
@@ -46,6 +48,11 @@ In the second they would be reckless, since strangers leave without notice. Only
 the mean peer's seats, and the night asks ten times, so we stop at 90 peers. **A guest with more peers than that gets its majorities,** and `status` warns.
 
 Two branches with nobody outside both cannot both be minorities. Age would be the best tie-break, but a lineage has no dates, so we go by size.
+
+## Open: one group over its quota
+
+Since invites and branches came in, `providers::after_an_hour_of_churn...` **fails**: at its fourth minute one group of 160 has four voters of one provider. We do not know why, or for how long. Waiting
+for a better spread candidate that had answered late changed nothing. Two suspects are left: the branch tier, which outranks the provider's, and a newcomer that coordinates before it has the table.
 
 ## Wrong guesses
 
