@@ -80,5 +80,5 @@ Simulated weeks have five-minute evenings, and real ones 69 s.
 | On real processes, 10 friends, two seeds | All 75 visits played within 5 s, and `fragile_s` was at most 1.5. Both **missed** `frozen.cells_ever`, by 0.2 ms in all: the lab recorded a new pair from one disk just before the other's. Its survey was mended twice in vain before those runs, and once more after them. |
 | Without one | Of 65, 105, 159, 346, 344 and 527 visits among 2, 3, 5, 10, 20 and 30 friends, 71%, 71%, 44%, 41%, 40% and 47% played, and about a fifth within 5 s. The old rule gave real peers 60%, in a week whose visits overlap more. |
 | Kept waiting, though their voters had run for 10 s | **One of 1,546,** among 30 friends. Without the rendezvous it is 24 of 610. |
-| 200 drain to two always-on peers over three hours, and fill again | No cell froze, and no action was refused. |
+| 200 drain to two always-on peers over three hours, and fill again | On three seeds no cell froze, and no action was refused. `fragile_s` reached 43, most likely while the third peer copied the world. |
 | The swarm, 2,000 small worlds | No promise broken, and none failed to recover. In 13% a cell was lost for good, since wiping one disk of two can do that. |
