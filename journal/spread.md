@@ -49,10 +49,11 @@ the mean peer's seats, and the night asks ten times, so we stop at 90 peers. **A
 
 Two branches with nobody outside both cannot both be minorities. Age would be the best tie-break, but a lineage has no dates, so we go by size.
 
-## Open: one group over its quota
+## A busy peer of a scarce provider
 
-Since invites and branches came in, `providers::after_an_hour_of_churn...` **fails**: at its fourth minute one group of 160 has four voters of one provider. We do not know why, or for how long. Waiting
-for a better spread candidate that had answered late changed nothing. Two suspects are left: the branch tier, which outranks the provider's, and a newcomer that coordinates before it has the table.
+Once invites and branches were in, `providers::after_an_hour_of_churn...` failed: at its fourth minute one group of 160 had four voters of one provider. Waiting for candidates that answered late changed nothing.
+A trace showed swaps 12 to 20 s after a repair, nearly all to one peer: it had been too busy when the groups needed it, so they took another and swapped later. A group that is only one short now waits
+up to seven seconds for such a peer. What that costs the night has not been measured.
 
 ## Wrong guesses
 

@@ -25,6 +25,8 @@ const SLOWEST_SEARCH: Duration = Duration::from_secs(8);
 /// Lookups for recruits that one peer has under way, and for groups in danger. One death may leave it a hundred groups to
 /// mend, and so many queries would wait for the uplink until they were overdue, and be repeated.
 const LOOKUPS_AT_ONCE: (usize, usize) = (8, 16);
+/// The pauses between so many searches come to seven seconds.
+const TRIES_FOR_A_BUSY_PEER: u32 = 4;
 const NEXT_TURN: Duration = Duration::from_millis(100);
 const INVITE_AGAIN: Duration = Duration::from_secs(3);
 /// A recruit that has not answered for this long, or has not finished in this long, is given up.
@@ -298,6 +300,18 @@ impl Recruiter {
         self.least_needed(net, group, bystanders.into_iter()).map(Change::Remove)
     }
 
+    /// The least excess that a busy candidate would cause. A group that is only one short waits a few seconds for it, rather
+    /// than go over a quota and copy twice.
+    fn worth_waiting_for(&self, net: &Net, group: &Group, spread: &Spread) -> Option<Excess> {
+        if self.fruitless >= TRIES_FOR_A_BUSY_PEER || serving(net, group) <= ENDANGERED {
+            return None;
+        }
+        let near = net.overlay.closest(net.key(self.cell), WIDER_NEIGHBOURHOOD).into_iter();
+        let busy =
+            near.filter(|it| net.backlog.is_busy(net.now, it.id, GROUP_SIZE) && self.is_eligible(net, group, *it));
+        busy.map(|it| spread.excess_with(&net.domains(it))).min()
+    }
+
     fn vacancies(&self, net: &Net, group: &Group) -> usize {
         let admitted = usize::from(!group.can_change() && group.is_admitting());
         (GROUP_SIZE + usize::from(self.swap.is_some() || self.retiring.is_some()))
@@ -344,6 +358,9 @@ impl Recruiter {
                 // A candidate's lineage may have come only with its answer.
                 let spread = self.spread(net, group);
                 willing.retain(|it| self.swap != Some(Swap::Spread) || spread.gains_by(&it.domains));
+                if let Some(best) = self.worth_waiting_for(net, group, &spread) {
+                    willing.retain(|it| spread.excess_with(&it.domains) <= best);
+                }
                 willing.sort_by_key(|candidate| candidate.peer.id);
                 let wanted = self.recruits.len() + vacancies;
                 while self.recruits.len() < wanted {
