@@ -280,5 +280,3 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
   rung of many peers to a machine must leave room.
 - **A stale host whose fellows never come back** can still speak against a lone voter: see `strangers.md`.
 - **Two cells were frozen at the end of a live festival** (`results/household-festival-live-1000.json`), on machines that were short of processor time. Not traced.
-- **A world in which only a tenth of the peers are open collapses:** see `network-layer.md`.
-- **The hosts of a gathering crowd get a hundred lookups a second,** for no reason that we have found: see `duties.md`.

@@ -38,8 +38,8 @@ went from 316, 321 and 301 to 298, 306 and 299. It is a weak case, and a candida
 | And strained holders are asked too | 5 to 18 s: they all answered "busy" |
 | And a view's wait is reckoned by its guaranteed share, which is half | 8 to 11 s |
 
-**Wrong guess:** that the followers were idle. Each was answering about a hundred lookups a second, in bursts of twenty from one asker, which filled 2 Mbit/s. We
-did not find why those come. Strict priority then starved the copy, as it starved the image that a coordinator on 1 Mbit/s had to send its relief.
+**Wrong guess:** that the followers were idle. Each was answering about a hundred lookups a second, in bursts of twenty from one asker, which filled 2 Mbit/s. [stalls.md](stalls.md) has
+why those came. Strict priority then starved the copy, as it starved the image that a coordinator on 1 Mbit/s had to send its relief.
 Slowing the cell's entries to make room did nothing, since the players' acknowledgments alone filled the line.
 
 When nine hosts fall together, the first to notice hands the crowd to one that has not. So a peer now measures its own line when a partner's halves.
@@ -47,7 +47,4 @@ When nine hosts fall together, the first to notice hands the crowd to one that h
 **Two heirs.** The follower that kept sessions open to all 900 players was often not the one that won, since strong voters differ by less than their figures waver.
 `crowd_back_ms.p99` was 306, 828 and 5,008. With two heirs, and a larger gain asked of a handover, it is 280, 295 and 310.
 
-## What is left
-
-At full size the festival meets every line on one seed, and misses three on the other. In the runs that we traced, such misses came from its first fifteen seconds. The coordinator's death takes 0.8% of the crowd's actions past a second by itself, so the
-gathering has almost no allowance. Next to try: find the lookups above, and keep a recruit through a handover.
+[stalls.md](stalls.md) goes on from here.

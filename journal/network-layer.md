@@ -31,8 +31,7 @@ Each datagram has a header of our own before QUIC's, with a session id and three
 | The root's own limit on children | a relay's will do. |
 
 **It did not end smaller.** Without tests, the layer had 4,585 lines and 148 constants, and has about 4,700 and 122. It now holds what it used to leave to
-`quinn`'s runtime, and the interface behind which the light model stands. The six sizes of crowd in `sizes.rs` are all still there: we did not get to
-trying the crowd without each of them.
+`quinn`'s runtime, and the interface behind which the light model stands. Of the six sizes of crowd, [two are left](stalls.md#crowd-sizes).
 
 ## What failed on the way
 
@@ -57,10 +56,5 @@ Worse homes, as `households` at 600 peers for four minutes, one seed:
 
 ## What is left
 
-- **Too few open peers bring a collapse,** as above, though no promise broke. We have not traced it. Our guess is that forwarding fills the open peers' lines,
-  and that they are also the first choice for every duty.
-- **A crowd that gathers on weak hosts waits ten seconds for a strong one,** and its crossings are refused meanwhile. See [duties.md](duties.md).
-- **A line that turns bad under a coordinator costs its players two to three seconds,** which is what `stalled_players` counts. The news, the successor's
-  answer and the order each pass the full queue once. Followers that took over by themselves, on seeing the delay, would save two of the three.
-- Forwarded datagrams meet no back pressure: a forwarder that is full drops them.
+- The last two rows, the stalls under a line that turns bad, and a crowd's slow start were traced and mended later: see [stalls.md](stalls.md).
 - A session takes about 23 KB, and each lookup opens one for each peer that it asks. A peer of a large world holds about 200.

@@ -65,6 +65,26 @@ after its own verdict, and they then held a trial of their own. It now tells the
 worlds do not show the tail, so all that we know is that the next
 full-size run, with many other changes too, had a p99 of 1,872 ms for 2,208.
 
+## Sharing the verdict
+
+Each partner held its own trial of 500 ms, from its own first miss. So the first knew of a death at 0.9 s, and the voter who was to stand at up to 1.5. The first now tells those whom it
+alarmed, and they agree after two misses of their own. With sessions opened during the election, median `failover_ms` went from 1,264 to 1,140 (250 peers on clean lines, 14 deaths).
+
+## Electing on suspicion
+
+An election is safe without a verdict, so we had the followers of a cell with players stand once the coordinator had missed a few probes (`e0d98d5`).
+
+| stand after | clean lines: `failover_ms` p50 / p99 | `needless_elections` there | the same, for 100 lines that sag to 0.5 Mbit/s |
+| --- | --- | --- | --- |
+| one miss | 748 / 1,424 | 0 | 8 |
+| two | 788 / 1,559 | 0 | 6 |
+| three | 768 / 1,119 | 0 | 9 |
+| **the verdict** | 1,096 / 1,516 | 0 | **1** |
+
+Each is one run of 200 or 250 peers. Suspicion saves a third of a second, and costs nothing on clean lines. But a router that fills is silent for as long as its queue, which is 500 ms in `households`, and no
+follower can tell that from death any sooner. `households` has a thousand sags and allows 20 needless elections, so the verdict stays. The queues came from bandwidth probes, from cells just taken
+over and from our own pauses to drain, so no one fix would remove them. The players of those cells gained nothing that we could measure: `seen_ms.p99` was 313 to 326, against 286.
+
 ## What is left
 
 - No false Down in these runs is not none. Before that last fix, 4 of 100 runs with six overflowing routers had one. One
