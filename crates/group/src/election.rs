@@ -231,8 +231,16 @@ impl Group {
 
     /// Lets somebody else's campaign run its course.
     pub(crate) fn give_way(&mut self, now: Time) {
+        self.stand_back(now, CAMPAIGN);
+    }
+
+    pub(crate) fn await_winner(&mut self, now: Time) {
+        self.stand_back(now, 2 * CAMPAIGN);
+    }
+
+    fn stand_back(&mut self, now: Time, at_least: Duration) {
         let Phase::Member(candidacy) = &mut self.phase else { return };
-        let next = now + CAMPAIGN + CAMPAIGN * self.rng.u32(..100) / 100;
+        let next = now + at_least + CAMPAIGN * self.rng.u32(..100) / 100;
         let adrift = candidacy.adrift.get_or_insert(Adrift::until(now, next, true));
         if adrift.in_reach {
             adrift.next = adrift.next.max(next);

@@ -449,7 +449,12 @@ impl Group {
             Body::Canvass { tip, .. } if *tip >= self.tip() => self.give_way(now),
             _ => {}
         }
+        let is_canvass = matches!(message.body, Body::Canvass { trial: false, .. });
         self.node.step(message);
+        if is_canvass && self.vote() == Some(from) {
+            // If it wins, its first entry has to pass its uplink's queue as the canvass did.
+            self.await_winner(now);
+        }
         self.track_role(now);
     }
 }

@@ -682,7 +682,8 @@ impl Peer {
                 }
                 match talk {
                     ChunkTalk::Want { ahead } => {
-                        env.chunks.serve(&mut env.net, from, hash, host.class_of_copy(hash, ahead), ahead)
+                        let class = host.class_of_copy(&env.net, hash, ahead);
+                        env.chunks.serve(&mut env.net, from, hash, class, ahead)
                     }
                     answer => env.chunks.on_answer(&mut env.net, from, hash, answer, &body),
                 }

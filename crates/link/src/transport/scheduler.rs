@@ -40,6 +40,8 @@ pub struct Scheduler<T> {
     pub pace: Pace,
     router: Bucket,
     budget: Bucket,
+    /// Until then only votes leave.
+    draining_until: Time,
     lanes: [Lane<T>; LANES],
 }
 
@@ -54,7 +56,7 @@ struct Lane<T> {
 impl<T> Scheduler<T> {
     pub fn new(pace: Pace) -> Self {
         let lanes = std::array::from_fn(|_| Lane { turns: VecDeque::new(), bytes: 0, since: Time(0) });
-        Self { pace, router: Bucket::default(), budget: Bucket::default(), lanes }
+        Self { pace, router: Bucket::default(), budget: Bucket::default(), draining_until: Time(0), lanes }
     }
 
     /// The front is for one that is in the middle of a message, or that holds up something more urgent.
@@ -107,10 +109,12 @@ impl<T> Scheduler<T> {
 
     fn opens_at(&self, class: Class, margin: Duration) -> Time {
         let limit = Duration::from_millis(LIMITS_MS[class as usize]) - margin;
+        let drained = self.router.falls_to(limit).max(self.draining_until);
         match class.is_copy() {
             true if self.pace.copying_kbit == 0 => Time::NEVER,
-            true => self.router.falls_to(limit).max(self.budget.falls_to(limit)),
-            false => self.router.falls_to(limit),
+            true => drained.max(self.budget.falls_to(limit)),
+            false if class == Class::Vote => self.router.falls_to(limit),
+            false => drained,
         }
     }
 
@@ -144,9 +148,10 @@ impl<T> Scheduler<T> {
         self.router.pour(now, Duration::ZERO, longest);
     }
 
-    /// The router has turned out to hold this much.
+    /// The router has turned out to hold this much. Votes and probes' answers still go: if the queue is somebody else's after all,
+    /// it will not drain, and the wait would come on top of it.
     pub fn drain(&mut self, now: Time, level: Duration) {
-        self.router.pour(now, level, level);
+        self.draining_until = now + level;
     }
 
     /// How long a datagram sent now would wait in the router, if the pace is right and nobody else uses the line.
@@ -165,7 +170,9 @@ impl<T> Scheduler<T> {
         // However much is ahead of it, a view gets its share.
         let trickling = self.trickle_kbit(class).filter(|_| class == Class::View);
         let trickling = trickling.map_or(Duration::MAX, |kbit| time_to_send(self.backlog(class), kbit));
-        (self.router.level(now) + time_to_send(ahead, kbit).min(trickling))
+        let level =
+            self.router.level(now).max(if class == Class::Vote { Duration::ZERO } else { self.draining_until - now });
+        (level + time_to_send(ahead, kbit).min(trickling))
             .saturating_sub(Duration::from_millis(LIMITS_MS[class as usize]))
     }
 }

@@ -308,20 +308,26 @@ pub(crate) struct Peers<'a> {
 }
 
 impl Peers<'_> {
+    /// Taken for a peer that has not measured itself yet, so that it is chosen only for want of others.
+    const UNKNOWN_MS: u32 = 400;
+    const UNKNOWN_KBIT: u32 = 2_000;
+
     /// Milliseconds that an action would lose to this coordinator: to its distance from everybody, and to its uplink.
     pub fn cost_of(&self, vitals: Vitals) -> u32 {
-        /// Taken for a peer that has not measured itself yet, so that it is chosen only for want of others.
-        const UNKNOWN: (u32, u32) = (400, 2_000);
+        // A crowd is itself the load, so whoever has it would always look worse than its equals.
+        let delay_ms = vitals.delay_ms.saturating_sub(if self.crowd >= CROWD { vitals.load_ms } else { 0 });
+        // An action passes its coordinator's uplink twice.
+        u32::from(vitals.remoteness_ms).min(Self::UNKNOWN_MS) + 2 * u32::from(delay_ms) + self.sending_ms(vitals)
+    }
+
+    /// How long this coordinator's line takes to send one entry and its events.
+    pub fn sending_ms(&self, vitals: Vitals) -> u32 {
         /// Bits that a coordinator sends in one round, for each player or member.
         const BITS_EACH: u32 = 500;
         /// What a message to each member costs whatever it says.
         const GROUP_BITS: u32 = 16_000;
-        let uplink_kbit = if vitals.uplink_kbit == 0 { UNKNOWN.1 } else { vitals.uplink_kbit };
-        let sending_ms = (GROUP_BITS + self.crowd as u32 * BITS_EACH) / uplink_kbit;
-        // A crowd is itself the load, so whoever has it would always look worse than its equals.
-        let delay_ms = vitals.delay_ms.saturating_sub(if self.crowd >= CROWD { vitals.load_ms } else { 0 });
-        // An action passes its coordinator's uplink twice.
-        u32::from(vitals.remoteness_ms).min(UNKNOWN.0) + 2 * u32::from(delay_ms) + sending_ms
+        let uplink_kbit = if vitals.uplink_kbit == 0 { Self::UNKNOWN_KBIT } else { vitals.uplink_kbit };
+        (GROUP_BITS + self.crowd as u32 * BITS_EACH) / uplink_kbit
     }
 }
 

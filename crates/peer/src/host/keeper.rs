@@ -39,6 +39,8 @@ const BEHIND_COST: u32 = 50;
 const MUCH_STRONGER: u32 = 3;
 /// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
 const REGAUGING: Duration = Duration::from_secs(4);
+/// A line that takes this long over each entry cannot carry its crowd, which does not wait for the voters to measure theirs.
+const OVERRUN_MS: u32 = 60;
 /// How often a crowd's coordinator looks for a better one.
 const CROWD_ROUND: Duration = Duration::from_secs(1);
 /// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
@@ -123,7 +125,9 @@ impl Keeper {
         let outsiders =
             coordinator.candidates().filter(|(contact, _)| self.recruiter.is_eligible(net, group, *contact));
         // What it said on entering may be out of date, and it will keep or lose its seat by what the links say.
-        let costed = outsiders.map(|(it, vitals)| (peers.cost_of(net.links.vitals(it.id).unwrap_or(vitals)), it));
+        let measured = outsiders.map(|(it, vitals)| (net.links.vitals(it.id).unwrap_or(vitals), it));
+        let costed =
+            measured.filter(|(vitals, _)| vitals.uplink_kbit > 0).map(|(vitals, it)| (peers.cost_of(vitals), it));
         let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
         if let Some((_, contact)) = best.filter(|(cost, _)| cost + margin(coordinator.crowd()) + WORTH_A_SEAT < to_beat)
         {
@@ -165,6 +169,11 @@ impl Keeper {
         if is_strained && watchers > 0 && !is_pair && group.is_established() && !group.is_handing_over() {
             // Before any change of the roster, which would have to pass the same queue.
             self.seek_relief(net, group, (watchers, crowd), own_cost);
+        }
+        let ours = net.links.own_vitals();
+        let is_overrun = ours.is_slow() && Peers { net, crowd: watchers }.sending_ms(ours) >= OVERRUN_MS;
+        if crowd >= CROWD && is_overrun && group.is_established() && !group.is_handing_over() {
+            self.seek_relief(net, group, (watchers, crowd), own_cost * 2 / 3);
         }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
         let has_slow_watcher = || {

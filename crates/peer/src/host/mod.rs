@@ -43,7 +43,7 @@ use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, Instance, State, tree};
 use crate::env::{Env, Net, Peers, Quest, Reader, Source, Waiter};
 use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
-use crate::sizes::{CROWD, ENDANGERED, GROUP_SIZE};
+use crate::sizes::{ENDANGERED, GROUP_SIZE};
 use crate::waiting::Stalled;
 use crate::{Key, Unreadable};
 
@@ -491,8 +491,8 @@ impl Host {
     }
 
     /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So a follower may fill its line.
-    pub fn class_of_copy(&self, chunk: Hash, ahead: usize) -> Class {
-        let mut crowded = self.replicas.values().filter(|replica| replica.crowd() >= CROWD && replica.keeper.is_none());
+    pub fn class_of_copy(&self, net: &Net, chunk: Hash, ahead: usize) -> Class {
+        let mut crowded = self.replicas.values().filter(|replica| replica.keeper.is_none() && replica.is_crowded(net));
         match crowded.any(|replica| replica.chunks().iter().any(|it| it.hash == chunk)) {
             true => Class::View,
             false if ahead < ENDANGERED => Class::Rescue,

@@ -13,7 +13,7 @@ use super::keeper::Keeper;
 use super::ousting::Ousting;
 use crate::cell::{Applied, Clock, Digest, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
-use crate::env::{Env, Peers, Waiter};
+use crate::env::{Env, Net, Peers, Waiter};
 use crate::message::{Answer, Comparison, Message};
 use crate::sizes::CROWD;
 use crate::{Edit, Key, Note, Rare};
@@ -156,6 +156,12 @@ impl Replica {
     pub fn crowd(&self) -> usize {
         let skimmed = self.skimming.as_ref().map_or(0, |skimming| skimming.skim.crowd);
         self.awake.as_ref().map_or(skimmed, |awake| awake.state.game.present_count())
+    }
+
+    /// Whether the cell has a crowd, or would have one if its coordinator could let it in.
+    pub fn is_crowded(&self, net: &Net) -> bool {
+        let is_overrun = || self.group.coordinator().is_some_and(|it| net.vitals(it.id).is_strained());
+        self.crowd() >= CROWD || self.crowd() >= FIRST_GAUGE && is_overrun()
     }
 
     pub fn members(&self) -> impl Iterator<Item = Contact> {
