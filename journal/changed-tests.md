@@ -224,6 +224,12 @@ The audit waited 2 s for an invite, which was given at once. It now waits 6, sin
 
 **Not yet checked by a second reader.**
 
+## Two process tests whose worlds were one branch
+
+They were written while groups were not yet spread over branches, and waited for every peer to vote in a world where one branch had the majority, which is now forbidden. In
+`a_whole_disk_that_is_rolled_back_…` the eight newcomers are now invited by the founder. `an_expulsion_takes_a_branch_…` has two more of the founder's guests, so that the expelled still have votes
+to lose. Their faults, limits and assertions are the same, but for the count of guests.
+
 ## Still looser than the promises
 
 - In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its

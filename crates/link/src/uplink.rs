@@ -192,7 +192,8 @@ impl Uplink {
     pub fn take_drain(&mut self, now: Time) -> Option<Duration> {
         let least = self.samples.iter().min_by_key(|sample| sample.excess)?;
         let is_news = self.queue == Queue::Ours && self.samples.iter().all(|sample| sample.sent > self.drained_at);
-        is_news.then_some(least.excess).inspect(|&excess| self.drained_at = now + excess)
+        // A short queue does little harm, and must stand for a lost probe to count against the estimate.
+        (is_news && least.excess >= ROUND / 2).then_some(least.excess).inspect(|&excess| self.drained_at = now + excess)
     }
 
     /// Takes a probe's reading, and returns whether the estimate now rests on three that agree. If it `is_noisy` they are the

@@ -66,6 +66,10 @@ async fn an_expulsion_takes_a_branch_and_its_seats_outlasts_restarts_and_ends_wi
     let shared = invite(&world, 1, &[]).await;
     let rogue = world.add(&["join", &shared]).await;
     let cousin = world.join(rogue).await;
+    // P1's branch of three gets all its votes only as a minority.
+    for _ in 0..2 {
+        world.join(0).await;
+    }
     world.settled(0).await;
 
     let tree = world.cli(0, &["invites"]).await.out;
@@ -74,7 +78,7 @@ async fn an_expulsion_takes_a_branch_and_its_seats_outlasts_restarts_and_ends_wi
     assert_eq!(["P0 (", "P1 (", "P2 (", "P3 (", "P4 ("].map(depth), [0, 6, 6, 12, 18]);
     let all: Vec<Invitation> =
         serde_json::from_str(&world.cli(cousin, &["invites", "--all", "--json"]).await.out).unwrap();
-    assert_eq!(all.iter().map(|invite| invite.guests.len()).sum::<usize>(), 4);
+    assert_eq!(all.iter().map(|invite| invite.guests.len()).sum::<usize>(), 6);
 
     assert_fails(world.cli(2, &["expel", "P3", "--yes"]).await, 1, "below you");
     let warning = world.cli(0, &["expel", "P3"]).await.out;

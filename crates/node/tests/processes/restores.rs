@@ -187,7 +187,7 @@ async fn a_whole_disk_that_is_rolled_back_is_caught_by_a_friend_who_no_longer_ho
     let hosts_nothing = async |world: &World| world.client(0).status().await.ok().filter(|it| it.hosted.is_empty());
     // Whoever leaves a world that can fill its groups is dropped from them, and hears so at the latest on coming back.
     for _ in 0..8 {
-        world.join(LAST).await;
+        world.join(0).await;
     }
     leave_in_turn(world, &[0]).await;
     world.settled(LAST).await;
