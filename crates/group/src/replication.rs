@@ -124,6 +124,10 @@ impl Group {
         let patience = if is_stalled { STALLED + self.lateness(peers) * LATE_STEPS } else { STALLED };
         let Phase::Coordinating(reign) = &mut self.phase else { return };
 
+        // The time in which we were not running is not the members' fault.
+        if now - reign.wake > STALLED {
+            reign.debts.iter_mut().for_each(|debt| debt.since = now);
+        }
         reign.waiting = match reign.waiting {
             _ if committed == last => None,
             Some((index, since)) if index == committed => Some((index, since)),

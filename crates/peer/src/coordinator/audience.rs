@@ -165,7 +165,9 @@ impl Audience {
     }
 
     pub fn candidates(&self) -> impl Iterator<Item = (Contact, Vitals)> {
-        self.watchers.values().filter_map(|watcher| Some((watcher.contact, watcher.vitals?)))
+        // A coordinator that is overrun from the start lets nobody enter, and knows only the relays that it inherited.
+        let vitals = |watcher: &Watcher| watcher.vitals.or_else(|| self.tree.vitals_of(watcher.contact.id));
+        self.watchers.values().filter_map(move |watcher| Some((watcher.contact, vitals(watcher)?)))
     }
 
     pub fn vitals(&self, peer: PeerId) -> Vitals {

@@ -110,6 +110,10 @@ impl Tree {
         self.root_busy_until = self.root_busy_until.max(now + time_to_send(bytes, self.root_kbit, TRICKLE_SHARE));
     }
 
+    pub fn vitals_of(&self, peer: PeerId) -> Option<Vitals> {
+        self.nodes.get(&peer).map(|node| node.vitals)
+    }
+
     /// A node's parent, and whether it relays.
     pub fn place_of(&self, peer: PeerId) -> Option<(Parent, bool)> {
         self.nodes.get(&peer).map(|node| (node.parent, node.duty == Duty::Relay))
