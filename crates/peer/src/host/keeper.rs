@@ -102,7 +102,7 @@ impl Keeper {
         if uplink_kbit < std::mem::replace(&mut self.uplink_kbit, uplink_kbit) / 2 {
             self.handover_at = net.now + CROWD_ROUND;
         }
-        if net.now < self.crowd_round {
+        if net.now < self.crowd_round || !group.is_established() {
             return;
         }
         if net.now - self.crowd_round > REGAUGING {
@@ -172,7 +172,9 @@ impl Keeper {
         }
         let ours = net.links.own_vitals();
         let is_overrun = ours.is_slow() && Peers { net, crowd: watchers }.sending_ms(ours) >= OVERRUN_MS;
-        if crowd >= CROWD && is_overrun && group.is_established() && !group.is_handing_over() {
+        // If it has only just come to us, the last coordinator's line failed too, and so may the other voters' have.
+        let has_settled = group.reigning_since().is_some_and(|since| net.now - since >= SETTLE_IN);
+        if crowd >= CROWD && is_overrun && has_settled && group.is_established() && !group.is_handing_over() {
             self.seek_relief(net, group, (watchers, crowd), own_cost * 2 / 3);
         }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
