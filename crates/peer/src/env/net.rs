@@ -321,7 +321,7 @@ impl Peers<'_> {
     }
 
     /// How long this coordinator's line takes to send one entry and its events.
-    pub fn sending_ms(&self, vitals: Vitals) -> u32 {
+    fn sending_ms(&self, vitals: Vitals) -> u32 {
         /// Bits that a coordinator sends in one round, for each player or member.
         const BITS_EACH: u32 = 500;
         /// What a message to each member costs whatever it says.

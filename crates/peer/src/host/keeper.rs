@@ -39,8 +39,6 @@ const BEHIND_COST: u32 = 50;
 const MUCH_STRONGER: u32 = 3;
 /// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
 const REGAUGING: Duration = Duration::from_secs(4);
-/// A line that takes this long over each entry cannot carry its crowd, which does not wait for the voters to measure theirs.
-const OVERRUN_MS: u32 = 60;
 /// How often a crowd's coordinator looks for a better one.
 const CROWD_ROUND: Duration = Duration::from_secs(1);
 /// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
@@ -169,13 +167,6 @@ impl Keeper {
         if is_strained && watchers > 0 && !is_pair && group.is_established() && !group.is_handing_over() {
             // Before any change of the roster, which would have to pass the same queue.
             self.seek_relief(net, group, (watchers, crowd), own_cost);
-        }
-        let ours = net.links.own_vitals();
-        let is_overrun = ours.is_slow() && Peers { net, crowd: watchers }.sending_ms(ours) >= OVERRUN_MS;
-        // If it has only just come to us, the last coordinator's line failed too, and so may the other voters' have.
-        let has_settled = group.reigning_since().is_some_and(|since| net.now - since >= SETTLE_IN);
-        if crowd >= CROWD && is_overrun && has_settled && group.is_established() && !group.is_handing_over() {
-            self.seek_relief(net, group, (watchers, crowd), own_cost * 2 / 3);
         }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
         let has_slow_watcher = || {
