@@ -230,6 +230,17 @@ They were written while groups were not yet spread over branches, and waited for
 `a_whole_disk_that_is_rolled_back_…` the eight newcomers are now invited by the founder. `an_expulsion_takes_a_branch_…` has two more of the founder's guests, so that the expelled still have votes
 to lose. Their faults, limits and assertions are the same, but for the count of guests.
 
+## What the next reader found
+
+It read each entry from the restored small-world tests to the one above against its diff, and found them as strict as before, but for four. **These are not mended yet.**
+
+- The swarm's test of a whole group adds one vote at a time, so it accepts three voters of three branches where five would be allowed. It also counts stale folders as replicas.
+- `after_an_hour_of_churn_…` has its outage and repair after the churn has ended. The churn should end only before the audit.
+- In `guests::`, groups were given 40 s to settle, not 30, after a failure. Newborn cells should be exempted instead.
+- A `[week]` whose friends start with every chunk is a lighter workload, and nothing still runs with `copies = false`.
+
+Two changes had no entry. An ignored model check of a thaw, with a change of voters, an election and an old disk at once, was deleted since it never finished. And the process tests and the audit now found sandbox worlds.
+
 ## Still looser than the promises
 
 - In `live` the checker cannot see when a removal was logged. So it would pass half of an even group that began one after losing its

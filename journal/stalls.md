@@ -39,7 +39,9 @@ search for a host's key ends at the other hosts. A forwarder now says whether it
 
 The coordinator did the same to itself. Its questions waited behind its own handshakes, timed out, and were asked again of more peers: 2,600 in seven seconds, on 2 Mbit/s.
 No question is now repeated before it can have left. And a crowd is foreseen from its first second, so its weak coordinator recruits at once and does not hand it to another weak one.
-A strong player takes over 5.5 s after the first arrival, where it took 10 to 11.
+With cells of 100 KB, a strong player took over 5.5 s after the first arrival, where it had taken 10 to 11.
+
+With 2 MB it still took 22 s on one seed. The followers hurried a copy only for 32 players, whom the coordinator never let in. They now hurry it when their coordinator is strained, and three seeds took 7 to 11 s.
 
 ## A crowd's failover
 
@@ -70,3 +72,19 @@ Seed 2 gave 336 and 335 for the last two rows.
 
 Four of the six sizes lay between 24 and 48, and are now one, 32. The one at 100 said when a player behind a relay holds back its probes, and being behind a relay is enough. Two are left.
 The crowd's stories pass unchanged.
+
+## What failed last: handing an overrun crowd on at once
+
+One sag under a crowd of 55 was half of all stalls in a run of `households`, since a crowd's coordinator waits a second for the voters to measure their lines. Handing over at once (`d555896`) took `stalled_players` from 0.027 to 0.026,
+which shows nothing. And it broke the story of nine hosts that fall to 1 Mbit/s together: the crowd went to another weak host, which could let nobody in and so knew no recruit. It is removed, and a strong player takes over 8.5 s after the fall.
+
+Before we removed it, we tried three ways to keep the overrun coordinator from proposing more than its line carries. None brought the relief sooner, and under each the followers deposed it for its silence.
+A trace showed 90 KB a second of appends, many of them repeats, and no events at all. That is still so.
+
+## What is left
+
+[PERFORMANCE.md](../docs/PERFORMANCE.md#in-ordinary-homes) has the full sizes. Their reports name `937d971`, which is that commit before a rebase, so they include the rule that was removed.
+
+- **A coordinator's line sags: two seconds, give or take.** It takes 0.5 to 0.9 s to see the queue, 0.5 for the handover to pass it, and 0.5 to elect and call the players. Only [electing on suspicion](noticing-a-death.md#electing-on-suspicion) would be quicker.
+- **Needless elections under an upload.** In the run that we traced, most followed a handover to a voter whose own upload had just begun, and whose campaign outlasted the others' patience. Waiting longer for a candidate that has our vote, and letting votes pass while the router drains, took one seed from 37 to 23.
+- **A gathering crowd waits for a copy of 2 MB and an image,** through 2 Mbit/s lines. A strong player that could coordinate before it has the chunks would save most of that.

@@ -82,3 +82,5 @@ Simulated weeks have five-minute evenings, and real ones 69 s.
 | Kept waiting, though their voters had run for 10 s | **One of 1,546,** among 30 friends. Without the rendezvous it is 24 of 610. |
 | 200 drain to two always-on peers over three hours, and fill again | On three seeds no cell froze, and no action was refused. `fragile_s` reached 43, most likely while the third peer copied the world. |
 | The swarm, 2,000 small worlds | No promise broken, and none failed to recover. In 13% a cell was lost for good, since wiping one disk of two can do that. |
+
+With the survey's order mended, a further real week of ten friends held every line, with no cell frozen (`results/week-live-11.2.json`).
