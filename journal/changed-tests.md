@@ -239,6 +239,8 @@ It read each entry from the restored small-world tests to the one above against 
 - In `guests::`, groups were given 40 s to settle, not 30, after a failure. Newborn cells should be exempted instead.
 - A `[week]` whose friends start with every chunk is a lighter workload, and nothing still runs with `copies = false`.
 
+Since that reading, the Windows tests' `mixed_world` was changed for the same reason as the two process tests: it was a chain of invites, and the founder now invites all but one. **No second reader has seen that.**
+
 Two changes had no entry. An ignored model check of a thaw, with a change of voters, an election and an old disk at once, was deleted since it never finished. And the process tests and the audit now found sandbox worlds.
 
 ## Still looser than the promises

@@ -54,8 +54,9 @@ async fn mixed_world(size: usize, windows: &[usize]) -> World {
     let mut world = World::empty();
     world.windows = windows.iter().copied().collect();
     world.add(&["new", "--local"]).await;
-    for inviter in 0..size - 1 {
-        world.join(inviter).await;
+    // Each system invites the other. A chain of invites would be one branch, most of which could not vote.
+    for peer in 1..size {
+        world.join(if peer == 4 { 1 } else { 0 }).await;
     }
     world
 }
