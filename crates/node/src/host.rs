@@ -31,7 +31,7 @@ const ADMISSION_GLANCE: Duration = Duration::from_secs(3);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
-    New { cells: u32, admission: Admission, sandbox: bool, providers: Option<ProviderTable> },
+    New { cells: u32, admission: Admission, sandbox: bool, thaws: bool, providers: Option<ProviderTable> },
     Refound(Box<Refounding>),
     Join(Box<Invite>),
     Run,
@@ -227,12 +227,13 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
         (_, None) if dir.join(store::LOG_FILE).exists() => {
             bail!("{shown} holds a log but has lost its profile. Restore that from a backup, or choose another --dir")
         }
-        (&Start::New { cells, admission, sandbox, ref providers }, None) => {
+        (&Start::New { cells, admission, sandbox, thaws, ref providers }, None) => {
             let providers = providers.as_ref().map(ProviderTable::hash);
             // A seed must survive JSON, whose numbers have 53 bits.
             let world = World {
                 admission,
                 sandbox,
+                thaws,
                 providers,
                 ..World::new(random(), u64::from_le_bytes(random()) >> 11, cells)
             };

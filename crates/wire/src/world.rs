@@ -26,6 +26,9 @@ pub struct World {
     pub generation: u16,
     /// It is for trying things out, so the game lets players act and travel without its usual costs.
     pub sandbox: bool,
+    /// The voters of a frozen cell give promises to a custodian, so that it can go on though they never meet again. The
+    /// price is that a bare majority of them may also have to wait for that custodian.
+    pub thaws: bool,
     /// The hash of its [`ProviderTable`](crate::ProviderTable), if it has one.
     pub providers: Option<Hash>,
 }
@@ -44,6 +47,7 @@ impl World {
             admission: Admission::Guarded,
             generation: 0,
             sandbox: false,
+            thaws: false,
             providers: None,
         }
     }

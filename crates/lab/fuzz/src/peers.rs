@@ -21,7 +21,8 @@ const DISK_TIME: Duration = Duration::from_millis(2);
 const LEAVE: &[u8] = b"leave";
 
 pub fn world() -> World {
-    World { admission: wire::Admission::Relaxed, sandbox: true, ..World::new([1; 32], 2, 2) }.founded_by(contact(0).id)
+    World { admission: wire::Admission::Relaxed, sandbox: true, thaws: true, ..World::new([1; 32], 2, 2) }
+        .founded_by(contact(0).id)
 }
 
 pub fn invite() -> Invite {

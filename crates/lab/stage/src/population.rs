@@ -67,6 +67,7 @@ impl Population {
             providers: Some(addresses.table().hash()),
             admission: wire::Admission::Relaxed,
             sandbox: true,
+            thaws: scenario.world.thaws,
             ..World::new(secret(&mut rng), rng.u64(..) >> 11, scenario.cells())
         };
         let world = world.founded_by(identity(scenario.seed, FOUNDER).id());

@@ -85,6 +85,7 @@ pub fn draw(seed: u64) -> Scenario {
     }
     Dice(dice::rng(seed, "swarm lines", &[])).share_lines(&mut scenario);
     if seed >= THAWS {
+        scenario.world.thaws = true;
         Dice(dice::rng(seed, "swarm thaws", &[])).add_long_outages(&mut scenario);
     } else if seed >= SMALL_WORLDS {
         Dice(dice::rng(seed, "swarm friends", &[])).shrink_to_friends(&mut scenario);

@@ -22,10 +22,12 @@ pub struct Refounding {
 
 impl Refounding {
     /// Reads and checks everything, and writes nothing. The world admits keys as the old one did, unless it is `local`.
+    /// Whether it has `thaws` is chosen afresh.
     pub fn from(
         game: &'static dyn Game,
         paths: &[PathBuf],
         local: bool,
+        thaws: bool,
         providers: Option<wire::ProviderTable>,
     ) -> Result<Self> {
         let mut sources = Vec::<Source>::new();
@@ -46,6 +48,7 @@ impl Refounding {
         let old = sources[0].world;
         let world = World {
             admission: if local { Admission::Relaxed } else { old.admission },
+            thaws,
             providers: providers.as_ref().map(wire::ProviderTable::hash),
             ..old.succeeded_by(random())
         };

@@ -56,6 +56,10 @@ enum Command<P: Play> {
         /// For trying things out: the game lets players act and travel without its usual costs
         #[arg(long, env = "DRIFTMOOR_SANDBOX")]
         sandbox: bool,
+        /// For hundreds of strangers: a cell that has lost its majority also resumes once its voters have come back one at a
+        /// time. In return, a bare majority that is back may have to wait for a second cell. It cannot be changed later
+        #[arg(long)]
+        thaws: bool,
         /// Make it of the best copies in these backups or data folders, when their own world cannot go on
         #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "cells")]
         from: Vec<PathBuf>,
@@ -96,7 +100,8 @@ enum Command<P: Play> {
         #[arg(long, conflicts_with = "not_a_copy")]
         accept_loss: bool,
     },
-    /// Save the whole world in one file, whether or not this peer is running. `new --from` makes a new world of it
+    /// Save the world in one file: all of it while this peer runs, and otherwise what this folder has, which in a small
+    /// world is all too. `new --from` makes a new world of it
     Backup { file: PathBuf },
     /// Take your key, and with it your avatar, to another machine
     #[command(subcommand)]
@@ -137,13 +142,13 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
     let command = command.unwrap_or_else(|| Command::Launcher(launcher::Options::parse_from([app.name])));
     match command {
         Command::Launcher(options) => launcher::run(app, &dir, options).await?,
-        Command::New { cells, local, sandbox, from, providers, options } => {
+        Command::New { cells, local, sandbox, thaws, from, providers, options } => {
             let providers = providers.as_deref().map(crate::providers::read).transpose()?;
             let admission = if local { wire::Admission::Relaxed } else { wire::Admission::Guarded };
             let start = if from.is_empty() {
-                Start::New { cells, admission, sandbox, providers }
+                Start::New { cells, admission, sandbox, thaws, providers }
             } else {
-                Start::Refound(Box::new(Refounding::from(app.game, &from, local, providers)?))
+                Start::Refound(Box::new(Refounding::from(app.game, &from, local, thaws, providers)?))
             };
             host(app, &dir, start, options).await?
         }

@@ -21,7 +21,7 @@ async fn promised(world: &World, player: usize, count: u32) -> Vec<usize> {
 
 #[tokio::test]
 async fn a_frozen_cell_resumes_with_everything_once_six_voters_have_each_been_online() {
-    let mut world = World::of(20).await;
+    let mut world = World::founded_with(&["--thaws"], 20).await;
     // The first cells all have the first nine peers as their voters. This one is born among twenty.
     let (cell, travellers) = (CellId(7), 10..20);
     for peer in travellers.clone() {

@@ -48,8 +48,12 @@ impl World {
 
     /// A founder and its guests, all in play in one cell.
     pub async fn of(size: usize) -> Self {
+        Self::founded_with(&[], size).await
+    }
+
+    pub async fn founded_with(choices: &[&str], size: usize) -> Self {
         let mut world = Self::empty();
-        world.add(&["new", "--local"]).await;
+        world.add(&[&["new", "--local"], choices].concat()).await;
         for _ in 1..size {
             world.join(0).await;
         }

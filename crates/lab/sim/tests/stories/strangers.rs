@@ -69,7 +69,7 @@ fn a_stranger_cannot_make_itself_the_source_of_a_players_events_though_a_voter_c
 
 #[test]
 fn a_stranger_can_neither_begin_a_thaw_nor_prepare_a_successor_though_a_voter_could() {
-    let mut sim = Sim::story(WORLD);
+    let mut sim = Sim::story(&format!("{WORLD}\nworld.thaws = true"));
     let (root, ward) = (CellId(0), CellId(1));
     let (liar, hosts) = (stranger_to(&sim, &[root, ward]), sim.voters(root));
     let is_thawing = |sim: &Sim| {

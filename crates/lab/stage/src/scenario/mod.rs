@@ -52,6 +52,8 @@ pub struct World {
     pub cell_kb_sigma: f64,
     pub view_kb: f64,
     pub start: Start,
+    /// As `driftmoor new --thaws`.
+    pub thaws: bool,
 }
 
 /// How the world comes to be.
@@ -271,7 +273,14 @@ impl Default for Scenario {
 
 impl Default for World {
     fn default() -> Self {
-        Self { cells_per_peer: 5.0, cell_kb: 2000.0, cell_kb_sigma: 0.3, view_kb: 16.0, start: Start::Seeded }
+        Self {
+            cells_per_peer: 5.0,
+            cell_kb: 2000.0,
+            cell_kb_sigma: 0.3,
+            view_kb: 16.0,
+            start: Start::Seeded,
+            thaws: false,
+        }
     }
 }
 
