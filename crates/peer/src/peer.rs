@@ -130,7 +130,6 @@ impl Peer {
             world,
             rng: rng.fork(),
             backlog: Default::default(),
-            full_peers: Default::default(),
             quests: Default::default(),
             signals: Default::default(),
             effects: Vec::new(),

@@ -181,7 +181,7 @@ fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
     Ok(())
 }
 
-/// Whether a group of three or more has a running replica for each of its `seats`, and a vote for any other running peer would
+/// Whether a group of five or more has a running replica for each of its `seats`, and a vote for any other running peer would
 /// end the minority of a branch.
 fn rightly_withholds_votes(sim: &Sim, cell: CellId, seats: usize) -> bool {
     let (voters, running) = (sim.voters(cell), sim.peers().filter(|peer| sim.is_running(*peer)));
@@ -192,7 +192,7 @@ fn rightly_withholds_votes(sim: &Sim, cell: CellId, seats: usize) -> bool {
     };
     let (with_copy, others): (Vec<_>, Vec<_>) = running.partition(|peer| !sim.shelf(*peer, cell).is_empty());
     let mut without_vote = with_copy.iter().chain(&others).filter(|peer| !voters.contains(peer));
-    voters.len() >= 3
+    voters.len() >= 5
         && with_copy.len() >= seats
         && without_vote.all(|peer| branches(*peer).iter().any(is_largest_minority))
 }

@@ -1,11 +1,8 @@
 //! What this peer knows of others' failure domains, in the form that [`crate::placement`] wants.
 
-use std::time::Duration;
-
-use group::Standing;
 use overlay::Key;
 use protocol::{Dominated, Hosted};
-use wire::{Branch, CellId, Contact, Lineage, PeerId, Time};
+use wire::{Branch, CellId, Contact, Lineage, PeerId};
 
 use super::Net;
 use crate::placement::{Candidate, Domains, WIDER_NEIGHBOURHOOD, minority};
@@ -14,23 +11,8 @@ use crate::sizes::GROUP_SIZE;
 /// Where a few outsiders sit in every group, each has a ninth as many times the mean peer's seats as there are peers. Ten
 /// times is what the night asks of a peer, and no more is asked for the sake of a branch.
 const MOST_PEERS_BORNE: u64 = 10 * GROUP_SIZE as u64;
-/// A group that wants a peer asks it again every ten seconds.
-const FULL_FOR: Duration = Duration::from_secs(60);
-
-/// Peers that have lately refused a seat because they are at their owners' limits.
-#[derive(Default)]
-pub(crate) struct FullPeers(Vec<(PeerId, Time)>);
-
-impl FullPeers {
-    pub fn note(&mut self, now: Time, peer: PeerId) {
-        self.0.retain(|&(other, until)| other != peer && now < until);
-        self.0.push((peer, now + FULL_FOR));
-    }
-
-    fn has(&self, now: Time, peer: PeerId) -> bool {
-        self.0.iter().any(|&(full, until)| full == peer && now < until)
-    }
-}
+/// Among fewer voters somebody always has half, which is no news.
+const FEWEST_TO_WARN_OF: usize = 3;
 
 impl Net {
     /// The widest first. None for the founder, nor for a peer that has yet to show its lineage.
@@ -81,24 +63,14 @@ impl Net {
         }
         let members: Vec<_> =
             members.iter().copied().filter(|&member| self.lineages.is_admitted(peer_of(member))).collect();
-        let others = || {
-            let could_serve = |peer: &PeerId| {
-                members.iter().all(|&member| peer_of(member) != *peer)
-                    && self.lineages.is_admitted(*peer)
-                    && self.standing(*peer) == Standing::Up
-                    && !self.full_peers.has(self.now, *peer)
-            };
-            let online = self.online().map(|contact| contact.id);
-            online.chain([self.me.id]).filter(could_serve).map(|peer| self.branches(peer)).collect()
-        };
         let branches: Vec<_> = members.iter().map(|&member| self.branches(peer_of(member))).collect();
-        minority::withheld(&branches, others).into_iter().map(|at| members[at]).collect()
+        minority::withheld(&branches).into_iter().map(|at| members[at]).collect()
     }
 
-    /// For the peer's status. Among fewer than three voters somebody always has half, which is no news.
+    /// For the peer's status.
     pub fn dominated(&self, hosted: &[Hosted]) -> Vec<Dominated> {
         let mut all = Vec::<Dominated>::new();
-        for Hosted { cell, voters, .. } in hosted.iter().filter(|hosted| hosted.voters.len() >= minority::FEWEST) {
+        for Hosted { cell, voters, .. } in hosted.iter().filter(|hosted| hosted.voters.len() >= FEWEST_TO_WARN_OF) {
             let branches: Vec<_> = voters.iter().map(|&voter| self.branches(voter)).collect();
             let Some(branch) = minority::dominant(&branches) else { continue };
             let mut ancestors = voters.iter().filter_map(|&voter| self.lineage(voter)).flat_map(Lineage::ancestry);

@@ -22,7 +22,6 @@ pub(crate) use backlog::Backlog;
 pub(crate) use chunks::{Chunks, Reader, Source};
 pub(crate) use crowd::Company;
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
-pub(crate) use domains::FullPeers;
 pub(crate) use expulsions::{Expulsion, ExpulsionId, Expulsions};
 pub(crate) use feed::sign_pass;
 pub(crate) use feeds::Feeds;
@@ -86,7 +85,6 @@ impl Net {
             overlay,
             providers: Providers::default(),
             backlog: Backlog::default(),
-            full_peers: FullPeers::default(),
             quests,
             signals,
             effects,

@@ -9,7 +9,7 @@ use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
-use super::{Backlog, FullPeers, Lineages, Providers};
+use super::{Backlog, Lineages, Providers};
 use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, Needs, Petition, SeatTalk};
 use crate::sizes::CROWD;
 use crate::sizes::GROUP_SIZE;
@@ -72,7 +72,6 @@ pub(crate) struct Net {
     pub providers: Providers,
     pub backlog: Backlog,
     pub lineages: Lineages,
-    pub full_peers: FullPeers,
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,

@@ -5,6 +5,7 @@ use group::{Change, Group, Member, Standing};
 use wire::PeerId;
 
 use crate::env::Net;
+use crate::placement::minority::FEWEST;
 
 pub(super) struct Electorate<'a> {
     net: &'a Net,
@@ -47,8 +48,8 @@ impl<'a> Electorate<'a> {
     /// Takes the vote of one of these, if the other voters can do without it.
     pub fn demotion(&self, withheld: &[&Member]) -> Option<Change> {
         let left = self.group.roster().voters().count() - 1;
-        let is_spare =
-            |it: &&&Member| it.voter && self.serving.iter().filter(|other| other.id != it.id).count() > left / 2;
+        let serving_besides = |it: &Member| self.serving.iter().filter(|other| other.id != it.id).count();
+        let is_spare = |it: &&&Member| it.voter && serving_besides(it) >= FEWEST.max(left / 2 + 1);
         withheld.iter().find(is_spare).map(|member| Change::Demote(member.id))
     }
 

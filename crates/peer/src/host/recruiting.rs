@@ -236,10 +236,8 @@ impl Recruiter {
 
     pub fn on_offer(&mut self, net: &mut Net, group: &Group, from: Contact, offer: OfferTalk) {
         let now = net.now;
-        match offer {
-            OfferTalk::Busy { ahead } => net.backlog.note(now, from.id, ahead),
-            OfferTalk::Full => net.full_peers.note(now, from.id),
-            _ => {}
+        if let OfferTalk::Busy { ahead } = offer {
+            net.backlog.note(now, from.id, ahead);
         }
         // A small world has a seat for everybody, also for one who answers late because it had an old replica to give up.
         if let OfferTalk::Willing { burden } = offer

@@ -1,37 +1,36 @@
 //! Keeping every branch to a minority of the votes when too few peers outside it are online to fill a whole group.
 //!
 //! ```text
-//! online outside the branch    5 or more   4       3       2       1 or none
-//! their votes + its votes      5 + 4       4 + 3   3 + 2   2 + 1   no limit
+//! members outside the branch   5 or more   4       3       2 or fewer
+//! their votes + its votes      5 + 4       4 + 3   3 + 2   no limit
 //! ```
 //!
 //! The group still has nine members and nine copies. Those who are withheld a vote are learners, so votes can follow comings and
 //! goings within a round trip or two.
+//!
+//! Twelve friends who came by one invite look just like one guest with twelve peers. So a group is never made so small for the
+//! sake of a branch that one household could stop it, and nobody loses a vote for an outsider that is not there to use its own.
 
 use std::cmp::Reverse;
 
 use wire::{Branch, Map};
 
-/// The smallest group in which nobody has half of the votes.
-pub const FEWEST: usize = 3;
+/// Votes are never withheld below this many voters, of whom any two may fail.
+pub const FEWEST: usize = 5;
 
 /// The branches that one peer is in, the widest first.
 type Branches = [Branch];
 
 /// The places in `members` of those who should not vote. Of equals, the later goes.
-///
-/// `others` gives the other peers that are online and could take a seat. It is called only if some branch has too many.
-pub fn withheld(members: &[Vec<Branch>], others: impl FnOnce() -> Vec<Vec<Branch>>) -> Vec<usize> {
+pub fn withheld(members: &[Vec<Branch>]) -> Vec<usize> {
     let (mut voting, mut withheld) = (Vec::from_iter(0..members.len()), Vec::new());
     let of = |places: &[usize]| places.iter().map(|&at| &members[at][..]).collect::<Vec<_>>();
     if lead(&of(&voting), |_| true) < 0 {
         return withheld;
     }
-    let others = others();
-    let held = outnumberable(&members.iter().chain(&others).map(Vec::as_slice).collect::<Vec<_>>());
+    let held = outnumberable(&of(&voting));
     let is_held = |branch: &Branch| held.contains(branch);
-    // The last of a branch keeps its vote beside one outsider, since the next outsider is on its way.
-    while voting.len() >= FEWEST {
+    while voting.len() > FEWEST {
         let (before, sizes) = (lead(&of(&voting), is_held), sizes(&of(&voting)));
         let is_over = |it: &&Branch| is_held(it) && (voting.len()..2 * voting.len()).contains(&(2 * sizes[it]));
         let Some(last) = (0..voting.len()).max_by_key(|&at| members[voting[at]].iter().filter(is_over).count()) else {
@@ -66,21 +65,18 @@ fn sizes(peers: &[&Branches]) -> Map<Branch, usize> {
     sizes
 }
 
-/// The branches that can all be minorities at once: three of these peers share none of them. Where two cannot both be, the
+/// The branches that can all be minorities at once, in a group of [`FEWEST`] of these peers. Where two cannot both be, the
 /// larger is, since somebody who wants the votes starts many peers.
-fn outnumberable(online: &[&Branches]) -> Vec<Branch> {
-    let mut largest_first = Vec::from_iter(sizes(online));
+fn outnumberable(peers: &[&Branches]) -> Vec<Branch> {
+    let mut largest_first = Vec::from_iter(sizes(peers));
     largest_first.sort_unstable_by_key(|&(branch, size)| (Reverse(size), branch));
     let mut held = Vec::new();
     for (branch, _) in largest_first {
         held.push(branch);
-        let mut camps = Vec::new();
-        for camp in online.iter().map(|branches| branches.iter().find(|it| held.contains(it))) {
-            if camps.len() < FEWEST && (camp.is_none() || !camps.contains(&camp)) {
-                camps.push(camp);
-            }
-        }
-        held.truncate(held.len() - usize::from(camps.len() < FEWEST));
+        let camps: Vec<_> = peers.iter().map(|branches| branches.iter().find(|it| held.contains(it))).collect();
+        let kin_before = |at: usize| camps[..at].iter().filter(|camp| **camp == camps[at]).count();
+        let could_vote = (0..camps.len()).filter(|&at| camps[at].is_none() || kin_before(at) < FEWEST / 2).count();
+        held.truncate(held.len() - usize::from(could_vote < FEWEST));
     }
     held
 }
@@ -96,37 +92,39 @@ mod tests {
         names.split_whitespace().map(branches).collect()
     }
 
-    fn voters(members: &str, others: &str) -> String {
-        let withheld = withheld(&peers(members), || peers(others));
+    fn voters(members: &str) -> String {
+        let withheld = withheld(&peers(members));
         let voters = members.split(' ').enumerate().filter(|(at, _)| !withheld.contains(at));
         voters.map(|(_, name)| name).collect::<Vec<_>>().join(" ")
     }
 
     #[test]
     fn a_branch_has_one_vote_fewer_than_those_outside_it() {
-        assert_eq!(voters(". a b c d g g g g", "g g"), ". a b c d g g g g");
-        assert_eq!(voters(". a b c g g g g g", "g g"), ". a b c g g g");
-        assert_eq!(voters("g g g g g g g a b", "g g"), "g a b");
+        assert_eq!(voters(". a b c d g g g g"), ". a b c d g g g g");
+        assert_eq!(voters(". a b c g g g g g"), ". a b c g g g");
+        assert_eq!(voters("g g g g g g a b c"), "g g a b c");
     }
 
     #[test]
     fn a_branch_that_nobody_can_outvote_is_left_alone_but_those_within_it_are_not() {
-        assert_eq!(voters(". x x x x x", "x x"), ". x x x x x");
-        assert_eq!(voters(". x xg xg xg xg", "xg"), ". x xg");
-        assert_eq!(voters("x x xg xgh xgh xg", ""), "x x xg");
+        assert_eq!(voters(". x x x x x"), ". x x x x x");
+        assert_eq!(voters(". x x xg xg xg xg"), ". x x xg xg");
+        assert_eq!(voters("x x x xg xgh xgh xg"), "x x x xg xgh");
     }
 
     #[test]
-    fn an_outsider_that_has_no_seat_yet_counts() {
-        assert_eq!(voters("a g g g", "b"), "a g");
-        assert_eq!(voters("a g g g", "g"), "a g g g");
+    fn no_vote_is_withheld_below_five_voters_nor_for_fewer_than_three_outsiders() {
+        for members in ["a g g g", "a b g g", "a b g g g", "a b g g g g g g g", ". x xg xg xg xg"] {
+            assert_eq!(voters(members), members);
+        }
+        assert_eq!(voters(". a ab abc abcd abcde abcdef abcdefg abcdefgh"), ". a ab abc abcd");
     }
 
     #[test]
     fn of_two_branches_that_share_a_world_the_larger_is_the_minority() {
-        assert_eq!(voters("x x g g g g g g g", "g g"), "x x g");
-        assert_eq!(voters(". x x g g g g g g", "g g"), ". x x g g");
-        assert_eq!(voters("x x x x g g g g g", ". g"), "x x x x g g g g");
+        assert_eq!(voters("x x x g g g g g g"), "x x x g g");
+        assert_eq!(voters(". x x g g g g g g"), ". x x g g");
+        assert_eq!(voters("x x x x g g g g g"), "x x x x g g g");
     }
 
     #[test]

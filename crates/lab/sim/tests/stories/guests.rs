@@ -93,30 +93,32 @@ fn a_guest_with_thirty_peers_never_has_a_majority_and_its_quitting_freezes_nothi
     let guests = thirty_guests(&mut sim, FOUNDER);
     settles_at(&mut sim, 9);
 
-    // Each friend takes a break, the founder too, until only two are online.
+    // Each friend takes a break, the founder too, until only three are online.
     let [ada, bob, cid, dot, eve] = [0, 1, 2, 3, 4].map(PeerNo);
     sim.leave(ada);
     settles_at(&mut sim, 7);
+    sim.restart(ada);
+    settles_at(&mut sim, 9);
+    sim.crash(ada, DiskFate::Kept);
     sim.crash(bob, DiskFate::UnsyncedLost);
-    sim.crash(cid, DiskFate::Kept);
-    settles_at(&mut sim, 3);
+    settles_at(&mut sim, 5);
     for (comes, goes) in [(ada, dot), (bob, eve)] {
         sim.restart(comes);
-        settles_at(&mut sim, 5);
+        settles_at(&mut sim, 7);
         sim.crash(goes, DiskFate::Kept);
-        settles_at(&mut sim, 3);
+        settles_at(&mut sim, 5);
     }
     assert!(!is_warned(&mut sim, ada) && !is_warned(&mut sim, bob));
-    quits_and_freezes_nothing(sim, &guests, &[ada, bob]);
+    quits_and_freezes_nothing(sim, &guests, &[ada, bob, cid]);
 }
 
 #[test]
-fn nor_does_one_that_comes_while_only_two_friends_are_online() {
+fn nor_does_one_that_comes_while_only_three_friends_are_online() {
     let mut sim = founded(FRIENDS);
-    [0, 3, 4].into_iter().for_each(|friend| sim.leave(PeerNo(friend)));
+    [0, 4].into_iter().for_each(|friend| sim.leave(PeerNo(friend)));
     let guests = thirty_guests(&mut sim, PeerNo(1));
-    settles_at(&mut sim, 3);
-    [0, 3, 4].into_iter().for_each(|friend| sim.restart(PeerNo(friend)));
+    settles_at(&mut sim, 5);
+    [0, 4].into_iter().for_each(|friend| sim.restart(PeerNo(friend)));
     // The branch of the friend who invited the guest is a minority too.
     settles_at(&mut sim, 7);
     quits_and_freezes_nothing(sim, &guests, &[0, 1, 2, 3, 4].map(PeerNo));
@@ -130,9 +132,9 @@ fn nor_does_one_whose_friends_all_came_by_one_invite() {
     sim.run_for(secs(20));
     let guests = thirty_guests(&mut sim, friends[0]);
     settles_at(&mut sim, 9);
-    [FOUNDER, friends[0], friends[1]].into_iter().for_each(|friend| sim.leave(friend));
-    settles_at(&mut sim, 3);
-    quits_and_freezes_nothing(sim, &guests, &friends[2..]);
+    [FOUNDER, friends[0]].into_iter().for_each(|friend| sim.leave(friend));
+    settles_at(&mut sim, 5);
+    quits_and_freezes_nothing(sim, &guests, &friends[1..]);
 }
 
 #[test]
@@ -151,9 +153,14 @@ fn where_too_few_are_outside_a_branch_groups_are_whole_and_status_warns_until_th
     );
 
     let second = sim.join(FOUNDER);
-    sim.within(60, "the two outvote the rest", |sim| sizes(sim).iter().all(|size| *size == 3));
+    sim.run_for(secs(60));
+    assert!(sizes(&mut sim).iter().all(|size| *size == 9));
+    assert!(is_warned(&mut sim, FOUNDER) && is_warned(&mut sim, second));
+
+    let third = sim.join(FOUNDER);
+    sim.within(60, "the three outvote the rest", |sim| sizes(sim).iter().all(|size| *size == 5));
     sim.run_for(secs(2));
-    assert!(!is_warned(&mut sim, FOUNDER) && !is_warned(&mut sim, second));
+    assert!([FOUNDER, second, third].into_iter().all(|friend| !is_warned(&mut sim, friend)));
     sim.assert_promises_kept();
 }
 
@@ -162,12 +169,13 @@ fn a_friend_who_can_take_no_seats_keeps_no_group_small() {
     let mut sim = founded(1);
     let public = invite(&mut sim, FOUNDER);
     (0..12).for_each(|_| _ = sim.join_with(public.clone()));
+    sim.join(FOUNDER);
     sim.run_for(secs(20));
-    let second = sim.join(FOUNDER);
-    sim.limit(second, peer::Limits { disk: Some(1 << 20), upload_kbit: None });
+    let third = sim.join(FOUNDER);
+    sim.limit(third, peer::Limits { disk: Some(1 << 20), upload_kbit: None });
     sim.run_for(secs(40));
     // It still helps to found cells, which weigh nothing at first.
-    let sizes: Vec<_> = groups(&mut sim).iter().filter(|it| !it.contains(&second)).map(|it| it.len()).collect();
+    let sizes: Vec<_> = groups(&mut sim).iter().filter(|it| !it.contains(&third)).map(|it| it.len()).collect();
     assert!(sizes.len() >= 10 && sizes.iter().all(|size| *size == 9), "{sizes:?}");
     assert!(is_warned(&mut sim, FOUNDER));
     sim.assert_promises_kept();
@@ -183,4 +191,56 @@ fn a_large_world_in_which_nearly_everybody_came_by_one_invite_has_whole_groups()
     }
     sim.within(60, "every group has nine voters", |sim| votes(sim).iter().all(|(one, other)| one + other == 9));
     sim.assert_promises_kept();
+}
+
+/// No group has fewer than so many voters at any moment.
+#[track_caller]
+fn keeps_voters(sim: &mut Sim, seconds: u64, fewest: usize) {
+    let is_short = |sim: &mut Sim| groups(sim).iter().any(|voters| voters.len() < fewest);
+    assert!(!sim.run_until(secs(seconds), is_short), "a group has fewer than {fewest} voters: {:?}", groups(sim));
+}
+
+fn plays_on_without(mut sim: Sim, lost: [PeerNo; 2]) {
+    lost.into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.all_but(&lost).into_iter().for_each(|friend| sim.gets_through(30, friend));
+    let report = sim.conclude();
+    assert!(report.violations().is_empty() && report.figure("frozen.cells_ever") == Some(0.0), "{}", report.summary());
+}
+
+#[test]
+fn friends_who_came_by_one_invite_play_on_when_the_founders_house_goes_dark() {
+    for friends in [3, 5, 12] {
+        let mut sim = founded(1);
+        let (spare, shared) = (sim.join(FOUNDER), invite(&mut sim, FOUNDER));
+        (0..friends).for_each(|_| _ = sim.join_with(shared.clone()));
+        sim.run_for(secs(30));
+        keeps_voters(&mut sim, 10, 9.min(friends + 2));
+        plays_on_without(sim, [FOUNDER, spare]);
+    }
+}
+
+#[test]
+fn a_newcomer_by_another_invite_costs_nobody_a_vote() {
+    let mut sim = founded(1);
+    let shared = invite(&mut sim, FOUNDER);
+    (0..3).for_each(|_| _ = sim.join_with(shared.clone()));
+    sim.run_for(secs(20));
+    let newcomer = sim.join(FOUNDER);
+    keeps_voters(&mut sim, 30, 4);
+    plays_on_without(sim, [FOUNDER, newcomer]);
+}
+
+#[test]
+fn a_chain_of_invites_leaves_every_group_able_to_spare_any_two() {
+    for length in [5, 8, 14] {
+        let mut sim = founded(1);
+        (1..length).fold(FOUNDER, |inviter, _| {
+            let guest = sim.join(inviter);
+            sim.within(30, "the guest plays", |sim| sim.is_in_play(guest));
+            guest
+        });
+        sim.run_for(secs(30));
+        keeps_voters(&mut sim, 10, 5);
+        plays_on_without(sim, [FOUNDER, PeerNo(1)]);
+    }
 }
