@@ -15,6 +15,7 @@ import record
 import safety
 import service
 from history import History
+from rulings import Excused
 
 CHECKS = safety.CHECKS + chunks.CHECKS + service.CHECKS + limits.CHECKS
 SHOWN = 3
@@ -32,19 +33,22 @@ def report(path):
     return judge(History(record.load(path)))
 
 
-def judge(h):
+def judge(h, checks=None):
     outcomes = Counter(r.outcome[0] or "cut off" for a in h.actions.values() for r in a.requests)
     retries = sum(len(a.requests) - 1 for a in h.actions.values())
     print(f"\n{len(h.actions)} actions and {retries} retries: {dict(outcomes)}")
     print(f"{len(h.events)} events, {len(h.scenes)} scenes, {len(h.connections)} connections, {len(h.notes['fault'])} faults")
     print(f"The machine stalled for {h.entries[-1]['t'] - h.elapsed(0, h.entries[-1]['t']):.1f} s of {h.entries[-1]['t']:.0f} s\n")
     total = 0
-    for check in CHECKS:
-        violations = list(check(h))
+    for check in checks or CHECKS:
+        found = list(check(h))
+        violations = [violation for violation in found if not isinstance(violation[0], Excused)]
         total += len(violations)
         examined = h.examined[check.__name__]
         verdict = f"{len(violations)} VIOLATED" if violations else "held" if examined else "not exercised"
         print(f"{check.__name__:34} {examined:7} examined  {verdict}")
+        for ruling, count in Counter(what.ruling for what, *_ in found if isinstance(what, Excused)).items():
+            print(f"  {count} excused by the ruling that {ruling}")
         for what, *evidence in violations[:SHOWN]:
             print(f"  * {what[:600]} (during or after: {h.fault_at(evidence[-1])})")
             for entry in evidence[:8]:

@@ -95,3 +95,56 @@ class Mirror:
             self.offers.pop(e["slot"], None)
         if e.get("sealed"):
             self.pages.append(e["sealed"])
+
+
+class HomesteadMirror(Mirror):
+    """Also homesteads, stalls, gardens and the ground."""
+
+    def __init__(self, view, player=None, satchel=None):
+        super().__init__(view, player, satchel)
+        home = view["homestead"]
+        self.owner = home and home["owner"]["player"]
+        self.friends = {f["player"] for f in home["friends"]} if home else set()
+        self.prices = {p["stall"]: p["kind"] for p in home["prices"]} if home else {}
+        self.crops = {c["building"] for c in home["crops"]} if home else set()
+        self.patches = {p["id"]: (p["chunk"], [(d["brush"], d["size"], d["at"]) for d in p["dabs"]]) for p in view["terrain"]}
+
+    def shared(self):
+        return {**super().shared(), **{k: getattr(self, k) for k in ("owner", "friends", "prices", "crops", "patches")}}
+
+    def apply(self, event):
+        super().apply(event)
+        name, e = split(event)
+        who = e.get("who")
+        if name == "claimed":
+            self.owner = self.player_at(who)
+        elif name == "abandoned":
+            self.owner, self.friends, self.prices, self.crops = None, set(), {}, set()
+        elif name == "shared":
+            self.friends = self.friends | {e["player"]}
+        elif name == "unshared":
+            self.friends = self.friends - {e["player"]}
+        elif name == "removed":
+            self.buildings.pop(e["building"], None)
+            self.prices.pop(e["building"], None)
+            self.crops.discard(e["building"])
+        elif name == "planted":
+            self._hand(who, loses=[e["item"]])
+            self.crops.add(e["garden"])
+        elif name == "harvested":
+            self._hand(who, [e["item"]])
+        elif name == "priced":
+            self.prices.pop(e["stall"], None)
+            if e["price"]:
+                self.prices[e["stall"]] = e["price"]
+        elif name == "bought":
+            self._hand(who, [e["got"]], [e["gave"]])
+            self._chest(e["stall"]).discard(item_id(e["got"]))
+            self._chest(e["stall"]).add(item_id(e["gave"]))
+        elif name == "sculpted":
+            for spot in e["spots"]:  # The players' dabs lie within one patch.
+                patch = spot["y"] // 16 * 16 + spot["x"] // 16
+                chunk, dabs = self.patches.get(patch, (None, []))
+                self.patches[patch] = (chunk, dabs + [(e["brush"], e["size"], spot)])
+        elif name == "settled":
+            self.patches[e["patch"]] = (e["chunk"], [])

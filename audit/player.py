@@ -30,6 +30,8 @@ def marker(action_id):
 
 
 class Player:
+    mix, mirror_class = MIX, Mirror
+
     def __init__(self, peer, recorder, seed, rate):
         self.peer, self.recorder, self.rate = peer, recorder, rate
         self.rng = random.Random(f"{seed} {peer.name}")
@@ -116,7 +118,7 @@ class Player:
         if m["type"] == "hello":
             self.key, self.world = m["player"], m["world"]
         elif m["type"] == "view":
-            self.mirror, self.nodes = Mirror(scene["view"], self.key, scene["satchel"]), scene["view"]["nodes"]
+            self.mirror, self.nodes = self.mirror_class(scene["view"], self.key, scene["satchel"]), scene["view"]["nodes"]
             self.at = (scene["cell"], scene["version"])
         elif m["type"] == "events" and self.mirror:
             for event in m["events"]:
@@ -186,7 +188,7 @@ class Player:
         elif self.chats is not None:
             name, fields = ("say", {"text": f"audit {action_id}"}) if self.at[0] == self.chats else ("sail", {"cell": self.chats})
         while fields is None:
-            (name,) = self.rng.choices(list(MIX), MIX.values())
+            (name,) = self.rng.choices(list(self.mix), self.mix.values())
             fields = self._choose(name, action_id)
         self.actions[action_id] = {name: fields}
         self.under_way.add(action_id)

@@ -9,17 +9,25 @@ import re
 from collections import Counter, defaultdict
 
 from history import CROSSINGS
-from mirror import Mirror, ids, item_id, split
+from mirror import HomesteadMirror, ids, item_id, split
 
 EVENT_OF = {
     "walk": "walked", "gather": "gathered", "craft": "craft_begun", "build": "built", "drop": "dropped",
     "pick_up": "picked_up", "put": "put", "take": "took", "offer": "offered", "accept": "traded",
     "cancel": "cancelled", "say": "said", "write": "wrote", "paint": "painted", "cross": "departed", "sail": "departed",
 }  # fmt: skip
+HOMESTEAD_EVENT_OF = {
+    "claim": "claimed", "abandon": "abandoned", "share": "shared", "unshare": "unshared", "remove": "removed", "pave": "paved",
+    "plant": "planted", "harvest": "harvested", "price": "priced", "buy": "bought", "sculpt": "sculpted", "settle": "settled",
+}  # fmt: skip
 
 
 def answers(event, action):
     name, e = split(event["event"])
+    if action.name in HOMESTEAD_EVENT_OF:
+        same = all(e[k] == v for k, v in action.fields.items() if k in e and k != "item")
+        is_its_item = "item" not in action.fields or item_id(e.get("got") or e.get("item")) == action.fields["item"]
+        return event.get("action") == action.id and name == HOMESTEAD_EVENT_OF[action.name] and same and is_its_item
     return (
         event.get("action") == action.id
         and name == EVENT_OF[action.name]
@@ -101,7 +109,7 @@ def views_are_sums_of_events(h):
     for (cell, player), chain in chains.items():
         chain.sort(key=lambda link: link[1]["version"])
         for (source, before), (entry, after) in zip(chain, chain[1:]):
-            mirror, version = Mirror(before["view"], player, player and before["satchel"]), before["version"]
+            mirror, version = HomesteadMirror(before["view"], player, player and before["satchel"]), before["version"]
             while version < after["version"] and (seen := h.events.get((cell, version + 1))):
                 version += 1
                 name, e = split(seen[2]["event"])
@@ -113,7 +121,7 @@ def views_are_sums_of_events(h):
                 mirror.apply(seen[2]["event"])
             if version == after["version"]:
                 h.examined["views_are_sums_of_events"] += 1
-                shown = Mirror(after["view"], player, player and after["satchel"])
+                shown = HomesteadMirror(after["view"], player, player and after["satchel"])
                 want, got = ({"satchel": m.carried} if player else m.shared() for m in (mirror, shown))
                 for part in want:
                     if want[part] != got[part]:

@@ -130,7 +130,7 @@ class Story:
     def scene(self, cell, player):
         avatars = [key and {"player": key, "offer": None} for key in self.slots[cell]]
         chat, mural = (self.chat, self.mural) if cell == 0 else ([], None)
-        view = {"avatars": avatars, "ground": [], "buildings": [], "chat": [{"text": t} for t in chat], "pages": []}
+        view = {"avatars": avatars, "ground": [], "buildings": [], "chat": [{"text": t} for t in chat], "pages": [], "homestead": None, "terrain": []}
         return {
             "cell": cell, "epoch": 1, "version": self.versions[cell], "stale": None, "coordinator": "A",
             "view": {**view, "mural": mural}, "mural": "AAEC" if mural else "",

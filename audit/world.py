@@ -52,7 +52,10 @@ class Peer:
         self.folder, self.marks = world.root / self.name, world.root / f"{self.name}.marks"
         self.log = world.root / "logs" / f"{self.name}.log"
         self.process, self.advertises, self.always_on = None, True, world.is_small and number == 1
-        self.player = Player(self, world.recorder, world.seed, world.rate)
+        self.player = self.new_player()
+
+    def new_player(self):
+        return Player(self, self.world.recorder, self.world.seed, self.world.rate)
 
     def url(self):
         url = (self.folder / "api.url").read_text().strip()
