@@ -64,6 +64,7 @@ fn constants() -> String {
     [
         "import type { Breach, Catalog, Refusal, Staleness, Trouble } from \"./types\";\n".to_owned(),
         constant("API_VERSION", &api::API_VERSION),
+        constant("FREE_IDS", &api::FREE_IDS),
         constant("TICKS_PER_SECOND", &wire::Tick::PER_SECOND),
         constant("limits", &limits),
         constant("MURAL_SPOT", &rules::Spot::MURAL),

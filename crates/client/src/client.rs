@@ -1,3 +1,4 @@
+use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -5,8 +6,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use protocol::{
-    Dialect, Invitation, InviteOptions, Outcome, Progress, Refusal, Reply, ReplyIn, Request, RequestIn, Status, Tag,
-    WorldInfo,
+    Dialect, FREE_IDS, Invitation, InviteOptions, Outcome, Progress, Refusal, Reply, ReplyIn, Request, RequestIn,
+    Status, Tag, WorldInfo,
 };
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -19,6 +20,8 @@ use crate::{Address, Error, Sight};
 const FIRST_LOOK: Duration = Duration::from_secs(1);
 /// Between retries of an action whose outcome is unknown.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Clients that chose one id would all choose the next too, so each skips up to this many.
+const SCATTER: u64 = 1024;
 /// Requests that wait for a connection, and replies that wait for a slow reader of [`Client::news`].
 const QUEUE: usize = 256;
 
@@ -30,6 +33,8 @@ pub struct Client<D: Dialect> {
     commands: mpsc::Sender<Command<D>>,
     sight: watch::Receiver<Sight<D>>,
     news: broadcast::Sender<ReplyIn<D>>,
+    /// Tells this client's actions from another's that have the same ids.
+    nonce: u64,
     last_action: Arc<AtomicU64>,
     last_tag: Arc<AtomicU32>,
 }
@@ -59,7 +64,8 @@ impl<D: Dialect> Client<D> {
             unanswered: Default::default(),
         };
         tokio::spawn(session.run(connection));
-        Ok(Self { player, world, commands, sight, news, last_action: Arc::default(), last_tag: Arc::default() })
+        let nonce = RandomState::new().hash_one(SystemTime::now());
+        Ok(Self { player, world, commands, sight, news, nonce, last_action: Arc::default(), last_tag: Arc::default() })
     }
 
     pub fn player(&self) -> PlayerId {
@@ -102,6 +108,12 @@ impl<D: Dialect> Client<D> {
 
     /// Acts, at most once, and retries for as long as the outcome is unknown and `patience` lasts.
     pub async fn act_within(&self, patience: Duration, action: D::Action) -> Outcome<D::Breach> {
+        self.act_in(None, patience, action).await
+    }
+
+    /// The same, but with a `cell` it is refused if the avatar is in another by then.
+    pub async fn act_in(&self, cell: Option<CellId>, patience: Duration, action: D::Action) -> Outcome<D::Breach> {
+        let mut so_far = Outcome::Unknown;
         let settle = async {
             // Earlier ids may have come from a clock that was ahead of ours, and an id far below them is never applied.
             if self.last_action.load(Relaxed) == 0 && self.sight.borrow().scene.is_none() {
@@ -109,9 +121,13 @@ impl<D: Dialect> Client<D> {
             }
             let (mut id, mut retry) = (self.next_action(), false);
             loop {
-                match self.ask(Ticket::Action(id), Request::Act { id, action: action.clone(), retry }).await {
-                    Ok(Reply::Outcome { outcome: Outcome::Refused { why: Refusal::IdTaken }, .. }) => {
+                so_far = Outcome::Unknown;
+                let request = Request::Act { id, action: action.clone(), retry, nonce: Some(self.nonce), cell };
+                match self.ask(Ticket::Action(id), request).await {
+                    Ok(Reply::Outcome { outcome: taken @ Outcome::Refused { why: Refusal::IdTaken }, .. }) => {
+                        so_far = taken;
                         self.learn_last_action().await;
+                        self.last_action.fetch_add(RandomState::new().hash_one(id) % SCATTER, Relaxed);
                         (id, retry) = (self.next_action(), false);
                     }
                     Ok(Reply::Outcome { outcome, .. }) if !matches!(outcome, Outcome::Unknown) => return outcome,
@@ -122,7 +138,8 @@ impl<D: Dialect> Client<D> {
                 }
             }
         };
-        timeout(patience, settle).await.unwrap_or(Outcome::Unknown)
+        let outcome = timeout(patience, settle).await;
+        outcome.unwrap_or(so_far)
     }
 
     async fn learn_last_action(&self) {
@@ -131,9 +148,10 @@ impl<D: Dialect> Client<D> {
         }
     }
 
-    /// The time in microseconds, so that a player's clients need not agree on numbers, unless that has been passed.
+    /// The time in microseconds, so that a player's clients seldom choose the same, unless that has been passed.
     fn next_action(&self) -> ActionId {
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
+        let now = if now < FREE_IDS { now } else { 0 };
         let known = self.sight.borrow().scene.as_ref().map_or(0, |scene| scene.last_action().0);
         self.last_action.fetch_max(now.max(known), Relaxed);
         ActionId(self.last_action.fetch_add(1, Relaxed)).next()

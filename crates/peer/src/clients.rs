@@ -11,6 +11,7 @@ use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 use crate::admission::Task;
 use crate::cell::{Mail, tree};
 use crate::inquiries::Subject;
+use crate::player::Asked;
 use crate::{ClientId, Peer};
 
 /// Beside the inviter. With half of all peers gone every 45 minutes, one of them is likely still there two hours later.
@@ -35,7 +36,9 @@ impl Peer {
         let env = &mut self.env;
         match request {
             Request::Subscribe { resume, seen } => self.player.subscribe(env.net.now, client, resume, seen),
-            Request::Act { id, action, retry } => self.player.act(env, client, id, action, retry),
+            Request::Act { id, action, retry, nonce, cell } => {
+                self.player.act(env, client, Asked { id, action, retry, nonce, cell })
+            }
             Request::Look { tag } => self.player.look(env, client, tag),
             Request::Audit { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Audit),
             Request::Snapshot { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Snapshot),

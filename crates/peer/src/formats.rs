@@ -6,8 +6,8 @@ use rules::Action;
 use wire::{ActionId, CellId, Contact, Epoch, Hash, Identity, MemberId, Planted, Rng, Tick, World, encode};
 
 use crate::cell::{
-    Applied, Command, Delivery, Instance, Login, NOWHERE, Proposal, SIGNED_ACTION, Start, State, Whereabouts,
-    signed_form,
+    Applied, Command, Delivery, Instance, Login, NOWHERE, Proposal, RequestKey, SIGNED_ACTION, Start, State,
+    Whereabouts, signed_form,
 };
 use crate::env::{Batch, Stamp};
 use crate::host::{Bond, FormerCells, Prepared};
@@ -74,6 +74,7 @@ fn random_command(
     let badge = here.passport(player).map(|(badge, _)| badge);
     // Some ids come twice, or out of order.
     let (id, sail) = (ActionId(step / 8 + rng.u64(..4)), encode(&Action::Sail { cell: other.id() }));
+    let key = RequestKey::new(id, None, &sail);
     let crossings = rng.u64(..step / 100 + 1);
     Some(match rng.u8(..20) {
         0 => Command::Register {
@@ -84,8 +85,8 @@ fn random_command(
         1 => Command::Login { player: contact, login, asked: 1 },
         2 => Command::Logout(badge?),
         3 => Command::Reserve { player, from: other.id(), id },
-        4 => Command::Depart { badge: badge?, id, action: sail },
-        5 => Command::Abort { badge: badge?, id, action: sail, why: Refusal::DestinationFull },
+        4 => Command::Depart { badge: badge?, key, action: sail },
+        5 => Command::Abort { badge: badge?, key, why: Refusal::DestinationFull },
         6..=8 => {
             let (&number, _) = other.border.outbound.iter().find(|(_, (to, _))| *to == here.id())?;
             Command::Arrive(other.id(), Box::new(Delivery { floor: number, ..other.border.delivery(number)?.1 }))
@@ -103,7 +104,7 @@ fn random_command(
             let item = private.satchel.items.first().map(|item| item.id).filter(|_| rng.bool());
             let action = encode(&item.map_or(Action::Gather { node: None }, |item| Action::Drop { item }));
             let signature = rng.bool().then(|| who.sign(SIGNED_ACTION, &signed_form(world, id, &action)));
-            Command::Act { badge: badge?, id, action, signature }
+            Command::Act { badge: badge?, key: RequestKey::new(id, None, &action), action, signature }
         }
     })
 }

@@ -4,6 +4,7 @@ use protocol::Outcome;
 use wire::{ActionId, Bytes, CellId, Contact, Epoch, Index, MemberId, PlayerId, Tick, Version};
 
 use crate::Peer;
+pub use crate::cell::RequestKey;
 use crate::cell::{Contents, Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
 use crate::env::Batch;
 use crate::message::{
@@ -25,9 +26,9 @@ pub enum Lie {
     /// To a player's home: the avatar is here, after more crossings than it will ever make.
     Moved(PlayerId),
     /// To a player: your action was saved.
-    Saved(ActionId),
+    Saved(RequestKey),
     /// To a player: a copy of your action was turned away.
-    Overloaded(ActionId),
+    Overloaded(RequestKey),
     /// To a player: you have logged in elsewhere.
     Fenced,
     /// To a player: your avatar is in that cell.
@@ -95,6 +96,11 @@ impl Peer {
         self.env.planted = planted;
     }
 
+    /// What a liar would have to guess of this peer's open request.
+    pub fn request_key(&self, id: ActionId) -> Option<RequestKey> {
+        self.player.open_request(id)
+    }
+
     pub fn lie(&mut self, victim: Contact, cell: CellId, lie: Lie) {
         let (me, world, epoch) = (self.env.net.me, self.env.net.world, Epoch(1 << 40));
         let hint = |voters| Hint { epoch, coordinator: Some(me), roster: Index(1 << 40), voters, ..Hint::default() };
@@ -114,8 +120,10 @@ impl Peer {
             Lie::Delivered { to } => word(to, Word::Delivered(number)),
             Lie::Reserved { to, player, id } => word(to, Word::Reserved { player, id, room: true }),
             Lie::Moved(player) => word(tree::home_of(&world, player), Word::Moved(player, far(cell))),
-            Lie::Saved(id) => Message::Answer(cell, Answer::Outcome(id, Outcome::Saved { cell, version: Version(1) })),
-            Lie::Overloaded(id) => Message::Answer(cell, Answer::Overloaded(id)),
+            Lie::Saved(key) => {
+                Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))
+            }
+            Lie::Overloaded(key) => Message::Answer(cell, Answer::Overloaded(key)),
             Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
             Lie::Elsewhere(to) => Message::Answer(cell, Answer::Elsewhere(Some((far(to), hint(vec![me]))))),
             Lie::Feed(after) => {
@@ -148,7 +156,11 @@ impl Peer {
         let net = &mut self.env.net;
         let message = match demand {
             Demand::Act { login, id, action } => {
-                Message::Petition(cell, Petition::Act { login, id, action, signature: None, waited_ms: 0, way: None })
+                let (key, is_astray) = (RequestKey::new(id, None, &action), false);
+                Message::Petition(
+                    cell,
+                    Petition::Act { login, key, action, is_astray, signature: None, waited_ms: 0, way: None },
+                )
             }
             Demand::Knock(asked) => {
                 let login = Login { number: 1 << 20, nonce: [0; 8] };

@@ -14,7 +14,8 @@ use wire::{
 
 use crate::backup::Snapshot;
 use crate::cell::{
-    Contents, Delivery, Digest, Founding, Login, Maker, Promise, Report, Round, Start, TransferNumber, Whereabouts,
+    Contents, Delivery, Digest, Founding, Login, Maker, Promise, Report, RequestKey, Round, Start, TransferNumber,
+    Whereabouts,
 };
 use crate::env::{Expulsion, ExpulsionId};
 
@@ -202,8 +203,10 @@ pub(crate) enum Petition {
     Enter(Box<Entrance>),
     Act {
         login: u32,
-        id: ActionId,
+        key: RequestKey,
         action: Bytes,
+        /// The action is meant for another cell, so it is to be refused unless it has an outcome.
+        is_astray: bool,
         signature: Option<Signature>,
         /// Since the client asked, perhaps through earlier coordinators.
         waited_ms: u16,
@@ -365,9 +368,9 @@ pub(crate) enum Word {
 pub(crate) enum Answer {
     Welcome(Box<Welcome>),
     /// Not sent for a saved action whose event is on its way.
-    Outcome(ActionId, Outcome),
+    Outcome(RequestKey, Outcome),
     /// This copy of the action was not proposed, for want of room.
-    Overloaded(ActionId),
+    Overloaded(RequestKey),
     /// I coordinate, and you are not among my watchers: enter.
     Lead(Epoch),
     /// Your avatar has gone there, or with `None`, this cell knows nothing of it.

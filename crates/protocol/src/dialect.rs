@@ -91,7 +91,9 @@ impl<A: Serialize> Request<A> {
     /// As the peer takes it.
     pub fn encode(self) -> Request {
         match self {
-            Self::Act { id, action, retry } => Request::Act { id, action: encode(&action), retry },
+            Self::Act { id, action, retry, nonce, cell } => {
+                Request::Act { id, action: encode(&action), retry, nonce, cell }
+            }
             Self::Post { tag, to, action } => Request::Post { tag, to, action: encode(&action) },
             Self::Peek { tag, cell } => Request::Peek { tag, cell },
             Self::Subscribe { resume, seen } => Request::Subscribe { resume, seen },

@@ -25,6 +25,13 @@ use wire::{ActionId, Branch, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId,
 /// Raised whenever a request or reply changes its form or meaning.
 pub const API_VERSION: u16 = 1;
 
+/// Ids are below this, so that JavaScript can count them.
+pub const ID_LIMIT: u64 = 1 << 53;
+/// Below this, which is the year 2184 in microseconds, an id may be any distance above the last.
+pub const FREE_IDS: u64 = ID_LIMIT / 4 * 3;
+/// From there on it may be only this far above, so that billions are left whatever a client does.
+pub const ID_STRIDE: u64 = 1 << 16;
+
 /// Chosen by the client, and repeated in the one reply that answers the request.
 pub type Tag = u32;
 
@@ -50,6 +57,14 @@ pub enum Request<A = Bytes> {
         /// Whether this id was sent before, perhaps to an earlier run of the peer.
         #[serde(default)]
         retry: bool,
+        /// Drawn at random by the client, and the same in each retry. It tells this request from another client's with the same id.
+        #[serde(default)]
+        #[ts(optional, type = "number")]
+        nonce: Option<u64>,
+        /// Where the action is meant to happen. It is refused if the avatar is in another cell by then.
+        #[serde(default)]
+        #[ts(optional)]
+        cell: Option<CellId>,
     },
     /// The player's cell as it is now, once.
     Look {
@@ -123,6 +138,13 @@ pub enum Request<A = Bytes> {
         #[serde(default)]
         accept_loss: bool,
     },
+}
+
+impl<A> Request<A> {
+    /// An action with no nonce, for whichever cell the avatar is in.
+    pub fn act(id: ActionId, action: A, retry: bool) -> Self {
+        Self::Act { id, action, retry, nonce: None, cell: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]

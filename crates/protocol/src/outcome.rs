@@ -36,6 +36,8 @@ pub enum Refusal {
     NotInPlay,
     #[error("this key has logged in somewhere else; restart this peer to play here again")]
     PlayingElsewhere,
-    #[error("this id was used for a different action; choose a higher one")]
+    #[error("this id is another request's, or too far from the last; act again with one just above `last_action`")]
     IdTaken,
+    #[error("you had left the cell that this was meant for")]
+    LeftTheCell,
 }

@@ -117,7 +117,7 @@ impl Player {
 
     fn send(&self, sim: &mut Sim, peer: PeerNo, retry: bool) {
         if let Some(action) = self.open.clone() {
-            sim.tell(peer, Request::Act { id: ActionId(self.last_id), action, retry }.encode());
+            sim.tell(peer, Request::act(ActionId(self.last_id), action, retry).encode());
         }
     }
 }

@@ -1,4 +1,4 @@
-import { API_VERSION, breaches, refusals, TICKS_PER_SECOND } from "./generated/rules";
+import { API_VERSION, breaches, FREE_IDS, refusals, TICKS_PER_SECOND } from "./generated/rules";
 import type * as Api from "./generated/types";
 import type { Action, ActionId, CellId, Committed, Outcome, Reply, Request, Scene } from "./generated/types";
 import { spotOf } from "./island";
@@ -10,6 +10,8 @@ import { slotOf } from "./view";
 const PATIENCE_MS = 13_000;
 /** Between attempts to connect, and between retries of an action whose outcome is unknown. */
 const RETRY_MS = 250;
+/** Clients that chose one id would all choose the next too, so each skips up to this many. */
+const SCATTER = 1024;
 
 export type Socket = Pick<WebSocket, "send" | "close" | "onmessage" | "onclose" | "onerror">;
 
@@ -43,6 +45,8 @@ export class Client {
 
   private socket: Socket | null = null;
   private closed = false;
+  /** Tells this client's actions from another's that have the same ids. */
+  private readonly nonce = Number(crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n);
   private lastAction = 0;
   private lastTag = 0;
   /** Each is sent again on a new connection, oldest first, until it is answered or its asker gives up. */
@@ -85,22 +89,23 @@ export class Client {
   /** Acts, at most once, and retries for as long as the outcome is unknown and `patienceMs` lasts. */
   async act(action: Action, { patienceMs = PATIENCE_MS, onId = (_: ActionId) => {} } = {}): Promise<Outcome> {
     const deadline = performance.now() + patienceMs;
-    let request = { type: "act" as const, id: this.nextAction(), action, retry: false };
+    let request = { type: "act" as const, id: this.nextAction(), action, retry: false, nonce: this.nonce };
+    let outcome: Outcome = "unknown";
     while (!this.closed && performance.now() < deadline) {
       onId(request.id);
       const reply = await this.ask(`action ${request.id}`, request, deadline - performance.now());
-      const outcome = reply?.type === "outcome" ? reply.outcome : "unknown";
+      outcome = reply?.type === "outcome" ? reply.outcome : "unknown";
       if (outcome === "unknown") {
         request = { ...request, retry: true };
         await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
       } else if ("refused" in outcome && outcome.refused.why === "id_taken") {
         const scene = await this.look().catch(() => null);
-        request = { ...request, id: this.nextAction(scene), retry: false };
+        request = { ...request, id: this.nextAction(scene, Math.floor(Math.random() * SCATTER)), retry: false };
       } else {
         return outcome;
       }
     }
-    return "unknown";
+    return outcome;
   }
 
   /** The player's cell as it is now. Unless it is marked stale, it shows every action saved so far. */
@@ -184,10 +189,10 @@ export class Client {
     this.unanswered.forEach(({ answer }) => answer({ type: "error", tag: null, message: "the client was closed" }));
   }
 
-  /** The time in microseconds, so that a player's clients need not agree on numbers, unless that has been passed. */
-  private nextAction(scene = this.sight.scene): ActionId {
+  /** The time in microseconds, so that a player's clients seldom choose the same, unless that has been passed. */
+  private nextAction(scene = this.sight.scene, skip = 0): ActionId {
     const now = Math.floor((Date.now() + Math.random()) * 1000);
-    return (this.lastAction = Math.max(this.lastAction, scene?.last_action ?? 0, now) + 1);
+    return (this.lastAction = Math.max(this.lastAction, scene?.last_action ?? 0, now < FREE_IDS ? now : 0) + 1 + skip);
   }
 
   private async question<Q extends Question, A extends string = Q["type"]>(request: Q, answer?: A): Promise<Answer<A>> {

@@ -178,7 +178,7 @@ fn ask(company: &mut Company<Home>, peer: usize, request: &Request) {
 static STORY: LazyLock<Story> = LazyLock::new(|| {
     let (mut story, mut ids) = (Story::default(), (1..).map(ActionId));
     let mut act = |company: &mut Company<Home>, peer, action| {
-        ask(company, peer, &Request::Act { id: ids.next().expect("they never end"), action, retry: false })
+        ask(company, peer, &Request::act(ids.next().expect("they never end"), action, false))
     };
     let data = Data("a few bytes".into());
 

@@ -57,7 +57,7 @@ impl Island {
             self.game.act(self.players[actor].0, &action, &mut out).expect("walking is allowed");
             self.version = self.version.next();
             let committed = Committed { version: self.version, tick, action: Some(id), event: out.events.remove(0).1 };
-            self.players[actor].1.sent(now, now, &Request::Act { id, action, retry: false });
+            self.players[actor].1.sent(now, now, &Request::act(id, action, false));
             let events = Reply::Events { cell, epoch: Epoch(1), tick, events: [committed].into() };
             self.players.iter_mut().for_each(|(_, recorder)| recorder.got(now, &events));
             let outcome = Outcome::Saved { cell, version: self.version };

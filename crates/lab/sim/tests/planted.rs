@@ -171,7 +171,7 @@ fn forgetting_recent_actions_at_a_border_is_caught() {
         let id = sim.send(peer, action.clone());
         sim.run_for(seconds(2));
         cross(sim, peer);
-        sim.request(peer, Request::Act { id, action, retry: true });
+        sim.request(peer, Request::act(id, action, true));
     });
 }
 

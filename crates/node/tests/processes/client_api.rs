@@ -84,7 +84,7 @@ async fn a_retry_applies_once_even_after_the_peer_has_crashed() {
     let gather = async |retry| {
         let mut connection = Connection::open(&address).await.unwrap();
         let action = Action::Gather { node: None };
-        connection.requests.send(&Request::Act { id: ActionId(1), action, retry }).await.unwrap();
+        connection.requests.send(&Request::act(ActionId(1), action, retry)).await.unwrap();
         within("an outcome", connection.replies.recv()).await.unwrap()
     };
     let first = gather(false).await;
@@ -118,11 +118,27 @@ async fn a_player_whose_clock_was_once_far_ahead_can_still_act() {
     // In microseconds, the year 2112. More actions than an avatar remembers.
     for id in (1 << 52..).take(50) {
         let action = Action::Say { text: "from the future".into() };
-        connection.requests.send(&Request::Act { id: ActionId(id), action, retry: false }).await.unwrap();
+        connection.requests.send(&Request::act(ActionId(id), action, false)).await.unwrap();
         within("an outcome", connection.replies.recv()).await.unwrap();
     }
     let ran = world.cli(0, &["act", "gather"]).await;
     assert_eq!(ran.code, 0, "{ran:?}");
+}
+
+#[tokio::test]
+async fn clients_that_choose_one_id_for_one_action_are_each_applied_once() {
+    let world = World::of(1).await;
+    let address = Address::in_folder(&world.folder(0)).unwrap();
+    let (mut connection, action) = (Connection::open(&address).await.unwrap(), Action::Say { text: "same".into() });
+    // Far ahead of the clock, so that all count on from it.
+    connection.requests.send(&Request::act(ActionId(api::FREE_IDS - 1), action.clone(), false)).await.unwrap();
+    within("an outcome", connection.replies.recv()).await.unwrap();
+
+    let clients = join_all((0..6).map(async |_| crate::Client::at(address.clone()).await.unwrap())).await;
+    join_all(clients.iter().map(|client| within("a scene", client.scene()))).await;
+    let outcomes = join_all(clients.iter().map(|client| client.act(action.clone()))).await;
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Saved { .. })), "{outcomes:?}");
+    assert_eq!(fresh(world.client(0)).await.view.chat.len(), 1 + clients.len());
 }
 
 #[tokio::test]

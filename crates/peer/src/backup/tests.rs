@@ -7,7 +7,7 @@ use wire::{ActionId, Contact, Identity, Planted, PlayerId, Rng, Tick, World, dec
 
 use super::*;
 use crate::cell::{
-    Applied, Command, Instance, Login, NOWHERE, Proposal, SIGNED_ACTION, Start, State, signed_form, tree,
+    Applied, Command, Instance, Login, NOWHERE, Proposal, RequestKey, SIGNED_ACTION, Start, State, signed_form, tree,
 };
 
 const CELLS: u32 = 6;
@@ -95,13 +95,14 @@ impl History {
         let Self { world, players, cells, step, rng, .. } = self;
         let (here, other) = (instead.unwrap_or(&cells[at].state), &cells[rng.usize(..cells.len())].state);
         let (who, id) = (&players[rng.usize(..players.len())], ActionId(*step));
+        let key = RequestKey::new(id, None, &[]);
         let badge = here.passport(who.id()).map(|(badge, _)| badge);
         let command = match rng.u8(..12) {
             0 if !here.homed.contains_key(&who.id()) && tree::home_of(world, who.id()) == here.id() => {
                 let start = Start { name: "Ada".into(), cell: other.id(), beside: None };
                 Command::Register { player: Contact::new(who.id(), NOWHERE), login: Login::default(), start }
             }
-            1 => Command::Depart { badge: badge?, id, action: encode(&Action::Sail { cell: other.id() }) },
+            1 => Command::Depart { badge: badge?, key, action: encode(&Action::Sail { cell: other.id() }) },
             2..=5 => {
                 let (&number, _) = rng.choice(&other.border.outbound).filter(|(_, (to, _))| *to == here.id())?;
                 Command::Arrive(other.id(), Box::new(other.border.delivery(number)?.1))
@@ -113,7 +114,7 @@ impl History {
             _ => {
                 let (badge, action) = (badge?, encode(&some_action(here, rng)?));
                 let signature = Some(who.sign(SIGNED_ACTION, &signed_form(world, id, &action)));
-                Command::Act { badge, id, action, signature }
+                Command::Act { badge, key, action, signature }
             }
         };
         let data = encode(&Proposal { tick: Tick(*step * 10), commands: vec![command] });

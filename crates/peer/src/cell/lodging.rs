@@ -11,7 +11,7 @@ pub(super) const MAX_PRESENT: usize = 4096;
 /// Avatars that a cell keeps, present or not: well over the largest crowd that it lets in.
 const MAX_LODGED: usize = 6_000;
 /// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit an image.
-pub(super) const MAX_HOMED: usize = 6_000;
+pub(super) const MAX_HOMED: usize = 5_000;
 
 impl State {
     /// For each arrival. Two at a time, since while all were present or at home nobody could be sent.
@@ -70,7 +70,8 @@ mod tests {
         let mut passport = Passport::new(Login::default(), "[2001:db8::1]:7470".parse().unwrap());
         for id in 0..RECORDED_ACTIONS as u64 {
             let saved = Outcome::Saved { cell: far, version: Version(1 << 34) };
-            passport.record(ActionId((1 << 50) + id), &wire::encode(&Action::Sail { cell: far }), saved);
+            let sail = wire::encode(&Action::Sail { cell: far });
+            passport.record(RequestKey::new(ActionId((1 << 50) + id), None, &sail), saved);
         }
         let items: Vec<_> = (0..MAX_CARRIED as u64).map(item).collect();
         let avatar = wire::encode(&("a".repeat(MAX_NAME), rules::Satchel { items, ..Default::default() }));

@@ -4,9 +4,11 @@ use std::net::SocketAddr;
 
 use protocol::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
-use wire::{ActionId, Bytes, GoBetween, Hash, World, encode};
+use wire::{ActionId, Bytes, GoBetween, World, encode};
 
-/// How many outcomes an avatar remembers. They cross every border with it, at about a dozen bytes each.
+use super::{Fingerprint, RequestKey};
+
+/// How many outcomes an avatar remembers. They cross every border with it, at about two dozen bytes each.
 pub(crate) const RECORDED_ACTIONS: usize = 40;
 
 /// The purpose under which a player signs the actions that the game wants signed.
@@ -57,8 +59,7 @@ pub(crate) struct Passport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Record {
     id: ActionId,
-    /// Catches two clients that use one id for different actions.
-    fingerprint: [u8; 4],
+    fingerprint: Fingerprint,
     outcome: Outcome,
 }
 
@@ -77,18 +78,18 @@ impl Passport {
         self.recent.last().map_or(ActionId(0), |record| record.id)
     }
 
-    pub fn recall(&self, id: ActionId, action: &[u8]) -> Recall {
-        match self.recent.binary_search_by_key(&id, |record| record.id).map(|at| &self.recent[at]) {
-            Ok(record) if record.fingerprint == fingerprint(action) => Recall::Known(record.outcome),
+    pub fn recall(&self, key: RequestKey) -> Recall {
+        match self.recent.binary_search_by_key(&key.id, |record| record.id).map(|at| &self.recent[at]) {
+            Ok(record) if key.matches(record.fingerprint) => Recall::Known(record.outcome),
             Ok(_) => Recall::Known(Outcome::Refused { why: Refusal::IdTaken }),
-            Err(_) if Some(id) <= self.forgotten => Recall::Known(Outcome::Unknown),
+            Err(_) if Some(key.id) <= self.forgotten => Recall::Known(Outcome::Unknown),
             Err(_) => Recall::New,
         }
     }
 
-    pub(super) fn record(&mut self, id: ActionId, action: &[u8], outcome: Outcome) {
+    pub(super) fn record(&mut self, RequestKey { id, fingerprint, .. }: RequestKey, outcome: Outcome) {
         let at = self.recent.partition_point(|record| record.id < id);
-        self.recent.insert(at, Record { id, fingerprint: fingerprint(action), outcome });
+        self.recent.insert(at, Record { id, fingerprint, outcome });
         if self.recent.len() > RECORDED_ACTIONS {
             self.forgotten = Some(self.recent.remove(0).id);
         }
@@ -101,10 +102,6 @@ impl Passport {
     }
 }
 
-fn fingerprint(action: &[u8]) -> [u8; 4] {
-    *Hash::of(action).0.first_chunk().expect("32 bytes hold 4")
-}
-
 #[cfg(test)]
 mod tests {
     use wire::{CellId, Version};
@@ -112,8 +109,8 @@ mod tests {
     use super::*;
     use crate::cell::NOWHERE;
 
-    fn say(text: &str) -> Bytes {
-        encode(text)
+    fn say(id: u64, text: &str) -> RequestKey {
+        RequestKey::new(ActionId(id), None, &encode(text))
     }
 
     fn saved(version: u64) -> Outcome {
@@ -123,25 +120,22 @@ mod tests {
     #[test]
     fn a_retry_gets_the_first_outcome_whatever_the_order_of_ids() {
         let mut passport = Passport::new(Login::default(), NOWHERE);
-        passport.record(ActionId(5), &say("five"), saved(1));
-        assert_eq!(passport.recall(ActionId(3), &say("three")), Recall::New);
-        passport.record(ActionId(3), &say("three"), saved(2));
+        passport.record(say(5, "five"), saved(1));
+        assert_eq!(passport.recall(say(3, "three")), Recall::New);
+        passport.record(say(3, "three"), saved(2));
 
-        assert_eq!(passport.recall(ActionId(5), &say("five")), Recall::Known(saved(1)));
-        assert_eq!(passport.recall(ActionId(3), &say("three")), Recall::Known(saved(2)));
-        assert_eq!(
-            passport.recall(ActionId(3), &say("other")),
-            Recall::Known(Outcome::Refused { why: Refusal::IdTaken })
-        );
+        assert_eq!(passport.recall(say(5, "five")), Recall::Known(saved(1)));
+        assert_eq!(passport.recall(say(3, "three")), Recall::Known(saved(2)));
+        assert_eq!(passport.recall(say(3, "other")), Recall::Known(Outcome::Refused { why: Refusal::IdTaken }));
     }
 
     #[test]
     fn an_action_too_old_to_remember_is_unknown_and_never_new() {
         let mut passport = Passport::new(Login::default(), NOWHERE);
         for id in 0..=RECORDED_ACTIONS as u64 {
-            passport.record(ActionId(id), &say("hello"), saved(id));
+            passport.record(say(id, "hello"), saved(id));
         }
-        assert_eq!(passport.recall(ActionId(0), &say("hello")), Recall::Known(Outcome::Unknown));
-        assert_eq!(passport.recall(ActionId(1), &say("hello")), Recall::Known(saved(1)));
+        assert_eq!(passport.recall(say(0, "hello")), Recall::Known(Outcome::Unknown));
+        assert_eq!(passport.recall(say(1, "hello")), Recall::Known(saved(1)));
     }
 }

@@ -20,10 +20,9 @@ use std::time::Duration;
 use game::{Direction, Grid};
 use group::Group;
 use link::Vitals;
-use protocol::{Outcome, Tag};
+use protocol::{Outcome, Refusal, Tag};
 use wire::{
-    ActionId, Bug, Bytes, CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Signature, Tick, Time, Version,
-    encode,
+    Bug, Bytes, CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Signature, Tick, Time, Version, encode,
 };
 
 use self::audience::Audience;
@@ -36,7 +35,7 @@ use self::transfers::Crossing;
 use crate::Rare;
 use crate::backup::Snapshot;
 use crate::cell::{
-    Applied, Badge, Clock, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, State, TransferNumber,
+    Applied, Badge, Clock, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, RequestKey, State, TransferNumber,
     tree as family,
 };
 use crate::env::{Batch, Env};
@@ -96,7 +95,7 @@ pub(crate) struct Coordinator {
     /// Knocks, reservations and arrivals that are queued or proposed, so that their repeats are not.
     under_way: Set<Repeatable>,
     /// The same for actions.
-    undecided: Map<Badge, Vec<ActionId>>,
+    undecided: Map<Badge, Vec<RequestKey>>,
     crossings: Map<PlayerId, Crossing>,
     errands: Errands,
     births: Map<CellId, Birth>,
@@ -174,7 +173,7 @@ impl Coordinator {
     pub fn on_petition(&mut self, desk: &mut Desk, from: Contact, petition: Petition) {
         let now = desk.env.net.now;
         match petition {
-            Petition::Act { login, id, action, signature, waited_ms, way } => {
+            Petition::Act { login, key, action, is_astray, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
                 if let Some(way) = way.filter(|_| fresh && desk.state.passport(from.id).is_some())
                     && let Some(Ok(to)) = desk.state.game.destination(from.id, &action)
@@ -182,7 +181,7 @@ impl Coordinator {
                 {
                     desk.env.routes.learn(&mut desk.env.net, to, from, way.into_hearsay());
                 }
-                self.on_act(desk, from, login, id, action, signature);
+                self.on_act(desk, from, login, key, (!is_astray).then_some(action), signature);
                 if let Some(crossing) = self.crossings.get_mut(&from.id).filter(|_| fresh) {
                     crossing.count_in(now, Duration::from_millis(waited_ms.into()));
                 }
@@ -271,13 +270,14 @@ impl Coordinator {
         }
     }
 
+    /// There is no `action` if it was meant for another cell.
     fn on_act(
         &mut self,
         desk: &mut Desk,
         player: Contact,
         login: u32,
-        id: ActionId,
-        action: Bytes,
+        key: RequestKey,
+        action: Option<Bytes>,
         signature: Option<Signature>,
     ) {
         let (net, cell) = (&mut desk.env.net, self.cell);
@@ -290,13 +290,13 @@ impl Coordinator {
             };
         };
         self.audience.hear(net, player);
-        match passport.recall(id, &action) {
+        match passport.recall(key) {
             Recall::Known(_) if net.is_backed_up() => return,
             Recall::Known(outcome) => {
                 net.rare(cell, Rare::RetryAnsweredFromRecord);
-                return net.answer(&player, cell, Answer::Outcome(id, outcome));
+                return net.answer(&player, cell, Answer::Outcome(key, outcome));
             }
-            Recall::New if desk.env.game.inspect(&action).is_err() => return,
+            Recall::New if action.as_ref().is_some_and(|action| desk.env.game.inspect(action).is_err()) => return,
             Recall::New => {}
         }
 
@@ -305,21 +305,26 @@ impl Coordinator {
         let allowance = [RECORDED_ACTIONS, 2, 0]
             [usize::from(self.queue.len() >= crowded.min(FULL_QUEUE)) + usize::from(self.queue.len() >= FULL_QUEUE)];
         let undecided = self.undecided.get(&badge).map_or(&[][..], Vec::as_slice);
-        if undecided.contains(&id) {
+        if undecided.contains(&key) {
             return;
         }
         if undecided.len() >= allowance {
-            return net.answer(&player, cell, Answer::Overloaded(id));
+            return net.answer(&player, cell, Answer::Overloaded(key));
         }
+        let Some(action) = action else {
+            // Another copy may be on its way, so only the log can say that none will be saved.
+            self.undecided.entry(badge).or_default().push(key);
+            return self.submit(net.now, Command::Abort { badge, key, why: Refusal::LeftTheCell });
+        };
         if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
-            return self.begin_crossing(desk, player, badge, id, action, to);
+            return self.begin_crossing(desk, player, badge, key, action, to);
         }
         let members = desk.group.roster().members.len() - 1;
         if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
             return;
         }
-        self.undecided.entry(badge).or_default().push(id);
-        self.submit(net.now, Command::Act { badge, id, action, signature });
+        self.undecided.entry(badge).or_default().push(key);
+        self.submit(net.now, Command::Act { badge, key, action, signature });
     }
 
     fn enrol(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals, perch: Option<PeerId>) {
@@ -460,9 +465,9 @@ impl Coordinator {
         let now = desk.env.net.now;
         match fact {
             Fact::Posted(from, serial, breach) => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
-            Fact::Acted { badge, player, id, outcome, evident } => {
+            Fact::Acted { badge, player, key, outcome, evident } => {
                 if let Some(undecided) = self.undecided.get_mut(&badge) {
-                    undecided.retain(|&other| other != id);
+                    undecided.retain(|&other| other != key);
                     if undecided.is_empty() {
                         self.undecided.remove(&badge);
                     }
@@ -473,7 +478,7 @@ impl Coordinator {
                     self.audience.hear(&mut desk.env.net, player);
                 }
                 if !evident {
-                    desk.env.net.answer(&player, self.cell, Answer::Outcome(id, outcome));
+                    desk.env.net.answer(&player, self.cell, Answer::Outcome(key, outcome));
                 }
             }
             Fact::Knocked { player, login, asked } => self.welcome(desk, player, login, asked, Index(0)),

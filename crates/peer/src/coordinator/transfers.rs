@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use protocol::Refusal;
-use wire::{ActionId, Bytes, CellId, Contact, PlayerId, Time};
+use wire::{Bytes, CellId, Contact, PlayerId, Time};
 
 use super::errands::Errand;
 use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
-use crate::cell::{Badge, Command, TransferNumber};
+use crate::cell::{Badge, Command, RequestKey, TransferNumber};
 use crate::message::{Answer, Hint, Message, Petition, Word};
 
 /// The source gives up after this long, so the player is back in play within five seconds.
@@ -26,7 +26,7 @@ const KBIT_EACH_UNTIL_RELIEVED: u32 = 40;
 pub(super) struct Crossing {
     player: Contact,
     badge: Badge,
-    id: ActionId,
+    key: RequestKey,
     action: Bytes,
     to: CellId,
     offer_at: Time,
@@ -51,7 +51,7 @@ impl Coordinator {
         desk: &mut Desk,
         player: Contact,
         badge: Badge,
-        id: ActionId,
+        key: RequestKey,
         action: Bytes,
         to: CellId,
     ) {
@@ -61,7 +61,7 @@ impl Coordinator {
             let crossing = Crossing {
                 player,
                 badge,
-                id,
+                key,
                 action,
                 to,
                 offer_at: now + OFFER_AGAIN,
@@ -75,7 +75,7 @@ impl Coordinator {
 
     fn offer(&self, desk: &mut Desk, crossing: &Crossing) {
         let vitals = self.audience.vitals(crossing.player.id);
-        self.send_word(desk, crossing.to, Word::Offer { player: crossing.player, id: crossing.id, vitals });
+        self.send_word(desk, crossing.to, Word::Offer { player: crossing.player, id: crossing.key.id, vitals });
         // Without this the player would have to ask around before believing the destination's welcome.
         if let Some(hint) = desk.env.routes.vouched(desk.env.net.now, crossing.to) {
             desk.env.net.answer(&crossing.player, self.cell, Answer::Ahead(crossing.to, hint.clone()));
@@ -84,13 +84,13 @@ impl Coordinator {
 
     /// Commits how a crossing ends, which is the only way in which it does.
     fn conclude(&mut self, now: Time, player: PlayerId, refusal: Option<Refusal>) {
-        let Some(Crossing { badge, id, action, .. }) = self.crossings.remove(&player) else { return };
-        self.undecided.entry(badge).or_default().push(id);
+        let Some(Crossing { badge, key, action, .. }) = self.crossings.remove(&player) else { return };
+        self.undecided.entry(badge).or_default().push(key);
         self.submit(
             now,
             match refusal {
-                None => Command::Depart { badge, id, action },
-                Some(why) => Command::Abort { badge, id, action, why },
+                None => Command::Depart { badge, key, action },
+                Some(why) => Command::Abort { badge, key, why },
             },
         );
     }
@@ -147,7 +147,7 @@ impl Coordinator {
                 );
             }
             Word::Reserved { player, id, room } => {
-                if self.crossings.get(&player).is_some_and(|crossing| crossing.id == id && crossing.to == from) {
+                if self.crossings.get(&player).is_some_and(|crossing| crossing.key.id == id && crossing.to == from) {
                     self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));
                 }
             }

@@ -288,10 +288,10 @@ impl Host {
     }
 
     pub fn on_petition(&mut self, env: &mut Env, from: Contact, cell: CellId, petition: Petition) {
-        if let Petition::Act { id, .. } = petition
+        if let Petition::Act { key, .. } = petition
             && self.has_no_room_for_petition(env, cell, &petition)
         {
-            return env.net.answer(&from, cell, Answer::Overloaded(id));
+            return env.net.answer(&from, cell, Answer::Overloaded(key));
         }
         let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
         if replica

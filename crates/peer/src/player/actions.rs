@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use game::{Game, Grid, Way};
-use protocol::{Outcome, Refusal, Reply};
+use protocol::{ID_LIMIT, Outcome, Refusal, Reply};
 use wire::{ActionId, Bytes, CellId, Signature, Time, World};
 
+use super::ids::Ids;
 use crate::ClientId;
-use crate::cell::{RECORDED_ACTIONS, SIGNED_ACTION, signed_form};
+use crate::cell::{RECORDED_ACTIONS, RequestKey, SIGNED_ACTION, signed_form};
 use crate::env::{Env, Net};
 use crate::message::Petition;
 
@@ -29,17 +30,26 @@ const SEEK_WAY: Duration = Duration::from_secs(1);
 const MAX_OPEN: usize = RECORDED_ACTIONS * 3 / 4;
 const MAX_ASKERS: usize = 4;
 
-#[derive(Default)]
+/// A client's [`protocol::Request::Act`].
+pub(crate) struct Asked {
+    pub id: ActionId,
+    pub action: Bytes,
+    pub retry: bool,
+    pub nonce: Option<u64>,
+    pub cell: Option<CellId>,
+}
+
 pub(super) struct Actions {
-    open: BTreeMap<ActionId, Open>,
-    /// The highest id that is known to have been used.
-    pub last: ActionId,
+    open: BTreeMap<RequestKey, Open>,
+    pub ids: Ids,
 }
 
 struct Open {
     action: Bytes,
     /// If it is a crossing.
     way: Option<Way>,
+    /// The only cell in which it may be applied.
+    meant_for: Option<CellId>,
     signature: Option<Signature>,
     askers: Vec<ClientId>,
     taken: Time,
@@ -74,6 +84,10 @@ impl Open {
 }
 
 impl Actions {
+    pub fn new(seed: [u8; 8]) -> Self {
+        Self { open: BTreeMap::new(), ids: Ids::new(seed) }
+    }
+
     pub fn is_crossing(&self) -> bool {
         self.open.values().any(|open| open.way.is_some())
     }
@@ -83,57 +97,82 @@ impl Actions {
         self.open.values().filter_map(|open| open.way).any(|way| way.end(Grid::of(world), from) == Some(to))
     }
 
-    pub fn was_put_to(&self, id: ActionId, cell: CellId) -> bool {
-        self.open.get(&id).is_some_and(|open| open.put_to.contains(&Some(cell)))
+    pub fn was_put_to(&self, key: RequestKey, cell: CellId) -> bool {
+        self.open.get(&key).is_some_and(|open| open.put_to.contains(&Some(cell)))
     }
 
-    pub fn take(&mut self, env: &mut Env, client: ClientId, id: ActionId, action: Bytes, retry: bool) {
-        let net = &mut env.net;
-        let Ok(intent) = env.game.inspect(&action) else {
+    /// The open requests that have this id.
+    pub fn keys_of(&self, id: ActionId) -> impl Iterator<Item = RequestKey> {
+        self.open.keys().copied().filter(move |key| key.id == id)
+    }
+
+    pub fn take(&mut self, env: &mut Env, client: ClientId, asked: Asked) {
+        let (net, id) = (&mut env.net, asked.id);
+        let Ok(intent) = env.game.inspect(&asked.action) else {
             return net.reply(client, Reply::Error { tag: None, message: format!("action {id} is not of this game") });
         };
-        let used = retry || id <= self.last;
-        let full = self.open.len() >= MAX_OPEN;
-        let outcome = match self.open.get_mut(&id) {
-            Some(open) if open.action != action => Outcome::Refused { why: Refusal::IdTaken },
+        if id.0 >= ID_LIMIT {
+            let message = format!("action {id} was not taken: an id must be below 2^53");
+            return net.reply(client, Reply::Error { tag: None, message });
+        }
+        let key = self.ids.key_of(client, &asked);
+        let has_a_past = asked.retry || self.ids.has_a_past(key);
+        let refusal = |why| if has_a_past { Outcome::Unknown } else { Outcome::Refused { why } };
+        let is_full = self.open.len() >= MAX_OPEN;
+        let outcome = match self.open.get_mut(&key) {
             Some(open) if open.askers.len() < MAX_ASKERS => return open.askers.push(client),
             Some(_) => Outcome::Unknown,
-            None if full && used => Outcome::Unknown,
-            None if full => Outcome::Refused { why: Refusal::Overloaded },
+            None if !self.ids.is_in_reach(id) => refusal(Refusal::IdTaken),
+            None if !has_a_past && self.ids.has_a_rival(key) => {
+                self.ids.note(key, client, false);
+                refusal(Refusal::IdTaken)
+            }
+            None if is_full => refusal(Refusal::Overloaded),
             None => {
-                let sign = || net.identity.sign(SIGNED_ACTION, &signed_form(&net.world, id, &action));
-                let signature = intent.signed.then(sign);
-                let (askers, taken) = (vec![client], net.now);
-                self.open.insert(
-                    id,
-                    Open {
-                        action,
-                        way: intent.way,
-                        signature,
-                        askers,
-                        taken,
-                        sent: None,
-                        patience: SEND_AGAIN,
-                        put_to: [None; 2],
-                        doubted: false,
-                        at_large: 0,
-                        has_a_past: used,
-                    },
-                );
-                self.last = self.last.max(id);
-                return;
+                // If this retries a request that is still open, neither can now be sure that nothing was sent.
+                let twin = self.open.get_mut(&RequestKey { is_any_sender: !key.is_any_sender, ..key });
+                twin.into_iter().for_each(|twin| twin.has_a_past = true);
+                let sign = || net.identity.sign(SIGNED_ACTION, &signed_form(&net.world, id, &asked.action));
+                let open = Open {
+                    signature: intent.signed.then(sign),
+                    action: asked.action,
+                    way: intent.way,
+                    meant_for: asked.cell,
+                    askers: vec![client],
+                    taken: net.now,
+                    sent: None,
+                    patience: SEND_AGAIN,
+                    put_to: [None; 2],
+                    doubted: false,
+                    at_large: 0,
+                    has_a_past,
+                };
+                self.open.insert(key, open);
+                return self.ids.note(key, client, true);
             }
         };
         net.reply(client, Reply::Outcome { id, outcome });
     }
 
-    pub fn conclude(&mut self, net: &mut Net, id: ActionId, outcome: Outcome) {
-        for asker in self.open.remove(&id).into_iter().flat_map(|open| open.askers) {
-            net.reply(asker, Reply::Outcome { id, outcome });
+    fn conclude(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {
+        let Some(open) = self.open.remove(&key) else { return };
+        if open.can_be_refused() {
+            self.ids.came_to_nothing(key);
+        }
+        open.askers.into_iter().for_each(|asker| net.reply(asker, Reply::Outcome { id: key.id, outcome }));
+    }
+
+    pub fn on_outcome(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {
+        match outcome {
+            // The id is older than any that the avatar remembers. Only an earlier copy can have been applied.
+            Outcome::Unknown if self.open.get(&key).is_some_and(|open| !open.has_a_past) => {
+                self.on_turned_away(net, key, Refusal::IdTaken)
+            }
+            _ => self.conclude(net, key, outcome),
         }
     }
 
-    /// An event of the player's own says that the action with this id was saved.
+    /// An event of the player's own says that an action with this id was saved.
     pub fn witness(
         &mut self,
         game: &dyn Game,
@@ -142,17 +181,23 @@ impl Actions {
         id: ActionId,
         committed: &protocol::Committed,
     ) {
-        self.last = self.last.max(id);
-        if self.open.get(&id).is_some_and(|open| game.answers(&committed.event, &open.action)) {
-            self.conclude(net, id, Outcome::Saved { cell, version: committed.version });
+        self.ids.last = self.ids.last.max(id);
+        for key in self.keys_of(id).collect::<Vec<_>>() {
+            if self.ids.is_sole(key) && game.answers(&committed.event, &self.open[&key].action) {
+                self.conclude(net, key, Outcome::Saved { cell, version: committed.version });
+            } else {
+                // The passport knows whose it was.
+                self.open.entry(key).and_modify(|open| open.sent = None);
+            }
         }
     }
 
-    pub fn on_overloaded(&mut self, net: &mut Net, id: ActionId) {
-        let Some(open) = self.open.get_mut(&id) else { return };
+    /// One copy has come to nothing.
+    pub fn on_turned_away(&mut self, net: &mut Net, key: RequestKey, why: Refusal) {
+        let Some(open) = self.open.get_mut(&key) else { return };
         open.at_large = open.at_large.saturating_sub(1);
         if open.can_be_refused() {
-            self.conclude(net, id, Outcome::Refused { why: Refusal::Overloaded });
+            self.conclude(net, key, Outcome::Refused { why });
         }
     }
 
@@ -166,9 +211,9 @@ impl Actions {
     pub fn tend(&mut self, env: &mut Env, way: Result<(CellId, u32), Refusal>) -> (Time, bool) {
         let now = env.net.now;
         let hopeless = way == Err(Refusal::PlayingElsewhere);
-        while let Some((&id, open)) = self.open.iter().find(|(_, open)| now >= open.deadline() || hopeless) {
+        while let Some((&key, open)) = self.open.iter().find(|(_, open)| now >= open.deadline() || hopeless) {
             let refused = Outcome::Refused { why: way.err().unwrap_or(Refusal::NoMajority) };
-            self.conclude(&mut env.net, id, if open.can_be_refused() { refused } else { Outcome::Unknown });
+            self.conclude(&mut env.net, key, if open.can_be_refused() { refused } else { Outcome::Unknown });
         }
 
         let (mut wake, mut spoke) =
@@ -177,7 +222,7 @@ impl Actions {
         // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
         let deadlines = self.open.values().filter(|open| open.way.is_some()).map(|open| open.deadline());
         let (mut crossings, most_pressing) = (0, deadlines.min());
-        for (&id, open) in &mut self.open {
+        for (&key, open) in &mut self.open {
             // The avatar is in play until it departs, but a second crossing starts from where the first ends.
             let crossing = open.way.is_some();
             crossings += usize::from(crossing);
@@ -195,8 +240,8 @@ impl Actions {
                 let way = far.and_then(|far| env.routes.hint(far)).cloned().map(Box::new);
                 let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline());
                 let waited_ms = (DEADLINE - (deadline - now)).as_millis() as u16;
-                let act =
-                    Petition::Act { login, id, action: open.action.clone(), signature: open.signature, waited_ms, way };
+                let (action, is_astray) = (open.action.clone(), open.meant_for.is_some_and(|it| it != cell));
+                let act = Petition::Act { login, key, action, is_astray, signature: open.signature, waited_ms, way };
                 let left = env.petition(cell, act);
                 open.patience = if left && open.sent.is_some() && !crossing { open.patience * 2 } else { SEND_AGAIN };
                 (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));

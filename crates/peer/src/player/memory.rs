@@ -23,7 +23,7 @@ impl Player {
     pub fn remember(&mut self, env: &mut Env, thorough: bool) {
         let (Place::In(visit), Some(lead)) = (&self.place, self.lead) else { return };
         let Some(mirror) = env.feeds.mirror(visit.cell) else { return };
-        let scene = visit.scene(&env.feeds, env.routes.hint(visit.cell), mirror, self.actions.last);
+        let scene = visit.scene(&env.feeds, env.routes.hint(visit.cell), mirror, self.actions.ids.last);
         let is_news = |LastSeen { crossings, scene: last }: &LastSeen| {
             (*crossings, &last.private, &last.voters) != (lead.crossings, &scene.private, &scene.voters)
                 || thorough && last.version != scene.version

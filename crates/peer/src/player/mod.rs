@@ -4,6 +4,7 @@
 //! its *welcome* is sent only once it has been committed. The player knocks whenever it is unsure of anything.
 
 mod actions;
+mod ids;
 mod memory;
 mod proof;
 mod seen;
@@ -13,16 +14,17 @@ mod visit;
 use std::time::Duration;
 
 use protocol::{Admission, Position, Refusal, Scene, Staleness, Tag, Trouble, Wait};
-use wire::{ActionId, Bug, Bytes, CellId, Contact, Index, Invite, PeerId, Time, encode};
+use wire::{ActionId, Bug, CellId, Contact, Index, Invite, PeerId, Time, encode};
 
 use self::actions::Actions;
+pub(crate) use self::actions::Asked;
 pub(crate) use self::memory::LastSeen;
 use self::proof::Proof;
 use self::seen::Seen;
 use self::viewers::{History, Showing, Viewers};
 use self::visit::{Progress, Visit, has_attachment};
 use crate::ClientId;
-use crate::cell::{Login, Start, Whereabouts, tree};
+use crate::cell::{Login, RequestKey, Start, Whereabouts, tree};
 use crate::env::{Company, Env, Record};
 use crate::message::{Answer, Entrance, Hint, Message, Petition, RouteTalk, WATCH_LEASE, Welcome};
 
@@ -94,13 +96,11 @@ impl Player {
         let cell = invite.map_or(tree::middle(&env.net.world), |invite| invite.cell);
         let inviter = invite.and_then(|invite| invite.contacts.first().copied()).filter(|_| remembered.is_none());
         inviter.inspect(|inviter| env.net.send(inviter, Message::Route(cell, RouteTalk::WhereAreYou)));
+        let nonce = env.net.rng.u64(..).to_le_bytes();
         let mut player = Self {
             is_wanted: true,
             admission: Admission::Admitted,
-            login: Login {
-                number: remembered.map_or(0, |(_, login)| login).saturating_add(1),
-                nonce: env.net.rng.u64(..).to_le_bytes(),
-            },
+            login: Login { number: remembered.map_or(0, |(_, login)| login).saturating_add(1), nonce },
             logged_in: false,
             start: (Start { name, cell, beside: invite.and_then(|it| Some(it.contacts.first()?.id)) }, Hint::default()),
             inviter: inviter.map(|inviter| (inviter, now + INVITER)),
@@ -114,7 +114,7 @@ impl Player {
             proof: Proof::new(now),
             knock: Some(Knock { at: now, unanswered: 0 }),
             spoke: now,
-            actions: Actions::default(),
+            actions: Actions::new(nonce),
             viewers: Viewers::default(),
             wake: now,
         };
@@ -163,12 +163,16 @@ impl Player {
         tree::home_of(&env.net.world, env.net.me.id)
     }
 
-    pub fn act(&mut self, env: &mut Env, client: ClientId, id: ActionId, action: Bytes, retry: bool) {
+    pub fn act(&mut self, env: &mut Env, client: ClientId, asked: Asked) {
         if !self.is_wanted {
             self.ask(env.net.now);
         }
-        self.actions.take(env, client, id, action, retry);
+        self.actions.take(env, client, asked);
         self.wake = env.net.now;
+    }
+
+    pub fn open_request(&self, id: ActionId) -> Option<RequestKey> {
+        self.actions.keys_of(id).next()
     }
 
     pub fn subscribe(&mut self, now: Time, client: ClientId, resume: Option<Position>, seen: Vec<Position>) {
@@ -239,10 +243,12 @@ impl Player {
                 (self.start.0.cell, self.start.1) = (cell, hint);
                 self.knock_at(now);
             }
-            Answer::Outcome(id, outcome) if self.actions.was_put_to(id, cell) => {
-                self.actions.conclude(&mut env.net, id, outcome)
+            Answer::Outcome(key, outcome) if self.actions.was_put_to(key, cell) => {
+                self.actions.on_outcome(&mut env.net, key, outcome)
             }
-            Answer::Overloaded(id) if self.actions.was_put_to(id, cell) => self.actions.on_overloaded(&mut env.net, id),
+            Answer::Overloaded(key) if self.actions.was_put_to(key, cell) => {
+                self.actions.on_turned_away(&mut env.net, key, Refusal::Overloaded)
+            }
             Answer::Ahead(to, hint)
                 if self.cell() == Some(cell)
                     && self.actions.is_bound_for(&env.net.world, cell, to)
@@ -278,7 +284,7 @@ impl Player {
                     };
                     self.proof.on_welcome(self.asked_at, welcome.tick, seen);
                 }
-                self.actions.last = self.actions.last.max(welcome.last_action);
+                self.actions.ids.last = self.actions.ids.last.max(welcome.last_action);
                 env.routes.learn(&mut env.net, cell, from, welcome.hint.clone());
                 let same = |(_, waiting, _): &&(_, Box<Welcome>, _)| waiting.crossings == welcome.crossings;
                 let earlier = self.welcome.as_ref().filter(same).map(|(_, waiting, since)| (waiting.asked, *since));
@@ -576,7 +582,7 @@ impl Player {
             (Place::Seeking { landed: false, .. }, Some(lead)) if self.logged_in => Wait::InTransit { to: lead.cell },
             _ => Wait::Joining,
         };
-        let last_action = self.actions.last;
+        let last_action = self.actions.ids.last;
         match &self.place {
             Place::In(visit) if let Some(mirror) = feeds.mirror(visit.cell) => {
                 let scene = &|| visit.scene(feeds, routes.hint(visit.cell), mirror, last_action);

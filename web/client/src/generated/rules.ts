@@ -4,6 +4,8 @@ import type { Breach, Catalog, Refusal, Staleness, Trouble } from "./types";
 
 export const API_VERSION = 1;
 
+export const FREE_IDS = 6755399441055744;
+
 export const TICKS_PER_SECOND = 10;
 
 export const limits = {
@@ -106,7 +108,8 @@ export const breaches: Record<Breach, string> = {
 export const refusals: Record<Refusal, string> = {
   "destination_full": "the cell that you were going to is full; you are still where you were",
   "destination_unavailable": "the cell that you were going to does not answer; you are still where you were",
-  "id_taken": "this id was used for a different action; choose a higher one",
+  "id_taken": "this id is another request's, or too far from the last; act again with one just above `last_action`",
+  "left_the_cell": "you had left the cell that this was meant for",
   "no_majority": "the cell cannot reach a majority of its hosts; try again when it is no longer stale",
   "not_in_play": "your avatar is not in play yet; try again once you can see its cell",
   "overloaded": "too many actions are waiting; slow down and try again",

@@ -489,7 +489,7 @@ export type Recipe = { makes: Kind, cost: Cost, ticks: number,
  */
 needs: Design | null, };
 
-export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken";
+export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell";
 
 /**
  * Why an invite admits no new key.
@@ -518,7 +518,15 @@ id: ActionId, action: Action,
 /**
  * Whether this id was sent before, perhaps to an earlier run of the peer.
  */
-retry: boolean, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "peek", tag: number, cell: CellId | null, } | { "type": "post", tag: number, to: PeerId, action: Action, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
+retry: boolean,
+/**
+ * Drawn at random by the client, and the same in each retry. It tells this request from another client's with the same id.
+ */
+nonce?: number,
+/**
+ * Where the action is meant to happen. It is refused if the avatar is in another cell by then.
+ */
+cell?: CellId, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "peek", tag: number, cell: CellId | null, } | { "type": "post", tag: number, to: PeerId, action: Action, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
 /**
  * Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
  */

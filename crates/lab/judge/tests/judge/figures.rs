@@ -95,7 +95,7 @@ fn an_action_is_timed_from_when_it_first_fell_due() {
     let (due, id) = (lab.now, ActionId(7));
     lab.wait(500);
     let now = lab.now;
-    lab.recorder(ADA).sent(now, due, &Request::Act { id, action: WALK, retry: false });
+    lab.recorder(ADA).sent(now, due, &Request::act(id, WALK, false));
     lab.answer(ADA, id, Outcome::Unknown);
     lab.wait(2500);
     lab.retry(ADA, id, &WALK);
@@ -118,7 +118,7 @@ fn refused_and_unanswered_actions_are_infinitely_slow_and_breaches_and_probes_ar
     lab.send(BOB, &WALK);
     lab.life([BOB], Life::Leaving);
     let now = lab.now;
-    lab.recorder(ADA).probe(now, &Request::Act { id: ActionId(99), action: WALK, retry: false });
+    lab.recorder(ADA).probe(now, &Request::act(ActionId(99), WALK, false));
     lab.recorder(ADA).unsent(now, &WALK);
     lab.recorder(BOB).unsent(now, &WALK);
     let report = lab.finish();

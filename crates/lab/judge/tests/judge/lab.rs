@@ -230,12 +230,12 @@ impl Lab {
 
     pub fn send(&mut self, peer: u8, action: &Action) -> ActionId {
         self.last_id = self.last_id.next();
-        self.ask(peer, Request::Act { id: self.last_id, action: action.clone(), retry: false });
+        self.ask(peer, Request::act(self.last_id, action.clone(), false));
         self.last_id
     }
 
     pub fn retry(&mut self, peer: u8, id: ActionId, action: &Action) {
-        self.ask(peer, Request::Act { id, action: action.clone(), retry: true });
+        self.ask(peer, Request::act(id, action.clone(), true));
     }
 
     /// Changes a cell, and numbers the events. The last of them answers the action `id`.

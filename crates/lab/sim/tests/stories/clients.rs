@@ -292,8 +292,9 @@ fn late_refusals_of_an_earlier_requests_copies_do_not_refuse_a_retry() {
     let mut sim = Sim::story("");
     let (player, cell, coordinator) = sim.guest();
     let (id, action, contact) = (ActionId(1 << 40), Action::Say { text: "once".into() }, sim.contact(player));
-    sim.request(player, Request::Act { id, action, retry: true });
-    sim.tamper(coordinator, |peer| (0..3).for_each(|_| peer.lie(contact, cell, Lie::Overloaded(id))));
+    sim.request(player, Request::act(id, action, true));
+    let key = sim.peer(player).unwrap().request_key(id).unwrap();
+    sim.tamper(coordinator, |peer| (0..3).for_each(|_| peer.lie(contact, cell, Lie::Overloaded(key))));
     sim.within(2, "the retry is answered", |sim| sim.outcome(player, id).is_some());
     assert!(sim.outcome(player, id).is_some_and(is_saved), "{:?}", sim.outcome(player, id));
 }

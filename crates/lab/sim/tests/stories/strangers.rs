@@ -160,8 +160,9 @@ fn nobody_but_a_players_own_cell_can_answer_an_action() {
     dead.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
 
     let id = sim.send(player, Action::Say { text: "is this saved?".into() });
+    let key = sim.peer(player).unwrap().request_key(id).unwrap();
     for claimed in [own_cell, cell] {
-        insist(&mut sim, 4, liar, &[player], claimed, &Lie::Saved(id));
+        insist(&mut sim, 4, liar, &[player], claimed, &Lie::Saved(key));
     }
     assert!(!sim.outcome(player, id).is_some_and(is_saved));
     dead.iter().for_each(|host| sim.restart(*host));

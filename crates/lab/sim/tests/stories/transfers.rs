@@ -53,7 +53,7 @@ fn the_five_seconds_do_not_begin_again_behind_an_older_crossing_that_is_sent_lat
     let journey = sim.journey();
     sim.destinations_majority(&journey).iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
     sim.gets_through(6, journey.traveller);
-    let act = |id| Request::Act { id: ActionId(id), action: journey.crossing.clone(), retry: false };
+    let act = |id| Request::act(ActionId(id), journey.crossing.clone(), false);
 
     sim.request(journey.traveller, act(1002));
     sim.run_for(secs(2));
@@ -163,7 +163,7 @@ fn a_crossing_that_is_retried_after_the_return_is_answered_and_not_made_again() 
     sim.travel(traveller, journey.from);
 
     let retried = sim.now();
-    sim.request(traveller, Request::Act { id, action, retry: true });
+    sim.request(traveller, Request::act(id, action, true));
     sim.run_for(secs(3));
     assert!(sim.was_told(traveller, retried, |reply| *reply == Reply::Outcome { id, outcome }));
     assert_eq!(sim.whereabouts(&journey), journey.from);

@@ -258,7 +258,7 @@ impl Player {
             self.crossing.take_if(|(crossing, _)| *crossing == oldest);
         }
         self.pending.insert(id, Pending { action: action.clone(), due, retries: 0, state: Awaiting::Answer });
-        moves.push(Move::Send { due, request: Request::Act { id, action, retry: false } });
+        moves.push(Move::Send { due, request: Request::act(id, action, false) });
         id
     }
 
@@ -362,7 +362,7 @@ impl Player {
     /// Sends a saved action again, as a client that missed the answer would.
     fn repeat(&mut self, now: Time, moves: &mut Vec<Move>) {
         if let Some((id, action)) = self.last_saved.take() {
-            moves.push(Move::Send { due: now, request: Request::Act { id, action, retry: true } });
+            moves.push(Move::Send { due: now, request: Request::act(id, action, true) });
         }
     }
 
@@ -375,7 +375,7 @@ impl Player {
             match pending.state {
                 Awaiting::Retry(at) if at <= now => {
                     (pending.retries, pending.state) = (pending.retries + 1, Awaiting::Answer);
-                    let request = Request::Act { id, action: pending.action.clone(), retry: true };
+                    let request = Request::act(id, pending.action.clone(), true);
                     moves.push(Move::Send { due: pending.due, request });
                 }
                 Awaiting::Retry(at) => self.next_retry = self.next_retry.min(at),
@@ -389,6 +389,6 @@ impl Player {
         probing.next = now + PROBE_EVERY.max((now - probing.since) / 20);
         self.last_id = self.last_id.next();
         let action = Action::Walk { to: Spot::CENTRE };
-        moves.push(Move::Probe(Request::Act { id: self.last_id, action, retry: false }));
+        moves.push(Move::Probe(Request::act(self.last_id, action, false)));
     }
 }

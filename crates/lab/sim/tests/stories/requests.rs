@@ -1,0 +1,126 @@
+//! Several clients of one player, who choose their ids without asking each other.
+
+use api::{FREE_IDS, Outcome, Refusal, Reply, Request, Scene};
+use driftmoor_sim::{Sim, Verdict};
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::{ActionId, CellId};
+
+use crate::telling::{is_saved, secs};
+
+const PLAYER: PeerNo = PeerNo(3);
+const TAKEN: Outcome = Outcome::Refused { why: Refusal::IdTaken };
+
+/// A world without the lab's own players, since those never share an id.
+fn world() -> Sim {
+    let keys = "world.start = 'founded'\npeers.online = 5\nworld.cells_per_peer = 1";
+    let mut sim = Sim::of_game(&rules::Driftmoor, keys);
+    sim.run_for(secs(40));
+    assert_eq!(look(&mut sim).stale, None);
+    sim
+}
+
+fn say(id: u64, nonce: Option<u64>, retry: bool) -> Request {
+    Request::Act { id: ActionId(id), action: Action::Say { text: "same".into() }, retry, nonce, cell: None }
+}
+
+fn tell(sim: &mut Sim, seconds: u64, requests: impl IntoIterator<Item = Request>) -> Vec<Reply> {
+    requests.into_iter().for_each(|request| sim.tell(PLAYER, request.encode()));
+    sim.run_for(secs(seconds));
+    sim.take_replies(PLAYER).into_iter().map(|reply| reply.decode::<api::Driftmoor>()).collect()
+}
+
+fn outcomes(sim: &mut Sim, seconds: u64, requests: impl IntoIterator<Item = Request>) -> Vec<Outcome> {
+    let outcome = |reply| if let Reply::Outcome { outcome, .. } = reply { Some(outcome) } else { None };
+    tell(sim, seconds, requests).into_iter().filter_map(outcome).collect()
+}
+
+fn look(sim: &mut Sim) -> Scene {
+    let scene = |reply| if let Reply::Look { scene, .. } = reply { Some(*scene) } else { None };
+    tell(sim, 3, [Request::Look { tag: 0 }]).into_iter().find_map(scene).expect("the look is answered")
+}
+
+fn restart(sim: &mut Sim) {
+    sim.crash(PLAYER, DiskFate::Kept);
+    sim.restart(PLAYER);
+}
+
+#[test]
+fn of_equal_requests_with_one_id_only_one_is_told_saved_and_each_retry_gets_its_own_outcome() {
+    for [first, second] in [[Some(1), Some(2)], [None, Some(2)], [Some(1), None], [None, None]] {
+        let mut sim = world();
+        let both = outcomes(&mut sim, 2, [say(7, first, false), say(7, second, false)]);
+        assert!(matches!(both[..], [TAKEN, Outcome::Saved { .. }]), "{both:?}");
+
+        // After a crossing and a restart, only the passport knows.
+        let cell = CellId((look(&mut sim).cell.0 + 1) % 5);
+        assert!(is_saved(outcomes(&mut sim, 8, [Request::act(ActionId(8), Action::Sail { cell }, false)])[0]));
+        restart(&mut sim);
+        assert_eq!(outcomes(&mut sim, 8, [say(7, second, false)]), [TAKEN]);
+        restart(&mut sim);
+        if first != second {
+            assert_eq!(outcomes(&mut sim, 8, [say(7, second, true)]), [TAKEN]);
+        }
+        assert_eq!(outcomes(&mut sim, 8, [say(7, first, true)]), [both[1]]);
+        assert!(look(&mut sim).view.chat.is_empty());
+    }
+}
+
+#[test]
+fn one_event_does_not_answer_two_retries_with_its_id() {
+    let mut sim = world();
+    let both = outcomes(&mut sim, 3, [say(7, Some(1), true), say(7, Some(2), true)]);
+    assert!(both.len() == 2 && both.contains(&TAKEN) && both.into_iter().any(is_saved));
+    assert_eq!(look(&mut sim).view.chat.len(), 1);
+}
+
+#[test]
+fn a_saved_action_is_not_refused_because_another_request_with_its_id_is_open() {
+    let mut sim = world();
+    let saved = outcomes(&mut sim, 2, [say(7, None, false)])[0];
+    restart(&mut sim);
+    let other = Request::act(ActionId(7), Action::Gather { node: None }, false);
+    let both = outcomes(&mut sim, 8, [other, say(7, None, true)]);
+    assert!(both.len() == 2 && both.contains(&TAKEN) && both.contains(&saved), "{both:?}");
+}
+
+#[test]
+fn a_request_without_a_nonce_that_ended_unknown_is_not_given_an_earlier_ones_outcome_when_it_is_retried() {
+    let mut sim = world();
+    assert!(is_saved(outcomes(&mut sim, 2, [say(7, None, false)])[0]));
+    restart(&mut sim);
+    look(&mut sim);
+    look(&mut sim);
+    sim.intercept(|_, _, to, _| if to == PLAYER { Verdict::Drop } else { Verdict::Pass });
+    let first_try = outcomes(&mut sim, 11, [say(7, None, false)]);
+    assert_eq!(first_try, [Outcome::Unknown]);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    assert_eq!(outcomes(&mut sim, 10, [say(7, None, true)]), [TAKEN]);
+}
+
+#[test]
+fn a_new_action_with_an_id_too_old_to_remember_is_refused_and_only_a_retry_stays_unknown() {
+    let mut sim = world();
+    for first in [1000, 1025] {
+        assert!(outcomes(&mut sim, 3, (first..first + 25).map(|id| say(id, None, false))).into_iter().all(is_saved));
+    }
+    assert_eq!(outcomes(&mut sim, 2, [say(1, None, false)]), [TAKEN]);
+    assert_eq!(outcomes(&mut sim, 2, [say(1000, None, true)]), [Outcome::Unknown]);
+}
+
+#[test]
+fn no_id_leaves_the_player_without_a_next_one() {
+    let mut sim = world();
+    for id in [u64::MAX, 1 << 53] {
+        assert!(matches!(tell(&mut sim, 1, [say(id, None, false)])[..], [Reply::Error { .. }]));
+    }
+    assert_eq!(outcomes(&mut sim, 1, [say((1 << 53) - 1, None, false)]), [TAKEN]);
+    assert!(is_saved(outcomes(&mut sim, 1, [say(FREE_IDS - 1, None, false)])[0]));
+    for _ in 0..3 {
+        restart(&mut sim);
+        sim.run_for(secs(5));
+        let next = look(&mut sim).last_action.0 + 1;
+        assert!(next < FREE_IDS + 3 && is_saved(outcomes(&mut sim, 2, [say(next, None, false)])[0]));
+    }
+}
