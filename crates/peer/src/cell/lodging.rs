@@ -165,8 +165,9 @@ mod tests {
                 .map(|(badge, _)| badge)
                 .inspect(|&badge| _ = obey(&mut state, Command::Logout(badge)));
         }
-        players(false).take(50).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
-        assert_eq!((state.homed.len(), state.passports.len()), (MAX_HOMED, MAX_HOMED + 1));
+        let guests = players(false).take(MAX_LODGED - MAX_HOMED + 50);
+        guests.for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
+        assert_eq!((state.homed.len(), state.passports.len()), (MAX_HOMED, MAX_LODGED));
 
         let each = wire::encoded_len(&laden(players(false).next().unwrap())) + 3 * size_of::<PlayerId>();
         assert!((MAX_HOMED + MAX_LODGED) * each < link::MAX_MESSAGE, "{each} bytes each");
