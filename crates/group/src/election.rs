@@ -197,7 +197,7 @@ impl Group {
     }
 
     fn could_win(&self, roster: &Roster, peers: &impl Liveness) -> bool {
-        let fit = |me: &Member| me.voter && peers.standing(me.contact.id) == Standing::Up;
+        let fit = |me: &Member| me.voter && !self.awaits_poll && peers.standing(me.contact.id) == Standing::Up;
         roster.get(self.me).is_some_and(fit) && voters_up(roster, peers) >= roster.majority()
     }
 

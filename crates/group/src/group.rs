@@ -50,6 +50,8 @@ pub struct Group {
     pub(crate) halted: Option<Time>,
     /// It has promised a custodian to take no part.
     pub(crate) is_suspended: bool,
+    /// Its disk is proven, but it does not stand until its peer has polled: see [`await_poll`](Self::await_poll).
+    pub(crate) awaits_poll: bool,
     pub(crate) rng: Rng,
     pub(crate) planted: Planted,
 }
@@ -81,6 +83,7 @@ impl Group {
             unconfirmed: 0,
             halted: None,
             is_suspended: false,
+            awaits_poll: false,
             rng,
             planted,
         };
@@ -149,9 +152,10 @@ impl Group {
                 self.on_removed(from, seconded)
             }
             Body::Removed { .. } => {}
-            Body::Confirm { .. } => self.tell(from, Body::Vouch { tip: self.tip(), committed: self.committed() }),
+            Body::Confirm { .. } => self.tell(from, self.vouch()),
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
-            Body::Vouch { tip, .. } => self.on_vouch(now, &message, tip),
+            Body::Reclaim => self.on_reclaim(from),
+            Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
             Body::Fetched(image) => self.on_fetched(now, from, message.epoch, *image),
             Body::Vacant => self.on_vacant(from),
             _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
@@ -450,6 +454,8 @@ impl Group {
             _ => {}
         }
         let is_canvass = matches!(message.body, Body::Canvass { trial: false, .. });
+        // The other of two has polled, or has not been away.
+        self.awaits_poll &= !self.roster().get(from).is_some_and(|member| member.voter);
         self.node.step(message);
         if is_canvass && self.vote() == Some(from) {
             // If it wins, its first entry has to pass its uplink's queue as the canvass did.

@@ -6,7 +6,8 @@
 //! * **No ticks, no heartbeats.** An idle group has no timer. The owner says who is alive ([`Liveness`]), and
 //!   [`election`] turns that into campaigns. [`replication`] chases only members that are behind.
 //! * **Members are seats, not peers.** A [`MemberId`] is drawn at random by its holder and dies with its replica, so a
-//!   peer that lost its disk is simply no member. Membership changes one seat at a time ([`change`]).
+//!   peer that lost its disk is no member, unless nobody could replace it ([`reclaim`]). Membership changes one seat at
+//!   a time ([`change`]).
 //! * **A restart proves nothing.** Unless the owner can show that the disk is current, a replica is *unconfirmed*
 //!   until the others have vouched for it ([`restart`]).
 //! * **Two histories are never merged.** The log is chained by hash, and every message is checked against it ([`history`]).
@@ -33,6 +34,7 @@ mod log;
 mod message;
 mod node;
 mod ready;
+mod reclaim;
 pub mod records;
 mod replication;
 mod restart;

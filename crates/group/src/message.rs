@@ -83,14 +83,23 @@ pub(crate) enum Body {
     Vouch {
         tip: Tip,
         committed: Tip,
+        /// Otherwise the sender's own disk is in doubt, so what its log lacks shows nothing.
+        is_witness: bool,
     },
     Fetch,
     Fetched(Box<Image>),
+    /// This peer may have lost its replica. Answered by `Fetched`, if the group cannot go on without it.
+    Reclaim,
 }
 
 impl Message {
     pub fn addressee(&self) -> MemberId {
         self.to
+    }
+
+    /// The index of the sender's roster.
+    pub fn roster(&self) -> Index {
+        self.roster
     }
 
     /// The image in this message. Its chunks must be on disk before the message is stepped.

@@ -9,12 +9,18 @@
 //! carries the lives that its sender knows. That majority would include an answerer, so the coordinator hears of the
 //! new life in time, and discards what the old one said. The same fences off a twin that runs under the same key.
 //!
+//! That holds only if the others remember. One whose own disk is known to be a copy gives its log, but is no *witness*
+//! until it has been confirmed itself.
+//!
 //! A bare majority has too few others for that. There the disk's owner may give their word that it is no old copy, and the
 //! member then counts itself among those who have answered. A true word is as good as a mark, and nothing can check it.
 //!
 //! A lone voter has no others at all, and the one other of an [unsettled](Roster::unsettled) pair may not know enough. Such a
 //! member waits until its peer has *polled* everybody whom it remembers. It then goes on only if nothing casts
-//! [`Doubt`] on its disk, or if its owner overrules that.
+//! [`Doubt`] on its disk, or if its owner overrules that. Meanwhile it takes any later log that a learner has.
+//!
+//! A mark shows that a disk is as its machine left it, not that no copy has run elsewhere. Among three voters the others'
+//! lives tell. One or two may all be such originals, so they poll before they stand even with a mark.
 //!
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
@@ -77,7 +83,7 @@ pub(crate) struct Confirmation {
     doubt: Doubt,
     /// It is not written down, and lasts only until the next start.
     word: Option<OwnersWord>,
-    /// The other voters have answered, and are too few.
+    /// The other voters have answered, and are too few, or too few of them are witnesses.
     needs_poll: bool,
 }
 
@@ -101,11 +107,20 @@ pub enum OwnersWord {
     AcceptLoss,
 }
 
+/// What some answers come to.
+enum Weight {
+    Short,
+    /// All that could be asked for, but the member may have been the only one to hold an entry.
+    TooFewVoters,
+    Enough,
+}
+
 #[derive(Clone, Copy)]
 struct Answer {
     member: MemberId,
     epoch: Epoch,
     tip: Tip,
+    is_witness: bool,
     at: Time,
 }
 
@@ -113,11 +128,16 @@ impl Confirmation {
     pub fn hurry(&mut self) {
         self.wake = self.since;
     }
+
+    fn is_said_current(&self) -> bool {
+        self.word == Some(OwnersWord::Current) && self.doubt < Doubt::Outdated
+    }
 }
 
 impl Group {
     /// Stops acting as a member, and begins a new life.
     pub(crate) fn unconfirm(&mut self, now: Time) {
+        self.awaits_poll = false;
         self.step_down();
         self.node.set_leader(None);
         // What Raft has yet to say would go out under the new life.
@@ -159,11 +179,18 @@ impl Group {
         Body::Confirm { has_word: self.has_owners_word() }
     }
 
-    /// The word was given in error: what it gave up for lost has been found.
-    pub fn void_owners_word(&mut self) {
-        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-            confirmation.word = None;
-        }
+    pub(crate) fn vouch(&self) -> Body {
+        let is_witness = match &self.phase {
+            Phase::Unconfirmed(confirmation) => confirmation.doubt == Doubt::Unproven || confirmation.is_said_current(),
+            _ => !self.awaits_poll,
+        };
+        Body::Vouch { tip: self.tip(), committed: self.committed(), is_witness }
+    }
+
+    /// The word was given in error: what it gave up for lost has been found. Returns whether there was one.
+    pub fn void_owners_word(&mut self) -> bool {
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
+        confirmation.word.take().is_some()
     }
 
     /// Takes evidence against the disk. It stands until the member is confirmed.
@@ -181,11 +208,33 @@ impl Group {
     /// Whether it waits for [`on_polled`](Self::on_polled). If so, and if its disk is current, nobody knows of a
     /// committed entry beyond its log.
     pub fn needs_poll(&self) -> bool {
-        matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.needs_poll)
+        self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.needs_poll)
+    }
+
+    /// For a replica that has just been read from a proven disk. It has no effect where the others could go on without it.
+    pub fn await_poll(&mut self) {
+        self.awaits_poll = self.doubt().is_none() && self.rosters().iter().any(|roster| roster.depends_on(self.me));
+    }
+
+    /// Somebody knows of an entry beyond this log, so a mark counts for nothing. Returns whether that shows the disk to
+    /// be old. If not, the others may have committed it by themselves.
+    pub fn on_later_entry(&mut self, now: Time) -> bool {
+        let is_needed = |roster: &Roster| roster.depends_on(self.me) && !roster.unsettled;
+        let is_old = !self.awaits_poll || self.rosters().iter().all(is_needed);
+        self.discount_mark(now);
+        is_old
+    }
+
+    /// A later copy of the disk has run, so a replica that has yet to take part must be confirmed first.
+    pub fn discount_mark(&mut self, now: Time) {
+        if self.awaits_poll {
+            self.unconfirm(now);
+        }
     }
 
     /// Everybody in reach has been asked, and whatever they knew has been passed to [`doubt_disk`](Self::doubt_disk).
     pub fn on_polled(&mut self, now: Time) {
+        self.awaits_poll = false;
         self.weigh_answers(now, true);
     }
 
@@ -241,7 +290,7 @@ impl Group {
     }
 
     pub(crate) fn seek_confirmation(&mut self, now: Time, peers: &impl Liveness) {
-        let mut unanswered: Vec<_> = self.rosters().iter().flat_map(Roster::voters).copied().collect();
+        let (rosters, me) = (self.rosters(), self.me);
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if now < confirmation.wake {
             return;
@@ -250,15 +299,17 @@ impl Group {
         if let Some((holder, _)) = confirmation.fetching.take_if(|(_, until)| now >= *until) {
             confirmation.answers.retain(|answer| answer.member != holder);
         }
+        // A learner confirms nothing, but may hold all that is left of what an old disk lacks.
+        let asks_learners = confirmation.doubt > Doubt::Unproven && rosters.iter().any(|it| it.depends_on(me));
+        let members = rosters.iter().flat_map(|roster| &roster.members);
+        let mut unanswered: Vec<_> = members.filter(|it| it.voter || asks_learners).copied().collect();
+        let still_counts = |answer: &Answer| answer.is_witness && now - answer.at < ANSWER_LASTS;
         unanswered.sort_by_key(|voter| voter.id);
         unanswered.dedup_by_key(|voter| voter.id);
         unanswered.retain(|voter| {
             voter.id != self.me
                 && peers.standing(voter.contact.id) != Standing::Down
-                && confirmation
-                    .answers
-                    .iter()
-                    .all(|answer| answer.member != voter.id || now - answer.at >= ANSWER_LASTS)
+                && confirmation.answers.iter().all(|answer| answer.member != voter.id || !still_counts(answer))
         });
         for voter in unanswered {
             self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), self.confirm())));
@@ -273,11 +324,11 @@ impl Group {
         }
     }
 
-    pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip) {
+    pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip, is_witness: bool) {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.answers.retain(|answer| answer.member != message.from);
         confirmation.answers.truncate(2 * Roster::MAX);
-        confirmation.answers.push(Answer { member: message.from, epoch: message.epoch, tip, at: now });
+        confirmation.answers.push(Answer { member: message.from, epoch: message.epoch, tip, is_witness, at: now });
         self.weigh_answers(now, false);
     }
 
@@ -286,8 +337,13 @@ impl Group {
         let committed = self.committed();
         let better = image.tip() > self.tip() && image.has(committed.index, committed.epoch);
         let tip = self.tip();
+        let is_alone = self.rosters().iter().all(|it| it.depends_on(self.me) && it.voters().count() == 1);
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;
+        // Once it has caught up, no poll could show that any more.
+        if is_alone && image.committed > tip.index {
+            confirmation.doubt = Doubt::Outdated;
+        }
         if !better {
             confirmation.answers.retain(|answer| answer.member != holder || answer.tip <= tip);
         } else if image.roster.get(self.me).is_none() && image.roster.index > self.node.store().roster.index {
@@ -321,35 +377,26 @@ impl Group {
             }
             return;
         }
-        let said_current = confirmation.word == Some(OwnersWord::Current) && confirmation.doubt < Doubt::Outdated;
-        let is_witness = |id| id != me || said_current;
-        let has_answered = |id| id == me || confirmation.answers.iter().any(|answer| answer.member == id);
-        let answered = |roster: &Roster| roster.voters().filter(|it| is_witness(it.id) && has_answered(it.id)).count();
-        let vouched = |(place, roster): (usize, &Roster)| {
-            // Half of the voters meet every majority. The applied roster needs a whole one, which also meets those of
-            // the roster before it, whom we no longer know.
-            let needed = if place == 0 { roster.majority() } else { roster.voters().count().div_ceil(2) };
-            answered(roster) >= needed.min(roster.voters().filter(|voter| is_witness(voter.id)).count())
+        let said_current = confirmation.is_said_current();
+        let accepts_loss = confirmation.word == Some(OwnersWord::AcceptLoss);
+        let witnesses: Vec<_> = confirmation.answers.iter().copied().filter(|answer| answer.is_witness).collect();
+        let may_go_on = match (
+            weigh(me, said_current, &witnesses, &rosters, ahead.as_ref()),
+            weigh(me, said_current, &confirmation.answers, &rosters, ahead.as_ref()),
+        ) {
+            (Weight::Enough, _) => true,
+            (Weight::TooFewVoters, _) => {
+                confirmation.needs_poll = true;
+                polled && (confirmation.doubt == Doubt::Unproven || said_current || accepts_loss)
+            }
+            // Old disks wait for each other, and only an owner can give up what all of them may have forgotten.
+            (Weight::Short, Weight::Enough | Weight::TooFewVoters) if confirmation.doubt > Doubt::Unproven => {
+                confirmation.needs_poll = true;
+                polled && accepts_loss
+            }
+            (Weight::Short, _) => false,
         };
-        // A whole majority of the logged roster meets those of the applied one, and any before that is out of use.
-        let vouched_ahead = ahead.is_some_and(|ahead| answered(&ahead) >= ahead.majority());
-        // Two voters commit nothing without each other, so a change that the other lacks has not come into force.
-        let pair = rosters[0].voters().count() == 2 && rosters[0].get(me).is_some_and(|me| me.voter);
-        let other = confirmation.answers.iter().find(|it| rosters[0].get(it.member).is_some_and(|it| it.voter));
-        let may_be_in_force = |&(place, roster): &(usize, &Roster)| {
-            place == 0 || !pair || other.is_none_or(|other| other.tip.index >= roster.index)
-        };
-        let mut in_force = rosters.iter().enumerate().filter(may_be_in_force);
-        if !vouched_ahead && !in_force.clone().all(vouched) {
-            return;
-        }
-        // A pair that is only logged follows three voters, whose other two have both answered.
-        confirmation.needs_poll = in_force.any(|(place, roster)| {
-            roster.get(me).is_some_and(|me| me.voter)
-                && (roster.voters().count() == 1 || place == 0 && roster.unsettled)
-        });
-        let overruled = said_current || confirmation.word == Some(OwnersWord::AcceptLoss);
-        if !confirmation.needs_poll || polled && (confirmation.doubt == Doubt::Unproven || overruled) {
+        if may_go_on {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch).fold(self.node.epoch(), Epoch::max);
             self.node.become_follower(epoch, None);
             // We may have voted in this epoch, and cannot know for whom.
@@ -358,4 +405,33 @@ impl Group {
             self.note(Notable::Confirmed);
         }
     }
+}
+
+fn weigh(me: MemberId, said_current: bool, answers: &[Answer], rosters: &[Roster], ahead: Option<&Roster>) -> Weight {
+    let counts = |id| id != me || said_current;
+    let has_answered = |id| id == me || answers.iter().any(|answer| answer.member == id);
+    let answered = |roster: &Roster| roster.voters().filter(|it| counts(it.id) && has_answered(it.id)).count();
+    let vouched = |(place, roster): (usize, &Roster)| {
+        // Half of the voters meet every majority. The applied roster needs a whole one, which also meets those of
+        // the roster before it, whom we no longer know.
+        let needed = if place == 0 { roster.majority() } else { roster.voters().count().div_ceil(2) };
+        answered(roster) >= needed.min(roster.voters().filter(|voter| counts(voter.id)).count())
+    };
+    // A whole majority of the logged roster meets those of the applied one, and any before that is out of use.
+    let vouched_ahead = ahead.is_some_and(|ahead| answered(ahead) >= ahead.majority());
+    // Two voters commit nothing without each other, so a change that the other lacks has not come into force.
+    let pair = rosters[0].voters().count() == 2 && rosters[0].get(me).is_some_and(|me| me.voter);
+    let other = answers.iter().find(|it| rosters[0].get(it.member).is_some_and(|it| it.voter));
+    let may_be_in_force = |&(place, roster): &(usize, &Roster)| {
+        place == 0 || !pair || other.is_none_or(|other| other.tip.index >= roster.index)
+    };
+    let mut in_force = rosters.iter().enumerate().filter(may_be_in_force);
+    if !vouched_ahead && !in_force.clone().all(vouched) {
+        return Weight::Short;
+    }
+    // A pair that is only logged follows three voters, whose other two have both answered.
+    let are_too_few = in_force.any(|(place, roster)| {
+        roster.get(me).is_some_and(|me| me.voter) && (roster.voters().count() == 1 || place == 0 && roster.unsettled)
+    });
+    if are_too_few { Weight::TooFewVoters } else { Weight::Enough }
 }

@@ -2,6 +2,7 @@
 //!
 //! - [`transfer`]: an avatar crosses between cells, and is in exactly one of them at every moment.
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
+//! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
 //!
 //! Each model names its *guards*, and can run with any one of them removed. The tests show that it holds with all of
@@ -23,6 +24,7 @@ pub trait Checkable:
 }
 
 impl Checkable for restart::Restarts {}
+impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::thaw::Thaws {}
 impl Checkable for transfer::Transfers {}
 

@@ -1,5 +1,6 @@
 //! The restart rule holds while a group changes, and needs every one of its guards. Member 0 is the one that restarts.
 
+use driftmoor_models::restart::lost::{self, LostDisks};
 use driftmoor_models::restart::{
     Appends, Guard, Members, NOTHING_LOST, ONE_COORDINATOR, ONE_HISTORY, ProcessId, Restarts, Step,
 };
@@ -222,4 +223,20 @@ fn a_copy_that_the_rollback_guard_misses_forks_the_smallest_groups() {
     needs(Guard::NoCopyAlone, UP_FROM_THE_RESTARTED, ONE_COORDINATOR);
     needs(Guard::NoCopyAlone, THE_VOTE_IS_HANDED_ON, ONE_COORDINATOR);
     needs(Guard::NoCopyInNewPair, THREE_BECOME_TWO, ONE_COORDINATOR);
+}
+
+#[test]
+fn a_seat_that_is_taken_back_keeps_one_history_though_another_disk_is_old_too() {
+    let changing = [TWO_BECOME_THREE, THREE_BECOME_TWO, A_FRIEND_COMES, THE_VOTE_IS_HANDED_ON, DOWN_TO_ANOTHER];
+    for group in [scene(&[TWO], &[]), THREE_VOTERS].into_iter().chain(changing) {
+        verify(LostDisks { group, without: None });
+    }
+}
+
+#[test]
+fn a_saved_entry_is_lost_if_a_seat_is_taken_back_unconfirmed_or_an_old_disk_is_a_witness() {
+    use lost::Guard::{OldDiskIsNoWitness, ReclaimedIsUnconfirmed};
+    for (guard, group) in [(ReclaimedIsUnconfirmed, TWO_BECOME_THREE), (OldDiskIsNoWitness, THREE_VOTERS)] {
+        refute(guard, LostDisks { group, without: Some(guard) }, NOTHING_LOST);
+    }
 }

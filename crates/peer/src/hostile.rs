@@ -8,8 +8,8 @@ pub use crate::cell::RequestKey;
 use crate::cell::{Contents, Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
 use crate::env::Batch;
 use crate::message::{
-    AdmissionTalk, Answer, ChunkTalk, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Message, Petition,
-    RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
+    AdmissionTalk, Answer, ChunkTalk, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Known, Message, Petition,
+    PollTalk, RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
 };
 
 /// Each is said in the name of some cell.
@@ -49,6 +49,8 @@ pub enum Lie {
     Frozen(CellId),
     /// Keep a seat in the successor of this ward of mine.
     Succeed(CellId),
+    /// To the poll with this nonce: I host far more of it than you do.
+    Ahead(u64),
     /// This is my lineage.
     Lineage(wire::Chain),
 }
@@ -80,6 +82,11 @@ fn message_in(head: &[u8]) -> Option<Message> {
 /// Whether a packet lets its receiver into a cell, or shows it any of the contents.
 pub fn shows_a_cell(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Answer(..) | Message::Feed(..) | Message::Chunk(..)))
+}
+
+/// The nonce of a poll's question.
+pub fn poll_in(head: &[u8]) -> Option<u64> {
+    if let Message::Poll(nonce, PollTalk::Ask(_)) = message_in(head)? { Some(nonce) } else { None }
 }
 
 pub fn is_a_lineage(head: &[u8]) -> bool {
@@ -147,6 +154,7 @@ impl Peer {
                 let talk = Box::new(DepositTalk::Hold { contents, sources: Vec::new(), seat: true });
                 Message::Deposit { ward, custodian: cell, talk }
             }
+            Lie::Ahead(nonce) => Message::Poll(nonce, PollTalk::Answer(vec![(cell, Known::Hosted(Index(1 << 40)))])),
             Lie::Lineage(chain) => Message::Admission(AdmissionTalk::Lineage(chain, None)),
         };
         self.env.net.shout(&victim, &message);

@@ -90,6 +90,7 @@ impl Message {
             Self::Offer(_, OfferTalk::Willing { .. } | OfferTalk::Ready(_) | OfferTalk::Prepared { .. }) => {
                 Needs::Admission
             }
+            Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
             Self::Offer(..) | Self::Compare(_, Comparison::State(_)) | Self::Poll(..) => Needs::Nothing,
             Self::Feed(_, FeedTalk::Tap { .. } | FeedTalk::Renew) | Self::Chunk(_, ChunkTalk::Want { .. }) => {
                 Needs::Admission

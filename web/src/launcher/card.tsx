@@ -137,7 +137,8 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
 
 const NOT_A_COPY = `You can give your word that this world's data folder is just as Driftmoor last left it: not restored from
   a backup or a snapshot, and with no copy that has run elsewhere. If that is false, other players may lose what they have
-  saved, and things may be duplicated, for good. Waiting is always safe.`;
+  saved, and things may be duplicated, for good. Waiting is always safe. If you moved the folder here, delete the original,
+  and never start it again.`;
 const ACCEPT_LOSS = `This world's data folder is an old copy, and a later one has run. Put that one back if you can, or wait for
   a friend who has played since. Go on from this copy only if every later one is gone for good: all that was saved since is lost.`;
 

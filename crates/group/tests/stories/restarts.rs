@@ -396,3 +396,44 @@ fn a_copy_is_confirmed_by_the_other_of_two_once_they_have_settled() {
     restore_a_known_copy(&mut crew, 'A', yesterday);
     crew.assert_agreed("AB");
 }
+
+/// A and B have disks from before D took C's place and something was saved. C is there, and knows of neither.
+fn two_old_disks(doubt: Doubt) -> Crew {
+    let mut crew = Crew::of("ABC");
+    let backups = ['A', 'B'].map(|name| (name, crew.backup(name)));
+    crew.crash("C");
+    let admit = crew.invite('D', seat('D'));
+    for change in [admit, Change::Promote(seat('D')), Change::Remove(seat('C'))] {
+        crew.change('A', change);
+    }
+    crew.save("ABD", "saved");
+    crew.crash("ABD");
+    for (name, backup) in backups {
+        crew.restore(name, backup);
+        crew.with_group(name, |group| group.doubt_disk(doubt));
+    }
+    crew.restart("C");
+    crew.run_for(A_WHILE);
+    crew
+}
+
+#[test]
+fn two_disks_that_are_known_to_be_copies_do_not_vouch_for_each_other() {
+    for doubt in [Doubt::Copied, Doubt::Outdated] {
+        let crew = two_old_disks(doubt);
+        assert_eq!((crew.role('A'), crew.role('B')), (Role::Unconfirmed, Role::Unconfirmed));
+    }
+}
+
+#[test]
+fn two_old_disks_that_wait_for_each_other_go_on_once_one_owner_accepts_the_loss() {
+    let mut crew = Crew::of("ABC");
+    crew.crash("AB");
+    for name in ['A', 'B'] {
+        crew.reboot(&name.to_string());
+        crew.with_group(name, |group| group.doubt_disk(Doubt::Outdated));
+    }
+    crew.run_for(A_WHILE);
+    assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss)));
+    crew.assert_agreed("ABC");
+}

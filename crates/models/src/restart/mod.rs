@@ -15,6 +15,7 @@
 //! receiver, since news of the new life voids both, so votes and acknowledgments may wait there for any time.
 
 mod log;
+pub mod lost;
 mod steps;
 mod symmetry;
 pub mod thaw;

@@ -92,8 +92,9 @@ pub fn restored(why: Restored) -> &'static str {
              `driftmoor vouch`."
         }
         Restored::Outdated => {
-            "This folder is an old copy: a later one has run. It saves nothing until it has caught up. Ask your \
-             friends to come online, or put the newest copy back. If that is gone for good, see `driftmoor vouch`."
+            "This folder is an old copy, or has lost its log. It saves nothing until other voters confirm it. Put the \
+             newest copy back, or ask your friends to come online: it takes all that they have. If it still waits after \
+             that, nobody can show that they have everything, and `driftmoor vouch --accept-loss` goes on with it."
         }
     }
 }

@@ -247,7 +247,8 @@ async fn the_newest_folder_is_not_taken_for_an_old_one_because_a_backup_was_trie
     put_back(&newest, &folder);
     world.start(LAST, &["run"]);
     assert_saves_nothing(world, COPIED).await;
-    assert!(world.cli(LAST, &["vouch", "--not-a-copy"]).await.out.contains("cells took your word"));
+    let said = world.cli(LAST, &["vouch", "--not-a-copy"]).await.out;
+    assert!(said.contains("cells took your word") && said.contains("delete the original"), "{said}");
     belongings.check(world.client(LAST)).await;
     assert!(!world.cli(LAST, &["status"]).await.out.contains("vouch"));
 }

@@ -32,7 +32,8 @@ impl Images {
         if env.chunks.has_all(&chunks) {
             return Some(message);
         }
-        let holders = image.roster.voters().map(|voter| voter.contact).collect();
+        let holders = image.roster.voters().map(|voter| voter.contact).filter(|it| it.id != from.id);
+        let holders = holders.chain([from]).collect();
         env.chunks.pin(&chunks);
         let waiting = Waiting { from, message, chunks: chunks.clone(), until: env.net.now + PATIENCE };
         self.0.insert(cell, waiting).inspect(|earlier| env.chunks.unpin(env.net.now, &earlier.chunks));
@@ -46,6 +47,10 @@ impl Images {
         let Waiting { from, message, chunks, .. } = self.0.remove(&cell)?;
         env.chunks.unpin(env.net.now, &chunks);
         Some((from, message))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn expire(&mut self, env: &mut Env) {

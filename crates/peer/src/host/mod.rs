@@ -7,6 +7,7 @@ mod heir;
 mod images;
 mod keeper;
 mod limits;
+mod lost_seats;
 mod ousting;
 mod poll;
 mod promises;
@@ -31,7 +32,7 @@ use self::deposits::Deposits;
 use self::images::Images;
 use self::limits::Allowance;
 pub(crate) use self::poll::FormerCells;
-use self::poll::Polling;
+use self::poll::{Objectors, Polling};
 #[cfg(test)]
 pub(crate) use self::promises::Bond;
 use self::promises::{Promises, bond_key};
@@ -72,6 +73,7 @@ pub(crate) struct Host {
     deposits: Deposits,
     allowance: Allowance,
     polling: Polling,
+    objectors: Objectors,
     former: FormerCells,
     dirty: Vec<CellId>,
     timers: BinaryHeap<Reverse<(Time, CellId)>>,
@@ -117,6 +119,7 @@ impl Host {
                 if let Some(bond) = record(bond_key(cell)) {
                     host.promises.load(env, cell, &mut group, decode(bond).map_err(|_| Unreadable(bond_key(cell)))?);
                 }
+                group.await_poll();
                 host.insert(env, cell, group, Clock::new(env.net.now));
                 if record(diverged_key(cell)).is_some() {
                     host.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));
@@ -254,6 +257,7 @@ impl Host {
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
             _ if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, &message) => return,
             Some(replica) => replica.group.me() == member,
+            None if self.returned_seat(env, from, cell, &message).is_some() => true,
             None => message.image().is_some() && (self.seats.keeps(cell, member) || amnesiac),
         };
         if ours {
@@ -265,11 +269,13 @@ impl Host {
             if amnesiac { message.answer_from_nothing() } else { message.bounce(self.seats.keeps(cell, member)) }
         {
             env.net.send(&from, Message::Group(cell, answer));
+            self.ask_for_lost_seat(env, from, cell, &message);
         }
     }
 
     /// Gives a message to the replica, which its image may first have to make.
     fn step(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
+        self.reclaim(env, from, cell, &message);
         if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {
             let (now, member) = (env.net.now, message.addressee());
             let amnesiac =
@@ -643,8 +649,8 @@ impl Host {
             let fate = replica.drive(env, &mut self.outputs);
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
+                _ if replica.group.needs_poll() => self.polling.want(),
                 None => env.disk.take_part(),
-                Some(_) if replica.group.needs_poll() => self.polling.want(),
                 Some(_) => {}
             }
             match fate {

@@ -5,14 +5,17 @@
 //! replica, the note that is kept of a former one, or a player who saw it. A current disk can never be contradicted so,
 //! since nothing is committed without it.
 //!
+//! A mark does not spare it the poll, since the later copy may have run on another machine. Only admitted peers are heard.
+//!
 //! Nobody's silence proves anything, so the poll is only one of the rollback guard's witnesses (see [`crate::Guard`]).
 //! It is repeated for as long as a replica waits, which is how an old copy finds those who have gone on without it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use group::Doubt;
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Index, PeerId, Version, encode};
+use wire::{CellId, Index, PeerId, Time, Version, encode};
 
 use super::Host;
 use crate::cell::{Applied, State};
@@ -24,6 +27,26 @@ use crate::message::{Known, Message, PollTalk};
 const ROUNDS: u32 = 5;
 /// One cell is enough to show a disk to be old, so neither the notes of former cells nor an answer need be complete.
 const MAX_CELLS: usize = 256;
+/// Time enough for a peer that says that it hosts a later log to begin handing it over.
+const TIME_TO_DELIVER: Duration = Duration::from_secs(20);
+const MAX_OBJECTORS: usize = 64;
+
+/// Those who have voided the owner's word, and when they first did. Nobody may do so for ever on a mere claim.
+#[derive(Default)]
+pub(super) struct Objectors(VecDeque<(PeerId, Time)>);
+
+impl Objectors {
+    fn note(&mut self, now: Time, peer: PeerId) {
+        if self.0.iter().all(|&(objector, _)| objector != peer) {
+            self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_OBJECTORS));
+            self.0.push_back((peer, now));
+        }
+    }
+
+    fn has_had_its_time(&self, now: Time, peer: PeerId) -> bool {
+        self.0.iter().any(|&(objector, since)| objector == peer && now - since >= TIME_TO_DELIVER)
+    }
+}
 
 /// How far this peer's replicas had got when it gave them up, the latest last.
 #[derive(Default, Serialize, Deserialize)]
@@ -38,7 +61,7 @@ impl FormerCells {
         env.disk.put_casually(Record::FormerCells, encode(self));
     }
 
-    fn applied(&self, cell: CellId) -> Option<Index> {
+    pub(super) fn applied(&self, cell: CellId) -> Option<Index> {
         self.0.iter().find(|&&(former, _)| former == cell).map(|&(_, applied)| applied)
     }
 }
@@ -137,15 +160,20 @@ impl Host {
         if poll.nonce != nonce || poll.answered.contains(&from) {
             return;
         }
+        let now = env.net.now;
         poll.answered.push(from);
         let is_complete = env.net.overlay.contacts().iter().all(|contact| poll.answered.contains(&contact.id));
         for &(cell, known) in known.iter().take(MAX_CELLS) {
             if !self.is_behind(env, cell, known) {
                 continue;
             }
+            if !self.touch(cell).is_some_and(|replica| replica.group.on_later_entry(now)) {
+                continue;
+            }
+            self.touch_where(|it| it.group.needs_poll(), |it| it.group.discount_mark(now));
             self.doubt_disk(Doubt::Outdated);
             if matches!(known, Known::Hosted(_)) {
-                self.touch_where(|it| it.group.needs_poll(), |it| it.group.void_owners_word());
+                self.void_owners_word(now, from);
                 // If the group no longer counts this replica, a lookup will show that, and it will be given up.
                 if !env.net.quests.values().any(|quest| matches!(quest, Quest::Kin(it) if *it == cell)) {
                     env.net.look_up(Quest::Kin(cell));
@@ -154,6 +182,18 @@ impl Host {
         }
         if is_complete {
             self.close_poll(env);
+        }
+    }
+
+    /// A word that is given again stands against an objector who has had time to bring its log, and has not.
+    fn void_owners_word(&mut self, now: Time, objector: PeerId) {
+        if self.objectors.has_had_its_time(now, objector) && self.images.is_empty() {
+            return;
+        }
+        let mut has_voided = false;
+        self.touch_where(|it| it.group.doubt().is_some(), |it| has_voided |= it.group.void_owners_word());
+        if has_voided {
+            self.objectors.note(now, objector);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Seats that this peer keeps for replicas that it does not have yet.
 //!
 //! A replica comes into being only by filling a seat, and a seat is filled only once. That is why a peer that has lost
-//! its disk can never be talked into being a member that it used to be.
+//! its disk can never be talked into being a member that it used to be. `lost_seats` has the one exception.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -79,6 +79,11 @@ impl Seats {
 
     pub fn keeps(&self, cell: CellId, seat: MemberId) -> bool {
         self.invited.get(&cell).is_some_and(|invited| invited.seat == seat) || self.prepared(cell) == Some(seat)
+    }
+
+    /// Whether it is kept, and cannot have been filled by a later copy of this folder.
+    pub fn is_unfilled(&self, cell: CellId, seat: MemberId) -> bool {
+        self.seat(Time::NEVER, cell, seat).is_some_and(|seat| seat.proven)
     }
 
     pub fn prepared(&self, cell: CellId) -> Option<MemberId> {

@@ -1,0 +1,46 @@
+//! Taking back a seat whose replica is lost, in a group that cannot go on without it.
+//!
+//! A larger group replaces such a member. One of two voters cannot be replaced, nor can the only one, however much the
+//! others hold. So any member gives the seat's peer its log, and the replica that is made of it is [`Doubt::Outdated`]:
+//! the oldest of old disks. It then counts for nothing until the [restart rule](crate::restart) has confirmed it.
+
+use wire::{MemberId, PeerId, Planted, Rng, Time};
+
+use crate::message::Body;
+use crate::{Doubt, Group, Image, Message, Roster};
+
+impl Roster {
+    /// Whether the others are no majority without this member.
+    pub(crate) fn depends_on(&self, member: MemberId) -> bool {
+        self.voters().count() <= 2 && self.get(member).is_some_and(|it| it.voter)
+    }
+}
+
+impl Message {
+    /// What a peer that has no replica for the addressee may add to its [`bounce`](Self::bounce).
+    pub fn reclaim(&self) -> Option<Self> {
+        self.bounce(false).map(|vacant| Self { body: Body::Reclaim, ..vacant })
+    }
+
+    /// The image in the answer to that, if the seat is `peer`'s and is one that may be taken back.
+    pub fn reclaimed_by(&self, peer: PeerId) -> Option<&Image> {
+        let Body::Fetched(image) = &self.body else { return None };
+        let is_ours = image.roster.on_peer(peer).is_some_and(|member| member.id == self.to);
+        (is_ours && image.roster.depends_on(self.to)).then_some(image)
+    }
+}
+
+impl Group {
+    /// Fills a seat that may have been filled before.
+    pub fn reclaim(now: Time, me: MemberId, image: Image, rng: Rng, planted: Planted) -> Option<Self> {
+        let mut group = Self::fill(now, me, image, false, rng, planted)?;
+        group.doubt_disk(Doubt::Outdated);
+        Some(group)
+    }
+
+    pub(crate) fn on_reclaim(&mut self, member: MemberId) {
+        if self.roster().depends_on(member) {
+            self.tell(member, Body::Fetched(Box::new(self.image())));
+        }
+    }
+}

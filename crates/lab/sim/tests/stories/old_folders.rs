@@ -1,0 +1,299 @@
+//! One or two voters, of whom one has lost its disk or has an old one, and a friend who knows better.
+
+use std::sync::{Arc, Mutex};
+
+use api::{Outcome, Reply, Request, Restored, Role};
+use driftmoor_sim::{Sim, Verdict};
+use peer::hostile::{self, Lie};
+use peer::{Guard, Limits};
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::{CellId, Code, Data, Invite};
+
+use crate::small_worlds::{founded, until_every_group_has, world_of};
+use crate::telling::{Telling, is_saved, secs};
+
+const ANN: PeerNo = PeerNo(0);
+const BO: PeerNo = PeerNo(1);
+
+fn vouch(sim: &mut Sim, peer: PeerNo, accept_loss: bool) -> Vec<CellId> {
+    match sim.ask(peer, |tag| Request::Vouch { tag, accept_loss }) {
+        Reply::Vouched { cells, .. } => cells,
+        other => panic!("{peer} could not vouch: {other:?}"),
+    }
+}
+
+fn has_heard(sim: &mut Sim, player: PeerNo, text: &str) -> bool {
+    sim.look(player).view.chat.iter().any(|line| line.text == text)
+}
+
+/// Moves a stopped peer's folder to another machine, and returns what the guard keeps on the one that it came from.
+fn move_folder(sim: &mut Sim, peer: PeerNo) -> Guard {
+    let mut left_behind = Guard::default();
+    sim.crash_leaving(peer, DiskFate::Kept, |guard| {
+        left_behind = guard;
+        Guard { copied: true, ..Guard::default() }
+    });
+    sim.back_up(peer);
+    sim.restart(peer);
+    left_behind
+}
+
+fn start_the_original(sim: &mut Sim, peer: PeerNo, left_behind: Guard) {
+    sim.crash_leaving(peer, DiskFate::Old, |_| left_behind);
+    sim.restart(peer);
+}
+
+#[test]
+fn the_original_of_a_moved_folder_asks_its_friends_though_its_machine_has_not_rebooted() {
+    let mut sim = world_of(2);
+    [BO, ANN].into_iter().for_each(|peer| sim.leave(peer));
+    let desktop = move_folder(&mut sim, ANN);
+    sim.run_for(secs(1));
+    assert!(!vouch(&mut sim, ANN, false).is_empty());
+    sim.gets_through(12, ANN);
+    sim.restart(BO);
+    until_every_group_has(&mut sim, 2);
+    sim.leave(ANN);
+    sim.gets_through(10, BO);
+    assert!(is_saved(sim.say(BO, "after the move")));
+
+    start_the_original(&mut sim, ANN, desktop);
+    sim.run_for(secs(15));
+    sim.peers().for_each(|peer| assert_eq!(sim.status(peer).alarms, []));
+    sim.peers().for_each(|peer| sim.gets_through(20, peer));
+    assert!(has_heard(&mut sim, ANN, "after the move"));
+    sim.assert_promises_kept();
+}
+
+/// A player whose peer takes no seat.
+fn guest_of(sim: &mut Sim, inviter: PeerNo) -> PeerNo {
+    let guest = sim.join(inviter);
+    sim.limit(guest, Limits { disk: Some(0), upload_kbit: None });
+    sim.gets_through(10, guest);
+    sim.run_for(secs(5));
+    guest
+}
+
+#[test]
+fn the_originals_of_both_of_two_voters_ask_their_friends_too() {
+    let mut sim = founded(1, 1);
+    sim.join(ANN);
+    until_every_group_has(&mut sim, 2);
+    let guest = guest_of(&mut sim, ANN);
+    [ANN, BO].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    let desktops = [ANN, BO].map(|peer| (peer, move_folder(&mut sim, peer)));
+    sim.run_for(secs(1));
+    [ANN, BO].into_iter().for_each(|peer| _ = vouch(&mut sim, peer, false));
+    sim.gets_through(20, guest);
+
+    [ANN, BO].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    desktops.into_iter().for_each(|(peer, desktop)| start_the_original(&mut sim, peer, desktop));
+    sim.run_for(secs(30));
+    assert_eq!([ANN, BO].map(|peer| sim.status(peer).restored), [Some(Restored::Outdated); 2]);
+}
+
+/// From now on polls reach no honest peer, and the nonce of the latest is left in the result.
+fn overhear_polls(sim: &mut Sim) -> Arc<Mutex<Option<u64>>> {
+    let asked = Arc::new(Mutex::new(None));
+    let overheard = asked.clone();
+    sim.intercept(move |_, _, _, packet| {
+        let Some(nonce) = hostile::poll_in(&packet.head) else { return Verdict::Pass };
+        *overheard.lock().unwrap() = Some(nonce);
+        Verdict::Drop
+    });
+    asked
+}
+
+/// For this long, `liar` tells each of Ann's polls that it hosts a later log.
+fn claim_a_later_log(sim: &mut Sim, liar: PeerNo, asked: &Mutex<Option<u64>>, seconds: u64) {
+    let ann = sim.contact(ANN);
+    for _ in 0..seconds * 10 {
+        let nonce = asked.lock().unwrap().take();
+        nonce.inspect(|&nonce| sim.tamper(liar, |peer| peer.lie(ann, CellId(0), Lie::Ahead(nonce))));
+        sim.run_for(secs(1) / 10);
+    }
+}
+
+fn coordinates(sim: &mut Sim, peer: PeerNo) -> bool {
+    sim.status(peer).hosted.iter().any(|hosted| hosted.role == Role::Coordinator)
+}
+
+#[test]
+fn a_peer_that_was_never_admitted_cannot_have_the_only_copy_taken_for_an_old_one() {
+    let mut sim = founded(1, 1);
+    let guest = guest_of(&mut sim, ANN);
+    sim.leave(guest);
+    let forged = Invite { code: Code([7; _]), permit: None, ..sim.invite(ANN) };
+    let stranger = sim.join_with(forged);
+    sim.run_for(secs(5));
+    let asked = overhear_polls(&mut sim);
+    sim.leave(ANN);
+    move_folder(&mut sim, ANN);
+    claim_a_later_log(&mut sim, stranger, &asked, 20);
+    assert_eq!(sim.status(ANN).restored, Some(Restored::Copied));
+    vouch(&mut sim, ANN, false);
+    claim_a_later_log(&mut sim, stranger, &asked, 15);
+    sim.gets_through(2, ANN);
+}
+
+#[test]
+fn a_guest_who_only_claims_a_later_log_cannot_void_an_owners_word_for_good() {
+    let mut sim = founded(1, 1);
+    let guest = guest_of(&mut sim, ANN);
+    let asked = overhear_polls(&mut sim);
+    sim.leave(ANN);
+    move_folder(&mut sim, ANN);
+    claim_a_later_log(&mut sim, guest, &asked, 10);
+    for opens in [false, true] {
+        assert!(!vouch(&mut sim, ANN, true).is_empty());
+        claim_a_later_log(&mut sim, guest, &asked, 30);
+        assert_eq!(coordinates(&mut sim, ANN), opens);
+    }
+    sim.gets_through(10, ANN);
+}
+
+#[test]
+fn hearsay_from_before_a_lone_voter_opened_does_not_keep_its_own_player_out() {
+    let mut sim = founded(1, 1);
+    let forged = Invite { code: Code([7; _]), permit: None, ..sim.invite(ANN) };
+    let stranger = sim.join_with(forged);
+    sim.run_for(secs(5));
+    sim.leave(ANN);
+    move_folder(&mut sim, ANN);
+    sim.run_for(secs(2));
+    let ann = sim.contact(ANN);
+    sim.tamper(stranger, |peer| peer.lie(ann, CellId(0), Lie::Coordinating { with: Vec::new() }));
+    sim.run_for(secs(1) / 2);
+    sim.pause(stranger);
+    sim.run_for(secs(5));
+    vouch(&mut sim, ANN, false);
+    sim.gets_through(15, ANN);
+}
+
+/// Ann has stayed longer before, so she votes alone, and Bo follows her log.
+fn a_voter_and_a_learner() -> Sim {
+    let mut sim = founded(1, 25);
+    sim.run_for(secs(200));
+    sim.leave(ANN);
+    sim.restart(ANN);
+    sim.join(ANN);
+    sim.gets_through(10, BO);
+    sim.run_for(secs(10));
+    until_every_group_has(&mut sim, 1);
+    sim
+}
+
+/// Bo has a cell born, and leaves chunks and a line in it.
+fn play_in_a_new_cell(sim: &mut Sim) -> CellId {
+    let unborn = (0..25).map(CellId).find(|cell| sim.voters(*cell).is_empty()).expect("a cell is unborn");
+    sim.within(20, "Bo has sailed", |sim| is_saved(sim.act(BO, Action::Sail { cell: unborn })));
+    sim.within(5, "the other side is in view", |sim| sim.cell_of(BO) == Some(unborn));
+    (0..8).for_each(|page| sim.saves(BO, Action::Write { data: Data(vec![page; 16_000].into()) }));
+    assert!(is_saved(sim.say(BO, "in a new cell")));
+    sim.run_for(secs(10));
+    unborn
+}
+
+#[test]
+fn a_lone_voter_with_an_old_or_empty_disk_takes_every_cell_back_from_a_friend_without_a_vote() {
+    for fate in [DiskFate::Old, DiskFate::Empty] {
+        let mut sim = a_voter_and_a_learner();
+        sim.back_up(ANN);
+        let cell = play_in_a_new_cell(&mut sim);
+        assert_eq!(sim.voters(cell), [ANN]);
+        let cells = sim.status(ANN).hosted.len();
+        sim.crash(ANN, fate);
+        sim.restart(ANN);
+        sim.run_for(secs(30));
+        // Nothing shows that Bo has the very last of what Ann confirmed.
+        let status = sim.status(ANN);
+        assert!(status.hosted.iter().all(|hosted| hosted.role == Role::Unconfirmed));
+        assert_eq!((status.restored, status.hosted.len()), (Some(Restored::Outdated), cells), "{fate:?}");
+
+        assert_eq!(vouch(&mut sim, ANN, true).len(), cells);
+        sim.peers().for_each(|peer| sim.gets_through(20, peer));
+        assert!(has_heard(&mut sim, BO, "in a new cell"));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn either_of_two_voters_gets_every_cell_back_from_the_other_with_an_old_or_empty_disk() {
+    for (fate, loser) in [DiskFate::Empty, DiskFate::Old].into_iter().flat_map(|fate| [(fate, ANN), (fate, BO)]) {
+        for both_restart in [false, true] {
+            eprintln!("{loser} has {fate:?}; both restart: {both_restart}");
+            let mut sim = founded(1, 25);
+            sim.join(ANN);
+            sim.gets_through(10, BO);
+            until_every_group_has(&mut sim, 2);
+            sim.back_up(loser);
+            play_in_a_new_cell(&mut sim);
+            sim.crash(loser, fate);
+            if both_restart {
+                let other = sim.all_but(&[loser])[0];
+                sim.crash(other, DiskFate::UnsyncedLost);
+                sim.restart(other);
+            }
+            sim.restart(loser);
+            sim.peers().for_each(|peer| sim.gets_through(40, peer));
+            assert!(has_heard(&mut sim, BO, "in a new cell"));
+            until_every_group_has(&mut sim, 2);
+            sim.assert_promises_kept();
+        }
+    }
+}
+
+#[test]
+fn the_empty_one_of_two_voters_is_given_the_chunks_of_the_cell_that_would_admit_it() {
+    let mut sim = founded(1, 1);
+    sim.join(ANN);
+    until_every_group_has(&mut sim, 2);
+    (0..8).for_each(|page| sim.saves(ANN, Action::Write { data: Data(vec![page; 16_000].into()) }));
+    sim.run_for(secs(60));
+    sim.crash(BO, DiskFate::Empty);
+    sim.crash(ANN, DiskFate::Kept);
+    sim.peers().for_each(|peer| sim.restart(peer));
+    sim.peers().for_each(|peer| sim.gets_through(40, peer));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_lone_voter_that_is_known_to_be_a_copy_waits_while_nobody_is_in_reach() {
+    let mut sim = world_of(2);
+    [BO, ANN].into_iter().for_each(|peer| sim.leave(peer));
+    move_folder(&mut sim, ANN);
+    sim.run_for(secs(120));
+    assert!(matches!(sim.say(ANN, "alone"), Outcome::Refused { .. }));
+    assert_eq!(sim.status(ANN).restored, Some(Restored::Copied));
+}
+
+/// It sees just what it would after a crash. See `journal/unavoidable.md`.
+#[test]
+#[should_panic(expected = "known issue L6: the original saves a second history")]
+fn the_original_of_a_moved_folder_saves_nothing_while_nobody_who_knows_better_is_in_reach() {
+    let mut sim = world_of(2);
+    [BO, ANN].into_iter().for_each(|peer| sim.leave(peer));
+    let desktop = move_folder(&mut sim, ANN);
+    sim.run_for(secs(1));
+    vouch(&mut sim, ANN, false);
+    sim.gets_through(12, ANN);
+    sim.leave(ANN);
+
+    start_the_original(&mut sim, ANN, desktop);
+    sim.run_for(secs(15));
+    assert!(!coordinates(&mut sim, ANN), "known issue L6: the original saves a second history");
+}
+
+/// It sees just what a disk that was rolled back whole would. See `journal/unavoidable.md`.
+#[test]
+#[should_panic(expected = "known issue L2: a majority is back, and waits")]
+fn a_bare_majority_resumes_though_one_of_it_has_rebooted() {
+    let mut sim = world_of(3);
+    sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.crash(BO, DiskFate::UnsyncedLost);
+    [ANN, BO].into_iter().for_each(|peer| sim.restart(peer));
+    sim.run_for(secs(60));
+    assert!(is_saved(sim.say(ANN, "two of three")), "known issue L2: a majority is back, and waits");
+}

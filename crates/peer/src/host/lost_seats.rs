@@ -1,0 +1,65 @@
+//! Seats whose replicas this peer has lost, with a damaged log or to an old backup, and that their groups cannot do without.
+//! `group/src/reclaim.rs` has the rule.
+
+use group::{Group, Image};
+use wire::{CellId, Contact, Index};
+
+use super::Host;
+use crate::cell::Clock;
+use crate::env::Env;
+use crate::message::Message;
+
+impl Host {
+    /// `message` is for a member that this peer is not.
+    pub(super) fn ask_for_lost_seat(&self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
+        if let Some(request) = message.reclaim()
+            && self.may_have_lost(cell, message, message.roster())
+            && may_return_seats(env, cell, from)
+        {
+            env.net.send(&from, Message::Group(cell, request));
+        }
+    }
+
+    /// The image from which a lost seat is to be filled, if that is what `message` brings.
+    pub(super) fn returned_seat<'a>(
+        &self,
+        env: &mut Env,
+        from: Contact,
+        cell: CellId,
+        message: &'a group::Message,
+    ) -> Option<&'a Image> {
+        message.reclaimed_by(env.net.me.id).filter(|image| {
+            self.may_have_lost(cell, message, image.roster.index)
+                && image.roster.on_peer(from.id).is_some()
+                && may_return_seats(env, cell, from)
+        })
+    }
+
+    pub(super) fn reclaim(&mut self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
+        let Some(image) = self.returned_seat(env, from, cell, message) else { return };
+        let (now, rng) = (env.net.now, env.net.rng.fork());
+        if let Some(group) = Group::reclaim(now, message.addressee(), image.clone(), rng, env.planted) {
+            self.insert(env, cell, group, Clock::new(now));
+            self.seats.vacate(env, cell);
+        }
+    }
+
+    /// Not if the seat has yet to be filled, or if it was given up on purpose.
+    fn may_have_lost(&self, cell: CellId, message: &group::Message, roster: Index) -> bool {
+        !self.replicas.contains_key(&cell)
+            && !self.seats.is_unfilled(cell, message.addressee())
+            && self.former.applied(cell).is_none_or(|applied| applied < roster)
+    }
+}
+
+/// In a small world anybody who is admitted may offer any seat, and the only member left may have no vote.
+fn may_return_seats(env: &mut Env, cell: CellId, from: Contact) -> bool {
+    if !env.net.world.contains(cell) || !env.net.is_small_world() && !env.routes.is_voter(&env.net, cell, from.id) {
+        return false;
+    }
+    let is_admitted = env.net.lineages.is_admitted(from.id);
+    if !is_admitted {
+        env.net.ask_lineage(&from);
+    }
+    is_admitted
+}
