@@ -1,5 +1,6 @@
 //! A replica on disk: a few fixed slots, and one for each entry after the checkpoint.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -100,6 +101,40 @@ impl Stored {
     }
 }
 
+/// What can be read of a replica's slots in a damaged file. Each has the number of holes that lie before it there.
+#[derive(Default)]
+pub struct Fragments(pub BTreeMap<u64, (usize, Bytes)>);
+
+impl Fragments {
+    /// The checkpoint, the entries that are sure to follow from it, and how many of those are known to be committed.
+    pub fn log(&self) -> Option<(Checkpoint, Vec<Entry>, usize)> {
+        let (run, checkpoint) = self.0.get(&CHECKPOINT)?;
+        let checkpoint = Checkpoint::read(checkpoint).filter(|it| it.index.0 < NUMBER_LIMIT)?;
+        let (mut entries, mut before) = (Vec::new(), (*run, checkpoint.epoch));
+        while let Some((run, entry)) = self.0.get(&entry_slot(Index(checkpoint.index.0 + 1 + entries.len() as u64)))
+            && let Ok(entry) = decode::<Entry>(entry)
+            // An entry before a hole may have been replaced within it, but not by its own epoch's coordinator.
+            && (entry.epoch == before.1 || entry.epoch > before.1 && (*run == before.0 || entries.is_empty()))
+        {
+            before = (*run, entry.epoch);
+            entries.push(entry);
+        }
+        let committed = self.pledges().filter(|(run, _)| *run == before.0).map_or(0, |(_, it)| it.committed.0);
+        let committed = entries.len().min(committed.saturating_sub(checkpoint.index.0) as usize);
+        Some((checkpoint, entries, committed))
+    }
+
+    /// The last entry of which there is a trace.
+    pub fn reached(&self) -> Option<Index> {
+        let last = self.0.keys().next_back().and_then(|slot| slot.checked_sub(SPARE.end)).map(Index);
+        last.max(self.pledges().map(|(_, pledges)| pledges.committed))
+    }
+
+    fn pledges(&self) -> Option<(usize, Pledges)> {
+        self.0.get(&PLEDGES).and_then(|(run, pledges)| Some((*run, decode(pledges).ok()?)))
+    }
+}
+
 pub(crate) fn roster_record(me: MemberId, roster: &Roster) -> Bytes {
     encode(&(me, roster))
 }
@@ -122,6 +157,22 @@ mod tests {
             .with::<Entry>();
         let slots = [PLEDGES, ROSTER, CHECKPOINT, entry_slot(Index(0))];
         formats::check!("records", wire::DISK_VERSION, format!("{schema}\nslots {slots:?}\n"));
+    }
+
+    #[test]
+    fn entries_are_joined_across_a_hole_only_within_one_epoch() {
+        let first = Image::first(Roster::of_voters(&[]), Bytes::new(), Default::default()).checkpoint;
+        let kept = |entries: &[(u64, usize, u64)]| {
+            let entry = |&(after, run, epoch): &(u64, usize, u64)| {
+                let entry = Entry { epoch: Epoch(epoch), payload: Payload::Data(Bytes::new()) };
+                (entry_slot(Index(first.index.0 + after)), (run, encode(&entry)))
+            };
+            let slots = entries.iter().map(entry).chain([(CHECKPOINT, (0, encode(&first)))]);
+            Fragments(slots.collect()).log().unwrap().1.len()
+        };
+        assert_eq!(kept(&[(1, 0, 2), (2, 1, 2), (3, 1, 3)]), 3);
+        assert_eq!(kept(&[(1, 0, 2), (2, 1, 3)]), 1);
+        assert_eq!(kept(&[(1, 0, 2), (3, 1, 2)]), 1);
     }
 
     #[test]

@@ -13,12 +13,13 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use os::Positioned;
-use peer::backup::Snapshot;
+use peer::backup::{Salvage, Snapshot};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, ChunkRef, DISK_VERSION, Hash, RulesId, World};
+use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, Hash, Index, RulesId, World};
 
 use crate::error::{At, Error};
-use crate::{Chunks, Copies, files, log, read_profile};
+use crate::log::salvage::{self, Remains};
+use crate::{Chunks, Copies, Records, files, log, read_profile};
 
 const MAGIC: [u8; 8] = *b"driftbak";
 const HEADER: usize = MAGIC.len() + 2;
@@ -36,14 +37,24 @@ pub(crate) struct Manifest {
 pub struct Source {
     pub world: World,
     pub snapshots: Vec<Snapshot>,
+    /// Only a source that was [salvaged](Self::salvage) has any.
+    pub damage: Vec<Damage>,
     path: PathBuf,
     chunks: Shelf,
+}
+
+/// A log of which not all could be read.
+pub struct Damage {
+    pub log: PathBuf,
+    pub unreadable_bytes: u64,
+    /// The last entry of each cell of which it has any trace.
+    pub reached: BTreeMap<CellId, Index>,
 }
 
 enum Shelf {
     /// Where each chunk begins, and its length.
     File(File, BTreeMap<Hash, (u64, u32)>),
-    Folder([Chunks; 2]),
+    Folder([Chunks; 3]),
 }
 
 impl Source {
@@ -52,11 +63,31 @@ impl Source {
         if !path.metadata().at(path)?.is_dir() {
             return Self::open_file(path, rules);
         }
-        let world = read_profile(path, rules)?.ok_or_else(|| Error::NoBackup(path.to_owned()))?.world;
-        let records = Vec::from_iter(log::read_whole(path)?.0);
-        let copies = Copies::of(path);
+        Self::open_folder(path, world_in(path, rules)?, log::read_whole(path)?)
+    }
+
+    /// The same, but it takes whatever can be read of a folder's damaged log, and of those that were set aside.
+    pub fn salvage(path: &Path, rules: RulesId) -> Result<Self, Error> {
+        let (mut source, own) = match Self::open(path, rules) {
+            Err(Error::DamagedSource(log)) if path.is_dir() => {
+                (Self::open_folder(path, world_in(path, rules)?, Records::default())?, Some(log))
+            }
+            opened => (opened?, None),
+        };
+        for log in salvage::set_aside_in(path).chain(own) {
+            let remains = Remains::of(&log).at(&log)?;
+            let Salvage { snapshots, reached } = remains.salvage();
+            source.snapshots.extend(snapshots);
+            source.damage.push(Damage { log, unreadable_bytes: remains.unreadable, reached });
+        }
+        Ok(source)
+    }
+
+    fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {
+        let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
         let snapshots = Snapshot::all_in(&records).chain(copies.snapshots().at(path)?).collect();
-        Ok(Self { world, snapshots, path: path.to_owned(), chunks: Shelf::Folder([Chunks::of(path), copies.chunks()]) })
+        let chunks = Shelf::Folder([Chunks::of(path), copies.chunks(), salvage::chunks_kept_in(path)]);
+        Ok(Self { world, snapshots, damage: Vec::new(), path: path.to_owned(), chunks })
     }
 
     fn open_file(path: &Path, rules: RulesId) -> Result<Self, Error> {
@@ -91,7 +122,7 @@ impl Source {
         if offset != start || world.width == 0 || world.cells == 0 {
             return Err(damaged());
         }
-        Ok(Self { world, snapshots, path: path.to_owned(), chunks: Shelf::File(file, places) })
+        Ok(Self { world, snapshots, damage: Vec::new(), path: path.to_owned(), chunks: Shelf::File(file, places) })
     }
 
     /// `None` unless it has a sound one.
@@ -101,10 +132,14 @@ impl Source {
                 let contents = places.get(&hash).map(|&(offset, len)| read_at(file, offset, len.into()));
                 contents.transpose().map(|contents| contents.filter(|it| Hash::of(it) == hash).map(Bytes::from))
             }
-            Shelf::Folder(both) => both.iter().find_map(|chunks| chunks.read(hash).transpose()).transpose(),
+            Shelf::Folder(all) => all.iter().find_map(|chunks| chunks.read(hash).transpose()).transpose(),
         };
         found.at(&self.path)
     }
+}
+
+fn world_in(folder: &Path, rules: RulesId) -> Result<World, Error> {
+    Ok(read_profile(folder, rules)?.ok_or_else(|| Error::NoBackup(folder.to_owned()))?.world)
 }
 
 fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {

@@ -9,13 +9,14 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use peer::{Batch, Guard, Input, Key, Limits};
+use peer::{Batch, Edit, Guard, Input, Key, Limits};
 use wire::{Blob, Bytes, ChunkRef, Hash, Set};
 
 use crate::error::{At, Error};
 use crate::guard::{self, Witnesses};
+use crate::log::salvage::Remains;
 use crate::quota::{Quota, taken_by};
-use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, Folder, LOG_FILE, Log, Outside, log};
+use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, DAMAGED_LOG_FILE, Folder, LOG_FILE, Log, Outside, log};
 
 /// Soon enough that a disk with room again is back before its seats are missed for long.
 const RETRY: Duration = Duration::from_millis(200);
@@ -54,7 +55,14 @@ impl Disk {
         let folder = folder.path();
         guard::notice_a_move(folder).at(folder)?;
         let (mut log, records) = Log::open(folder)?;
-        let mut records = records.0.into_iter().collect();
+        let mut records = Vec::from_iter(records.0);
+        if records.is_empty()
+            && let Ok(remains) = Remains::of(&folder.join(DAMAGED_LOG_FILE))
+        {
+            records = remains.own_records();
+            log.commit(&Vec::from_iter(records.iter().map(|(key, value)| Edit::Put(*key, value.clone()))))
+                .at(folder)?;
+        }
         let (witnesses, guard) = Witnesses::open(folder, outside, &mut records).at(folder)?;
         let chunks = Chunks::of(folder);
         // The limit counts a file once for each of its names.

@@ -13,6 +13,9 @@ use crate::error::{At, Error};
 /// Ends the name of a file that is still being written.
 pub const DRAFT: &str = "draft";
 
+/// Far more than a profile takes, even with a long invite.
+const LONGEST_COPY: usize = 16 << 10;
+
 /// Writes a file without waiting for the disk.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<File> {
     let mut file = os::create_private(path)?;
@@ -50,7 +53,10 @@ pub fn read_triplicate<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Er
     let (a, rest) = bytes.split_at(bytes.len() / 3);
     let (b, c) = rest.split_at(a.len());
     let vote: Vec<u8> = a.iter().zip(b).zip(c).map(|((a, b), c)| a & b | a & c | b & c).collect();
-    let sound = [a, b, c, &vote].into_iter().find_map(|copy| {
+    // In a file that has been cut short or added to, the copies are no longer its thirds.
+    let of_length = |len: usize| bytes.chunks_exact(len).take(3).chain(bytes.rchunks_exact(len).take(3));
+    let of_any_length = (1..=bytes.len().min(LONGEST_COPY)).flat_map(of_length);
+    let sound = [a, b, c, &vote].into_iter().chain(of_any_length).find_map(|copy| {
         let (copy, checksum) = copy.split_last_chunk()?;
         copy.split_first_chunk().filter(|_| xxh3_64(copy) == u64::from_le_bytes(*checksum))
     });
@@ -65,6 +71,20 @@ pub fn read_triplicate<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Er
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_small_file_of_the_wrong_length_is_read_while_one_copy_is_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, sound) = (dir.path().join("key"), triplicate(&[7u8; 32]));
+        for at in sound.len() / 3..sound.len() {
+            let (before, after) = sound.split_at(at);
+            let (cut_at_the_front, gapped) = (sound[sound.len() - at..].to_vec(), [before, &after[1..]].concat());
+            for bytes in [before.to_vec(), cut_at_the_front, gapped, [&sound, after].concat()] {
+                write(&path, &bytes).unwrap();
+                assert_eq!(read_triplicate::<[u8; 32]>(&path).unwrap(), Some([7; 32]));
+            }
+        }
+    }
 
     #[test]
     fn a_small_file_survives_a_flipped_bit_in_every_copy_but_not_the_same_one() {

@@ -4,7 +4,8 @@
 //! | --- | --- | --- |
 //! | `key` | the private key | mended from its own three copies |
 //! | `profile` | the world, the invite, the name and the addresses | the same |
-//! | `log` | every record ([`Log`]) | set aside as `log.damaged`; the peer starts with no records |
+//! | `log` | every record ([`Log`]) | set aside as `log.damaged`; the peer starts with no replicas |
+//! | `damaged/` | the chunks of a damaged log, and any that was set aside before it | |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | removed when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
 //! | `anchor-NUMBER` | nothing; it shows that the folder is no copy | the folder counts as a copy |
@@ -29,7 +30,7 @@ mod quota;
 mod records;
 mod seed;
 
-pub use backup::{Draft, Source};
+pub use backup::{Damage, Draft, Source};
 pub use chunks::Chunks;
 pub use copies::Copies;
 pub use disk::{Contents, Disk};
@@ -44,5 +45,6 @@ pub const KEY_FILE: &str = "key";
 pub const PROFILE_FILE: &str = "profile";
 pub const LOG_FILE: &str = "log";
 pub const DAMAGED_LOG_FILE: &str = "log.damaged";
+pub const DAMAGED_DIR: &str = "damaged";
 pub const CHUNKS_DIR: &str = "chunks";
 pub const COPIES_DIR: &str = "copies";

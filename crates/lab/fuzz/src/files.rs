@@ -74,6 +74,8 @@ fn log_file(input: &[u8]) -> Vec<u8> {
         match part.split_first() {
             Some((0, header)) => file.extend(checksummed(header)),
             Some((1, body)) => {
+                let masks = (file.len() as u64..).step_by(8).map(|at| xxh3_64_with_seed(&at.to_le_bytes(), SALT));
+                let body = &Vec::from_iter(body.iter().zip(masks.flat_map(u64::to_le_bytes)).map(|(a, b)| a ^ b));
                 let place = (file.len() as u128) << 32 | body.len() as u128;
                 file.extend((body.len() as u32).to_le_bytes());
                 file.extend((xxh3_64_with_seed(&place.to_le_bytes(), SALT) as u32).to_le_bytes());

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use game::Game;
 use peer::backup::{Losses, NewWorld, Survey};
-use store::{Chunks, Marks, Profile, Seed, Source};
+use store::{Chunks, Damage, Marks, Profile, Seed, Source};
 use wire::{Admission, Bytes, Contact, Hash, Identity, Secrets, World};
 
 use super::some_of;
@@ -32,7 +32,7 @@ impl Refounding {
     ) -> Result<Self> {
         let mut sources = Vec::<Source>::new();
         for path in paths {
-            let source = Source::open(path, game.id())?;
+            let source = Source::salvage(path, game.id())?;
             let (path, first) = (path.display(), paths[0].display());
             let is_alike = sources.first().is_none_or(|first| first.world == source.world);
             ensure!(is_alike, "{path} is of another world than {first}, and worlds never mix. Nothing was changed");
@@ -92,7 +92,8 @@ impl Refounding {
         let size = format!("{} cells and {} avatars", new.cells(), new.avatars.len());
         sheet.section("Founded", [format!("world {:.8} from the copies of world {old:.8}", new.world.id()), size]);
         describe(&new.losses, &mut sheet);
-        sheet.section("Lost", (new.losses == Losses::default()).then(|| "nothing that the copies show".into()));
+        let is_whole = describe_damage(&self.sources, &mut sheet) && new.losses == Losses::default();
+        sheet.section("Lost", is_whole.then(|| "nothing that the copies show".into()));
         let own = match new.avatars.get(&identity.id()) {
             Some(cell) => format!("Yours is in cell {cell}."),
             None => "This folder's key has none, so it plays as a newcomer.".into(),
@@ -106,6 +107,28 @@ impl Refounding {
 
 fn find(sources: &[Source], hash: Hash) -> Result<Option<Bytes>> {
     Ok(sources.iter().find_map(|source| source.chunk(hash).transpose()).transpose()?)
+}
+
+/// Returns whether the copies have every entry of which a damaged log has any trace.
+fn describe_damage(sources: &[Source], sheet: &mut Sheet) -> bool {
+    let snapshots = || sources.iter().flat_map(|source| &source.snapshots);
+    let end = |cell| snapshots().filter(|it| it.cell == cell).map(|it| it.end().0).max().unwrap_or(0);
+    let mut is_whole = true;
+    for Damage { log, unreadable_bytes, reached } in sources.iter().flat_map(|source| &source.damage) {
+        let lacking = reached.iter().filter(|&(&cell, last)| last.0 > end(cell));
+        let lacking: Vec<_> = lacking.map(|(&cell, last)| format!("{} of cell {cell}", last.0 - end(cell))).collect();
+        let gone = match lacking.is_empty() {
+            true => "Every entry that the rest of it mentions is kept.".into(),
+            false => format!("The last entries are in no copy, and are lost: {}.", some_of(lacking.iter())),
+        };
+        let words = "If they were the last that was written of a cell, that is lost without a trace.";
+        sheet.section(
+            "Damaged",
+            wrap(&format!("{unreadable_bytes} bytes of {} cannot be read. {gone} {words}", log.display())),
+        );
+        is_whole &= lacking.is_empty();
+    }
+    is_whole
 }
 
 pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {

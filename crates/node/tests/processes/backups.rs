@@ -205,7 +205,6 @@ async fn a_damaged_backup_or_folder_gets_a_clear_error_and_changes_nothing() {
     bytes = fs::read(&log).unwrap();
     bytes[200] ^= 1;
     fs::write(&log, &bytes).unwrap();
-    assert_fails(world.cli(1, &["new", "--from", &path(world.folder(0))]).await, 1, "log is damaged");
     assert_fails(world.cli(0, &["backup", &sound]).await, 1, "log is damaged");
     assert!(!world.folder(1).exists() && fs::read(&log).unwrap() == bytes);
     store::Source::open(sound.as_ref(), rules::id()).unwrap();
@@ -264,5 +263,29 @@ async fn among_thirty_friends_each_folder_alone_has_the_whole_world() {
         let new = refound(&world, &[&file]).await;
         belongings.check(new.client(0)).await;
         assert_eq!(fresh(new.client(0)).await.mural, mural);
+    }
+}
+
+#[tokio::test]
+async fn a_lone_voters_world_is_founded_anew_from_its_damaged_log_before_or_after_that_is_set_aside() {
+    let (mut old, mut belongings) = (World::of(1).await, Belongings::default());
+    gather(old.client(0), "driftwood").await;
+    belongings.say(old.client(0), "before the damage".into()).await;
+    old.stop(0, Signal::TERM).await;
+    let (folder, log) = (old.folder(0), old.folder(0).join(store::LOG_FILE));
+    let mut bytes = fs::read(&log).unwrap();
+    bytes[30] ^= 1;
+    fs::write(&log, &bytes).unwrap();
+    let _ = fs::remove_dir_all(folder.join(store::COPIES_DIR));
+
+    for is_set_aside in [false, true] {
+        if is_set_aside {
+            old.start(0, &["run"]);
+            eventually("the peer to start", async || old.client(0).status().await.ok()).await;
+            assert!(old.cli(0, &["doctor"]).await.out.contains("--from"));
+        }
+        let new = refound(&old, &[&path(folder.clone())]).await;
+        belongings.check(new.client(0)).await;
+        assert!(new.output(0).contains("Damaged"), "{}", new.output(0));
     }
 }

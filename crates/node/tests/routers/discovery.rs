@@ -39,7 +39,7 @@ fn a_guests_host_name_is_remembered_and_looked_up_until_it_leads_somewhere_and_g
     talk(&net, &mut said);
     let invite = net.invite(founder);
     eventually("the name to be on disk", || {
-        let log = std::fs::read(net.folder(founder).join(store::LOG_FILE)).ok()?;
+        let log = wire::encode(&store::Tail::of(&net.folder(founder)).poll().ok()?.edits);
         String::from_utf8_lossy(&log).contains("ada.example").then_some(())
     });
 

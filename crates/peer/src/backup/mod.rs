@@ -25,6 +25,7 @@
 //! outdated. If they never were committed, they are a future that nothing else contradicts.
 
 mod refound;
+mod salvage;
 mod set_back;
 mod survey;
 #[cfg(test)]
@@ -33,6 +34,7 @@ mod tests;
 use group::records::Stored;
 use group::{Checkpoint, Entry, Group, Image};
 pub use refound::{Losses, NewWorld};
+pub use salvage::Salvage;
 use serde::{Deserialize, Serialize};
 pub use survey::{Survey, UnreadableCell};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
@@ -78,6 +80,11 @@ impl Snapshot {
     /// By Raft's rule for elections, so the newer has every committed entry of the older.
     pub fn is_newer_than(&self, other: &Self) -> bool {
         self.age() > other.age()
+    }
+
+    /// The last entry that it has, committed or not.
+    pub fn end(&self) -> Index {
+        self.index(self.entries.len())
     }
 
     fn age(&self) -> (Epoch, Index, Index) {

@@ -2,11 +2,14 @@
 //!
 //! ```text
 //! file   "driftlog" | version u16 | salt u64 | checksum u64 | frame...
-//! frame  length u32 | check u32 of (salt, offset, length) | checksum u64 of the body | body: edits, in postcard
+//! frame  length u32 | check u32 of (salt, offset, length) | checksum u64 of the body | body: edits, in postcard, masked
 //! ```
 //!
 //! The check ties a frame to its place in its file, so nothing that a player writes can pass for a frame, and so that
 //! a search for one costs the same small amount at every offset.
+//!
+//! The mask differs from file to file. Without it a player could have the same bytes written into every voter's log, and
+//! with a virus's signature have them all quarantined at once. It keeps nothing secret.
 
 use std::fs::File;
 use std::io;
@@ -52,6 +55,13 @@ impl Salt {
         getrandom::u64().map(Self).map_err(|error| io::Error::other(error.to_string()))
     }
 
+    /// That of a file whose header may be damaged. A flipped bit in the salt itself is found by the header's checksum.
+    pub fn salvage(file: &File) -> io::Result<Self> {
+        let bytes = read_array::<{ START as usize }>(file, 0)?.unwrap_or_default();
+        let read = u64::from_le_bytes(std::array::from_fn(|i| bytes[10 + i]));
+        Ok((0..u64::BITS).map(|bit| Self(read ^ 1 << bit)).find(|salt| salt.header() == bytes).unwrap_or(Self(read)))
+    }
+
     pub fn header(self) -> Vec<u8> {
         self.header_for(DISK_VERSION)
     }
@@ -65,6 +75,7 @@ impl Salt {
     /// The frame that holds `body` at `offset`.
     pub fn frame(self, offset: u64, body: &[u8]) -> io::Result<Vec<u8>> {
         let len = u32::try_from(body.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
+        let body = &self.masked(offset, body.to_vec());
         let checksum = xxh3_64_with_seed(body, self.0);
         Ok([&len.to_le_bytes()[..], &self.check(offset, len), &checksum.to_le_bytes(), body].concat())
     }
@@ -79,22 +90,31 @@ impl Salt {
         }
         let mut body = vec![0; len];
         let whole = fill(file, &mut body, offset + HEAD as u64)?;
-        Ok((whole && head[8..] == xxh3_64_with_seed(&body, self.0).to_le_bytes()).then_some(body))
+        Ok((whole && head[8..] == xxh3_64_with_seed(&body, self.0).to_le_bytes()).then(|| self.masked(offset, body)))
     }
 
-    /// Whether a sound frame begins anywhere after `offset`.
-    pub fn any_frame_after(self, file: &File, offset: u64) -> io::Result<bool> {
+    /// Where the first sound frame after `offset` begins.
+    pub fn frame_after(self, file: &File, offset: u64) -> io::Result<Option<u64>> {
         let end = file.metadata()?.len();
         for start in (offset + 1..end).step_by(WINDOW) {
             let mut window = vec![0; (end - start).min((WINDOW + HEAD) as u64) as usize];
             file.read_exact_at(&mut window, start)?;
             for (at, head) in (start..).zip(window.array_windows::<HEAD>()) {
                 if *head != [0; HEAD] && self.length(at, head).is_some() && self.body_at(file, at)?.is_some() {
-                    return Ok(true);
+                    return Ok(Some(at));
                 }
             }
         }
-        Ok(false)
+        Ok(None)
+    }
+
+    /// Masking twice gives the bytes back.
+    fn masked(self, offset: u64, mut body: Vec<u8>) -> Vec<u8> {
+        for (word, at) in body.chunks_mut(8).zip((offset..).step_by(8)) {
+            let mask = xxh3_64_with_seed(&at.to_le_bytes(), self.0).to_le_bytes();
+            word.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        }
+        body
     }
 
     fn length(self, offset: u64, head: &[u8; HEAD]) -> Option<usize> {

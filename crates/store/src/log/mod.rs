@@ -7,7 +7,8 @@
 //! for everything in front of it. After each fsync an empty frame, the *seal*, is written behind the commit to vouch
 //! for that too; the next commit overwrites it. An unsound frame with nothing sound behind it was therefore torn by a
 //! crash and never acknowledged, and is dropped. Any other is damage, and then *no* record is believed: a peer with no
-//! records is safe, and one with a hole in them is not.
+//! records is safe, and one with a hole in them is not. The file is set aside, and a new world can be made of what is left
+//! in it ([`salvage`]).
 //!
 //! **Compaction.** A thread of its own turns the frames so far into the snapshot of a new file. The next commit copies
 //! the few frames that came meanwhile, and renames the new file over the old. Under a limit on the disk the log pays for
@@ -15,6 +16,7 @@
 
 mod format;
 mod read;
+pub(crate) mod salvage;
 #[cfg(test)]
 mod tests;
 
@@ -33,7 +35,7 @@ use wire::Bytes;
 
 use crate::error::{At, Error};
 use crate::quota::Quota;
-use crate::{DAMAGED_LOG_FILE, LOG_FILE, Records, files};
+use crate::{LOG_FILE, Records, files};
 
 /// Zeros are written this far ahead, so that most fsyncs change no metadata and skip the file system's own journal.
 const ROOM_AHEAD: usize = 128 << 10;
@@ -93,8 +95,7 @@ impl Log {
                 Header::Damaged => None,
             };
             if found.is_none() {
-                let aside = folder.join(DAMAGED_LOG_FILE);
-                os::rename(&path, &aside).at(&path)?;
+                let aside = salvage::set_aside(folder).at(&path)?;
                 tracing::error!(aside = %aside.display(), "the log is damaged; starting without it, to catch up from others");
             }
         }
@@ -230,7 +231,7 @@ impl Segment {
     fn recover(file: File, salt: Salt) -> io::Result<Option<(Self, Records)>> {
         let (mut cursor, mut records) = (Cursor::start(salt), Records::default());
         cursor.read(&file, u64::MAX, &mut records)?;
-        if cursor.next == START || salt.any_frame_after(&file, cursor.next)? {
+        if cursor.next == START || salt.frame_after(&file, cursor.next)?.is_some() {
             return Ok(None);
         }
         let mut segment = Self { file, salt, end: cursor.next, room: cursor.next };

@@ -48,7 +48,7 @@ pub fn read_whole(folder: &Path) -> Result<Records, Error> {
     };
     cursor.read(&file, u64::MAX, &mut records).at(&path)?;
     let end = cursor.next;
-    if end == START || cursor.salt.any_frame_after(&file, end).at(&path)? {
+    if end == START || cursor.salt.frame_after(&file, end).at(&path)?.is_some() {
         // Unless those frames have been written meanwhile, and so has the one in between.
         cursor.read(&file, u64::MAX, &mut records).at(&path)?;
         if cursor.next == end {

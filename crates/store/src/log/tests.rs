@@ -61,6 +61,29 @@ fn a_flipped_bit_in_anything_acknowledged_leaves_no_records_and_keeps_the_eviden
 }
 
 #[test]
+fn one_flipped_bit_costs_at_most_its_own_commit_and_no_damaged_log_replaces_another() {
+    let (dir, bytes, last) = three_commits();
+    for at in 0..last.end {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1 << (at % 8);
+        reopen_with(&dir, &flipped);
+        let kept = slots(&salvage::Remains::of(&dir.path().join("log.damaged")).unwrap().records());
+        assert!([&[0, 1, 2, 3][..], &[1, 2, 3], &[0, 2, 3], &[0, 1]].contains(&&kept[..]), "{kept:?} at {at}");
+        assert_eq!(salvage::set_aside_in(dir.path()).count(), at + 1);
+    }
+}
+
+#[test]
+fn what_a_player_wrote_is_not_in_the_file_as_it_was_written() {
+    let (dir, signature) = (tempdir().unwrap(), b"what a scanner looks for");
+    let record = (Key { shelf: 1, slot: 0 }, Bytes::from_static(signature));
+    Log::open(dir.path()).unwrap().0.commit(&[Edit::Put(record.0, record.1.clone())]).unwrap();
+    for file in [fs::read(dir.path().join(LOG_FILE)).unwrap(), image(vec![record]).unwrap()] {
+        assert!(!file.windows(signature.len()).any(|bytes| bytes == signature));
+    }
+}
+
+#[test]
 fn a_log_of_another_version_is_refused_and_left_alone() {
     let dir = tempdir().unwrap();
     let bytes = Salt::draw().unwrap().header_for(999);

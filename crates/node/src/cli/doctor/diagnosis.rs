@@ -86,13 +86,20 @@ pub fn disk(storage: &Storage) -> Vec<Finding> {
 }
 
 /// A log that was set aside. Others have made up for it only if the player has been found again.
-pub fn damage(log: &Path, is_in_play: bool) -> Finding {
-    let log = log.display();
+pub fn damage(folder: &Path, is_in_play: bool) -> Finding {
+    let [log, chunks] = [store::DAMAGED_LOG_FILE, store::DAMAGED_DIR].map(|name| folder.join(name));
+    let (folder, log, chunks) = (folder.display(), log.display(), chunks.display());
     let said = if is_in_play {
-        (Notable, format!("It once damaged the log, and other peers made up for that. Check it, and delete {log}."))
+        let words = "It once damaged the log, and the world has gone on with what other peers had. Check the disk";
+        (Notable, format!("{words}. If nothing is missing, delete {log}, and {chunks} if there is one."))
     } else {
-        let words = "Ask your friends to come online. If this peer was the last to leave, restore its newest backup";
-        (Problem, format!("It has damaged the log. {words}. Keep {log}: it may be the only copy of the world."))
+        let words = format!(
+            "It has damaged the log. Keep {log}: it may be the only copy of the world. Ask your friends to come online, \
+             since they give back what they have. If that does not open the world, found it anew from all that can be \
+             read, which says what is lost: run `driftmoor key export --dir {folder} | driftmoor key import --dir NEW`, \
+             and then `driftmoor new --from {folder} --dir NEW`."
+        );
+        (Problem, words)
     };
     Finding::about("Disk", said)
 }

@@ -56,7 +56,7 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
     findings.extend(diagnosis::disk(&storage));
     let (answer, damaged_log) = (ask(dir).await, dir.join(store::DAMAGED_LOG_FILE));
     let is_in_play = answer.as_ref().is_ok_and(|(status, _)| status.cell.is_some());
-    findings.extend(damaged_log.exists().then(|| diagnosis::damage(&damaged_log, is_in_play)));
+    findings.extend(damaged_log.exists().then(|| diagnosis::damage(dir, is_in_play)));
     findings.push(diagnosis::clock(set_back.unwrap_or_default()));
     match answer {
         Ok((status, invite)) => {

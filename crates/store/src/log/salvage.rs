@@ -1,0 +1,112 @@
+//! Reading what is left of a damaged log. No replica may be run from it, since it has holes: see [`peer::backup::Salvage`].
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use peer::backup::Salvage;
+use peer::{Edit, Key, stored};
+use wire::Bytes;
+
+use super::format::{HEAD, START, Salt};
+use crate::{Chunks, DAMAGED_DIR, DAMAGED_LOG_FILE, LOG_FILE, Records, files};
+
+/// Every sound frame of a log file.
+pub struct Remains {
+    /// The edits between one hole and the next.
+    runs: Vec<Vec<Edit>>,
+    /// How many bytes lie in the holes.
+    pub unreadable: u64,
+}
+
+impl Remains {
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let salt = Salt::salvage(&file)?;
+        let (mut runs, mut run, mut next, mut unreadable) = (Vec::new(), Vec::new(), START, 0);
+        loop {
+            match salt.body_at(&file, next).or_else(nothing_if_bad)? {
+                Some(body) if body.is_empty() => break,
+                Some(body) => {
+                    next += (HEAD + body.len()) as u64;
+                    run.extend(wire::decode::<Vec<Edit>>(&body).unwrap_or_default());
+                }
+                None => {
+                    let Some(sound) = salt.frame_after(&file, next).or_else(nothing_if_bad)? else { break };
+                    runs.push(std::mem::take(&mut run));
+                    (unreadable, next) = (unreadable + sound - next, sound);
+                }
+            }
+        }
+        if next == START {
+            unreadable = file.metadata()?.len();
+        }
+        runs.push(run);
+        Ok(Self { runs, unreadable })
+    }
+
+    pub fn salvage(&self) -> Salvage {
+        Salvage::of(&self.runs)
+    }
+
+    pub(super) fn records(&self) -> Records {
+        let mut records = Records::default();
+        records.extend(self.runs.iter().flatten().cloned());
+        records
+    }
+
+    /// Those of the peer's own records that are of use however old they are.
+    pub fn own_records(&self) -> Vec<(Key, Bytes)> {
+        self.records().0.into_iter().filter(|(key, _)| stored::outlives_the_log(*key)).collect()
+    }
+
+    /// The peer will erase the chunks that its new log does not name. So those of each cell whose group may have nobody
+    /// else get a second name.
+    fn keep_chunks(&self, folder: &Path) -> io::Result<()> {
+        let (records, hosted, kept) = (self.records(), Chunks::of(folder), chunks_kept_in(folder));
+        for snapshot in self.salvage().snapshots {
+            let key = stored::group_key(snapshot.cell);
+            let group = records.0.get(&key).and_then(|roster| stored::group(key, roster));
+            for chunk in snapshot.chunks().iter().filter(|_| group.as_ref().is_none_or(|it| it.1.voters.len() <= 2)) {
+                let (from, to) = (hosted.path(chunk.hash), kept.path(chunk.hash));
+                if from.exists() && !to.exists() {
+                    kept.create_dir()?;
+                    fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn nothing_if_bad<T>(error: io::Error) -> io::Result<Option<T>> {
+    if os::is_bad_medium(&error) { Ok(None) } else { Err(error) }
+}
+
+pub fn chunks_kept_in(folder: &Path) -> Chunks {
+    Chunks::of(&folder.join(DAMAGED_DIR))
+}
+
+fn earlier(folder: &Path, number: u32) -> PathBuf {
+    folder.join(DAMAGED_DIR).join(format!("{LOG_FILE}.{number}"))
+}
+
+/// Every log that has been set aside in this folder.
+pub fn set_aside_in(folder: &Path) -> impl Iterator<Item = PathBuf> {
+    let earlier = (1..).map(|number| earlier(folder, number)).take_while(|path| path.exists());
+    earlier.chain(Some(folder.join(DAMAGED_LOG_FILE)).filter(|path| path.exists()))
+}
+
+/// Takes the log out of use, and destroys nothing: not even one that was set aside before.
+pub fn set_aside(folder: &Path) -> io::Result<PathBuf> {
+    let (path, aside) = (folder.join(LOG_FILE), folder.join(DAMAGED_LOG_FILE));
+    if let Err(error) = Remains::of(&path).and_then(|remains| remains.keep_chunks(folder)) {
+        tracing::warn!(%error, "could not keep the chunks of the damaged log");
+    }
+    if files::if_found(aside.metadata())?.is_some() {
+        os::create_private_dir(&folder.join(DAMAGED_DIR))?;
+        let number = set_aside_in(folder).count() as u32;
+        os::rename(&aside, &earlier(folder, number))?;
+    }
+    os::rename(&path, &aside).map(|()| aside)
+}
