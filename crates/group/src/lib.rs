@@ -47,7 +47,7 @@ pub use group::{Group, Role};
 pub use history::{Chain, Position};
 pub use log::{Entry, Image, Payload};
 pub use message::Message;
-pub use restart::{Doubt, OwnersWord};
+pub use restart::{Doubt, Era, OwnersWord};
 pub use roster::{Change, Member, Roster};
 pub use succession::Rank;
 #[cfg(doc)]

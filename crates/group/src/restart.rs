@@ -55,6 +55,25 @@ impl Life {
     }
 }
 
+/// A long run of epochs. A history that gives up its end goes on in a later era, drawn at random, so that whatever
+/// numbers it gives out again can be told from those that the lost end gave out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(u64);
+
+impl Era {
+    /// Far more than a cell has elections, and few enough for epochs to stay exact in JSON.
+    const EPOCHS: u64 = 1_000_000;
+    const LONGEST_LEAP: u64 = 100_000;
+
+    pub fn of(epoch: Epoch) -> Self {
+        Self(epoch.0 / Self::EPOCHS)
+    }
+
+    fn leap(epoch: Epoch, rng: &mut Rng) -> Epoch {
+        Epoch((Self::of(epoch).0 + rng.u64(1..=Self::LONGEST_LEAP)) * Self::EPOCHS)
+    }
+}
+
 /// The latest known life of each member that has had more than one. Usually empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lives(Vec<(MemberId, Life)>);
@@ -398,6 +417,7 @@ impl Group {
         };
         if may_go_on {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch).fold(self.node.epoch(), Epoch::max);
+            let epoch = if accepts_loss && confirmation.needs_poll { Era::leap(epoch, &mut self.rng) } else { epoch };
             self.node.become_follower(epoch, None);
             // We may have voted in this epoch, and cannot know for whom.
             self.node.abstain();

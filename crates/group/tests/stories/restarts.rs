@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Change, Doubt, Notable, OwnersWord, Role};
+use driftmoor_group::{Change, Doubt, Era, Group, Notable, OwnersWord, Role};
 
 use crate::crew::{Crew, Disk, seat};
 
@@ -436,4 +436,19 @@ fn two_old_disks_that_wait_for_each_other_go_on_once_one_owner_accepts_the_loss(
     crew.run_for(A_WHILE);
     assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss)));
     crew.assert_agreed("ABC");
+}
+
+#[test]
+fn a_history_that_gives_up_its_end_goes_on_in_another_era() {
+    let mut crew = Crew::of("A");
+    let era = Era::of(crew.group('A').epoch());
+    crew.crash("A");
+    let mut group =
+        crew.home('A').stored().map(|it| Group::resume(crew.now, it, false, crew.rng.fork(), <_>::default()));
+    group.iter_mut().for_each(|group| group.doubt_disk(Doubt::Outdated));
+    (crew.home('A').running, crew.home('A').group) = (true, group);
+    crew.drive('A');
+    assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss)));
+    crew.assert_agreed("A");
+    assert!(Era::of(crew.group('A').epoch()) > era);
 }

@@ -85,7 +85,7 @@ impl Survey {
         let (mut travellers, mut strays) = (Vec::new(), Vec::new());
         for state in chosen.values() {
             for (&number, (to, traveller)) in &state.border.outbound {
-                let is_taken = chosen.get(to).is_some_and(|to| to.border.has_taken(state.id(), number));
+                let is_taken = chosen.get(to).is_some_and(|to| to.border.has_taken(state.id(), number, traveller));
                 (if is_taken { &mut strays } else { &mut travellers }).push(Body::of(traveller, *to));
             }
         }

@@ -152,7 +152,7 @@ impl Survey {
         let mut bodies = Vec::from_iter(self.states().flat_map(State::residents));
         for state in self.states() {
             for (&number, &(cell, ref traveller)) in &state.border.outbound {
-                if self.cells.get(&cell).is_none_or(|to| !to.state().border.has_taken(state.id(), number)) {
+                if self.cells.get(&cell).is_none_or(|to| !to.state().border.has_taken(state.id(), number, traveller)) {
                     bodies.push((traveller.player, Whereabouts { cell, crossings: traveller.passport.crossings }));
                 }
             }

@@ -108,8 +108,12 @@ impl History {
                 Command::Arrive(other.id(), Box::new(other.border.delivery(number)?.1))
             }
             6 => {
-                let (&number, (to, _)) = rng.choice(&here.border.outbound)?;
-                cells[to.0 as usize].state.border.has_taken(here.id(), number).then_some(Command::Forget(number))?
+                let (&number, (to, traveller)) = rng.choice(&here.border.outbound)?;
+                cells[to.0 as usize]
+                    .state
+                    .border
+                    .has_taken(here.id(), number, traveller)
+                    .then_some(Command::Forget(number))?
             }
             _ => {
                 let (badge, action) = (badge?, encode(&some_action(here, rng)?));

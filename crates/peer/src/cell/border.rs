@@ -14,9 +14,13 @@
 //!
 //! Brackets are log entries. Before `Depart` the source has committed nothing, so a crossing that is cut short there
 //! needs no cleaning up: the reservation lapses by itself.
+//!
+//! A source that has gone back in time gives out numbers again. If its owner accepted that loss it is in another [`Era`],
+//! whose numbers are kept apart. If nobody noticed, the avatar is not taken, but nor is its delivery confirmed: see [`Receipt`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use group::Era;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Epoch, PlayerId, Tick};
 
@@ -58,7 +62,7 @@ pub(crate) struct Traveller {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Delivery {
     pub number: TransferNumber,
-    /// Every earlier transfer between these two cells is finished.
+    /// Every earlier transfer of its era between these two cells is finished.
     pub floor: TransferNumber,
     pub traveller: Traveller,
     /// The source's, at some time since the departure.
@@ -72,7 +76,7 @@ pub(crate) struct Border {
     pub outbound: BTreeMap<TransferNumber, (CellId, Traveller)>,
     /// Where avatars went, until their homes know.
     pub trails: BTreeMap<PlayerId, Whereabouts>,
-    taken: BTreeMap<CellId, Taken>,
+    taken: BTreeMap<(CellId, Era), Taken>,
     /// Places held, and until when.
     reserved: BTreeMap<PlayerId, Tick>,
     pub past: Past,
@@ -82,8 +86,19 @@ pub(crate) struct Border {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Taken {
     floor: TransferNumber,
-    above: BTreeSet<TransferNumber>,
+    above: BTreeMap<TransferNumber, (Epoch, PlayerId)>,
     last: Departure,
+}
+
+/// What a destination knows of a delivery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Receipt {
+    New,
+    Repeated,
+    /// Its number was finished with, so the source that sent that has no use for an answer. Most likely it is an echo.
+    Finished,
+    /// Its number was given to another departure, in another history of the source.
+    Forked,
 }
 
 impl Border {
@@ -97,7 +112,8 @@ impl Border {
     /// The message that completes an open transfer, and its destination.
     pub fn delivery(&self, number: TransferNumber) -> Option<(CellId, Delivery)> {
         let (to, traveller) = self.outbound.get(&number)?;
-        let (&floor, _) = self.outbound.iter().find(|(_, (other, _))| other == to)?;
+        let era = Era::of(traveller.epoch);
+        let (&floor, _) = self.outbound.iter().find(|(_, (other, it))| other == to && Era::of(it.epoch) == era)?;
         Some((*to, Delivery { number, floor, traveller: traveller.clone(), past: self.past.clone() }))
     }
 
@@ -111,23 +127,32 @@ impl Border {
 
     /// From each cell that has sent any.
     pub fn last_taken(&self) -> impl Iterator<Item = (CellId, Departure)> {
-        self.taken.iter().map(|(&from, taken)| (from, taken.last))
+        BTreeMap::from_iter(self.taken.iter().map(|(&(from, _), taken)| (from, taken.last))).into_iter()
     }
 
-    pub fn has_taken(&self, from: CellId, number: TransferNumber) -> bool {
-        self.taken.get(&from).is_some_and(|taken| number < taken.floor || taken.above.contains(&number))
+    pub fn receipt(&self, from: CellId, number: TransferNumber, traveller: &Traveller) -> Receipt {
+        let Some(taken) = self.taken.get(&(from, Era::of(traveller.epoch))) else { return Receipt::New };
+        match taken.above.get(&number) {
+            Some(&first) if first == (traveller.epoch, traveller.player) => Receipt::Repeated,
+            Some(_) => Receipt::Forked,
+            None if number >= taken.floor => Receipt::New,
+            None if traveller.epoch > taken.last.epoch => Receipt::Forked,
+            None => Receipt::Finished,
+        }
     }
 
-    /// Returns whether this is the first time.
-    pub(super) fn take(&mut self, from: CellId, departure: Departure, floor: TransferNumber) -> bool {
-        let number = departure.number;
-        let fresh = !self.has_taken(from, number);
-        let taken = self.taken.entry(from).or_default();
+    pub fn has_taken(&self, from: CellId, number: TransferNumber, traveller: &Traveller) -> bool {
+        matches!(self.receipt(from, number, traveller), Receipt::Repeated | Receipt::Finished)
+    }
+
+    /// For a delivery that is new.
+    pub(super) fn take(&mut self, from: CellId, departure: Departure, player: PlayerId, floor: TransferNumber) {
+        let Departure { number, epoch } = departure;
+        let taken = self.taken.entry((from, Era::of(epoch))).or_default();
         taken.floor = taken.floor.max(floor.min(number));
         taken.last = taken.last.max(departure);
-        taken.above.insert(number);
+        taken.above.insert(number, (epoch, player));
         taken.above = taken.above.split_off(&taken.floor);
-        fresh
     }
 
     pub(super) fn reserve(&mut self, game: &Instance, player: PlayerId) -> bool {
@@ -153,11 +178,43 @@ impl Border {
 mod tests {
     use super::*;
 
+    const FROM: CellId = CellId(3);
+
+    /// Takes the delivery if it is new.
+    fn deliver(border: &mut Border, number: u64, floor: u64, epoch: u64, player: u8) -> Receipt {
+        let (number, epoch, player) = (TransferNumber(number), Epoch(epoch), wire::PeerId([player; 32]));
+        let passport = Passport::new(Default::default(), crate::cell::NOWHERE);
+        let traveller = Traveller { player, avatar: Bytes::new(), passport, beside: None, epoch };
+        let receipt = border.receipt(FROM, number, &traveller);
+        if receipt == Receipt::New {
+            border.take(FROM, Departure { number, epoch }, player, TransferNumber(floor));
+        }
+        receipt
+    }
+
+    #[test]
+    fn numbers_that_are_given_out_again_after_a_loss_was_accepted_are_taken_once_more() {
+        let (mut border, later) = (Border::default(), 7_000_001);
+        assert_eq!(deliver(&mut border, 9, 9, 4, 1), Receipt::New);
+        for receipt in [Receipt::New, Receipt::Repeated] {
+            assert_eq!([6, 5, 9].map(|number| deliver(&mut border, number, 5, later, 2)), [receipt; 3]);
+        }
+        assert_eq!(deliver(&mut border, 9, 9, 4, 1), Receipt::Repeated);
+    }
+
+    #[test]
+    fn a_delivery_from_another_history_is_never_taken_for_a_repeated_one() {
+        let mut border = Border::default();
+        deliver(&mut border, 9, 9, 4, 1);
+        assert_eq!(deliver(&mut border, 9, 9, 4, 2), Receipt::Forked);
+        assert_eq!(deliver(&mut border, 5, 5, 5, 2), Receipt::Forked);
+        assert_eq!(deliver(&mut border, 5, 5, 4, 2), Receipt::Finished);
+    }
+
     #[test]
     fn a_number_is_taken_once_in_any_order_and_however_late_it_is_replayed() {
-        let (mut border, from) = (Border::default(), CellId(3));
-        let departure = |number| Departure { number: TransferNumber(number), epoch: Epoch(1) };
-        let mut take = |number, floor| border.take(from, departure(number), TransferNumber(floor));
+        let mut border = Border::default();
+        let mut take = |number, floor| deliver(&mut border, number, floor, 1, 1) == Receipt::New;
         assert!(take(7, 5));
         assert!(take(5, 5));
         assert!(!take(7, 5));
@@ -165,6 +222,6 @@ mod tests {
         assert!(!take(5, 5));
         assert!(!take(7, 7));
         assert!(!take(90, 90));
-        assert_eq!(border.taken[&from].above.len(), 1);
+        assert_eq!(border.taken[&(FROM, Era::of(Epoch(1)))].above.len(), 1);
     }
 }

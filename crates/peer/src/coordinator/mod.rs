@@ -496,9 +496,9 @@ impl Coordinator {
                 self.audience.release(player);
                 self.errands.add(now, Errand::Deliver(number));
             }
-            Fact::Delivered { from, number, repeated } => {
-                self.under_way.remove(&Repeatable::Arrival(from, number));
-                self.confirm_delivery(desk, from, number, repeated);
+            Fact::Delivered { from, departure, receipt } => {
+                self.under_way.remove(&Repeatable::Arrival(from, departure.number));
+                self.answer_delivery(desk, from, departure, receipt);
             }
             Fact::Undeliverable { from, number } => {
                 self.under_way.remove(&Repeatable::Arrival(from, number));

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use protocol::Refusal;
+use group::Era;
+use protocol::{Refusal, Trouble};
 use wire::{Bytes, CellId, Contact, PlayerId, Time};
 
 use super::errands::Errand;
 use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
-use crate::cell::{Badge, Command, RequestKey, TransferNumber};
+use crate::cell::{Badge, Command, Departure, Receipt, RequestKey};
 use crate::message::{Answer, Hint, Message, Petition, Word};
 
 /// The source gives up after this long, so the player is back in play within five seconds.
@@ -151,11 +152,14 @@ impl Coordinator {
                     self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));
                 }
             }
-            Word::Deliver(delivery) if desk.state.border.has_taken(from, delivery.number) => {
-                self.confirm_delivery(desk, from, delivery.number, true);
-            }
             Word::Deliver(delivery) => {
-                self.submit_once(now, Repeatable::Arrival(from, delivery.number), Command::Arrive(from, delivery))
+                let (number, epoch) = (delivery.number, delivery.traveller.epoch);
+                match desk.state.border.receipt(from, number, &delivery.traveller) {
+                    Receipt::New => {
+                        self.submit_once(now, Repeatable::Arrival(from, number), Command::Arrive(from, delivery))
+                    }
+                    receipt => self.answer_delivery(desk, from, Departure { number, epoch }, receipt),
+                }
             }
             Word::Delivered(number) => {
                 if let Some((_, traveller)) = desk.state.border.outbound.get(&number).filter(|(to, _)| *to == from)
@@ -207,10 +211,16 @@ impl Coordinator {
             && (holds_out || self.audience.is_swamped(net) || self.budget.is_swamped(net))
     }
 
-    pub(super) fn confirm_delivery(&mut self, desk: &mut Desk, source: CellId, number: TransferNumber, repeated: bool) {
-        if repeated {
+    /// The source gives up its copy of the avatar on this answer, so it gets none on a guess.
+    pub(super) fn answer_delivery(&mut self, desk: &mut Desk, source: CellId, departure: Departure, receipt: Receipt) {
+        if receipt != Receipt::New {
             desk.env.net.rare(self.cell, Rare::DeliveryRepeated);
         }
-        self.send_word(desk, source, Word::Delivered(number));
+        let has_accepted_a_loss = |hint: &Hint| Era::of(hint.epoch) > Era::of(departure.epoch);
+        match receipt {
+            Receipt::Forked => desk.env.raise(source, Trouble::Forked, None),
+            Receipt::Finished if !desk.env.routes.hint(source).is_some_and(has_accepted_a_loss) => {}
+            _ => _ = self.send_word(desk, source, Word::Delivered(departure.number)),
+        }
     }
 }
