@@ -451,7 +451,8 @@ fn weigh(me: MemberId, said_current: bool, answers: &[Answer], rosters: &[Roster
     }
     // A pair that is only logged follows three voters, whose other two have both answered.
     let are_too_few = in_force.any(|(place, roster)| {
-        roster.get(me).is_some_and(|me| me.voter) && (roster.voters().count() == 1 || place == 0 && roster.unsettled)
+        roster.get(me).is_some_and(|it| it.voter)
+            && (roster.voters().count() == 1 || place == 0 && roster.is_unsettled_for(me))
     });
     if are_too_few { Weight::TooFewVoters } else { Weight::Enough }
 }

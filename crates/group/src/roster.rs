@@ -18,9 +18,11 @@ pub struct Roster {
     /// The entry that made it so.
     pub index: Index,
     pub members: Vec<Member>,
-    /// Two voters are left of three, and have yet to commit a change by themselves. Until they do, one of them may lack
-    /// entries that the other committed with the third.
+    /// Two voters were one or three, and have yet to commit a change by themselves. Until they do, one of them may lack
+    /// entries that the other committed alone, or with the third.
     pub unsettled: bool,
+    /// If they were one, the voter that has joined. Only it can lack anything.
+    pub joined: Option<MemberId>,
 }
 
 /// One step from a roster to the next. Any two neighbouring rosters' majorities overlap.
@@ -51,7 +53,7 @@ impl Roster {
     /// A new group's first roster.
     pub fn of_voters(voters: &[(MemberId, Contact)]) -> Self {
         let members = voters.iter().map(|&(id, contact)| Member { id, contact, voter: true }).collect();
-        Self { index: Index(1), members, unsettled: false }
+        Self { index: Index(1), members, unsettled: false, joined: None }
     }
 
     pub fn get(&self, id: MemberId) -> Option<&Member> {
@@ -68,6 +70,11 @@ impl Roster {
 
     pub fn majority(&self) -> usize {
         self.voters().count() / 2 + 1
+    }
+
+    /// Whether the other of two voters may lack an entry that `member` has committed.
+    pub(crate) fn is_unsettled_for(&self, member: MemberId) -> bool {
+        self.unsettled && self.joined != Some(member)
     }
 
     pub(crate) fn has_voters_of(&self, other: &Self) -> bool {
@@ -98,7 +105,11 @@ impl Roster {
             Change::Settle => {}
         }
         members.shrink_to_fit();
-        let unsettled = self.voters().count() == 3 && members.iter().filter(|member| member.voter).count() == 2;
-        Some(Self { index, members, unsettled }).filter(Self::is_sound)
+        let unsettled = self.voters().count() != 2 && members.iter().filter(|member| member.voter).count() == 2;
+        let joined = match change {
+            Change::Promote(id) if unsettled => Some(id),
+            _ => None,
+        };
+        Some(Self { index, members, unsettled, joined }).filter(Self::is_sound)
     }
 }

@@ -227,15 +227,18 @@ fn a_copy_that_the_rollback_guard_misses_forks_the_smallest_groups() {
 
 #[test]
 fn a_seat_that_is_taken_back_keeps_one_history_though_another_disk_is_old_too() {
-    let changing = [TWO_BECOME_THREE, THREE_BECOME_TWO, A_FRIEND_COMES, THE_VOTE_IS_HANDED_ON, DOWN_TO_ANOTHER];
-    for group in [scene(&[TWO], &[]), THREE_VOTERS].into_iter().chain(changing) {
+    const ONE_BECOMES_TWO: Restarts = Restarts { last_epoch: 3, ..scene(&[ONE, TWO, TWO], &[]) };
+    const HANDED_ON: Restarts = small_world(&[ONE, TWO, TWO, OTHER]);
+    let changing = [TWO_BECOME_THREE, THREE_BECOME_TWO, ONE_BECOMES_TWO, HANDED_ON, DOWN_TO_ANOTHER];
+    for group in [small_world(&[OTHER, TWO]), THREE_VOTERS].into_iter().chain(changing) {
         verify(LostDisks { group, without: None });
     }
 }
 
 #[test]
 fn a_saved_entry_is_lost_if_a_seat_is_taken_back_unconfirmed_or_an_old_disk_is_a_witness() {
-    use lost::Guard::{OldDiskIsNoWitness, ReclaimedIsUnconfirmed};
+    use lost::Guard::{NoLossInNewPair, OldDiskIsNoWitness, ReclaimedIsUnconfirmed};
+    refute(NoLossInNewPair, LostDisks { group: A_FRIEND_COMES, without: Some(NoLossInNewPair) }, NOTHING_LOST);
     for (guard, group) in [(ReclaimedIsUnconfirmed, TWO_BECOME_THREE), (OldDiskIsNoWitness, THREE_VOTERS)] {
         refute(guard, LostDisks { group, without: Some(guard) }, NOTHING_LOST);
     }

@@ -438,17 +438,48 @@ fn two_old_disks_that_wait_for_each_other_go_on_once_one_owner_accepts_the_loss(
     crew.assert_agreed("ABC");
 }
 
+/// A lone voter would open before [`restore_a_known_copy`] could cast its doubt.
+fn restore_alone(crew: &mut Crew, name: char, disk: Disk, doubt: Doubt) {
+    let (now, rng, home) = (crew.now, crew.rng.fork(), crew.home(name));
+    home.disk = disk;
+    let mut group = Group::resume(now, home.stored().unwrap(), false, rng, Default::default());
+    group.doubt_disk(doubt);
+    (home.running, home.group) = (true, Some(group));
+    crew.heal();
+    crew.run_for(A_WHILE);
+}
+
 #[test]
 fn a_history_that_gives_up_its_end_goes_on_in_another_era() {
     let mut crew = Crew::of("A");
-    let era = Era::of(crew.group('A').epoch());
+    let (era, yesterday) = (Era::of(crew.group('A').epoch()), crew.backup('A'));
     crew.crash("A");
-    let mut group =
-        crew.home('A').stored().map(|it| Group::resume(crew.now, it, false, crew.rng.fork(), <_>::default()));
-    group.iter_mut().for_each(|group| group.doubt_disk(Doubt::Outdated));
-    (crew.home('A').running, crew.home('A').group) = (true, group);
-    crew.drive('A');
+    restore_alone(&mut crew, 'A', yesterday, Doubt::Outdated);
     assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss)));
     crew.assert_agreed("A");
     assert!(Era::of(crew.group('A').epoch()) > era);
+}
+
+#[test]
+fn a_copy_is_not_confirmed_by_the_other_voter_just_as_one_becomes_two() {
+    let mut crew = Crew::of("A");
+    let admit = crew.invite('B', seat('B'));
+    crew.change('A', admit);
+    crew.rest();
+    let yesterday = crew.backup('A');
+    crew.hold(|letter| letter.to == 'B');
+    crew.with_group('A', |group| {
+        assert!(group.change(Change::Promote(seat('B'))));
+        group.propose("on A alone".into())
+    });
+    crew.until("it is saved", |crew| crew.is_saved("on A alone"));
+    let promotion = crew.release().remove(0);
+    crew.hold(|letter| letter.is("Append"));
+    crew.deliver(promotion);
+    crew.until("B knows of its vote", |crew| crew.voters('B') == "AB");
+
+    crew.crash("A");
+    crew.release();
+    restore_alone(&mut crew, 'A', yesterday, Doubt::Copied);
+    assert_eq!(crew.role('A'), Role::Unconfirmed);
 }

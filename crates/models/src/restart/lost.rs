@@ -13,6 +13,8 @@ use super::{MemberId, Members, NEW, NOTHING_LOST, ONE_COORDINATOR, ONE_HISTORY, 
 pub enum Guard {
     /// A member that has taken its seat back waits to be confirmed, whoever gave it the log.
     ReclaimedIsUnconfirmed,
+    /// Nor is it confirmed by the other of two voters if it was the only one before, until they have committed another change.
+    NoLossInNewPair,
     /// A member whose own disk is known to be old confirms nobody.
     OldDiskIsNoWitness,
 }
@@ -43,6 +45,11 @@ impl LostDisks {
         let epoch = log.last().epoch;
         state.processes[NEW] = Process { role, epoch, has_voted: false, log, commit, knows_new_life: true };
         Some(())
+    }
+
+    fn has_just_been_joined(&self, process: &Process) -> bool {
+        let place = usize::from(process.committed().last().configuration);
+        matches!(self.group.configurations[..=place], [.., before, now] if before == Members::of(&[X]) && now.len() == 2)
     }
 
     fn keeps(&self, promise: &'static str, state: &State) -> bool {
@@ -76,6 +83,11 @@ impl Model for LostDisks {
         match step {
             Step::Group(super::Step::Ask(member))
                 if !state.processes[member].takes_part() && self.without != Some(Guard::OldDiskIsNoWitness) =>
+            {
+                return None;
+            }
+            Step::Group(super::Step::Confirm)
+                if self.has_just_been_joined(&state.processes[NEW]) && self.without != Some(Guard::NoLossInNewPair) =>
             {
                 return None;
             }

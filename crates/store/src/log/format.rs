@@ -59,7 +59,10 @@ impl Salt {
     pub fn salvage(file: &File) -> io::Result<Self> {
         let bytes = read_array::<{ START as usize }>(file, 0)?.unwrap_or_default();
         let read = u64::from_le_bytes(std::array::from_fn(|i| bytes[10 + i]));
-        Ok((0..u64::BITS).map(|bit| Self(read ^ 1 << bit)).find(|salt| salt.header() == bytes).unwrap_or(Self(read)))
+        Ok((0..u64::BITS)
+            .map(|bit| Self(read ^ 1 << bit))
+            .find(|salt| salt.header().ends_with(&bytes[18..]))
+            .unwrap_or(Self(read)))
     }
 
     pub fn header(self) -> Vec<u8> {
