@@ -186,16 +186,22 @@ impl<D: Dialect> Client<D> {
 
     /// A cell as it is now, encoded for a backup.
     pub async fn snapshot(&self, cell: CellId) -> Result<Bytes, Error> {
-        let reply = self.question(|tag| Request::Snapshot { tag, cell }).await?;
-        let Reply::Read { data, .. } = reply else { return Err(amiss()) };
-        Ok(data.0)
+        data_of(self.question(|tag| Request::Snapshot { tag, cell }).await?)
+    }
+
+    /// How far each cell of a small world has got, encoded for the peer's own copies.
+    pub async fn changes(&self) -> Result<Bytes, Error> {
+        data_of(self.question(|tag| Request::Changes { tag }).await?)
+    }
+
+    /// What brings such a copy up to date.
+    pub async fn copy(&self, cell: CellId, have: Bytes) -> Result<Bytes, Error> {
+        data_of(self.question(|tag| Request::Copy { tag, cell, have: wire::Data(have) }).await?)
     }
 
     /// One of a cell's chunks.
     pub async fn read(&self, cell: CellId, hash: Hash) -> Result<Bytes, Error> {
-        let reply = self.question(|tag| Request::Read { tag, cell, hash }).await?;
-        let Reply::Read { data, .. } = reply else { return Err(amiss()) };
-        Ok(data.0)
+        data_of(self.question(|tag| Request::Read { tag, cell, hash }).await?)
     }
 
     pub async fn status(&self) -> Result<Status, Error> {
@@ -253,6 +259,10 @@ impl<D: Dialect> Client<D> {
         let _ = self.commands.send(Command::Ask(ticket, request, asker)).await;
         reply.await.map_err(|_| Error::Lost("the client is shutting down".into()))
     }
+}
+
+fn data_of<S, E, B, L>(reply: Reply<S, E, B, L>) -> Result<Bytes, Error> {
+    if let Reply::Read { data, .. } = reply { Ok(data.0) } else { Err(amiss()) }
 }
 
 fn amiss() -> Error {

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode};
 
-use crate::Chain;
+use crate::{Chain, Entry};
 
 /// The owner's state after the entry at `index`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,18 @@ pub struct Checkpoint {
 pub struct ChunkList(Bytes);
 
 impl Checkpoint {
+    /// The entries that opened the last few epochs, of a log that goes on from here with `entries`.
+    pub fn openings_with(&self, entries: &[Entry]) -> Vec<(Index, Chain)> {
+        let (mut openings, mut epoch, mut chain) = (self.openings.clone(), self.epoch, self.chain);
+        for (entry, after) in entries.iter().zip(1..) {
+            chain = chain.then(entry);
+            if std::mem::replace(&mut epoch, entry.epoch) < entry.epoch {
+                openings.push((Index(self.index.0.saturating_add(after)), chain));
+            }
+        }
+        openings
+    }
+
     /// Encodes it for the disk.
     pub(crate) fn record(&mut self) -> Bytes {
         let record = encode(self);

@@ -9,9 +9,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail};
 use client::{Address, URL_FILE};
-use peer::{Boot, Origin, Peer};
+use peer::{Boot, Input, Origin, Peer};
 use store::{CounterFile, Disk, Folder, Marks, Outside, Profile};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use wire::{Admission, Contact, Hash, Identity, Invite, Map, PeerId, Planted, ProviderTable, RulesId, World};
 
 use crate::backup::copies::Keeping;
@@ -54,6 +54,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     // A folder of another release is refused before even a lock is made in it.
     store::read_profile(dir, rules)?;
     let folder = Folder::lock(dir)?;
+    folder.clear_unfinished_founding()?;
     let (remembered, identity) = (store::read_profile(dir, rules)?, store::read_identity(dir)?);
     if identity.is_none() && remembered.is_some() {
         bail!("{} has lost its key. Restore it from a backup, or join afresh in another folder", dir.display());
@@ -80,7 +81,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     if !admission.admits(identity.id()) {
         bail!("the key in {} was made for a local world, and this is none. Join in another --dir", dir.display());
     }
-    if matches!(start, Start::New { .. } | Start::Refound(_)) {
+    let is_founding = matches!(start, Start::New { .. } | Start::Refound(_));
+    if is_founding {
         profile.world = profile.world.founded_by(identity.id());
     }
     // The same after a restart, so that an open page can reconnect.
@@ -90,6 +92,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let (mail, mailbox) = mail::mailbox();
     let marks = options.marks.map_or_else(Marks::default, Marks::Dir);
     once_there_is_room(|| folder.save_identity(&identity))?;
+    if is_founding {
+        once_there_is_room(|| folder.begin_founding(&profile))?;
+    }
     let providers = match &start {
         Start::New { providers, .. } => providers.clone(),
         Start::Refound(refounding) => refounding.providers.clone(),
@@ -102,11 +107,21 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     }
     let state = options.state.or_else(CounterFile::default_dir);
     let outside = open_outside(&folder, identity.id(), &profile.world, marks, state)?;
+    let (founded, mut has_world) = watch::channel(!is_founding);
     let (disk, contents) = once_there_is_room(|| {
-        folder.save_profile(&profile)?;
+        if !is_founding {
+            folder.save_profile(&profile)?;
+        }
         folder.save(URL_FILE, format!("{address}\n").as_bytes())?;
-        let mail = mail.clone();
-        let done = move |input| mail.blocking_send(Mail::Input(input)).unwrap_or(());
+        let (mail, founded, dir) = (mail.clone(), founded.clone(), folder.path().to_owned());
+        let done = move |input| {
+            // The first batch has the root and the providers. The peer acknowledges nothing until it hears of it.
+            if matches!(input, Input::Written { .. }) && !*founded.borrow() {
+                finish_founding(&dir);
+                founded.send_replace(true);
+            }
+            mail.blocking_send(Mail::Input(input)).unwrap_or(())
+        };
         Disk::open(&folder, outside.clone(), options.max_disk.map(|size| size.0), done)
     })?;
 
@@ -147,7 +162,11 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), mail.clone());
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, max_upload_kbit, &mail);
-    tokio::spawn(http::serve(app, listener, address.token, mail));
+    tokio::spawn(async move {
+        // Whoever gets an answer may take it that the folder holds a world.
+        let _ = has_world.wait_for(|has_world| *has_world).await;
+        http::serve(app, listener, address.token, mail).await
+    });
     let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log };
     let ended = tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
@@ -252,6 +271,13 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
 
 pub fn no_world(dir: &Path) -> String {
     format!("{} holds no world. Found one with `driftmoor new`, or join one with `driftmoor join`", dir.display())
+}
+
+fn finish_founding(dir: &Path) {
+    while let Err(error) = store::finish_founding(dir) {
+        tracing::error!("{error}. The world is not founded yet");
+        std::thread::sleep(FULL_DISK_RETRY);
+    }
 }
 
 fn once_there_is_room<T>(mut attempt: impl FnMut() -> Result<T, store::Error>) -> Result<T, store::Error> {

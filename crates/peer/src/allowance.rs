@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use wire::{Map, PeerId, Time};
 
-use crate::message::{AdmissionTalk, FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk, ThawTalk};
+use crate::message::{AdmissionTalk, CopyTalk, FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk, ThawTalk};
 
 /// Enough for a peer that begins every lookup that it may at once.
 const CREDIT: Duration = Duration::from_secs(3);
@@ -78,6 +78,10 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A few kilobytes, and a write.
         Message::Friends { .. } => 250,
         Message::Route(_, RouteTalk::Afar(_)) | Message::Petition(_, Petition::Mail(..)) => 100,
+        // A cell to hash. What is sent of it is paced as chunks are.
+        Message::Copies(CopyTalk::Want { .. }) => 20,
+        // A look at every replica.
+        Message::Copies(CopyTalk::Ask { .. }) => 250,
         // A write to the disk.
         Message::HostName(_) => 1000,
         // Up to half a megabyte to send, or to hash.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use group::{Doubt, OwnersWord, Standing};
 use link::{Class, Condition};
-use protocol::{API_VERSION, InviteOptions, Reply, Request, Restored, Status, Uplink, WorldInfo};
+use protocol::{API_VERSION, Alarm, InviteOptions, Reply, Request, Restored, Status, Trouble, Uplink, WorldInfo};
 use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 
 use crate::admission::Task;
@@ -42,6 +42,11 @@ impl Peer {
             Request::Look { tag } => self.player.look(env, client, tag),
             Request::Audit { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Audit),
             Request::Snapshot { tag, cell } => self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Snapshot),
+            Request::Copy { tag, cell, have } => {
+                let subject = Subject::Copy(wire::decode(&have.0).unwrap_or_default());
+                self.inquiries.begin(&mut env.net, client, tag, cell, subject)
+            }
+            Request::Changes { tag } => self.inquiries.begin(&mut env.net, client, tag, tree::ROOT, Subject::Changes),
             Request::Peek { tag, cell } => {
                 let cell = cell.unwrap_or(tree::home_of(&env.net.world, env.net.me.id));
                 self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Glimpse)
@@ -126,6 +131,9 @@ impl Peer {
         let others = [("probing", usage.probing), ("forwarded", usage.forwarded), ("dht", self.dht.sent)];
         let sent = by_class.chain(others.map(|(kind, sent)| (kind.into(), sent))).collect();
         let (hosted, copying) = self.host.status(&self.env);
+        let bereft = self.env.chunks.losses.cells().filter(|cell| hosted.iter().any(|it| it.cell == *cell));
+        let bereft = bereft.map(|cell| Alarm { cell, trouble: Trouble::ChunkLost, with: None });
+        let alarms = self.env.alarms.iter().copied().chain(bereft).collect();
         Status {
             peer: net.me.id,
             world: net.world.id(),
@@ -138,6 +146,12 @@ impl Peer {
             dht_answers: self.dht.answers,
             cell: self.player.cell(),
             contacts: net.overlay.len() as u32,
+            contact_addrs: net
+                .overlay
+                .closest(overlay::Key::of_peer(net.me.id), INVITE_CONTACTS)
+                .iter()
+                .map(|it| it.addr)
+                .collect(),
             partners: partners.len() as u32,
             partners_down: partners.iter().filter(|partner| net.standing(partner.id) == Standing::Down).count() as u32,
             detours: partners.iter().filter(|partner| !net.links.is_direct(partner.id)).count() as u32,
@@ -159,7 +173,7 @@ impl Peer {
             hosted,
             copying,
             feeding: self.env.feeds.children() as u32,
-            alarms: self.env.alarms.clone(),
+            alarms,
             waiting: self.waiting(),
         }
     }

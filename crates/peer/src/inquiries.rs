@@ -1,19 +1,26 @@
 //! A client's questions about any cell: its audit, a snapshot or a glimpse of it, and its chunks. Mail takes the same way.
 
+mod changes;
+
 use std::time::Duration;
 
 use protocol::{Audit, Reply, Scene, Tag};
 use wire::{Blob, CellId, Data, Hash, Time};
 
+use self::changes::Changes;
 use crate::ClientId;
-use crate::backup::Snapshot;
+use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::Mail;
 use crate::env::{Env, Net};
-use crate::message::{ChunkTalk, Message, Petition, RouteTalk};
+use crate::message::{ChunkTalk, CopyTalk, Message, Petition, RouteTalk};
 
 /// A player's read is served like the repair of a group that is down to this many voters.
 const URGENCY: usize = crate::sizes::SHED_FLOOR;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// A copy waits for all other traffic, so it may well take this long.
+const ASK_AGAIN_FOR_A_COPY: Duration = Duration::from_secs(3);
+/// How long friends have to say what has changed. A later answer counts the next time.
+const CHANGES_WITHIN: Duration = Duration::from_secs(1);
 const DEADLINE: Duration = Duration::from_secs(12);
 const MAX_OPEN: usize = 256;
 
@@ -23,6 +30,7 @@ pub(crate) struct Inquiries {
     /// Tells a late answer from the answer to a later question.
     serial: Tag,
     wake: Option<Time>,
+    changes: Changes,
 }
 
 struct Inquiry {
@@ -40,6 +48,9 @@ struct Inquiry {
 pub(crate) enum Subject {
     Audit,
     Snapshot,
+    Copy(Outline),
+    /// Of all cells.
+    Changes,
     Chunk(Hash),
     Glimpse,
     Mail(Box<Mail>),
@@ -69,7 +80,7 @@ impl Inquiries {
     }
 
     pub fn on_routed(&mut self, now: Time, cell: CellId) {
-        for inquiry in self.open.iter_mut().filter(|inquiry| inquiry.cell == cell) {
+        for inquiry in self.open.iter_mut().filter(|it| it.cell == cell && it.subject != Subject::Changes) {
             (inquiry.next, self.wake) = (now, Some(now));
         }
     }
@@ -83,6 +94,12 @@ impl Inquiries {
     pub fn on_snapshot(&mut self, net: &mut Net, serial: Tag, snapshot: &Snapshot) {
         if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Snapshot, serial, snapshot.cell) {
             net.reply(client, Reply::Read { tag, data: Data(wire::encode(snapshot)) });
+        }
+    }
+
+    pub fn on_copy(&mut self, net: &mut Net, serial: Tag, cell: CellId, patch: &Patch) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(|it| matches!(it, Subject::Copy(_)), serial, cell) {
+            net.reply(client, Reply::Read { tag, data: Data(wire::encode(patch)) });
         }
     }
 
@@ -130,6 +147,10 @@ impl Inquiries {
                 format!("the hosts of cell {cell} did not answer, or do not have that; try again later"),
             );
         }
+        let is_over = |it: &mut Inquiry| it.subject == Subject::Changes && it.tries > 0 && now >= it.next;
+        for Inquiry { client, tag, .. } in self.open.extract_if(.., is_over) {
+            env.net.reply(client, Reply::Read { tag, data: Data(self.changes.encode()) });
+        }
         for inquiry in self.open.iter_mut().filter(|inquiry| now >= inquiry.next) {
             let voters = env.routes.hint(inquiry.cell).map_or(&[][..], |hint| &hint.voters);
             let unknown = voters.is_empty();
@@ -147,7 +168,15 @@ impl Inquiries {
                     let me = env.net.me;
                     env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY }));
                 }
-                Subject::Glimpse => {}
+                Subject::Changes => self.changes.ask(&mut env.net),
+                // The coordinator's is the newest, but any voter's will do.
+                Subject::Copy(ref outline) if !unknown => {
+                    let turn = usize::from(env.net.me.id.0[0]) + inquiry.tries;
+                    let first = env.routes.coordinator(inquiry.cell).filter(|_| inquiry.tries <= 1);
+                    let question = CopyTalk::Want { cell: inquiry.cell, serial: inquiry.serial, have: outline.clone() };
+                    env.net.send(&first.unwrap_or(voters[turn % voters.len()]), Message::Copies(question));
+                }
+                Subject::Glimpse | Subject::Copy(_) => {}
                 Subject::Chunk(_) if unknown => {}
                 Subject::Chunk(hash) => {
                     let holder = voters[(hash.short() as usize).wrapping_add(inquiry.tries) % voters.len()];
@@ -156,12 +185,20 @@ impl Inquiries {
             }
             match inquiry.subject {
                 _ if !unknown && inquiry.tries == 0 => {}
+                Subject::Changes => {}
+                // A late copy says nothing against the coordinator.
+                Subject::Copy(_) => env.routes.search(&mut env.net, inquiry.cell),
                 // Looking at a cell is no reason for it to be born, and one that was not found is sought only once.
                 Subject::Glimpse if inquiry.tries == 0 => env.routes.search(&mut env.net, inquiry.cell),
                 Subject::Glimpse => env.routes.warm(&mut env.net, inquiry.cell),
                 _ => env.doubt(inquiry.cell),
             }
-            (inquiry.tries, inquiry.next) = (inquiry.tries + 1, now + ASK_AGAIN);
+            let patience = match inquiry.subject {
+                Subject::Changes => CHANGES_WITHIN,
+                Subject::Copy(_) if !unknown => ASK_AGAIN_FOR_A_COPY,
+                _ => ASK_AGAIN,
+            };
+            (inquiry.tries, inquiry.next) = (inquiry.tries + 1, now + patience);
         }
         self.wake = self.open.iter().map(|inquiry| inquiry.next.min(inquiry.deadline)).min();
     }

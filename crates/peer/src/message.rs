@@ -12,7 +12,7 @@ use wire::{
     Signature, Tick, Version,
 };
 
-use crate::backup::Snapshot;
+use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{
     Contents, Delivery, Digest, Founding, Login, Maker, Promise, Report, RequestKey, Round, Start, TransferNumber,
     Whereabouts,
@@ -52,6 +52,7 @@ pub(crate) enum Message {
         talk: Box<DepositTalk>,
     },
     Admission(AdmissionTalk),
+    Copies(CopyTalk),
 }
 
 /// What a sender must have shown for its message to count.
@@ -101,7 +102,7 @@ impl Message {
             Self::Admission(AdmissionTalk::Digest(_)) => Needs::Nothing,
             Self::Compare(..) | Self::Admission(AdmissionTalk::Have { .. }) => Needs::Lineage,
             Self::Petition(..) | Self::Route(..) | Self::Friends { .. } | Self::HostName(_) => Needs::Admission,
-            Self::Providers(None) => Needs::Admission,
+            Self::Providers(None) | Self::Copies(_) => Needs::Admission,
             Self::Providers(Some(_)) => Needs::Nothing,
         }
     }
@@ -127,6 +128,7 @@ impl Message {
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
             Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
             Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) | Self::Providers(_) | Self::Admission(_) => None,
+            Self::Copies(_) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }
@@ -408,6 +410,8 @@ pub(crate) enum Answer {
         makers: Vec<Maker>,
         is_full: bool,
     },
+    /// One member's committed log, as a snapshot.
+    Copy(Tag, Box<Patch>),
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.
@@ -442,6 +446,24 @@ pub(crate) enum RouteTalk {
     WhereAreYou,
     /// To any member: show me what a stranger may see of your last committed state.
     Afar(Tag),
+}
+
+/// Between friends who keep copies of a small world.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CopyTalk {
+    /// Which of your replicas have changed since you last told me?
+    Ask { since: Option<Moment> },
+    /// With the last entry that each has applied.
+    Tell { until: Moment, cells: Vec<(CellId, Index)> },
+    /// To any member: bring my copy of this cell up to date.
+    Want { cell: CellId, serial: Tag, have: Outline },
+}
+
+/// A time on one peer's clock, which means nothing in another run of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    pub run: Duration,
+    pub uptime: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -631,6 +631,7 @@ impl Peer {
             Message::Answer(cell, Answer::Snapshot(serial, snapshot)) if snapshot.cell == cell => {
                 self.inquiries.on_snapshot(&mut env.net, serial, &snapshot)
             }
+            Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
             Message::Answer(cell, Answer::Afar(serial, scene)) if scene.cell == cell => {
                 self.inquiries.on_glimpse(&mut env.net, serial, scene)
             }
@@ -649,6 +650,7 @@ impl Peer {
                 host.offer_to_witness(&mut env.net, from, cell, roster);
                 host.on_where(env, from, cell, doubt, roster)
             }
+            Message::Copies(talk) => self.on_copy_talk(from, talk),
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
             Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
             Message::Route(cell, RouteTalk::Here(hint)) if env.routes.hint(cell).is_some() => {

@@ -95,6 +95,18 @@ pub enum Request<A = Bytes> {
         tag: Tag,
         cell: CellId,
     },
+    /// For the peer's own copies of a small world: how far its friends say that each cell has got. It comes in the same way.
+    #[ts(skip)]
+    Changes {
+        tag: Tag,
+    },
+    /// For the same: what one of a cell's hosts has beyond the copy that is outlined. It never delays play.
+    #[ts(skip)]
+    Copy {
+        tag: Tag,
+        cell: CellId,
+        have: Data,
+    },
     /// A chunk of any cell.
     Read {
         tag: Tag,

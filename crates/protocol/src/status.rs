@@ -26,6 +26,8 @@ pub struct Status {
     pub cell: Option<CellId>,
     /// Peers in the routing table.
     pub contacts: u32,
+    /// Where a few of them are.
+    pub contact_addrs: Vec<SocketAddr>,
     /// Peers that share a group with this one, and how many of them are down.
     pub partners: u32,
     pub partners_down: u32,
@@ -47,7 +49,7 @@ pub struct Status {
     pub copying: Vec<CellId>,
     /// Watchers that this peer passes events on to.
     pub feeding: u32,
-    /// All since this peer started, oldest first. In a sound world there are none.
+    /// All since this peer started, oldest first, and then the cells that lack a chunk just now. In a sound world there are none.
     pub alarms: Vec<Alarm>,
     /// For whom the player's cell waits, and those that this peer hosts.
     pub waiting: Vec<Waiting>,
@@ -135,6 +137,11 @@ pub enum Trouble {
          to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`"
     )]
     Forked,
+    #[error(
+        "a page, mural or patch of ground is damaged, and no peer that is online has it. The rest of the cell is safe. \
+         Ask friends who have played there to come online, or restore the file from a backup of the `chunks` folder"
+    )]
+    ChunkLost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]

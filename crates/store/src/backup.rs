@@ -24,6 +24,8 @@ use crate::{Chunks, Copies, Records, files, log, read_profile};
 const MAGIC: [u8; 8] = *b"driftbak";
 const HEADER: usize = MAGIC.len() + 2;
 const TRAILER: usize = 8 + 32;
+/// More than any system follows, so a ring of links fails when it is opened.
+const MAX_LINKS: usize = 100;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -58,7 +60,7 @@ enum Shelf {
 }
 
 impl Source {
-    /// All of a file is checked at once. A folder's damaged chunks count as missing.
+    /// All of a file is checked at once. A folder's damaged or unreadable chunks count as missing.
     pub fn open(path: &Path, rules: RulesId) -> Result<Self, Error> {
         if !path.metadata().at(path)?.is_dir() {
             return Self::open_file(path, rules);
@@ -132,7 +134,7 @@ impl Source {
                 let contents = places.get(&hash).map(|&(offset, len)| read_at(file, offset, len.into()));
                 contents.transpose().map(|contents| contents.filter(|it| Hash::of(it) == hash).map(Bytes::from))
             }
-            Shelf::Folder(all) => all.iter().find_map(|chunks| chunks.read(hash).transpose()).transpose(),
+            Shelf::Folder(all) => Ok(all.iter().find_map(|chunks| chunks.read(hash).ok()?)),
         };
         found.at(&self.path)
     }
@@ -153,11 +155,14 @@ pub struct Draft {
     path: PathBuf,
     draft: PathBuf,
     chunks: Vec<ChunkRef>,
+    replaces_damaged: bool,
 }
 
 impl Draft {
-    /// It may replace an earlier backup, and no other file.
+    /// It may replace an earlier backup, and no other file. If `path` is a symbolic link, it goes where that leads.
     pub fn create(path: &Path) -> Result<Self, Error> {
+        let follow = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
+        let path = &std::iter::successors(Some(path.to_owned()), follow).take(MAX_LINKS).last().unwrap_or_default();
         if let Some(old) = files::if_found(File::open(path)).at(path)?
             && read_at(&old, 0, MAGIC.len() as u64).ok().is_none_or(|magic| magic != MAGIC)
             && old.metadata().at(path)?.len() > 0
@@ -166,7 +171,22 @@ impl Draft {
         }
         let draft = path.with_added_extension(format!("{}.{}", std::process::id(), files::DRAFT));
         let file = files::write(&draft, &header()).at(path)?;
-        Ok(Self { file, path: path.to_owned(), draft, chunks: Vec::new() })
+        Ok(Self { file, path: path.to_owned(), draft, chunks: Vec::new(), replaces_damaged: false })
+    }
+
+    /// The backup that this would replace. A damaged one cannot be compared, so it is set aside and not replaced.
+    pub fn predecessor(&mut self, rules: RulesId) -> Result<Option<Source>, Error> {
+        if files::if_found(self.path.metadata()).at(&self.path)?.is_none_or(|file| file.len() == 0) {
+            return Ok(None);
+        }
+        match Source::open_file(&self.path, rules) {
+            Err(Error::DamagedSource(_)) => {
+                self.replaces_damaged = true;
+                Ok(None)
+            }
+            Err(Error::OtherVersion { .. } | Error::OtherRules { .. }) => Err(Error::OthersBackup(self.path.clone())),
+            opened => opened.map(Some),
+        }
     }
 
     pub fn add(&mut self, chunk: ChunkRef, contents: &[u8]) -> Result<(), Error> {
@@ -181,6 +201,9 @@ impl Draft {
         let mut finish = || {
             self.file.write_all(&[&manifest[..], &length, &hash.0].concat())?;
             self.file.sync_all()?;
+            if self.replaces_damaged {
+                os::rename(&self.path, &self.path.with_added_extension(files::DAMAGED))?;
+            }
             os::rename(&self.draft, &self.path)?;
             os::sync_dir(std::path::absolute(&self.path)?.parent().unwrap_or(Path::new("/")))?;
             Ok(self.file.metadata()?.len())

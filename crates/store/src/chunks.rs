@@ -70,7 +70,18 @@ impl Chunks {
 
     pub(crate) fn store(&self, hash: Hash, bytes: &[u8]) -> io::Result<()> {
         files::replace(&self.path(hash), bytes)?;
-        os::sync_dir(&self.0)
+        os::sync_dir(&self.0)?;
+        let _ = fs::remove_file(self.damaged(hash));
+        Ok(())
+    }
+
+    /// Where a damaged chunk lies until there is a sound one. Most of it may still be good to read, by hand.
+    pub(crate) fn damaged(&self, hash: Hash) -> PathBuf {
+        self.path(hash).with_extension(files::DAMAGED)
+    }
+
+    pub(crate) fn set_aside(&self, hash: Hash) -> io::Result<()> {
+        files::if_found(os::rename(&self.path(hash), &self.damaged(hash))).map(drop)
     }
 
     pub(crate) fn erase(&self, hash: Hash) -> io::Result<()> {

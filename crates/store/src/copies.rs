@@ -8,10 +8,13 @@ use std::{fs, io};
 
 use peer::Limits;
 use peer::backup::Snapshot;
-use wire::{CellId, ChunkRef, DISK_VERSION, Hash};
+use wire::{Bytes, ChunkRef, DISK_VERSION, Hash};
 
 use crate::quota::{Quota, taken_by};
 use crate::{COPIES_DIR, Chunks, files};
+
+/// Ends the name of a copy that has been replaced.
+const EARLIER: &str = "earlier";
 
 #[derive(Clone)]
 pub struct Copies {
@@ -37,25 +40,41 @@ impl Copies {
         Chunks::of(&self.dir())
     }
 
-    /// All that are sound.
+    /// All that are sound, the [earlier](Self::keep) ones too.
     pub fn snapshots(&self) -> io::Result<Vec<Snapshot>> {
-        let mut snapshots = Vec::new();
+        Ok(self.files()?.iter().filter_map(|path| snapshot_in(path)).collect())
+    }
+
+    /// The earlier copies first.
+    fn files(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
         for entry in files::if_found(fs::read_dir(self.dir()))?.into_iter().flatten() {
-            let cell = entry?.file_name().to_str().and_then(|name| name.parse().ok());
-            snapshots.extend(cell.and_then(|cell| self.snapshot(CellId(cell))));
+            let path = entry?.path();
+            let is_of_a_cell = path.file_stem().and_then(|name| name.to_str()?.parse::<u32>().ok()).is_some();
+            paths.extend((is_of_a_cell && path.extension().is_none_or(|it| it == EARLIER)).then_some(path));
         }
-        Ok(snapshots)
+        paths.sort_by_key(|path| path.extension().is_none());
+        Ok(paths)
     }
 
-    fn snapshot(&self, cell: CellId) -> Option<Snapshot> {
-        let bytes = fs::read(self.dir().join(cell.to_string())).ok()?;
-        let (hash, body) = bytes.split_first_chunk()?;
-        wire::decode(body).ok().filter(|_| Hash::of_both(&DISK_VERSION, body) == Hash(*hash))
+    /// Removes each earlier copy that has a sound successor.
+    pub fn drop_earlier(&self) -> io::Result<()> {
+        let is_replaced =
+            |path: &&PathBuf| path.extension().is_some() && snapshot_in(&path.with_extension("")).is_some();
+        self.files()?.iter().filter(is_replaced).try_for_each(|path| self.remove(path))
     }
 
-    /// Replaces the cell's copy. Keep its chunks first.
+    /// Replaces the cell's copy, which becomes its earlier copy unless it has one.
     pub fn keep(&self, snapshot: &Snapshot) -> io::Result<()> {
         let (path, body) = (self.dir().join(snapshot.cell.to_string()), wire::encode(snapshot));
+        let earlier = path.with_extension(EARLIER);
+        if !earlier.exists() && self.quota.has_slack_for(2 * Limits::on_disk(body.len() as u64)) {
+            // The cell has its copy all the while. Without room it only loses the earlier.
+            let link = |draft: &Path| fs::hard_link(&path, draft).or_else(|_| fs::copy(&path, draft).map(drop));
+            if let Some(file) = files::if_found(path.metadata())? {
+                let _ = self.add(&earlier, file.len() as usize, link);
+            }
+        }
         let bytes = [&Hash::of_both(&DISK_VERSION, &body).0[..], &body].concat();
         self.add(&path, bytes.len(), |draft| files::write(draft, &bytes)?.sync_data())
     }
@@ -64,9 +83,28 @@ impl Copies {
         self.chunks().path(hash).exists()
     }
 
-    /// Shares a replica's file, if there is one. Says whether there was.
+    /// A sound chunk. A damaged one is removed, so that it is copied again.
+    pub(crate) fn check_chunk(&self, hash: Hash) -> io::Result<Option<Bytes>> {
+        let contents = self.chunks().read(hash)?;
+        if contents.is_none() {
+            self.remove(&self.chunks().path(hash))?;
+        }
+        Ok(contents)
+    }
+
+    /// Reads back the chunk whose turn it is, since nobody else reads those of cells that the peer does not host.
+    pub fn scrub(&self, turn: usize) -> io::Result<()> {
+        let chunks = self.chunks().list()?;
+        turn.checked_rem(chunks.len()).map_or(Ok(()), |at| self.check_chunk(chunks[at].hash).map(drop))
+    }
+
+    /// Shares a replica's file, if there is a sound one. Says whether there was.
     pub fn link_chunk(&self, chunk: ChunkRef) -> io::Result<bool> {
-        let hosted = Chunks::of(&self.folder).path(chunk.hash);
+        let hosted = Chunks::of(&self.folder);
+        if !matches!(hosted.read(chunk.hash), Ok(Some(_))) {
+            return Ok(false);
+        }
+        let hosted = hosted.path(chunk.hash);
         let linked = self.add(&self.chunks().path(chunk.hash), chunk.len as usize, |draft| {
             fs::hard_link(&hosted, draft).or_else(|_| fs::copy(&hosted, draft).map(drop))
         });
@@ -119,10 +157,15 @@ impl Copies {
         let named: BTreeSet<_> = snapshots.iter().flat_map(Snapshot::chunks).collect();
         let (named, unnamed): (Vec<_>, Vec<_>) = chunks.list()?.into_iter().partition(|it| named.contains(it));
         unnamed.iter().try_for_each(|chunk| self.remove(&chunks.path(chunk.hash)))?;
-        let cells = snapshots.iter().map(|it| self.dir().join(it.cell.to_string()));
-        let files = named.iter().map(|chunk| chunks.path(chunk.hash)).chain(cells);
+        let files = named.iter().map(|chunk| chunks.path(chunk.hash)).chain(self.files()?);
         files.take_while(|_| !self.quota.has_slack_for(0)).try_for_each(|file| self.remove(&file))
     }
+}
+
+fn snapshot_in(path: &Path) -> Option<Snapshot> {
+    let bytes = fs::read(path).ok()?;
+    let (hash, body) = bytes.split_first_chunk()?;
+    wire::decode(body).ok().filter(|_| Hash::of_both(&DISK_VERSION, body) == Hash(*hash))
 }
 
 #[cfg(test)]

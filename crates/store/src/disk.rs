@@ -1,6 +1,6 @@
 //! The two threads through which a running peer uses its folder, so that its event loop never waits for the disk.
 //!
-//! Neither gives up: what fails is tried again until it works, and the peer sees only a stall. Their queues are bounded
+//! Neither gives up: a write that fails is tried again until it works, and the peer sees only a stall. Their queues are bounded
 //! by the peer, which takes on no more work while its disk is stalled.
 
 use std::collections::VecDeque;
@@ -83,7 +83,8 @@ impl Disk {
         let (written, copies) = (done.clone(), Copies::under(folder, quota.clone()));
         let named = |name: &str| thread::Builder::new().name(name.into());
         named("log").spawn(move || keep_log(log, witnesses, &waiting, written)).at(folder)?;
-        named("chunks").spawn(move || keep_chunks(&chunks, &quota, &jobs, done)).at(folder)?;
+        let spare = copies.clone();
+        named("chunks").spawn(move || keep_chunks(&chunks, &spare, &quota, &jobs, done)).at(folder)?;
         Ok((Self { batches, chunk_jobs, copies }, contents))
     }
 
@@ -132,7 +133,7 @@ fn insist(what: &str, mut write: impl FnMut() -> io::Result<()>) {
 }
 
 /// A job that fails holds up only later jobs on its own chunk: on a full disk, erasing is the way out.
-fn keep_chunks(chunks: &Chunks, quota: &Quota, jobs: &Receiver<(Hash, Job)>, done: impl Fn(Input)) {
+fn keep_chunks(chunks: &Chunks, copies: &Copies, quota: &Quota, jobs: &Receiver<(Hash, Job)>, done: impl Fn(Input)) {
     let mut queue = VecDeque::new();
     let mut failed = Set::default();
     let mut complained = false;
@@ -149,6 +150,12 @@ fn keep_chunks(chunks: &Chunks, quota: &Quota, jobs: &Receiver<(Hash, Job)>, don
             continue;
         };
         match run_within(quota, chunks, hash, &job) {
+            // The copy of the world may have a file of its own, or a second name for the damaged one.
+            Ok(Some(Input::ChunkRead(_, None))) => {
+                let spare = copies.check_chunk(hash).ok().flatten();
+                let is_mended = |bytes: &Bytes| run_within(quota, chunks, hash, &Job::Store(bytes.clone())).is_ok();
+                done(Input::ChunkRead(hash, spare.filter(is_mended).map(Blob::Bytes)));
+            }
             Ok(completion) => completion.into_iter().for_each(&done),
             Err(error) => {
                 if !std::mem::replace(&mut complained, true) {
@@ -172,11 +179,12 @@ fn run_within(quota: &Quota, chunks: &Chunks, hash: Hash, job: &Job) -> io::Resu
     if !quota.is_limited() {
         return run(chunks, hash, job);
     }
-    let before = taken_by(&chunks.path(hash));
+    let taken = || taken_by(&chunks.path(hash)) + taken_by(&chunks.damaged(hash));
+    let before = taken();
     let draft = if let Job::Store(bytes) = job { Limits::on_disk(bytes.len() as u64) } else { 0 };
     quota.resize(0, draft)?;
     let done = run(chunks, hash, job);
-    quota.resize(before + draft, taken_by(&chunks.path(hash))).and(done)
+    quota.resize(before + draft, taken()).and(done)
 }
 
 fn run(chunks: &Chunks, hash: Hash, job: &Job) -> io::Result<Option<Input>> {
@@ -184,10 +192,13 @@ fn run(chunks: &Chunks, hash: Hash, job: &Job) -> io::Result<Option<Input>> {
         Job::Store(bytes) => chunks.store(hash, bytes).map(|()| Some(Input::ChunkStored(hash))),
         Job::Erase => chunks.erase(hash).map(|()| None),
         Job::Read => {
-            let bytes = chunks.read(hash)?;
-            if bytes.is_none() {
-                chunks.erase(hash)?;
+            // A read always ends, for its readers hold up others. A file that cannot be opened just now may be sound, so
+            // it is left alone, and the peer tries it again if nobody has another.
+            let read = chunks.read(hash).inspect_err(|error| tracing::warn!(%error, "cannot read chunk {hash}"));
+            if matches!(read, Ok(None)) {
+                let _ = chunks.set_aside(hash);
             }
+            let bytes = read.ok().flatten();
             Ok(Some(Input::ChunkRead(hash, bytes.map(Blob::Bytes))))
         }
     }

@@ -25,6 +25,8 @@ pub enum Error {
     NoBackup(PathBuf),
     #[error("{} exists and is no backup, so it was not replaced. Choose another name", .0.display())]
     WouldReplace(PathBuf),
+    #[error("{} is a backup that only another release can read, so it was not replaced. Choose another name", .0.display())]
+    OthersBackup(PathBuf),
     #[error("cannot use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
 }

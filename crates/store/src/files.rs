@@ -12,6 +12,8 @@ use crate::error::{At, Error};
 
 /// Ends the name of a file that is still being written.
 pub const DRAFT: &str = "draft";
+/// Ends the name of one that does not check, and is kept since it may be the last there is.
+pub const DAMAGED: &str = "damaged";
 
 /// Far more than a profile takes, even with a long invite.
 const LONGEST_COPY: usize = 16 << 10;

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use wire::{HostName, Identity, Invite, RulesId, World};
 
 use crate::error::{At, Error};
-use crate::{KEY_FILE, PROFILE_FILE, files, guard};
+use crate::{KEY_FILE, LOG_FILE, PROFILE_FILE, files, guard};
+
+/// The profile, until the world has cells.
+const FOUNDING_FILE: &str = "profile.founding";
 
 /// What a peer needs in order to come back. It is kept apart from the log, so that it outlives the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +87,22 @@ impl Folder {
         self.save(PROFILE_FILE, &files::triplicate(profile))
     }
 
+    /// Begins to found a world, in a folder that holds none. It holds none until [`finish_founding`], so whatever is
+    /// written meanwhile is thrown away by the next try.
+    pub fn begin_founding(&self, profile: &Profile) -> Result<(), Error> {
+        self.save(FOUNDING_FILE, &files::triplicate(profile))
+    }
+
+    /// Removes the log of a founding that was never finished. Nothing in it has been acknowledged.
+    pub fn clear_unfinished_founding(&self) -> Result<(), Error> {
+        if self.path.join(FOUNDING_FILE).exists() && !self.path.join(PROFILE_FILE).exists() {
+            for path in [LOG_FILE, FOUNDING_FILE].map(|name| self.path.join(name)) {
+                files::if_found(fs::remove_file(&path)).and_then(|_| os::sync_dir(&self.path)).at(&path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Durably replaces a private file in the folder, unless it already has these contents.
     pub fn save(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
         let path = self.path.join(name);
@@ -93,6 +112,12 @@ impl Folder {
         guard::notice_a_move(&self.path).at(&self.path)?;
         files::replace(&path, bytes).and_then(|()| os::sync_dir(&self.path)).at(&path)
     }
+}
+
+/// Gives the folder its world, in one step. Its first cells must be durable.
+pub fn finish_founding(folder: &Path) -> Result<(), Error> {
+    let renamed = os::rename(&folder.join(FOUNDING_FILE), &folder.join(PROFILE_FILE));
+    files::if_found(renamed).and_then(|_| os::sync_dir(folder)).at(folder)
 }
 
 /// The key in a folder, whose peer may be running.

@@ -4,9 +4,10 @@
 //! | --- | --- | --- |
 //! | `key` | the private key | mended from its own three copies |
 //! | `profile` | the world, the invite, the name and the addresses | the same |
+//! | `profile.founding` | the profile, until a new world has cells; the folder holds no world meanwhile | |
 //! | `log` | every record ([`Log`]) | set aside as `log.damaged`; the peer starts with no replicas |
 //! | `damaged/` | the chunks of a damaged log, and any that was set aside before it | |
-//! | `chunks/HASH` | one chunk each ([`Chunks`]) | removed when it is read, and fetched again |
+//! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
 //! | `anchor-NUMBER` | nothing; it shows that the folder is no copy | the folder counts as a copy |
 //! | `lock` | nothing; a running peer holds a lock on it | |
@@ -35,7 +36,7 @@ pub use chunks::Chunks;
 pub use copies::Copies;
 pub use disk::{Contents, Disk};
 pub use error::Error;
-pub use folder::{Dht, Discovery, Folder, Profile, read_identity, read_profile};
+pub use folder::{Dht, Discovery, Folder, Profile, finish_founding, read_identity, read_profile};
 pub use guard::{CounterFile, MarkFile, Marks, Outside};
 pub use log::{Log, News, Tail};
 pub use records::Records;

@@ -18,19 +18,23 @@ pub struct Seed<'a> {
 
 impl Seed<'_> {
     /// Does not wait for the disk.
-    pub fn write(mut self, folder: &Path) -> Result<(), Error> {
+    pub fn write(self, folder: &Path) -> Result<(), Error> {
+        Chunks::of(folder).create_dir().at(folder)?;
+        let contents =
+            [(KEY_FILE, files::triplicate(&self.identity.secret())), (PROFILE_FILE, files::triplicate(self.profile))];
+        for (name, bytes) in contents {
+            files::write(&folder.join(name), &bytes).at(folder)?;
+        }
+        self.write_log(folder)
+    }
+
+    /// The same, but for the key and the profile, which a real founder's folder gets [with care](crate::Folder::begin_founding).
+    pub fn write_log(mut self, folder: &Path) -> Result<(), Error> {
         Chunks::of(folder).create_dir().at(folder)?;
         if self.mark.is_some() {
             self.records.push(guard::seed(folder).at(folder)?);
         }
-        let contents = [
-            (KEY_FILE, files::triplicate(&self.identity.secret())),
-            (PROFILE_FILE, files::triplicate(self.profile)),
-            (LOG_FILE, log::image(self.records).at(folder)?),
-        ];
-        for (name, bytes) in contents {
-            files::write(&folder.join(name), &bytes).at(folder)?;
-        }
+        files::write(&folder.join(LOG_FILE), &log::image(self.records).at(folder)?).at(folder)?;
         let Some((marks, mark)) = self.mark else { return Ok(()) };
         marks.open(self.identity.id(), folder).and_then(|file| file.keep(mark)).at(folder)
     }

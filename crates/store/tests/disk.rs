@@ -89,6 +89,46 @@ fn a_damaged_chunk_reads_as_missing_and_is_removed() {
 }
 
 #[test]
+fn a_damaged_chunk_is_mended_from_the_copy_of_the_world_or_else_in_it_too() {
+    let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
+    seed(dir.path(), marks.path());
+    let (disk, _, done) = open(dir.path(), marks.path());
+    let (chunks, copied) = (Chunks::of(dir.path()), Chunks::of(&dir.path().join(driftmoor_store::COPIES_DIR)));
+    let [apart, linked] = ["mural", "pages"].map(|contents| Blob::Bytes(contents.into()).name());
+    chunks.seed(apart.hash, b"murel").and_then(|()| disk.copies().keep_chunk(apart.hash, b"mural")).unwrap();
+    disk.read_chunk(apart.hash);
+    assert!(matches!(done.recv(), Ok(Input::ChunkRead(_, Some(_)))));
+    assert!(chunks.read(apart.hash).unwrap().is_some());
+
+    chunks.seed(linked.hash, b"pages").and_then(|()| disk.copies().link_chunk(linked)).unwrap();
+    fs::write(chunks.path(linked.hash), "pagez").unwrap();
+    disk.read_chunk(linked.hash);
+    assert!(matches!(done.recv(), Ok(Input::ChunkRead(_, None))));
+    assert!(!disk.copies().has_chunk(linked.hash));
+    let aside = chunks.path(linked.hash).with_extension("damaged");
+    assert_eq!(fs::read(&aside).unwrap(), b"pagez", "it may be the last there is");
+    disk.store_chunk(linked.hash, "pages".into());
+    assert!(matches!(done.recv(), Ok(Input::ChunkStored(_))));
+    assert!(
+        disk.copies().link_chunk(linked).unwrap() && copied.read(linked.hash).unwrap().is_some() && !aside.exists()
+    );
+}
+
+#[cfg(unix)]
+#[test]
+fn a_chunk_that_cannot_be_opened_reads_as_missing_and_is_left_alone() {
+    let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
+    seed(dir.path(), marks.path());
+    let (disk, _, done) = open(dir.path(), marks.path());
+    let hash = Hash::of(b"mural");
+    let path = Chunks::of(dir.path()).path(hash);
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    disk.read_chunk(hash);
+    assert!(matches!(done.recv_timeout(std::time::Duration::from_secs(10)), Ok(Input::ChunkRead(_, None))));
+    assert!(path.is_symlink());
+}
+
+#[test]
 fn a_chunk_that_cannot_be_stored_holds_up_only_itself_until_it_can() {
     let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
     seed(dir.path(), marks.path());

@@ -2,7 +2,8 @@
 
 import { type Alarm, troubles } from "@driftmoor/client";
 
-export const alarmTitle = ({ trouble }: Alarm) => (trouble === "forked" ? "Two histories" : "A faulty copy");
+export const alarmTitle = ({ trouble }: Alarm) =>
+  trouble === "forked" ? "Two histories" : trouble === "chunk_lost" ? "A lost chunk" : "A faulty copy";
 
 export function alarmWords({ cell, trouble, with: other }: Alarm): string {
   return `Cell ${cell}${other ? ` and peer ${other.slice(0, 8)}` : ""}: ${troubles[trouble].replaceAll("`", "")}.`;

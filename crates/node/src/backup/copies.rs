@@ -1,7 +1,7 @@
 //! Every peer of a small world keeps a copy of all of it, whichever groups it has a seat in.
 //!
-//! Its own replicas are copied from its own log. Other cells are fetched once after each start, and then only while an
-//! avatar is in them or has come out of them. So where everybody hosts everything, this sends no packet.
+//! Its own replicas are copied from its own log. If there are other cells, it asks its friends how far those have got, and
+//! fetches what it lacks. So where everybody hosts everything, this sends no packet.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -10,19 +10,18 @@ use std::time::Duration;
 use anyhow::Result;
 use client::Address;
 use game::Game;
-use peer::backup::{Snapshot, Survey};
+use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey};
 use store::{Copies, Source};
-use tokio::time::sleep;
-use wire::{CellId, World};
+use tokio::time::{Instant, sleep};
+use wire::{CellId, Index, World};
 
-use super::{Gathering, newest};
+use super::{Gathering, Purpose, newest};
 use crate::cli::Client;
 
 /// Between rounds, and so about the most by which a copy is behind.
 const ROUND: Duration = Duration::from_secs(10);
-/// A world that has had more avatars or cells than this is not small, however few are online.
+/// A world that has had more avatars than this is not small, however few are online.
 const MAX_AVATARS: usize = 200;
-const MAX_CELLS: usize = 10_000;
 /// Chunks are fetched no faster than this, which is a fifth of a slow uplink.
 const BYTES_A_SECOND: u32 = 25_000;
 
@@ -35,7 +34,7 @@ enum Size {
 }
 
 fn is_small(survey: &Survey) -> bool {
-    survey.avatars() <= MAX_AVATARS && survey.born() <= MAX_CELLS
+    survey.avatars() <= MAX_AVATARS && survey.born() <= MAX_COPIED_CELLS
 }
 
 pub struct Keeping {
@@ -54,44 +53,48 @@ impl Keeping {
     }
 
     async fn run(self) {
-        let mut fetched = BTreeSet::new();
         sleep(ROUND / 2).await;
         loop {
-            match self.round(&mut fetched).await {
+            let began = Instant::now();
+            match self.round().await {
                 Ok(Size::Large) => return,
                 Ok(Size::Small | Size::Crowded) => {}
                 Err(error) => tracing::debug!(%error, "the copies of the world are behind"),
             }
-            sleep(ROUND).await;
+            sleep(ROUND.saturating_sub(began.elapsed()).max(ROUND / 2)).await;
         }
     }
 
-    /// `fetched` are the cells that have been brought up to date since the start.
-    async fn round(&self, fetched: &mut BTreeSet<CellId>) -> Result<Size> {
+    async fn round(&self) -> Result<Size> {
         let Self { game, world, ref copies, .. } = *self;
         copies.tidy()?;
+        let _ = copies.scrub(usize::from_le_bytes(crate::random()));
         let client = &Client::at(self.address.clone()).await?;
         let status = client.status().await?;
         if status.contacts as usize >= peer::SMALL_WORLD {
             return Ok(Size::Crowded);
         }
-        let (kept, newest) = (newest(copies.snapshots()?), newest(Source::open(&self.dir, game.id())?.snapshots));
-        let survey = Survey::of(game, world, newest.values())?;
-        if !is_small(&survey) {
+        let (kept, hosted) = (newest(copies.snapshots()?), BTreeSet::from_iter(status.hosted.iter().map(|it| it.cell)));
+        let look = || anyhow::Ok(newest(Source::open(&self.dir, game.id())?.snapshots));
+        let mut gathering =
+            Gathering { game, world, client, newest: look()?, passed_over: BTreeSet::new(), purpose: Purpose::Copies };
+        if !is_small(&gathering.survey()?) {
             return Ok(Size::Large);
         }
-
-        let hosted: BTreeSet<_> = status.hosted.iter().map(|hosted| hosted.cell).collect();
-        let mut wanted = &survey.behind() | &survey.inhabited();
-        wanted.extend(newest.keys().filter(|cell| !fetched.contains(cell)));
-        wanted = &wanted - &hosted;
-        let mut gathering = Gathering { game, world, client, newest, passed_over: BTreeSet::new() };
-        if !wanted.is_empty() && status.contacts > 0 {
-            gathering.refresh(wanted.clone(), is_small).await?;
+        if status.contacts > 0 {
+            let mut wanted = BTreeSet::new();
+            if gathering.newest.keys().any(|cell| !hosted.contains(cell)) {
+                let reached: BTreeMap<CellId, Index> = wire::decode(&client.changes().await?)?;
+                // By now the peer's own replicas have got as far, unless they have been left behind.
+                gathering.newest = look()?;
+                let lags = |it: &&Snapshot| reached.get(&it.cell).is_some_and(|&index| it.end() < index);
+                wanted.extend(gathering.newest.values().filter(lags).map(|it| it.cell));
+            }
+            wanted.extend(gathering.survey()?.behind());
+            gathering.refresh(wanted, is_small).await?;
             if !is_small(&gathering.survey()?) {
                 return Ok(Size::Large);
             }
-            fetched.extend(&wanted - &gathering.passed_over);
         }
         self.keep(client, &kept, &gathering.newest).await.map(|()| Size::Small)
     }
@@ -102,7 +105,11 @@ impl Keeping {
         kept: &BTreeMap<CellId, Snapshot>,
         newest: &BTreeMap<CellId, Snapshot>,
     ) -> Result<()> {
-        // All snapshots first and together, for they must fit each other. What players own is in them.
+        // The last copies that fitted each other stay until others do: this round's may not, or may be cut short.
+        if Survey::of(self.game, self.world, kept.values())?.behind().is_empty() {
+            self.copies.drop_earlier()?;
+        }
+        // All snapshots first and together. What players own is in them.
         for snapshot in newest.values().filter(|it| kept.get(&it.cell) != Some(it)) {
             self.copies.keep(snapshot)?;
         }

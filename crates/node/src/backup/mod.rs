@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use game::Game;
-use peer::backup::{Snapshot, Survey};
+use peer::backup::{Outline, Patch, Snapshot, Survey};
 use wire::{CellId, World};
 
 use crate::cli::Client;
@@ -31,6 +31,15 @@ struct Gathering<'a> {
     newest: BTreeMap<CellId, Snapshot>,
     /// These are not asked for again.
     passed_over: BTreeSet<CellId>,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    /// Each cell has all that was saved before it was asked for. That costs an entry, and the whole cell is sent.
+    Backup,
+    /// Each is as one of its hosts has it. Only what has changed is sent, and only when the game leaves room.
+    Copies,
 }
 
 impl Gathering<'_> {
@@ -42,28 +51,42 @@ impl Gathering<'_> {
     /// It gives up once the survey shows that the world no longer `fits`.
     async fn refresh(&mut self, mut wanted: BTreeSet<CellId>, fits: fn(&Survey) -> bool) -> Result<BTreeSet<CellId>> {
         for _ in 0..MAX_ROUNDS {
-            let client = self.client;
+            let (this, mut has_moved) = (&*self, false);
             let asked =
-                stream::iter(&wanted - &self.passed_over).map(|cell| async move { (cell, fetch(client, cell).await) });
+                stream::iter(&wanted - &self.passed_over).map(|cell| async move { (cell, this.fetch(cell).await) });
             for (cell, snapshot) in asked.buffer_unordered(ASKED_AT_ONCE).collect::<Vec<_>>().await {
                 match snapshot {
-                    Some(snapshot) => _ = self.newest.insert(cell, snapshot),
+                    Some(snapshot) if self.is_news(&snapshot) => _ = self.newest.insert(cell, snapshot),
+                    Some(_) => continue,
                     None => _ = self.passed_over.insert(cell),
                 }
+                has_moved = true;
             }
             let survey = self.survey()?;
             wanted = survey.behind();
-            if wanted.is_subset(&self.passed_over) || !fits(&survey) {
+            if !has_moved || wanted.is_subset(&self.passed_over) || !fits(&survey) {
                 break;
             }
         }
         Ok(wanted)
     }
-}
 
-/// It has all that was saved before it was asked for.
-async fn fetch(client: &Client, cell: CellId) -> Option<Snapshot> {
-    wire::decode(&client.snapshot(cell).await.ok()?).ok()
+    async fn fetch(&self, cell: CellId) -> Option<Snapshot> {
+        let snapshot: Snapshot = match self.purpose {
+            Purpose::Backup => wire::decode(&self.client.snapshot(cell).await.ok()?).ok()?,
+            Purpose::Copies => {
+                let old = self.newest.get(&cell).map(wire::encode).unwrap_or_default();
+                let patch = self.client.copy(cell, wire::encode(&Outline::of(&old))).await.ok()?;
+                wire::decode(&wire::decode::<Patch>(&patch).ok()?.apply(&old)?).ok()?
+            }
+        };
+        (snapshot.cell == cell).then_some(snapshot)
+    }
+
+    fn is_news(&self, snapshot: &Snapshot) -> bool {
+        matches!(self.purpose, Purpose::Backup)
+            || self.newest.get(&snapshot.cell).is_none_or(|known| snapshot.is_newer_than(known))
+    }
 }
 
 /// The newest of each cell.

@@ -60,7 +60,7 @@ impl Refounding {
         self.new.world
     }
 
-    /// Durably gives the world to a folder that has none, and returns the report for its founder.
+    /// Durably writes the cells into a folder whose founding has begun, and returns the report for its founder.
     pub fn write(
         mut self,
         folder: &Path,
@@ -72,8 +72,7 @@ impl Refounding {
         // No cell depends on the founder's key, which was not known until now.
         self.new.world = profile.world;
         let (mut records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&random::<32>()));
-        let unwritable =
-            || format!("cannot write the world into {}. Make room, and use another --dir", folder.display());
+        let unwritable = || format!("cannot write the world into {}. Make room, and try again", folder.display());
         let (store, sync) = (Chunks::of(folder), || os::sync_tree(folder));
         store.create_dir().with_context(unwritable)?;
         for chunk in chunks {
@@ -85,7 +84,7 @@ impl Refounding {
         sync().with_context(unwritable)?;
         let (own, mark) = peer::genesis::first_records(u64::from_le_bytes(random()));
         records.extend(own);
-        Seed { identity, profile, records, mark: Some((marks, mark)) }.write(folder)?;
+        Seed { identity, profile, records, mark: Some((marks, mark)) }.write_log(folder).with_context(unwritable)?;
         sync().with_context(unwritable)?;
 
         let (mut sheet, new, old) = (Sheet::default(), &self.new, self.sources[0].world.id());

@@ -8,11 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use game::Game;
-use peer::backup::Survey;
+use peer::backup::{Survey, going_back};
 use store::{Draft, Source};
 use wire::CellId;
 
-use super::{ASKED_AT_ONCE, Gathering, newest, some_of};
+use super::{ASKED_AT_ONCE, Gathering, Purpose, newest, some_of};
 use crate::cli::text::{Sheet, bytes, wrap};
 use crate::cli::{Client, print};
 
@@ -25,6 +25,9 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
     let mut folder = Source::open(dir, game.id())?;
     let (world, mut snapshots) = (folder.world, std::mem::take(&mut folder.snapshots));
     let mut draft = Draft::create(file)?;
+    let earlier = draft.predecessor(game.id())?;
+    let is_alike = earlier.as_ref().is_none_or(|earlier| earlier.world == world);
+    ensure!(is_alike, "{} is a backup of another world, so it was not replaced. Choose another name", file.display());
     let client = match Client::in_folder(dir).await {
         Err(client::Error::NoPeer(_) | client::Error::NotRunning(_) | client::Error::BadToken) => None,
         connected => Some(connected?),
@@ -33,7 +36,8 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
     let mut silent = BTreeSet::new();
     if let Some(client) = &client {
         let passed_over = waiting_cells(client).await?;
-        let mut gathering = Gathering { game, world, client, newest: newest(snapshots.clone()), passed_over };
+        let mut gathering =
+            Gathering { game, world, client, newest: newest(snapshots.clone()), passed_over, purpose: Purpose::Backup };
         silent = gathering.refresh(gathering.newest.keys().copied().collect(), |_| true).await?;
         silent.extend(gathering.passed_over);
         // An avatar that is missing from the newest copies may be in an older one.
@@ -46,11 +50,23 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
         dir.display()
     );
 
+    if let Some(earlier) = &earlier {
+        let back = going_back(game, world, &earlier.snapshots, &snapshots)?;
+        ensure!(
+            back.is_empty(),
+            "{} has more of cells {} than this peer can give, so it was not replaced. Try again when the peer runs and \
+             friends are online, or choose another name",
+            file.display(),
+            some_of(back.iter())
+        );
+    }
+
     let chunks: BTreeMap<_, _> =
         snapshots.iter().flat_map(|it| it.chunks().into_iter().map(|chunk| (chunk, it.cell))).collect();
     let (mut saved, mut elsewhere) = (BTreeSet::new(), Vec::new());
     for (chunk, cell) in chunks {
-        match folder.chunk(chunk.hash)? {
+        let sources = [Some(&folder), earlier.as_ref()];
+        match sources.into_iter().flatten().find_map(|source| source.chunk(chunk.hash).transpose()).transpose()? {
             Some(contents) => draft.add(chunk, &contents).map(|()| _ = saved.insert(chunk.hash))?,
             None => elsewhere.extend(client.iter().filter(|_| !silent.contains(&cell)).map(|it| (it, chunk, cell))),
         }
@@ -68,6 +84,7 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
     // What a world made of it would be.
     let trial =
         Survey::of_fitting(game, world, &snapshots)?.refound(world.succeeded_by([0; 32]), |hash| saved.contains(&hash));
+    drop(earlier);
     let len = draft.finish(game.id(), world, snapshots)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));

@@ -12,7 +12,7 @@ use wire::{CellId, Data};
 use crate::Client;
 use crate::belongings::{Belongings, gather, kind};
 use crate::command_line::assert_fails;
-use crate::world::{World, eventually, fresh, save, within};
+use crate::world::{World, copy_folder, eventually, fresh, save, within};
 
 fn path(path: PathBuf) -> String {
     path.to_str().unwrap().to_owned()
@@ -208,6 +208,75 @@ async fn a_damaged_backup_or_folder_gets_a_clear_error_and_changes_nothing() {
     assert_fails(world.cli(0, &["backup", &sound]).await, 1, "log is damaged");
     assert!(!world.folder(1).exists() && fs::read(&log).unwrap() == bytes);
     store::Source::open(sound.as_ref(), rules::id()).unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_is_replaced_only_by_one_that_has_all_of_it() {
+    let mut world = World::of(1).await;
+    let say = async |world: &World, text: &str| save(world.client(0), Action::Say { text: text.into() }).await;
+    let (old, file) = (world.folder(0).with_extension("old"), back_up(&world, 0, "backup").await);
+    world.stop(0, Signal::TERM).await;
+    copy_folder(&world.folder(0), &old);
+    world.start(0, &["run"]);
+    say(&world, "irreplaceable").await;
+    back_up(&world, 0, "backup").await;
+    world.stop(0, Signal::TERM).await;
+    let whole = fs::read(&file).unwrap();
+
+    copy_folder(&old, &world.folder(0));
+    assert_fails(world.cli(0, &["backup", &file]).await, 1, "was not replaced");
+
+    // Nor once the restored folder has gone further, by another way.
+    world.start(0, &["run"]);
+    eventually("the owner's word", async || world.client(0).vouch(true).await.ok().filter(|it| !it.is_empty())).await;
+    let client = Client::in_folder(world.folder(0)).await.unwrap();
+    for line in 0..40 {
+        save(&client, Action::Say { text: line.to_string() }).await;
+    }
+    assert_fails(world.cli(0, &["backup", &file]).await, 1, "was not replaced");
+    assert_fails(World::of(1).await.cli(0, &["backup", &file]).await, 1, "another world");
+    assert!(fs::read(&file).unwrap() == whole);
+}
+
+#[tokio::test]
+async fn a_backup_goes_where_a_symbolic_link_leads() {
+    let world = World::of(1).await;
+    let [link, target] = ["link", "elsewhere"].map(|name| world.folder(0).with_extension(name));
+    std::os::unix::fs::symlink("0.elsewhere", &link).unwrap();
+    for _ in 0..2 {
+        back_up(&world, 0, "link").await;
+        assert!(link.is_symlink());
+        store::Source::open(&target, rules::id()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_founding_that_fails_leaves_no_world_and_can_be_repeated() {
+    let old = World::of(1).await;
+    for cell in 3..30 {
+        sail(old.client(0), cell).await;
+    }
+    let (file, mut new) = (back_up(&old, 0, "backup").await, World::empty());
+    let folder = path(new.folder(0));
+    let cramped = format!(
+        "ulimit -f 4; exec {} new --from {file} --dir {folder} --marks {folder}.marks --listen 127.0.0.1:0",
+        env!("CARGO_BIN_EXE_driftmoor")
+    );
+    let mut shell = tokio::process::Command::new("sh");
+    assert!(!within("a full disk", shell.args(["-c", &cramped]).kill_on_drop(true).status()).await.unwrap().success());
+    assert!(!new.folder(0).join(store::PROFILE_FILE).exists());
+    new.add(&["new", "--from", &file]).await;
+
+    let mut new = World::empty();
+    let obstacle = new.folder(0).join(store::CHUNKS_DIR);
+    fs::create_dir(new.folder(0)).and_then(|()| fs::write(&obstacle, "")).unwrap();
+    assert_eq!(new.cli(0, &["new", "--local"]).await.code, 1);
+    assert!(!new.folder(0).join(store::PROFILE_FILE).exists());
+    fs::remove_file(obstacle).unwrap();
+    new.add(&["new", "--local"]).await;
+    new.kill(&[0]).await;
+    new.start(0, &["run"]);
+    gather(new.client(0), "driftwood").await;
 }
 
 #[tokio::test]

@@ -109,3 +109,17 @@ async fn an_expulsion_takes_a_branch_and_its_seats_outlasts_restarts_and_ends_wi
     save(world.client(rogue), Action::Say { text: "sorry".into() }).await;
     assert_eq!(world.client(cousin).status().await.unwrap().admission, expelled);
 }
+
+#[tokio::test]
+async fn the_doctor_makes_no_invite_and_advises_a_newcomer_who_reaches_nobody() {
+    let mut world = World::of(1).await;
+    let invite = world.client(0).invite().await.unwrap();
+    assert!(world.cli(0, &["doctor"]).await.out.contains("Reach"));
+    assert_eq!(world.client(0).invitations(world.client(0).player()).await.unwrap().0.len(), 1);
+
+    world.kill(&[0]).await;
+    let _newcomer = world.spawn(1, &["join", &invite, "--listen", "127.0.0.1:0"]);
+    eventually("a peer to start", async || crate::Client::in_folder(world.folder(1)).await.ok()).await;
+    let ran = world.cli(1, &["doctor"]).await;
+    assert!(ran.out.contains("Reach"), "{ran:?}");
+}

@@ -5,6 +5,7 @@ mod backups;
 mod belongings;
 mod client_api;
 mod command_line;
+mod copies;
 mod discovery;
 mod disks;
 mod divergence;

@@ -24,6 +24,7 @@
 //! A log's last entries may have been committed without its knowing, so they are applied too, unless the cell is
 //! outdated. If they never were committed, they are a future that nothing else contradicts.
 
+mod patch;
 mod refound;
 mod salvage;
 mod set_back;
@@ -33,14 +34,19 @@ mod tests;
 
 use group::records::Stored;
 use group::{Checkpoint, Entry, Group, Image};
+pub use patch::{Outline, Patch};
 pub use refound::{Losses, NewWorld};
 pub use salvage::Salvage;
 use serde::{Deserialize, Serialize};
+pub use set_back::going_back;
 pub use survey::{Survey, UnreadableCell};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
 
 use crate::Key;
 use crate::env::PEER_SHELF;
+
+/// A world with more cells than this is not small, and its friends keep no copies of it.
+pub const MAX_COPIED_CELLS: usize = 10_000;
 
 /// One cell as one replica had it, without its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +86,18 @@ impl Snapshot {
     /// By Raft's rule for elections, so the newer has every committed entry of the older.
     pub fn is_newer_than(&self, other: &Self) -> bool {
         self.age() > other.age()
+    }
+
+    /// Whether it has all that `older` knew to be committed, and by Raft's rule all else that was. A second history begins with
+    /// an election, so the two must agree on those.
+    fn continues(&self, older: &Self) -> bool {
+        let [ours, theirs] = [self, older].map(|it| it.checkpoint.openings_with(&it.entries));
+        let sure = older.index(older.committed);
+        let first = [&ours, &theirs].map(|all| all.first().map_or(sure, |&(index, _)| index));
+        let shared = |&(index, _): &(Index, _)| (first[0].max(first[1])..=sure).contains(&index);
+        (self.age().0, self.end()) >= (older.age().0, older.end())
+            && self.end() >= sure
+            && ours.into_iter().filter(shared).eq(theirs.into_iter().filter(shared))
     }
 
     /// The last entry that it has, committed or not.

@@ -17,6 +17,8 @@ pub struct NewWorld {
     /// Where each avatar is.
     pub avatars: BTreeMap<PlayerId, CellId>,
     pub losses: Losses,
+    /// Whether emptying has taken anything, or any avatar was among the emptied.
+    pub(super) has_forfeited: bool,
     pub(super) cells: BTreeMap<CellId, State>,
     /// The chunks that need not be looked for, since the snapshots' entries had them.
     stored: BTreeMap<Hash, Bytes>,
@@ -125,17 +127,23 @@ impl Survey {
         for cell in needed.into_iter().flat_map(|cell| std::iter::successors(Some(cell), |&it| tree::parent(it))) {
             cells.get(cell);
         }
-        let Cells { mut games, mut effects, .. } = cells;
+        losses.missing_cells.retain(|cell| !losses.set_back_cells.contains(cell));
+        let (Cells { mut games, mut effects, .. }, mut has_forfeited) = (cells, !losses.emptied_avatars.is_empty());
         for (&cell, game) in &mut games {
             game.present().collect::<Vec<_>>().into_iter().for_each(|it| game.set_present(it, false, &mut effects));
             stored.extend(effects.chunks.drain(..).map(|(name, contents)| (name.hash, contents)));
             let mut chunks = game.save().chunks;
             chunks.retain(|chunk| !stored.contains_key(&chunk.hash) && !has(chunk.hash));
-            game.salvage(&world, Loss { movables: outdated.contains(&cell), chunks: &chunks });
+            game.salvage(&world, Loss { movables: false, chunks: &chunks });
+            if outdated.contains(&cell) {
+                let before = game.cell().audit();
+                game.salvage(&world, Loss { movables: true, chunks: &[] });
+                has_forfeited |= game.cell().audit() != before;
+            }
             losses.missing_chunks.extend(Some((cell, chunks.len())).filter(|_| !chunks.is_empty()));
         }
         let avatars = places.into_iter().map(|(player, at)| (player, at.cell)).collect();
-        NewWorld { world, cells: with_records(&world, games, &avatars), avatars, losses, stored }
+        NewWorld { world, cells: with_records(&world, games, &avatars), avatars, losses, has_forfeited, stored }
     }
 }
 

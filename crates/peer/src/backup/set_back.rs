@@ -4,13 +4,14 @@
 use std::collections::BTreeSet;
 
 use game::Game;
-use wire::{CellId, World};
+use wire::{CellId, Tick, World};
 
 use super::survey::latest;
 use super::{Snapshot, Survey, UnreadableCell};
-use crate::cell::State;
+use crate::cell::{State, tree};
 
-/// The most entries that a cell goes back by. One with a player in it has one or more a second, so it is five minutes at most.
+/// The most that a cell goes back by, in entries or in seconds, whichever is fewer. One with a player in it has an entry or more
+/// a second, so it is five minutes of play at most.
 const MAX_SET_BACK: u64 = 300;
 
 impl Survey {
@@ -45,6 +46,14 @@ impl Survey {
         }
         too_new
     }
+
+    /// Whether some copy is from before this cell's birth. Otherwise it may have come whole from an earlier world.
+    fn shows_unborn(&self, cell: CellId) -> bool {
+        tree::parent(cell).is_some_and(|parent| {
+            let mut copies = self.states().chain(&self.older).filter(|state| state.id() == parent);
+            copies.any(|state| !state.children.contains_key(&cell)) || self.shows_unborn(parent)
+        })
+    }
 }
 
 /// The snapshots to use, and those to leave out.
@@ -53,21 +62,63 @@ pub(super) fn choose<'a>(
     world: World,
     all: Vec<&'a Snapshot>,
 ) -> Result<(Vec<&'a Snapshot>, Vec<&'a Snapshot>), UnreadableCell> {
-    let newest = |among: &[&Snapshot], cell| among.iter().filter(|it| it.cell == cell).map(|it| it.age()).max();
+    let whole = Survey::of(rules, world, all.iter().copied())?;
     let (mut used, mut left_out) = (all.clone(), Vec::new());
-    loop {
-        let too_new = Survey::of(rules, world, used.iter().copied())?.too_new();
-        if too_new.is_empty() {
-            return Ok((used, left_out));
-        }
-        for cell in too_new {
-            let age = newest(&used, cell);
+    let (mut too_new, mut drops_a_cell) = (whole.too_new(), false);
+    while !too_new.is_empty() {
+        for &cell in &too_new {
+            let age = newest(&used, cell).map(Snapshot::age);
             left_out.extend(used.extract_if(.., |it| it.cell == cell && Some(it.age()) == age));
-            let step =
-                newest(&all, cell).zip(newest(&used, cell)).map(|((_, from, _), (_, to, _))| from.0.abs_diff(to.0));
-            if step.is_none_or(|step| step > MAX_SET_BACK) {
+        }
+        let survey = Survey::of(rules, world, used.iter().copied())?;
+        for cell in too_new {
+            let Some((from, now)) = newest(&all, cell).zip(whole.cells.get(&cell)) else {
+                return Ok((all, Vec::new()));
+            };
+            let step = match newest(&used, cell).zip(survey.cells.get(&cell)) {
+                Some((to, then)) => {
+                    let ticks = now.state().game.tick().0.abs_diff(then.state().game.tick().0);
+                    from.end().0.abs_diff(to.end().0).min(ticks / Tick::PER_SECOND)
+                }
+                // It goes back to before its birth.
+                None if whole.shows_unborn(cell) => {
+                    drops_a_cell = true;
+                    from.end().0.min(now.state().game.tick().0 / Tick::PER_SECOND)
+                }
+                None => u64::MAX,
+            };
+            if step > MAX_SET_BACK {
                 return Ok((all, Vec::new()));
             }
         }
+        too_new = survey.too_new();
     }
+    // A cell's only copy is worth more than cells that have nothing to lose.
+    if drops_a_cell && !whole.refound(world, |_| true).has_forfeited {
+        return Ok((all, Vec::new()));
+    }
+    Ok((used, left_out))
+}
+
+fn newest<'a>(among: &[&'a Snapshot], cell: CellId) -> Option<&'a Snapshot> {
+    among.iter().copied().filter(|it| it.cell == cell).max_by_key(|it| it.age())
+}
+
+/// The cells of which a world made of `new` would lack something that one made of `old` has.
+pub fn going_back(
+    rules: &'static dyn Game,
+    world: World,
+    old: &[Snapshot],
+    new: &[Snapshot],
+) -> Result<BTreeSet<CellId>, UnreadableCell> {
+    let (used, _) = choose(rules, world, new.iter().collect())?;
+    let mut back = &Survey::of(rules, world, used.iter().copied())?.outdated()
+        - &Survey::of_fitting(rules, world, old)?.outdated();
+    let (old_used, _) = choose(rules, world, old.iter().collect())?;
+    // Even what was set back is worth keeping, since it may fit a friend's copies.
+    for (old, new) in [(old_used, used), (old.iter().collect(), new.iter().collect())] {
+        let is_kept = |cell| newest(&new, cell).zip(newest(&old, cell)).is_some_and(|(new, old)| new.continues(old));
+        back.extend(old.iter().map(|it| it.cell).filter(|&cell| !is_kept(cell)));
+    }
+    Ok(back)
 }

@@ -160,13 +160,6 @@ impl Survey {
         latest(bodies.into_iter())
     }
 
-    /// The cells that hold an avatar, or are about to. No other can change until one of these has.
-    pub fn inhabited(&self) -> BTreeSet<CellId> {
-        let born = |cell: &CellId| self.cells.contains_key(cell);
-        let senders = self.states().filter(|state| !state.border.outbound.is_empty()).map(State::id);
-        self.leads().values().map(|lead| lead.cell).filter(born).chain(senders).collect()
-    }
-
     /// How many cells are known to have been born.
     pub fn born(&self) -> usize {
         self.cells.len() + self.missing().len()

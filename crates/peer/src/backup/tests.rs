@@ -23,6 +23,8 @@ struct History {
     recipes: Recipes,
     /// Logs whose last entries were never committed, with the first number that those gave out, and what they made.
     abandoned: Vec<(Snapshot, u64, Recipes)>,
+    /// Nobody goes there.
+    unborn: Option<CellId>,
     step: u64,
     rng: Rng,
 }
@@ -49,7 +51,7 @@ impl History {
         };
         let (players, cells) = ([1, 2, 3, 4].map(|it| Identity::from_secret([it; 32])), (0..CELLS).map(log).collect());
         let (recipes, abandoned) = Default::default();
-        Self { world, players, cells, recipes, abandoned, step: 0, rng: Rng::with_seed(seed) }
+        Self { world, players, cells, recipes, abandoned, unborn: None, step: 0, rng: Rng::with_seed(seed) }
     }
 
     fn play(mut self, steps: u64) -> Self {
@@ -92,8 +94,11 @@ impl History {
 
     fn propose(&mut self, at: usize, instead: Option<&State>) -> Option<Entry> {
         self.step += 1;
-        let Self { world, players, cells, step, rng, .. } = self;
+        let Self { world, players, cells, unborn, step, rng, .. } = self;
         let (here, other) = (instead.unwrap_or(&cells[at].state), &cells[rng.usize(..cells.len())].state);
+        if unborn.is_some_and(|unborn| unborn == here.id() || unborn == other.id()) {
+            return None;
+        }
         let (who, id) = (&players[rng.usize(..players.len())], ActionId(*step));
         let key = RequestKey::new(id, None, &[]);
         let badge = here.passport(who.id()).map(|(badge, _)| badge);
@@ -309,6 +314,41 @@ fn a_whole_copy_and_slightly_newer_copies_of_some_cells_empty_nothing() {
         set_back += usize::from(!new.losses.set_back_cells.is_empty());
     }
     assert!(set_back > 50, "only {set_back} went back");
+}
+
+#[test]
+fn a_cell_that_was_born_after_a_whole_copy_is_left_out_rather_than_empty_the_others() {
+    let mut left_out = 0;
+    for seed in 0..100 {
+        let mut history = History::new(seed, seed % 2 == 0);
+        let is_home = |cell| history.players.iter().any(|player| tree::home_of(&history.world, player.id()) == cell);
+        let newborn = (1..CELLS).map(CellId).rfind(|&cell| !is_home(cell)).unwrap();
+        history.unborn = Some(newborn);
+        history = history.play(STEPS);
+        let born = history.cells.iter().filter(|log| log.latest.cell != newborn);
+        let mut copies = Vec::from_iter(born.map(|log| log.latest.clone()));
+        let before = history.refound(&copies);
+        history.unborn = None;
+        history = history.play(100);
+        copies.push(history.cells[newborn.0 as usize].latest.clone());
+        // Its parent's copy is from before its birth.
+        let parent = &mut copies[tree::parent(newborn).unwrap().0 as usize];
+        let mut state =
+            Survey::of(&Driftmoor, history.world, [&*parent]).unwrap().cells.pop_first().unwrap().1.committed;
+        state.children.remove(&newborn);
+        let ((epoch, index, _), (state, chunks)) = (parent.age(), state.checkpoint());
+        parent.checkpoint = Checkpoint { index, epoch, state, chunks, ..parent.checkpoint.clone() };
+        (parent.entries, parent.committed) = (Vec::new(), 0);
+
+        let new = history.refound(&copies);
+        judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        assert!(new.losses.emptied_avatars.iter().all(|it| !before.avatars.contains_key(it)), "seed {seed}");
+        if new.losses.set_back_cells.contains(&newborn) {
+            assert_eq!(things(new.cells.values()), things(before.cells.values()), "seed {seed}");
+            left_out += 1;
+        }
+    }
+    assert!(left_out >= 5, "only {left_out} were left out");
 }
 
 #[test]

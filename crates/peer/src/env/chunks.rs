@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use group::Standing;
 use link::{Class, Condition};
-use wire::{Blob, CellId, ChunkRef, Contact, Hash, Map, PackedMap, PeerId, Time};
+use wire::{Blob, CellId, ChunkRef, Contact, Hash, Map, PackedMap, PeerId, Set, Time};
 
+use super::losses::Losses;
 use super::{Net, Signal};
 use crate::message::{ChunkTalk, Message};
 use crate::sizes::{ENDANGERED, GROUP_SIZE};
@@ -43,6 +44,7 @@ pub(crate) struct Chunks {
     recount: bool,
     asked: Vec<Ask>,
     shunned: Vec<Shun>,
+    pub losses: Losses,
     wake: Option<Time>,
 }
 
@@ -92,6 +94,17 @@ struct Copy {
     holders: Vec<Contact>,
     ahead: usize,
     turn: usize,
+    /// Whoever named the chunks, if the copy may do without one that this peer and all running holders lack.
+    witness: Option<PeerId>,
+    lacks: Set<(Hash, PeerId)>,
+}
+
+impl Copy {
+    fn is_lost(&self, net: &Net, hash: Hash) -> bool {
+        let lacks = |peer| peer == net.me.id || self.lacks.contains(&(hash, peer));
+        self.witness.is_some_and(lacks)
+            && self.holders.iter().all(|holder| lacks(holder.id) || net.standing(holder.id) == Standing::Down)
+    }
 }
 
 /// A holder that is left alone for a while.
@@ -130,6 +143,11 @@ impl Chunks {
 
     pub fn has_all(&self, chunks: &[ChunkRef]) -> bool {
         chunks.iter().all(|chunk| self.has(chunk.hash))
+    }
+
+    /// The same, but for those that could not be [gathered](Self::gather).
+    pub fn has_all_there_is(&self, cell: CellId, chunks: &[ChunkRef]) -> bool {
+        chunks.iter().all(|chunk| self.has(chunk.hash) || self.losses.has(cell, chunk.hash))
     }
 
     /// How many cells' chunks are being fetched.
@@ -181,6 +199,7 @@ impl Chunks {
                 self.set_aside(now, *hash);
             }
         }
+        self.losses.retain(|hash| self.known.get(hash).is_some_and(|chunk| chunk.pins > 0));
     }
 
     fn set_aside(&mut self, now: Time, hash: Hash) {
@@ -237,6 +256,7 @@ impl Chunks {
             chunk.presence = Presence::Stored;
             self.stored_bytes += u64::from(chunk.len);
             self.set_aside(net.now, hash);
+            self.losses.retain(|lost| *lost != hash);
             self.copies.iter_mut().for_each(|copy| copy.missing.retain(|chunk| chunk.hash != hash));
             self.tend(net);
         }
@@ -245,7 +265,9 @@ impl Chunks {
     /// Returns false if the chunk is not here, or too many are being read.
     pub fn read(&mut self, net: &mut Net, hash: Hash, reader: Reader) -> bool {
         let present = self.known.get(&hash).is_some_and(|chunk| chunk.presence != Presence::Absent);
-        if !present || self.readers.values().map(Vec::len).sum::<usize>() >= MAX_READS {
+        // Those that wait for a chunk to be written may wait for ever, so they are counted apart.
+        let alike = self.readers.iter().filter(|(other, _)| self.has(**other) == self.has(hash));
+        if !present || alike.map(|(_, readers)| readers.len()).sum::<usize>() >= MAX_READS {
             return false;
         }
         let readers = self.readers.entry(hash).or_default();
@@ -256,11 +278,22 @@ impl Chunks {
         true
     }
 
+    /// Looks whether the disk has a chunk after all, which it once could not read.
+    pub fn look_again(&mut self, net: &mut Net, hash: Hash) {
+        self.readers.entry(hash).or_insert_with(|| {
+            net.effects.push(Effect::ReadChunk(hash));
+            vec![Reader::Nobody]
+        });
+    }
+
     /// Serves the peers that waited for a chunk, and returns the cells that wanted it as their attachment.
     pub fn on_read(&mut self, net: &mut Net, hash: Hash, contents: Option<&Blob>) -> Vec<CellId> {
         if contents.is_none() && self.has(hash) {
             self.lose(hash);
             net.signals.push_back(Signal::ChunkLost(hash));
+        }
+        if let Some(found) = contents.filter(|_| !self.has(hash)) {
+            self.store(net, found.name(), found.clone());
         }
         let mut attachments = Vec::new();
         for reader in self.readers.remove(&hash).unwrap_or_default() {
@@ -279,14 +312,25 @@ impl Chunks {
 
     /// Fetches those of a cell's pinned `chunks` that are missing. [`Signal::Copied`] follows.
     pub fn fetch(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], source: Source) {
+        self.copy(net, cell, chunks, source, None);
+    }
+
+    /// The same, but one that neither the `witness` nor any running holder has goes among the [`Losses`], and is not waited for.
+    pub fn gather(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], source: Source, witness: PeerId) {
+        let wanted = chunks.iter().filter(|chunk| !self.losses.is_fresh(net.now, cell, chunk.hash));
+        self.copy(net, cell, &Vec::from_iter(wanted.copied()), source, Some(witness));
+    }
+
+    fn copy(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], source: Source, witness: Option<PeerId>) {
         let Source { mut holders, ahead } = source;
         let earlier = self.copies.iter().position(|copy| copy.cell == cell).map(|at| self.copies.remove(at));
-        let mut missing = earlier.map_or(Vec::new(), |copy| copy.missing);
+        let (mut missing, mut lacks) = earlier.map(|copy| (copy.missing, copy.lacks)).unwrap_or_default();
+        lacks.retain(|(_, peer)| witness.is_some() && holders.iter().any(|holder| holder.id == *peer));
         missing.extend(chunks.iter().filter(|chunk| !self.has(chunk.hash)));
         missing.sort();
         missing.dedup();
         holders.retain(|holder| holder.id != net.me.id);
-        let copy = Copy { cell, missing, turn: net.rng.usize(..=holders.len()), holders, ahead };
+        let copy = Copy { cell, missing, turn: net.rng.usize(..=holders.len()), holders, ahead, witness, lacks };
         // Among equals, what is nearly done is finished first.
         let need = |copy: &Copy| (copy.ahead, copy.missing.len());
         self.copies.insert(self.copies.partition_point(|other| need(other) <= need(&copy)), copy);
@@ -301,7 +345,8 @@ impl Chunks {
         let is_slow = net.links.wait(net.now, class) > BUSY * (1 + least_urgent.saturating_sub(ahead).min(3) as u32);
         let busy = to.id != net.me.id && (is_slow || net.condition() == Condition::Leaving);
         if busy || !self.read(net, hash, Reader::Peer(to, class)) {
-            net.send(&to, Message::Chunk(hash, if self.has(hash) { ChunkTalk::Busy } else { ChunkTalk::Lack }));
+            let holds = self.known.get(&hash).is_some_and(|chunk| chunk.presence != Presence::Absent);
+            net.send(&to, Message::Chunk(hash, if holds { ChunkTalk::Busy } else { ChunkTalk::Lack }));
         }
     }
 
@@ -314,6 +359,8 @@ impl Chunks {
                 net.note(Note::Copied { cell, bytes: body.len() as u64 });
                 self.store(net, chunk, body.clone());
             }
+            // That is no reason to leave it alone: it may be the only holder of all the rest.
+            _ if asked && matches!(talk, ChunkTalk::Lack) && self.note_lack(hash, from.id) => {}
             _ if asked => self.shunned.push(Shun {
                 holder: from.id,
                 until: net.now + SHUN,
@@ -322,6 +369,16 @@ impl Chunks {
             _ => return,
         }
         self.tend(net);
+    }
+
+    /// Returns whether every copy that wants the chunk will refrain from asking this holder again.
+    fn note_lack(&mut self, hash: Hash, holder: PeerId) -> bool {
+        let mut is_noted = true;
+        for copy in self.copies.iter_mut().filter(|copy| copy.missing.iter().any(|chunk| chunk.hash == hash)) {
+            copy.lacks.extend(copy.witness.map(|_| (hash, holder)));
+            is_noted &= copy.witness.is_some();
+        }
+        is_noted
     }
 
     pub fn wake(&self) -> Time {
@@ -346,6 +403,12 @@ impl Chunks {
         let recount = std::mem::take(&mut self.recount);
         self.copies.retain_mut(|copy| {
             copy.missing.retain(|chunk| !recount || presence(chunk).is_some());
+            if !copy.lacks.is_empty() || copy.witness == Some(net.me.id) {
+                let is_lost = |it: &ChunkRef| presence(it) == Some(Presence::Absent) && copy.is_lost(net, it.hash);
+                let (lost, missing): (Vec<_>, _) = copy.missing.iter().copied().partition(is_lost);
+                lost.iter().for_each(|chunk| self.losses.note(now, copy.cell, chunk.hash));
+                copy.missing = missing;
+            }
             net.signals.extend(copy.missing.is_empty().then_some(Signal::Copied(copy.cell)));
             !copy.missing.is_empty()
         });
@@ -370,15 +433,23 @@ impl Chunks {
                 copy.holders.iter().cycle().skip(copy.turn % copy.holders.len().max(1)).take(copy.holders.len())
             {
                 let engaged = self.asked.iter().any(|ask| ask.holder.id == holder.id) || is_shunned(holder);
-                let engaged =
-                    engaged || is_choosy && !is_good(net, holder) || stays_direct && !net.links.seems_direct(holder);
                 if self.asked.len() >= MAX_ASKED || engaged || net.standing(holder.id) != Standing::Up {
                     continue;
                 }
-                let wanted = |chunk: &&ChunkRef| {
-                    presence(chunk) == Some(Presence::Absent) && self.asked.iter().all(|ask| ask.chunk != **chunk)
+                let is_second_best =
+                    is_choosy && !is_good(net, holder) || stays_direct && !net.links.seems_direct(holder);
+                if is_second_best && copy.lacks.is_empty() {
+                    continue;
+                }
+                let lacks = |chunk: &ChunkRef, holder: &Contact| copy.lacks.contains(&(chunk.hash, holder.id));
+                let is_rare = |chunk| copy.holders.iter().all(|it| lacks(chunk, it) || !is_good(net, it));
+                let wanted = |chunk: &ChunkRef| {
+                    presence(chunk) == Some(Presence::Absent) && self.asked.iter().all(|ask| ask.chunk != *chunk)
                 };
-                let Some(&chunk) = copy.missing.iter().find(wanted) else { break };
+                let mut askable = copy.missing.iter().filter(|it| wanted(it) && !lacks(it, holder));
+                let Some(&chunk) = askable.find(|it| !is_second_best || is_rare(it)) else {
+                    if copy.lacks.is_empty() { break } else { continue }
+                };
                 self.asked.push(Ask { chunk, holder: *holder, due: now + ASK_PATIENCE });
                 net.send(holder, Message::Chunk(chunk.hash, ChunkTalk::Want { ahead: copy.ahead }));
             }

@@ -12,6 +12,7 @@ mod feed;
 mod feeds;
 mod go_betweens;
 mod lineages;
+mod losses;
 mod mirror;
 mod net;
 mod providers;

@@ -286,6 +286,7 @@ fn class_of(message: &Message) -> Class {
         // A peer that can bear nothing else can still play.
         Message::Petition(_, Petition::Act { .. } | Petition::Enter(_) | Petition::Stay) => Class::Vote,
         Message::Group(..) | Message::Petition(_, Petition::Word { .. }) => Class::Commit,
+        Message::Copies(_) => Class::Lookup,
         Message::Petition(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,

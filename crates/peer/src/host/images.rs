@@ -29,7 +29,7 @@ impl Images {
         let Some(image) = message.image() else { return Some(message) };
         env.net.note(Note::Copied { cell, bytes: image.checkpoint.state.len() as u64 });
         let chunks = image.checkpoint.chunks.to_vec();
-        if env.chunks.has_all(&chunks) {
+        if env.chunks.has_all_there_is(cell, &chunks) {
             return Some(message);
         }
         let holders = image.roster.voters().map(|voter| voter.contact).filter(|it| it.id != from.id);
@@ -37,13 +37,13 @@ impl Images {
         env.chunks.pin(&chunks);
         let waiting = Waiting { from, message, chunks: chunks.clone(), until: env.net.now + PATIENCE };
         self.0.insert(cell, waiting).inspect(|earlier| env.chunks.unpin(env.net.now, &earlier.chunks));
-        env.chunks.fetch(&mut env.net, cell, &chunks, holders);
+        env.chunks.gather(&mut env.net, cell, &chunks, holders, from.id);
         None
     }
 
     /// The message that waited for this cell's chunks, if they are all there now.
     pub fn release(&mut self, env: &mut Env, cell: CellId) -> Option<(Contact, Message)> {
-        self.0.get(&cell).filter(|waiting| env.chunks.has_all(&waiting.chunks))?;
+        self.0.get(&cell).filter(|waiting| env.chunks.has_all_there_is(cell, &waiting.chunks))?;
         let Waiting { from, message, chunks, .. } = self.0.remove(&cell)?;
         env.chunks.unpin(env.net.now, &chunks);
         Some((from, message))

@@ -1,6 +1,7 @@
 //! The cells that this peer hosts: making, waking, driving and erasing their replicas.
 
 mod consistency;
+mod copies;
 mod deposits;
 mod electorate;
 mod heir;

@@ -13,9 +13,9 @@ use super::keeper::Keeper;
 use super::ousting::Ousting;
 use crate::cell::{Applied, Clock, Digest, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
-use crate::env::{Env, Net, Peers, Waiter};
+use crate::env::{Env, Net, Peers, Source, Waiter};
 use crate::message::{Answer, Comparison, Message};
-use crate::sizes::CROWD;
+use crate::sizes::{CROWD, SMALL_WORLD};
 use crate::{Edit, Key, Note, Rare};
 
 /// A cell in which nothing has happened for this long is put to sleep. A player who strays is often back sooner.
@@ -51,6 +51,8 @@ pub(super) struct Replica {
     pub clock: Clock,
     /// When the replica was loaded or made, which its stored tick is no later than. The clock is set by that once.
     loaded: Option<Time>,
+    /// When it last applied an entry, took an image or was loaded.
+    pub changed: Time,
     /// At most one of these two. With neither, the cell sleeps.
     awake: Option<Box<Awake>>,
     skimming: Option<Box<Skimming>>,
@@ -105,6 +107,7 @@ impl Replica {
             group,
             clock,
             loaded: Some(now),
+            changed: now,
             awake: None,
             skimming: None,
             keeper: None,
@@ -214,12 +217,15 @@ impl Replica {
         }
         if !env.chunks.has_all(&self.chunks()) {
             env.net.rare(self.cell, Rare::ChunkMended);
-            env.chunks.fetch(
-                &mut env.net,
-                self.cell,
-                &self.chunks(),
-                self.group.roster().voters().map(|m| m.contact).collect(),
-            );
+            let mut holders: Source = self.members().collect();
+            holders.ahead = self.group.roster().voters().count();
+            // If they lacked it before, a former member or a friend with a copy of the world may not.
+            let lost = env.chunks.losses.due(env.net.now, self.cell);
+            let near = env.net.overlay.closest(env.net.key(self.cell), if lost.is_empty() { 0 } else { SMALL_WORLD });
+            holders.holders.extend(near.into_iter().filter(|it| self.group.roster().on_peer(it.id).is_none()));
+            lost.into_iter().for_each(|hash| env.chunks.look_again(&mut env.net, hash));
+            let me = env.net.me.id;
+            env.chunks.gather(&mut env.net, self.cell, &self.chunks(), holders, me);
         }
     }
 
@@ -234,6 +240,8 @@ impl Replica {
         if now >= self.hail_at {
             self.hail_at = now + HAIL_EVERY;
             self.group.hail();
+            self.mend(env);
+        } else if !env.chunks.losses.due(now, self.cell).is_empty() {
             self.mend(env);
         }
         if self.group.applied().0 - self.group.checkpoint().index.0 > MAX_ASLEEP_ENTRIES && !self.is_awake() {
@@ -399,6 +407,9 @@ impl Replica {
             // First the log, since nothing may look at the state while it is behind.
             if self.group.has_news() {
                 let wrote = self.group.flush(env.net.now, env.disk.next(), outputs);
+                if outputs.iter().any(|output| matches!(output, Output::Committed(..) | Output::Reset)) {
+                    self.changed = env.net.now;
+                }
                 if !self.carry_out(env, outputs) {
                     return Fate::Removed;
                 }

@@ -105,15 +105,17 @@ impl Seats {
         let seat = earlier.map_or_else(|| MemberId::draw(&mut env.secrets), |earlier| earlier.seat);
         let mut clock = Clock::new(now);
         clock.observe(tick, now);
-        if !env.chunks.has_all(&chunks) {
+        if !env.chunks.has_all_there_is(cell, &chunks) {
             env.net.send(&inviter, Message::Offer(cell, OfferTalk::Copying));
         }
-        env.chunks.fetch(&mut env.net, cell, &chunks, source);
+        env.chunks.gather(&mut env.net, cell, &chunks, source, inviter.id);
         self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until: now + INVITATION });
     }
 
     pub fn on_copied(&self, env: &mut Env, cell: CellId) {
-        if let Some(invited) = self.invited.get(&cell).filter(|invited| env.chunks.has_all(&invited.chunks)) {
+        if let Some(invited) =
+            self.invited.get(&cell).filter(|invited| env.chunks.has_all_there_is(cell, &invited.chunks))
+        {
             env.net.send(&invited.inviter, Message::Offer(cell, OfferTalk::Ready(invited.seat)));
         }
     }

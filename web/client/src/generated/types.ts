@@ -631,6 +631,10 @@ cell: CellId | null,
  */
 contacts: number,
 /**
+ * Where a few of them are.
+ */
+contact_addrs: Array<string>,
+/**
  * Peers that share a group with this one, and how many of them are down.
  */
 partners: number, partners_down: number,
@@ -663,7 +667,7 @@ copying: Array<CellId>,
  */
 feeding: number,
 /**
- * All since this peer started, oldest first. In a sound world there are none.
+ * All since this peer started, oldest first, and then the cells that lack a chunk just now. In a sound world there are none.
  */
 alarms: Array<Alarm>,
 /**
@@ -701,7 +705,7 @@ export type Tick = number;
  */
 export type Tile = number;
 
-export type Trouble = "unreadable" | "diverged" | "disputed" | "forked";
+export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost";
 
 export type Uplink = {
 /**

@@ -229,6 +229,7 @@ mod tests {
             detours: 0,
             cell: None,
             contacts: 20,
+            contact_addrs: Vec::new(),
             partners: 8,
             partners_down: 1,
             round_trip_ms: Some(40),

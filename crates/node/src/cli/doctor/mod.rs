@@ -12,7 +12,6 @@ use crate::cli::Client;
 use anyhow::{Context, Result};
 use diagnosis::{Finding, Gravity, Storage};
 use protocol::Status;
-use wire::Invite;
 use wire::RulesId;
 
 use super::status::alarms;
@@ -55,12 +54,12 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
     let mut findings = vec![diagnosis::release(rules)];
     findings.extend(diagnosis::disk(&storage));
     let (answer, damaged_log) = (ask(dir).await, dir.join(store::DAMAGED_LOG_FILE));
-    let is_in_play = answer.as_ref().is_ok_and(|(status, _)| status.cell.is_some());
+    let is_in_play = answer.as_ref().is_ok_and(|status| status.cell.is_some());
     findings.extend(damaged_log.exists().then(|| diagnosis::damage(dir, is_in_play)));
     findings.push(diagnosis::clock(set_back.unwrap_or_default()));
     match answer {
-        Ok((status, invite)) => {
-            let others: Vec<_> = invite.contacts.iter().skip(1).map(|contact| contact.addr.ip()).collect();
+        Ok(status) => {
+            let others: Vec<_> = status.contact_addrs.iter().map(|addr| addr.ip()).collect();
             findings.push(diagnosis::reach(&status, &others, profile.listen.port(), profile.invite.is_some()));
             findings.extend(diagnosis::dht(&status));
             findings.push(diagnosis::uplink(&status));
@@ -73,10 +72,8 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
     Ok(findings)
 }
 
-/// The invite is wanted for the addresses of some other peers.
-async fn ask(dir: &Path) -> Result<(Status, Invite)> {
-    let client = Client::in_folder(dir).await?;
-    Ok((client.status().await?, client.invite().await?.parse()?))
+async fn ask(dir: &Path) -> Result<Status> {
+    Ok(Client::in_folder(dir).await?.status().await?)
 }
 
 fn time_syncs(dir: &Path) -> io::Result<Duration> {

@@ -1,0 +1,67 @@
+//! The copies that friends keep of the cells that they do not host.
+
+use rules::{Action, Letter};
+use wire::{CellId, Data};
+
+use crate::world::{World, eventually, fresh, save};
+
+const FRIENDS: usize = 12;
+
+/// Whether a world made of the peer's folder alone would have these bytes, and lose nothing.
+fn has(world: &World, peer: usize, wanted: &[u8]) -> bool {
+    let source = store::Source::open(&world.folder(peer), rules::id()).unwrap();
+    let survey = peer::backup::Survey::of(&rules::Driftmoor, source.world, &source.snapshots).unwrap();
+    let holds = |copy| wire::encode(copy).windows(wanted.len()).any(|it| it == wanted);
+    survey.behind().is_empty() && source.snapshots.iter().any(holds)
+}
+
+async fn until_all_have(world: &World, wanted: &str) {
+    for peer in 0..FRIENDS {
+        let what = format!("the folder of peer {peer} to have `{wanted}`");
+        eventually(&what, async || has(world, peer, wanted.as_bytes()).then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_letter_reaches_every_friends_copies_though_nobody_is_in_the_cell_of_its_mailbox() {
+    let world = World::of(FRIENDS).await;
+    for line in ["all are here", "all have been copied"] {
+        save(world.client(0), Action::Say { text: line.into() }).await;
+        until_all_have(&world, line).await;
+    }
+
+    for peer in 1..4 {
+        let text = format!("greetings to {peer}");
+        let letter = Action::Letter { name: "P0".into(), letter: Letter { sent: 1, text, home: None, festival: None } };
+        assert_eq!(world.client(0).post(world.client(peer).player(), letter).await.unwrap(), None);
+    }
+    for peer in 1..4 {
+        until_all_have(&world, &format!("greetings to {peer}")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_copy_is_renewed_for_the_price_of_what_has_changed_and_never_in_a_players_class() {
+    let world = World::of(FRIENDS).await;
+    save(world.client(0), Action::Sail { cell: CellId(7) }).await;
+    eventually("the voyage", async || (fresh(world.client(0)).await.cell == CellId(7)).then_some(())).await;
+    let mut rng = wire::Rng::with_seed(1);
+    for _ in 0..3 {
+        let noise = Vec::from_iter((0..16_000).map(|_| rng.u8(..)));
+        save(world.client(0), Action::Write { data: Data(noise.into()) }).await;
+    }
+    // The log is then long enough to be dropped, and the writings are in the checkpoint.
+    save(world.client(0), Action::Say { text: "the book is open".into() }).await;
+    until_all_have(&world, "the book is open").await;
+
+    let sent = async |class: &str| {
+        let statuses = futures_util::future::join_all((0..FRIENDS).map(|peer| world.client(peer).status())).await;
+        statuses.into_iter().map(|status| status.unwrap().uplink.sent[class]).sum::<u64>()
+    };
+    let before = [sent("view").await, sent("repair").await];
+    save(world.client(0), Action::Say { text: "one more line".into() }).await;
+    until_all_have(&world, "one more line").await;
+    let (views, copies) = (sent("view").await - before[0], sent("repair").await - before[1]);
+    // Three friends do not host the cell, and it has 48 KB.
+    assert!(views < 48_000 && copies < 3 * 48_000, "{views} bytes as views, and {copies} as copies");
+}

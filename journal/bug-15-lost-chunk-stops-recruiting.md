@@ -1,0 +1,12 @@
+# Bug 15: one lost chunk stopped a cell from recruiting
+
+**How it showed.** A cell with a mural that nobody had kept one voter among three friends, and that voter's goodbye froze it. `doctor` saw nothing.
+
+**Cause.** A recruit and an image waited for every chunk. Each "I lack it" also made the asker shun the holder, which starved its other copies.
+
+**Fix.** A copy notes who lacks what, and asks that holder for the next chunk. It goes on without a chunk once every running holder has said that it lacks it, *and* the peer that named the chunk has. So a
+partition gives up nothing. The chunk stays pinned, is asked for again every half minute or so, and raises the alarm `chunk_lost` for as long as it is missed (`env/losses.rs`).
+
+**Test.** `chunks::a_cell_with_chunks_that_nobody_has_is_replicated_without_them_and_raises_an_alarm`.
+
+**Cost.** A new value of `trouble`. If the only holder is offline, the group may replace it, and gets the chunk only if that peer returns while it still has it.
