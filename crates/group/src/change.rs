@@ -9,69 +9,136 @@
 //! coordinator commits an entry. Whoever has that entry knows the first change to be committed, and whoever lacks it can
 //! no longer be elected. An admission serves.
 //!
-//! Half of an even group is a majority of the roster without one of the other half. So a coordinator that had just lost
-//! that half could log a removal, be elected ahead, and go on saving. Asking who is alive would not do, since one death
-//! is always noticed before the other. An even group therefore first commits an entry that was proposed *after* the
-//! change was chosen, which only a whole majority can.
+//! A change that is logged cannot be taken back, and the group may need it finished before it can do anything else. So a
+//! *roll call* comes first: an entry that is proposed after the change was chosen. A majority of the voters before and one
+//! of the voters after must acknowledge it, and so must whoever is to be promoted. Asking who is alive would not do, since
+//! one death is always noticed before the other, and a peer that is up may have lost its seat.
+//!
+//! They may still go in the round trip that follows. A majority of an odd group can then commit a change which leaves it
+//! only half of an even one. A coordinator that finds itself so logs the reverse, and is elected ahead by that. No entry
+//! need come between the two, since they bring no third roster into use.
 
-use wire::{Bytes, Index, Time};
+use std::time::Duration;
+
+use wire::{Bytes, Index, MemberId, Time};
 
 use crate::group::Phase;
 use crate::message::Body;
 use crate::records::{ROSTER, roster_record};
-use crate::{Change, Entry, Group, Output, Payload, Roster};
+use crate::{Change, Entry, Group, Liveness, Output, Payload, Roster, Standing};
+
+/// Once a roll call is committed, how long the rest of the answers are waited for. Then the change is dropped.
+const ROLL_CALL: Duration = Duration::from_secs(2);
 
 /// What keeps a coordinator's changes of voters apart.
 #[derive(Default)]
 pub(crate) struct Spacing {
-    /// The end of the log when the last was applied or, in an even group, when the next was chosen. That one waits for a
-    /// later entry to be committed.
+    /// The end of the log when the last was applied, or when the next was chosen. That one waits for a later entry.
     fence: Index,
-    waiting: Option<Box<Change>>,
+    waiting: Option<Box<Waiting>>,
+    /// The reverse of the change that made the group even, until a majority of the new voters has acknowledged that.
+    undo: Option<Box<Change>>,
 }
 
-/// Two voters never do: the restart rule counts on their needing each other.
-fn can_go_ahead(applied: &Roster) -> bool {
-    applied.voters().count() > 2
+struct Waiting {
+    change: Change,
+    lapses_at: Option<Time>,
+}
+
+/// Two voters never do, since the restart rule counts on their needing each other, unless they have just been three.
+fn can_go_ahead(applied: &Roster, logged: &Roster) -> bool {
+    applied.voters().count() > 2 || applied.unsettled && applied.joined.is_none() && logged.voters().count() == 3
 }
 
 impl Group {
     /// Whether a change would be taken now: the last is done, and this epoch has committed an entry.
     pub fn can_change(&self) -> bool {
-        let is_clear = self.reign().is_some_and(|reign| reign.spacing.waiting.is_none());
+        let is_clear = self.reign().is_some_and(|it| it.spacing.waiting.is_none() && it.spacing.undo.is_none());
         is_clear && self.is_open() && !self.node.has_pending_change() && self.is_established()
     }
 
-    /// Proposes a change, at once or after one more commit. A coordinator does not remove or demote itself: it hands
-    /// over, and its successor does.
+    /// Proposes a change, at once or after a roll call, which may fail. A coordinator does not remove or demote itself:
+    /// it hands over, and its successor does.
     pub fn change(&mut self, change: Change) -> bool {
         let allowed = self.can_change() && !change.unseats(self.me);
         let Some(next) = self.roster().after(Index(0), change).filter(|_| allowed) else { return false };
         let (applied, tip, same_voters) = (self.applied(), self.tip().index, next.has_voters_of(self.roster()));
-        let half_could_finish = can_go_ahead(self.roster()) && self.roster().voters().count().is_multiple_of(2);
+        let leaves_only_us = next.voters().count() == 1;
         let Phase::Coordinating(reign) = &mut self.phase else { return false };
-        if half_could_finish && !same_voters {
-            reign.spacing.fence = tip;
-        }
-        if same_voters || applied > reign.spacing.fence {
+        if same_voters || leaves_only_us && applied > reign.spacing.fence {
             return self.node.propose_change(change);
         }
-        reign.spacing.waiting = Some(Box::new(change));
-        tip > reign.spacing.fence || self.node.propose(Bytes::new())
+        (reign.spacing.fence, reign.spacing.waiting) = (tip, Some(Box::new(Waiting { change, lapses_at: None })));
+        self.stop_batching();
+        self.node.propose(Bytes::new())
     }
 
-    /// Proposes a change that is due: the one that settles a new pair, or one that waited for a commit.
-    pub(crate) fn resume_change(&mut self) {
+    /// The same, in place of any other whose roll call is under way.
+    pub fn change_instead(&mut self, change: Change) -> bool {
+        if let Phase::Coordinating(reign) = &mut self.phase {
+            reign.spacing.waiting.take_if(|waiting| waiting.change != change);
+        }
+        self.change(change)
+    }
+
+    /// Proposes a change that is due: the one that settles a new pair, or one whose roll call is over. Returns when to
+    /// look again.
+    pub(crate) fn resume_change(&mut self, now: Time, peers: &impl Liveness) -> Time {
+        if self.reign().is_some_and(|it| it.spacing.undo.is_some()) && self.is_borne_out() {
+            self.spacing().into_iter().for_each(|spacing| spacing.undo = None);
+        }
         if self.roster().unsettled {
             self.change(Change::Settle);
         }
-        let applied = self.applied();
-        let Phase::Coordinating(reign) = &mut self.phase else { return };
-        if let Some(change) = reign.spacing.waiting.take_if(|_| applied > reign.spacing.fence)
-            && self.can_change()
-        {
-            self.node.propose_change(*change);
+        let Some((mut waiting, call)) = self.spacing().and_then(|it| Some((it.waiting.take()?, it.fence.next())))
+        else {
+            return Time::NEVER;
+        };
+        let promoted = if let Change::Promote(learner) = waiting.change { self.roster().get(learner) } else { None };
+        if promoted.is_some_and(|it| self.is_vacant(it.id) || peers.standing(it.contact.id) != Standing::Up) {
+            return Time::NEVER;
         }
+        if self.applied() >= call {
+            let next = self.roster().after(Index(0), waiting.change);
+            if promoted.is_none_or(|it| self.has_acknowledged(it.id, call))
+                && next.is_some_and(|next| self.majority_has_acknowledged(&next, call))
+            {
+                self.can_change().then(|| self.node.propose_change(waiting.change));
+                return Time::NEVER;
+            }
+            waiting.lapses_at.get_or_insert(now + ROLL_CALL + self.lateness(peers));
+        }
+        let lapses_at = waiting.lapses_at.unwrap_or(Time::NEVER);
+        let Some(spacing) = self.spacing().filter(|_| now < lapses_at) else { return Time::NEVER };
+        spacing.waiting = Some(waiting);
+        lapses_at
+    }
+
+    /// A coordinator's last deed, if the group has not been seen to work since it became even.
+    pub(crate) fn undo_change(&mut self) {
+        if let Some(undo) = self.spacing().and_then(|spacing| spacing.undo.take())
+            && !self.is_borne_out()
+            && self.rosters().len() == 1
+        {
+            self.node.propose_change_while_applying(*undo);
+        }
+    }
+
+    /// Whether a majority of the voters has acknowledged the change that made them so.
+    fn is_borne_out(&self) -> bool {
+        self.majority_has_acknowledged(self.roster(), self.roster().index)
+    }
+
+    fn majority_has_acknowledged(&self, roster: &Roster, index: Index) -> bool {
+        roster.voters().filter(|voter| self.has_acknowledged(voter.id, index)).count() >= roster.majority()
+    }
+
+    fn has_acknowledged(&self, member: MemberId, index: Index) -> bool {
+        self.node.progress(member).is_some_and(|it| it.matched >= index) && !self.is_vacant(member)
+    }
+
+    fn spacing(&mut self) -> Option<&mut Spacing> {
+        if let Phase::Coordinating(reign) = &mut self.phase { Some(&mut reign.spacing) } else { None }
     }
 
     /// Whether a learner's admission is proposed and not yet applied.
@@ -106,7 +173,7 @@ impl Group {
     pub(crate) fn roster_ahead(&self) -> Option<Roster> {
         let [applied, logged] = <[Roster; 2]>::try_from(self.rosters()).ok()?;
         let is_stored = self.node.unstored().1.len() == 0;
-        (is_stored && can_go_ahead(&applied) && !logged.has_voters_of(&applied)).then_some(logged)
+        (is_stored && can_go_ahead(&applied, &logged) && !logged.has_voters_of(&applied)).then_some(logged)
     }
 
     /// The roster that a new coordinator has just committed, until its disk has that. Nothing is applied meanwhile, so that
@@ -129,13 +196,18 @@ impl Group {
 
         let (coordinating, tip) = (self.node.is_leader(), self.tip().index);
         if let (false, Phase::Coordinating(reign)) = (roster.has_voters_of(&before), &mut self.phase) {
+            let voters = before.voters().count();
             reign.spacing.fence = tip;
+            reign.spacing.undo = change.reverse().filter(|_| voters > 1 && voters % 2 == 1).map(Box::new);
         }
         match change {
             Change::Admit(member, _) if coordinating => self.send_image(now, member),
             // A coordinator can inherit its own removal, and Raft would go on leading without a seat. The replica is
             // kept until others say `Removed`: before that, it may be the only one that knows.
-            _ if change.unseats(self.me) => self.step_down(),
+            _ if change.unseats(self.me) => {
+                self.undo_change();
+                self.step_down();
+            }
             Change::Remove(member) => {
                 self.lives.forget(|id| id == member);
                 self.on_disclaimer(member, self.epoch());

@@ -197,7 +197,8 @@ impl Group {
     }
 
     fn could_win(&self, roster: &Roster, peers: &impl Liveness) -> bool {
-        let fit = |me: &Member| me.voter && !self.awaits_poll && peers.standing(me.contact.id) == Standing::Up;
+        // One that is saying goodbye stands too, for it may have the only log that can win.
+        let fit = |me: &Member| me.voter && !self.awaits_poll && peers.standing(me.contact.id) != Standing::Down;
         roster.get(self.me).is_some_and(fit) && voters_up(roster, peers) >= roster.majority()
     }
 
@@ -223,9 +224,9 @@ impl Group {
     }
 
     fn place_in_line(&self, peers: &impl Liveness) -> u32 {
-        let order = |member: &Member| (peers.cost(member.contact.id), member.id);
+        let order = |it: &Member| (peers.standing(it.contact.id) != Standing::Up, peers.cost(it.contact.id), it.id);
         let mine = self.roster().get(self.me).map(order);
-        let ahead = |voter: &&Member| peers.standing(voter.contact.id) == Standing::Up && Some(order(voter)) < mine;
+        let ahead = |voter: &&Member| peers.standing(voter.contact.id) != Standing::Down && Some(order(voter)) < mine;
         self.roster().voters().filter(|voter| Some(voter.id) != self.node.leader()).filter(ahead).count() as u32
     }
 
@@ -304,6 +305,7 @@ impl Group {
     }
 
     pub(crate) fn resign(&mut self) {
+        self.undo_change();
         self.step_down();
         self.note(Notable::Resigned);
         for member in self.others() {

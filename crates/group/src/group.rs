@@ -164,7 +164,7 @@ impl Group {
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
             Body::Canvass { trial: true, tip, .. } if self.turns_down_trial(from, message.epoch, tip, peers) => {}
-            Body::HandOver { successor, last, .. } => self.on_handover(message.epoch, successor, last),
+            Body::HandOver { successor, last, .. } => self.on_handover(from, message.epoch, successor, last),
             _ => self.step_raft(now, message),
         }
     }
@@ -198,7 +198,7 @@ impl Group {
 
     /// Whether this member coordinates, and is not handing over.
     pub(crate) fn is_staying(&self) -> bool {
-        self.node.is_leader() && !self.node.has_successor()
+        self.node.is_leader() && !self.is_handing_over()
     }
 
     /// Appends `data`. It is committed at the returned index unless this member's epoch ends first.

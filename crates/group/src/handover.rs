@@ -15,6 +15,7 @@ use wire::{Epoch, Index, MemberId, Time};
 
 use crate::Group;
 use crate::group::Phase;
+use crate::log::Tip;
 use crate::message::Body;
 
 /// Time for the successor to stand. After it the coordinator resigns, and may stand again like any other voter.
@@ -53,8 +54,10 @@ impl Group {
         self.reign().is_some_and(|reign| reign.resigns_at.is_some())
     }
 
-    pub(crate) fn on_handover(&mut self, epoch: Epoch, successor: MemberId, last: Index) {
-        let (is_ours, is_current) = (successor == self.me, epoch == self.epoch());
+    pub(crate) fn on_handover(&mut self, from: MemberId, epoch: Epoch, successor: MemberId, last: Index) {
+        // The order may overtake the first entry of one whom we have elected.
+        let is_current = epoch == self.epoch() && self.node.leader().or(self.vote()) == Some(from);
+        let is_ours = successor == self.me;
         if let Phase::Member(candidacy) = &mut self.phase
             && is_current
             && candidacy.handover.is_none_or(|known| known.epoch != epoch)
@@ -75,7 +78,12 @@ impl Group {
     pub(crate) fn take_over(&mut self, now: Time) {
         let Phase::Member(candidacy) = &self.phase else { return };
         let Some(Handover { epoch, last: Some(last) }) = candidacy.handover else { return };
-        if epoch != self.epoch() || self.tip().index < last || !self.node.is_follower() || self.is_suspended {
+        let has_last = self.node.has_entry(Tip { epoch, index: last });
+        if epoch != self.epoch() || !has_last || !self.node.is_follower() || self.is_suspended {
+            return;
+        }
+        // A sole voter wins at once, and Raft insists that a winner's log is on disk.
+        if self.roster().voters().count() == 1 && !self.node.is_all_written() {
             return;
         }
         let roster = self.roster().clone();

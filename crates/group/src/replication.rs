@@ -117,7 +117,7 @@ impl Group {
     }
 
     pub(crate) fn mind_members(&mut self, now: Time, peers: &impl Liveness) {
-        self.resume_change();
+        let roll_call_ends = self.resume_change(now, peers);
         let in_reach = self.has_majority_up(peers);
         let (last, committed) = (self.node.last_index().0, self.node.commit_index().0);
         let is_stalled = self.reign().and_then(|reign| reign.waiting).is_some_and(|(_, since)| now - since >= STALLED);
@@ -140,7 +140,7 @@ impl Group {
         }
         let batches_due = self.mind_thrift(now, peers);
         let Phase::Coordinating(reign) = &mut self.phase else { return };
-        reign.wake = reign.wake.min(batches_due);
+        reign.wake = reign.wake.min(batches_due).min(roll_call_ends);
 
         let roster = &self.node.store().roster;
         reign.debts.retain(|debt| roster.get(debt.member).is_some());
@@ -232,8 +232,11 @@ impl Group {
     pub(crate) fn on_install(&mut self, coordinator: MemberId, epoch: Epoch, image: Image) {
         let tip = image.tip();
         let rival = epoch == self.epoch() && self.node.is_leader();
-        if epoch < self.epoch() || rival || image.roster.get(self.me).is_none() {
+        if rival || image.roster.get(self.me).is_none() {
             return;
+        }
+        if epoch < self.epoch() {
+            return self.salvage(image);
         }
         self.node.become_follower(epoch, Some(coordinator));
         if tip.index > self.node.commit_index() && !self.node.has_entry(tip) {
@@ -242,5 +245,17 @@ impl Group {
             self.node.set_leader(Some(coordinator));
         }
         self.tell(coordinator, Body::Appended { index: tip.index, committed: self.node.commit_index() });
+    }
+
+    /// Takes what is committed in an image of an earlier epoch. A coordinator that needs this member commits nothing while
+    /// the image is on its way, and resigns, so on a slow line every image comes an epoch late.
+    fn salvage(&mut self, mut image: Image) {
+        image.entries.truncate((image.committed.0 - image.checkpoint.index.0) as usize);
+        let (tip, coordinator) = (image.tip(), self.node.leader());
+        // Every later coordinator has that entry. Since we lack it, all that we have acknowledged to one lies before it.
+        if tip.index > self.node.commit_index() && !self.node.has_entry(tip) && !self.node.is_leader() {
+            self.adopt(image, self.epoch(), self.vote());
+            self.node.set_leader(coordinator);
+        }
     }
 }

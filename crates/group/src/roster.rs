@@ -44,6 +44,15 @@ impl Change {
     pub fn unseats(self, member: MemberId) -> bool {
         self == Self::Remove(member) || self == Self::Demote(member)
     }
+
+    /// The change that gives back the voters before. A removal has none, since a seat is filled only once.
+    pub(crate) fn reverse(self) -> Option<Self> {
+        match self {
+            Self::Promote(member) => Some(Self::Demote(member)),
+            Self::Demote(member) => Some(Self::Promote(member)),
+            _ => None,
+        }
+    }
 }
 
 impl Roster {

@@ -102,6 +102,17 @@ const FOUR_SHED_EITHER: Restarts = Restarts {
     ])
 };
 
+/// Three voters have a change in their coordinator's log. It may be undone, while another coordinator goes on from it.
+const fn undoing(configurations: &'static [Members]) -> Restarts {
+    const LOGGED: &[Step] = &[vote(1, 2, 1), append(0, 1), append(2, 1), commit(1), propose(1)];
+    Restarts { opening: LOGGED, last_epoch: 3, ..small_world(configurations) }
+}
+
+const UNDONE_OR_SETTLED: Restarts = undoing(&[THREE, TWO, TWO, THREE]);
+const THE_RESTARTED_IS_TAKEN_BACK: Restarts = undoing(&[THREE, Members::of(&[1, 2]), THREE]);
+const UNDONE_OR_REPLACED: Restarts =
+    Restarts { last_epoch: 2, ..undoing(&[THREE, TWO, THREE, Members::of(&[0, 1, 3])]) };
+
 /// Figure 8 of the Raft paper: member 4 has a dead entry of epoch 2, and member 0 only a committed one of epoch 1.
 #[rustfmt::skip]
 const FIGURE_EIGHT: Restarts = Restarts {
@@ -141,6 +152,16 @@ fn candidates_that_go_by_different_rosters_keep_one_history() {
 #[test]
 fn a_group_that_sheds_twice_keeps_one_history() {
     verify(FIVE_SHED_TWO);
+}
+
+#[test]
+fn a_group_that_undoes_a_change_keeps_one_history() {
+    [UNDONE_OR_SETTLED, THE_RESTARTED_IS_TAKEN_BACK].into_iter().for_each(verify);
+}
+
+#[test]
+fn so_does_one_in_which_another_coordinator_goes_on_from_that_change() {
+    verify(UNDONE_OR_REPLACED);
 }
 
 #[test]

@@ -33,6 +33,13 @@ impl LogFormat {
 
     /// In JSON a note is a line of its own, in exactly the form from which a [`Note`] is read back.
     pub fn note(self, note: Note) {
+        if let Note::KeptVotes { others, .. } = note {
+            tracing::warn!(
+                "could not hand on this peer's vote in {} of the world's cells. Nobody may be able to play there until it \
+                 runs again, so keep this folder",
+                others + 1
+            );
+        }
         match self {
             Self::Text => tracing::debug!(?note),
             Self::Json => {

@@ -107,7 +107,7 @@ pub enum Input {
         answered: bool,
         sent: u64,
     },
-    /// Say goodbye. [`Effect::Exit`] follows within two seconds.
+    /// Say goodbye. [`Effect::Exit`] follows within two seconds, or within twenty if other peers are leaving too.
     Leave,
 }
 
@@ -196,6 +196,11 @@ pub enum Note {
     Alarm {
         cell: CellId,
         trouble: protocol::Trouble,
+    },
+    /// This peer is leaving with its vote in this cell and so many others, where those who stay are no majority.
+    KeptVotes {
+        cell: CellId,
+        others: u32,
     },
     Rare {
         cell: CellId,

@@ -13,8 +13,8 @@ use crate::allowance::Allowances;
 use crate::cell::Clocks;
 use crate::discovery::{self, DhtUse, HostNames};
 use crate::env::{
-    Chunks, Disk, Env, Feeds, GoBetweens, Lineages, Net, PEER_SHELF, Providers, Quest, Record, Routes, Signal, Stamp,
-    Waiter,
+    Chunks, Disk, Env, Feeds, GoBetweens, Goodbye, Lineages, Net, PEER_SHELF, Providers, Quest, Record, Routes, Signal,
+    Stamp, Waiter,
 };
 use crate::friends::Friends;
 use crate::habit::Habit;
@@ -35,10 +35,6 @@ const PAUSED: Duration = Duration::from_secs(1);
 /// with it, and whenever it has doubled.
 const ROUNDS_A_SAVE: u32 = 120;
 const FEW_CONTACTS: usize = 40;
-/// A goodbye must be over in two seconds, and the shell needs a little of that.
-const GOODBYE: Duration = Duration::from_millis(1600);
-/// The least that a goodbye lasts, so that its messages get out.
-const SHORTEST_GOODBYE: Duration = Duration::from_millis(150);
 /// How long the planted bug leaves writes in the page cache.
 const UNSYNCED: Duration = Duration::from_secs(5);
 
@@ -75,7 +71,7 @@ pub struct Peer {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Course {
     Running,
-    Leaving { since: Time },
+    Leaving,
     Gone,
 }
 
@@ -130,6 +126,7 @@ impl Peer {
             world,
             rng: rng.fork(),
             backlog: Default::default(),
+            goodbye: None,
             quests: Default::default(),
             signals: Default::default(),
             effects: Vec::new(),
@@ -274,7 +271,8 @@ impl Peer {
                 self.dht = DhtUse { answers: Some(answered), sent: self.dht.sent.saturating_add(sent) }
             }
             Input::Leave if self.course == Course::Running => {
-                self.course = Course::Leaving { since: now };
+                self.course = Course::Leaving;
+                net.goodbye = Some(Goodbye::new(now, self.host.leavers(net)));
                 net.links.set_condition(now, Condition::Leaving);
                 self.remember(true);
                 self.player.say_goodbye(&mut self.env);
@@ -311,6 +309,7 @@ impl Peer {
         effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
         if now >= self.exit_at() {
             self.course = Course::Gone;
+            effects.extend(self.host.kept_votes(&self.env.net).map(Effect::Note));
             effects.push(Effect::Exit);
         }
     }
@@ -328,11 +327,9 @@ impl Peer {
     }
 
     fn exit_at(&self) -> Time {
-        match self.course {
-            Course::Leaving { since } if self.host.is_needed() || !self.env.disk.is_idle() => since + GOODBYE,
-            Course::Leaving { since } => since + SHORTEST_GOODBYE,
-            Course::Running | Course::Gone => Time::NEVER,
-        }
+        let Env { net, disk, .. } = &self.env;
+        let Some(goodbye) = net.goodbye.as_ref().filter(|_| self.course == Course::Leaving) else { return Time::NEVER };
+        goodbye.ends_at(net.now, self.host.is_needed() || !disk.is_idle(), || self.host.is_handing_on(net))
     }
 
     fn set_time(&mut self, now: Time) {
@@ -377,6 +374,9 @@ impl Peer {
         if self.course == Course::Running && condition != net.condition() {
             net.links.set_condition(net.now, condition);
             self.host.stir_all(condition == Condition::Well);
+        }
+        if net.goodbye.as_ref().is_some_and(|goodbye| goodbye.overlaps) {
+            self.host.check_neighbours(net);
         }
         net.links.set_handicap(disk.handicap());
         self.go_betweens.tend(net);
@@ -553,6 +553,7 @@ impl Peer {
                 }
                 link::Output::Condition { peer, condition } => {
                     if condition == Condition::Leaving {
+                        net.goodbye.iter_mut().for_each(|goodbye| goodbye.overlaps = true);
                         net.overlay.lost(peer);
                     }
                     if self.go_betweens.includes(peer) {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::Switchboard;
 use crate::Client;
 
-/// A peer takes two seconds at most to leave.
+/// A peer takes two seconds at most to leave, unless somebody stays whom it can hand its votes to. Here nobody does.
 const STOP_WITHIN: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(20);
 

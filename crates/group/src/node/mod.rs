@@ -91,10 +91,6 @@ impl Node {
         self.raw().raft.has_pending_conf()
     }
 
-    pub fn has_successor(&self) -> bool {
-        self.raw().raft.lead_transferee.is_some()
-    }
-
     pub fn progress(&self, member: MemberId) -> Option<Progress> {
         self.raw().raft.prs().get(member.0).map(|it| Progress {
             matched: Index(it.matched),
@@ -214,6 +210,12 @@ impl Node {
     /// While there is one, nothing is proposed.
     pub fn set_successor(&mut self, successor: Option<MemberId>) {
         self.raw_mut().raft.lead_transferee = successor.map(|successor| successor.0);
+    }
+
+    /// Raft takes a change for pending until all that was committed with it has been applied.
+    pub fn propose_change_while_applying(&mut self, change: Change) {
+        self.raw_mut().raft.pending_conf_index = 0;
+        self.propose_change(change);
     }
 
     /// Votes for nobody else in this epoch.

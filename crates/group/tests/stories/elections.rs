@@ -125,3 +125,51 @@ fn a_successor_waits_for_the_last_entry() {
     assert_eq!(crew.role('B'), Role::Coordinator);
     assert!(crew.is_saved("held up"));
 }
+
+#[test]
+fn a_successor_does_not_take_a_dead_entry_for_the_last_one() {
+    let mut crew = Crew::of("ABC");
+    crew.hold(|letter| (letter.from == 'A' || letter.to == 'A') && letter.is("Append"));
+    (0..5).for_each(|_| _ = crew.propose('A', "on one disk"));
+    crew.split("A");
+    assert_eq!(crew.coordinator_among("BC"), 'B');
+    crew.heal();
+    crew.until("A follows", |crew| crew.group('A').coordinator().is_some() && crew.role('A') == Role::Follower);
+    let epoch = crew.group('B').epoch();
+    crew.hand_over('B', 'A');
+    crew.run_for(Duration::from_millis(100));
+    assert_eq!(crew.group('A').epoch(), epoch, "it has stood, with a log that cannot win");
+}
+
+#[test]
+fn only_the_coordinator_can_hand_over() {
+    let mut crew = Crew::of("ABC");
+    let admit = crew.invite('D', seat('D'));
+    crew.change('A', admit);
+    crew.rest();
+    let epoch = crew.group('A').epoch();
+    crew.hold(|letter| letter.is("HandOver"));
+    crew.hand_over('A', 'B');
+    let order = crew.release().into_iter().find(|letter| letter.to == 'B').expect("B is told");
+    // A message begins with its sender's seat.
+    let (from, bytes) = (wire::encode(&seat('A')), wire::encode(&order.message));
+    let message = wire::decode(&[&wire::encode(&seat('D')), &bytes[from.len()..]].concat()).expect("a message");
+    crew.deliver(crate::crew::Letter { from: 'D', to: 'B', message });
+    crew.run_for(Duration::from_millis(100));
+    assert_eq!(crew.group('B').epoch(), epoch);
+}
+
+#[test]
+fn a_majority_resumes_though_an_image_takes_longer_than_an_epoch_lasts() {
+    let mut crew = Crew::of("ABC");
+    crew.crash("C");
+    crew.save("A", "news");
+    crew.checkpoint('A', 0);
+    crew.crash("B");
+    crew.hold(|letter| letter.is("Install"));
+    crew.restart("C");
+    crew.run_for(Duration::from_secs(60));
+    let first = crew.held.remove(0);
+    crew.deliver(first);
+    crew.assert_agreed("AC");
+}

@@ -96,7 +96,7 @@ fn a_replacement_outlives_a_partition_at_every_step() {
 fn a_removal_that_only_a_minority_had_is_rolled_back() {
     let mut crew = Crew::of("ABCDE");
     crew.hold(|letter| letter.from == 'A' && letter.to != 'B');
-    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('E')))));
+    crew.log('A', Change::Remove(seat('E')));
     crew.run_for(Duration::from_millis(100));
     crew.split("AB");
     crew.release();
@@ -201,7 +201,7 @@ fn a_coordinator_that_inherits_a_change_saves_nothing_under_the_roster_before_it
     crew.save("ABCDE", "before");
     // All have E's removal, but only A and B learn that it is committed. C and D are no majority of those who remain.
     crew.hold(|letter| letter.to == 'A');
-    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('E')))));
+    crew.log('A', Change::Remove(seat('E')));
     crew.run_for(Duration::from_millis(100));
     let acknowledgments = crew.release();
     crew.hold(|letter| letter.from == 'A' && letter.to >= 'C');
@@ -227,7 +227,7 @@ fn a_coordinator_whose_disk_lags_behind_a_change_saves_nothing_under_the_roster_
     crew.save("ABCDE", "before");
     crew.rest();
     // The others commit E's removal, but A applies nothing that is not on its own disk.
-    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('E')))));
+    crew.log('A', Change::Remove(seat('E')));
     crew.home('A').writing.iter_mut().for_each(|(done, ..)| *done += Duration::from_millis(300));
     crew.run_for(Duration::from_millis(100));
     assert_eq!(crew.voters('A'), "ABCDE");
@@ -366,7 +366,8 @@ fn a_log_that_is_fetched_while_it_is_being_written_comes_with_all_that_its_holde
     answers.into_iter().filter(|letter| letter.is("Vouch")).for_each(|letter| crew.deliver(letter));
 
     // D hears at once of E's removal, of the entry that keeps it from the next change, and that C wants its log.
-    crew.change('A', Change::Remove(seat('E')));
+    crew.log('A', Change::Remove(seat('E')));
+    crew.until("A has applied it", |crew| crew.group('A').can_change());
     assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('D')))));
     crew.run_for(Duration::from_millis(100));
     let mut late: Vec<_> = crew.held.extract_if(.., |letter| letter.to == 'D').collect();

@@ -63,7 +63,7 @@ fn in_an_even_roster_half_of_the_voters_are_too_few_to_vouch() {
     let mut crew = Crew::of("ABCDE");
     // Only A and B learn that D has been shed, so C, D and E go on to commit under the roster before.
     crew.hold(|letter| letter.to >= 'D');
-    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('D')))));
+    crew.log('A', Change::Remove(seat('D')));
     crew.until("C has the entry", |crew| crew.group('C').backlog() == 1);
     crew.hold(|letter| letter.from == 'A' && letter.to >= 'C');
     crew.until("B knows", |crew| crew.voters('B') == "ABCE");
@@ -368,7 +368,7 @@ fn a_copy_is_not_confirmed_by_one_other_voter_just_as_three_become_two() {
     let mut crew = Crew::of("ABC");
     let yesterday = crew.backup('A');
     crew.hold(|letter| letter.from == 'C' || letter.from == 'B');
-    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('C')))));
+    crew.log('A', Change::Remove(seat('C')));
     crew.run_for(Duration::from_millis(30));
     let held = crew.release();
     crew.hold(|letter| letter.from == 'C' || letter.to == 'B' && letter.is("Append"));
@@ -468,10 +468,13 @@ fn a_copy_is_not_confirmed_by_the_other_voter_just_as_one_becomes_two() {
     crew.rest();
     let yesterday = crew.backup('A');
     crew.hold(|letter| letter.to == 'B');
-    crew.with_group('A', |group| {
-        assert!(group.change(Change::Promote(seat('B'))));
-        group.propose("on A alone".into())
-    });
+    crew.log('A', Change::Promote(seat('B')));
+    crew.propose('A', "on A alone");
+    // One fsync ends both writes.
+    while !crew.home('A').writing.is_empty() {
+        crew.home('A').finish_write();
+    }
+    crew.drive('A');
     crew.until("it is saved", |crew| crew.is_saved("on A alone"));
     let promotion = crew.release().remove(0);
     crew.hold(|letter| letter.is("Append"));

@@ -76,6 +76,7 @@ impl Recorder {
             Note::SteppedDown { cell, epoch } => HostFact::SteppedDown { cell, epoch },
             Note::Copied { bytes, .. } => HostFact::Copied(bytes),
             Note::Alarm { cell, trouble } => HostFact::Alarm(cell, trouble),
+            Note::KeptVotes { .. } => return,
             Note::Rare { path, .. } => HostFact::Rare(path),
         };
         self.host(now, fact);

@@ -134,6 +134,7 @@ pub(crate) fn note(note: &Note) {
     | Note::SteppedDown { cell, .. }
     | Note::Copied { cell, .. }
     | Note::Alarm { cell, .. }
+    | Note::KeptVotes { cell, .. }
     | Note::Rare { cell, .. }) = note;
     line(Some(*cell), format_args!("{note:?}"));
 }

@@ -62,9 +62,9 @@ pub enum Guard {
     FullMajorityAhead,
     /// A coordinator commits an entry of its own before it proposes a change.
     OwnEntryFirst,
-    /// Once it has applied a change, it commits a later entry before it proposes the next.
+    /// Once it has applied a change, it commits a later entry before it proposes the next, unless that is its reverse.
     EntryBetweenChanges,
-    /// Neither of two voters goes ahead.
+    /// Neither of two voters goes ahead, unless they were three and have committed no other change since.
     PairsStayBehind,
     /// A known copy is not confirmed while it may be the only voter. Without this, the rollback guard has been deceived.
     NoCopyAlone,

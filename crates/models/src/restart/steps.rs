@@ -65,7 +65,14 @@ impl Restarts {
     /// The logged configuration, if it may go by that.
     fn ahead(&self, process: &Process) -> Option<Members> {
         let [applied, logged] = self.configurations_of(process)[..] else { return None };
-        (applied.len() > 2 || !self.has(Guard::PairsStayBehind)).then_some(logged)
+        let is_unsettled = self.before(process).is_some_and(|before| before.len() == 3) && logged.len() == 3;
+        (applied.len() > 2 || is_unsettled || !self.has(Guard::PairsStayBehind)).then_some(logged)
+    }
+
+    /// The configuration that the applied one followed.
+    fn before(&self, process: &Process) -> Option<Members> {
+        let place = |index| usize::from(process.log.at(index).configuration);
+        (0..process.commit).rev().map(place).find(|&it| it != place(process.commit)).map(|it| self.configurations[it])
     }
 
     /// The places of the configurations that may follow the last in its log.
@@ -170,7 +177,10 @@ impl Restarts {
 
     fn propose_change(&self, process: &mut Process, configuration: u8) -> Option<()> {
         let Role::Coordinator { fence, .. } = process.role else { return None };
-        require(self.configurations_of(process).len() == 1 && (fence == 0 || process.commit >= fence))?;
+        // The reverse of the last change needs no entry before it, but for the coordinator's own first.
+        let is_established = process.committed().last().epoch == process.epoch;
+        let undoes = is_established && self.before(process) == Some(self.configurations[usize::from(configuration)]);
+        require(self.configurations_of(process).len() == 1 && (fence == 0 || process.commit >= fence || undoes))?;
         process.log.push(Entry { epoch: process.epoch, configuration });
         Some(())
     }

@@ -22,8 +22,8 @@ use crate::mail::{MAX_TURN, Mail, Outbox};
 use crate::sockets::Udp;
 use crate::waiting::Waiting;
 
-/// The peer says goodbye sooner than this. Should it not, the process still ends within the promised two seconds.
-const LEAVE_WITHIN: Duration = Duration::from_millis(1900);
+/// The peer says goodbye sooner than this. Should it not, the process still ends within the twenty seconds that the longest may take.
+const LEAVE_WITHIN: Duration = Duration::from_millis(19_500);
 /// The longest sleep, where nothing has asked to be woken.
 const NAP: Duration = Duration::from_secs(60);
 

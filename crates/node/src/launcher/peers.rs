@@ -21,8 +21,8 @@ use crate::cli::Client;
 
 /// A new key takes some seconds of work, and a full disk is waited for.
 const START_WITHIN: Duration = Duration::from_secs(120);
-/// A peer leaves within two seconds, and Windows allows five.
-const STOP_WITHIN: Duration = Duration::from_secs(4);
+/// A peer leaves within two seconds, or within twenty if its friends are leaving too.
+const STOP_WITHIN: Duration = Duration::from_secs(22);
 const GLANCE: Duration = Duration::from_millis(100);
 
 pub struct Peers {

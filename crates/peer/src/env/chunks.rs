@@ -343,7 +343,7 @@ impl Chunks {
         // The more urgent may queue for longer, and so keep the less urgent of their class out.
         let least_urgent = if class == Class::Rescue { ENDANGERED - 1 } else { GROUP_SIZE - 1 };
         let is_slow = net.links.wait(net.now, class) > BUSY * (1 + least_urgent.saturating_sub(ahead).min(3) as u32);
-        let busy = to.id != net.me.id && (is_slow || net.condition() == Condition::Leaving);
+        let busy = to.id != net.me.id && is_slow;
         if busy || !self.read(net, hash, Reader::Peer(to, class)) {
             let holds = self.known.get(&hash).is_some_and(|chunk| chunk.presence != Presence::Absent);
             net.send(&to, Message::Chunk(hash, if holds { ChunkTalk::Busy } else { ChunkTalk::Lack }));
@@ -433,7 +433,9 @@ impl Chunks {
                 copy.holders.iter().cycle().skip(copy.turn % copy.holders.len().max(1)).take(copy.holders.len())
             {
                 let engaged = self.asked.iter().any(|ask| ask.holder.id == holder.id) || is_shunned(holder);
-                if self.asked.len() >= MAX_ASKED || engaged || net.standing(holder.id) != Standing::Up {
+                // Where many say goodbye at once, there may be no other holder.
+                let answers = net.standing(holder.id) == Standing::Up || good == 0 && net.is_leaving(holder.id);
+                if self.asked.len() >= MAX_ASKED || engaged || !answers {
                     continue;
                 }
                 let is_second_best =

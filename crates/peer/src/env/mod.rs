@@ -11,6 +11,7 @@ mod expulsions;
 mod feed;
 mod feeds;
 mod go_betweens;
+mod goodbye;
 mod lineages;
 mod losses;
 mod mirror;
@@ -28,6 +29,7 @@ pub(crate) use feed::sign_pass;
 pub(crate) use feeds::Feeds;
 use game::Game;
 pub(crate) use go_betweens::GoBetweens;
+pub(crate) use goodbye::Goodbye;
 pub(crate) use lineages::Lineages;
 pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{EXPELLED_COST, Net, Peers, Quest, Signal};
@@ -86,6 +88,7 @@ impl Net {
             overlay,
             providers: Providers::default(),
             backlog: Backlog::default(),
+            goodbye: None,
             quests,
             signals,
             effects,

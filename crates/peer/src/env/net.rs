@@ -72,6 +72,8 @@ pub(crate) struct Net {
     pub providers: Providers,
     pub backlog: Backlog,
     pub lineages: Lineages,
+    /// Once this peer has been asked to quit.
+    pub goodbye: Option<super::Goodbye>,
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
@@ -243,6 +245,11 @@ impl Net {
             (Health::Suspect, _) | (_, Condition::Leaving) => Standing::Doubtful,
             (Health::Up, Condition::Well) => Standing::Up,
         }
+    }
+
+    /// Whether it is saying goodbye, and so still answers.
+    pub fn is_leaving(&self, peer: PeerId) -> bool {
+        self.links.state(peer) == (Health::Up, Condition::Leaving)
     }
 
     /// A contact as it was last heard from.

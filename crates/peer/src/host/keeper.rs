@@ -10,6 +10,7 @@ use group::{Change, Group, Liveness, Member, Standing};
 use link::Condition;
 use wire::{CellId, Contact, Epoch, MemberId, Tick, Time};
 
+use super::leaving;
 use super::recruiting::{RECRUIT_SILENCE, Recruiter};
 use super::strained::{STRAINED_COST, Strained};
 use super::votes::{self, loss};
@@ -144,11 +145,7 @@ impl Keeper {
         let (watchers, crowd) = coordinator.map_or((0, 0), |it| (it.crowd(), it.forecast()));
         let net = &mut env.net;
         if net.condition() != Condition::Well {
-            if group.roster().voters().count() == 1 {
-                votes::share_out(net, group).into_iter().for_each(|successor| _ = group.change(successor));
-            }
-            self.hand_over(net, group, crowd, |_| true);
-            return Time::NEVER;
+            return self.retire(net, group, tick, crowd);
         }
         votes::ask_lineages(net, group);
         if net.lineages.is_expelled(net.me.id) && !group.is_handing_over() {
@@ -210,6 +207,24 @@ impl Keeper {
             }
         }
         wake.min(self.recruiter.tend(net, group, tick, self.retiring(net, group)))
+    }
+
+    /// Hands the cell to a voter who is staying. If there is none, it has to make one first.
+    fn retire(&mut self, net: &mut Net, group: &mut Group, tick: Tick, crowd: usize) -> Time {
+        self.hand_over(net, group, crowd, |_| true);
+        if group.is_handing_over() || net.goodbye.is_none() && group.roster().voters().count() > 1 {
+            return Time::NEVER;
+        }
+        votes::ask_lineages(net, group);
+        if let Some(promotion @ Change::Promote(_)) = votes::share_out(net, group) {
+            // There is no time to wait for one that has fallen asleep, if another answers.
+            group.change_instead(promotion);
+        } else if group.can_change() {
+            let change = self.recruiter.admit(net).or_else(|| votes::shed_before_leaving(net, group));
+            change.into_iter().for_each(|change| _ = group.change(change));
+        }
+        let is_deserted = net.goodbye.is_some() && leaving::stayers(net, group).next().is_none();
+        if is_deserted { self.recruiter.tend(net, group, tick, None) } else { Time::NEVER }
     }
 
     /// Whether a crowd is about to get a coordinator with several times our uplink.

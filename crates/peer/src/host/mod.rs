@@ -7,6 +7,7 @@ mod electorate;
 mod heir;
 mod images;
 mod keeper;
+mod leaving;
 mod limits;
 mod lost_seats;
 mod ousting;
@@ -228,11 +229,6 @@ impl Host {
         partners.sort_by_key(|partner| partner.id);
         partners.dedup_by_key(|partner| partner.id);
         partners
-    }
-
-    /// Whether any group would miss this peer and has somebody else to go on with.
-    pub fn is_needed(&self) -> bool {
-        self.replicas.values().any(|replica| replica.group.roster().members.len() > 1)
     }
 
     /// Whether the sender claims to have joined a group that is working well without it. A former member knows enough

@@ -58,25 +58,52 @@ pub(super) fn electorate<'a>(net: &'a Net, group: &'a Group) -> Electorate<'a> {
 
 /// What to do about a member that is lost.
 pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
+    shed_sparing(net, group, |_| false)
+}
+
+fn shed_sparing(net: &Net, group: &Group, is_spared: impl Fn(&Member) -> bool) -> Option<Change> {
     let (roster, is_small) = (group.roster(), net.is_small_world());
     let voters = roster.voters().count();
     let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
+    // Those who say goodbye still answer, and so can vote each other out. The silent go first, while that majority lasts.
+    let is_leaving = |it: &Member| net.is_leaving(it.contact.id) && !group.is_vacant(it.id);
+    let answering = serving + roster.voters().filter(|voter| is_leaving(voter)).count();
     let keeps_its_copy = |member: &Member| {
         let is_of_no_use = group.is_vacant(member.id) || group.is_stuck(net.now, member.id);
-        is_small && !is_of_no_use && (member.voter || roster.members.len() <= MOST_MEMBERS)
+        let is_wanted = is_small || serving < FEWEST_VOTERS;
+        is_wanted && !is_of_no_use && (member.voter || roster.members.len() <= MOST_MEMBERS)
     };
-    let lost = roster.members.iter().find_map(|member| match loss(net, group, member)? {
-        _ if !member.voter => Some(member).filter(|it| !keeps_its_copy(it)),
-        Loss::Certain => (serving > (voters - 1) / 2 || voters > SHED_FLOOR).then_some(member),
-        // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
-        Loss::Suspected => (voters > SHED_FLOOR
-            || voters == 4
-            || serving > voters / 2 && electorate(net, group).has_no_room()
-            || is_small && serving > voters / 2 && !is_worth_waiting_for(net, group, member))
-        .then(|| never_heard(net, group).unwrap_or(member)),
-    })?;
-    let change = if keeps_its_copy(lost) { Change::Demote(lost.id) } else { Change::Remove(lost.id) };
+    let (silent, leavers) =
+        (roster.members.iter().filter(|it| !is_leaving(it)), roster.members.iter().filter(|it| is_leaving(it)));
+    let lost =
+        silent.chain(leavers).filter(|it| !is_spared(it)).find_map(|member| match loss(net, group, member)? {
+            _ if !member.voter => Some(member).filter(|it| !keeps_its_copy(it)),
+            Loss::Certain => (answering - usize::from(is_leaving(member)) > (voters - 1) / 2 || voters > SHED_FLOOR)
+                .then_some(member),
+            // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
+            Loss::Suspected => (voters > SHED_FLOOR
+                || voters == 4
+                || serving <= voters / 2 && answering > voters / 2
+                || serving > voters / 2 && electorate(net, group).has_no_room()
+                || is_small && serving > voters / 2 && !is_worth_waiting_for(net, group, member))
+            .then(|| never_heard(net, group).unwrap_or(member)),
+        })?;
+    let change = if keeps_its_copy(lost) { Change::Demote(lost.id) } else { removal(group, lost) };
     electorate(net, group).demotion_before_shedding().or(Some(change))
+}
+
+/// The same by a coordinator that is leaving too. It sheds nobody who began to leave after it did, or at the same moment:
+/// that would be to guess who comes back first.
+pub(super) fn shed_before_leaving(net: &Net, group: &Group) -> Option<Change> {
+    let earlier = &net.goodbye.as_ref()?.earlier;
+    let is_later = |it: &Member| net.is_leaving(it.contact.id) && !earlier.contains(&it.contact.id);
+    shed_sparing(net, group, is_later)
+}
+
+/// A voter of an odd group first loses only its vote, since that can be undone if the rest turn out to need it.
+fn removal(group: &Group, member: &Member) -> Change {
+    let may_be_needed = member.voter && group.roster().voters().count() % 2 == 1 && !group.is_vacant(member.id);
+    if may_be_needed { Change::Demote(member.id) } else { Change::Remove(member.id) }
 }
 
 /// A group's own messages need no lineage, so its coordinator has to ask.
@@ -100,7 +127,7 @@ pub(super) fn replace_expelled(net: &Net, group: &Group) -> Option<Change> {
     let are_enough = remaining >= if net.is_small_world() { 1 } else { FEWEST_VOTERS };
     let can_go = |it: &&Member| !it.voter || are_enough && up - usize::from(is_up(it)) > (all - 1) / 2;
     let expelled = group.roster().members.iter().filter(|it| is_expelled(it) && it.id != group.me());
-    expelled.filter(can_go).min_by_key(|it| is_up(it)).map(|member| Change::Remove(member.id))
+    expelled.filter(can_go).min_by_key(|it| is_up(it)).map(|member| removal(group, member))
 }
 
 /// A third voter that still runs, as with a full disk, if the other two are equals. They could spare neither as a pair.
@@ -152,7 +179,8 @@ pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
     }
 }
 
-/// How its stay compares with ours, once it has said.
+/// How its stay compares with ours, once it has said. Whoever has been expelled is about to go, whatever its habits.
 fn outstays(net: &Net, peer: PeerId) -> Option<Ordering> {
-    Some(net.links.vitals(peer)?.stay.cmp(&net.links.own_vitals().stay))
+    let stay = |peer, vitals: link::Vitals| (!net.lineages.is_expelled(peer), vitals.stay);
+    Some(stay(peer, net.links.vitals(peer)?).cmp(&stay(net.me.id, net.links.own_vitals())))
 }

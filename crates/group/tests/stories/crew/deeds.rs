@@ -138,6 +138,18 @@ impl Crew {
         self.until("the change is applied", |crew| crew.group(coordinator).can_change());
     }
 
+    /// Has this change appended. The rule for holding applies from then on, and not to the entry that goes before it.
+    #[track_caller]
+    pub fn log(&mut self, coordinator: char, change: Change) {
+        let carries_change = |letter: &Letter| format!("{:?}", letter.message).contains("Change(");
+        let (rule, held) = (std::mem::replace(&mut self.holding, Box::new(carries_change)), self.held.len());
+        assert!(self.with_group(coordinator, |group| group.change(change)));
+        let logged = Payload::Change(Box::new(change));
+        self.until("it is logged", |crew| crew.group(coordinator).entries().any(|it| it.payload == logged));
+        self.holding = rule;
+        self.held.split_off(held).into_iter().for_each(|it| self.post(it.from, it.to, it.message));
+    }
+
     pub fn hand_over(&mut self, from: char, to: char) {
         let (now, voter) = (self.now, self.group(to).me());
         self.with_group(from, |group| group.hand_over(now, voter));

@@ -1,0 +1,98 @@
+//! A change of voters leaves the group with a majority that is there, or is undone.
+
+use std::time::Duration;
+
+use driftmoor_group::Change;
+
+use crate::crew::{Crew, seat};
+
+const A_WHILE: Duration = Duration::from_secs(20);
+
+#[test]
+fn a_learner_is_not_promoted_for_what_it_acknowledged_before_it_went() {
+    for has_lost_its_disk in [false, true] {
+        let mut crew = Crew::of("AB");
+        crew.change('A', Change::Demote(seat('B')));
+        crew.rest();
+        if has_lost_its_disk {
+            crew.restore('B', Default::default());
+        } else {
+            crew.hold(|letter| letter.to == 'B');
+        }
+        crew.change('A', Change::Promote(seat('B')));
+        assert_eq!(crew.voters('A'), "A");
+        crew.assert_agreed("A");
+    }
+}
+
+#[test]
+fn a_voter_is_not_shed_by_a_majority_that_has_just_gone() {
+    for (voters, later, back) in [("ABC", "B", "AC"), ("ABCDE", "BD", "ACE")] {
+        let mut crew = Crew::of(voters);
+        crew.crash("C");
+        crew.hold(move |letter| later.contains(letter.to));
+        assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('C')))));
+        crew.run_for(Duration::from_millis(100));
+        crew.crash(later);
+        crew.release();
+        crew.restart("C");
+        crew.run_for(A_WHILE);
+        crew.assert_agreed(back);
+    }
+}
+
+#[test]
+fn a_voter_is_not_shed_on_its_own_acknowledgment_where_the_rest_have_no_majority() {
+    let mut crew = Crew::of("ABC");
+    crew.hold(|letter| letter.to == 'B');
+    crew.change('A', Change::Remove(seat('C')));
+    crew.crash("B");
+    crew.assert_agreed("AC");
+}
+
+/// C is to lose its vote, and just as that is logged the majority goes, with or without the coordinator.
+#[test]
+fn a_demotion_that_a_restored_majority_cannot_do_without_is_undone() {
+    let scenes = [("ABC", "B", "AC"), ("ABC", "A", "BC"), ("ABCDE", "BD", "ACE"), ("ABCDE", "AD", "BCE")];
+    for ((voters, later, back), is_heard_by_c) in scenes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut crew = Crew::of(voters);
+        crew.hold(move |letter| letter.to == 'A' || letter.to == 'C' && !is_heard_by_c);
+        crew.log('A', Change::Demote(seat('C')));
+        crew.run_for(Duration::from_millis(100));
+        crew.crash(&format!("C{later}"));
+        crew.release();
+        crew.run_for(A_WHILE);
+        crew.restart("C");
+        crew.run_for(A_WHILE);
+        crew.assert_agreed(back);
+        assert_eq!(crew.voters('C'), voters);
+    }
+}
+
+#[test]
+fn a_voter_that_inherits_its_own_demotion_undoes_it_if_it_is_needed() {
+    let mut crew = Crew::of("ABC");
+    crew.hold(|letter| letter.to != 'C');
+    crew.log('A', Change::Demote(seat('C')));
+    crew.run_for(Duration::from_millis(100));
+    crew.crash("A");
+    crew.release();
+    crew.run_for(A_WHILE);
+    crew.assert_agreed("BC");
+}
+
+#[test]
+fn a_promotion_that_a_restored_majority_cannot_finish_is_undone() {
+    let mut crew = Crew::of("ABC");
+    let admission = crew.invite('D', seat('D'));
+    crew.change('A', admission);
+    crew.rest();
+    crew.hold(|letter| letter.to == 'A');
+    crew.log('A', Change::Promote(seat('D')));
+    crew.run_for(Duration::from_millis(100));
+    crew.crash("ACD");
+    crew.release();
+    crew.restart("C");
+    crew.run_for(A_WHILE);
+    crew.assert_agreed("BC");
+}

@@ -1,0 +1,147 @@
+//! Votes go only to those who are there to use them, and goodbyes leave them with those who stay.
+
+use std::time::Duration;
+
+use driftmoor_sim::Sim;
+use stage::scenario::DiskFate;
+use stage::{Order, PeerNo};
+use wire::CellId;
+
+use crate::telling::{Telling, secs};
+
+const SPARE: PeerNo = PeerNo(0);
+const ADA: PeerNo = PeerNo(1);
+const BEN: PeerNo = PeerNo(2);
+
+fn world(seed: u32, peers: u32, always_on: u32) -> Sim {
+    let keys = format!("seed = {seed}\npeers.online = {peers}\npeers.always_on = {always_on}");
+    let mut sim = Sim::story(&(keys + "\nworld.cells_per_peer = 3\nworld.cell_kb = 10"));
+    sim.run_for(secs(25));
+    sim
+}
+
+fn cells(sim: &Sim) -> impl Iterator<Item = CellId> + use<> {
+    (0..sim.population().world().cells).map(CellId)
+}
+
+#[track_caller]
+fn assert_no_cell_is_frozen(sim: &mut Sim) {
+    sim.run_for(secs(5));
+    let frozen: Vec<_> = cells(sim).filter(|cell| sim.judge().is_frozen(*cell)).collect();
+    let voters: Vec<_> = frozen.iter().map(|cell| sim.voters(*cell)).collect();
+    assert_eq!(frozen, [], "these cells are frozen, with the voters {voters:?}");
+}
+
+/// Returns how long the last of them took to go.
+fn say_goodbye(sim: &mut Sim, leavers: &[PeerNo], apart: Duration) -> Duration {
+    for &leaver in leavers {
+        sim.obey(Order::Terminate(leaver));
+        sim.run_for(apart);
+    }
+    let began = sim.now();
+    sim.within(20, "all have gone", |sim| leavers.iter().all(|leaver| !sim.is_running(*leaver)));
+    leavers.iter().for_each(|leaver| sim.obey(Order::Vanish(*leaver)));
+    sim.now() - began
+}
+
+#[test]
+fn a_friend_who_returns_without_a_replica_gets_no_vote_for_it() {
+    for (peers, always_on, disk) in [(3, 1, DiskFate::Empty), (2, 2, DiskFate::Empty), (3, 1, DiskFate::Corrupt)] {
+        let mut sim = world(1, peers, always_on);
+        sim.leave(ADA);
+        sim.run_for(secs(10));
+        sim.crash(ADA, disk);
+        sim.rejoin(ADA, SPARE);
+        sim.run_for(secs(20));
+        assert_no_cell_is_frozen(&mut sim);
+        assert!(cells(&sim).all(|cell| sim.voters(cell).len() == peers as usize));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_goodbye_gives_no_vote_to_a_friend_who_has_just_fallen_asleep() {
+    let mut sim = world(1, 2, 1);
+    sim.pause(ADA);
+    assert!(say_goodbye(&mut sim, &[SPARE], Duration::ZERO) < secs(2));
+    sim.crash(ADA, DiskFate::Kept);
+    sim.restart(SPARE);
+    assert_no_cell_is_frozen(&mut sim);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn friends_who_quit_together_leave_their_votes_with_whoever_stays() {
+    for (peers, apart_ms) in [3, 5, 8].into_iter().flat_map(|peers| [0, 40, 200].map(|ms| (peers, ms))) {
+        eprintln!("{peers} peers, {apart_ms} ms apart");
+        let mut sim = world(peers + apart_ms, peers, 0);
+        let leavers = sim.all_but(&[BEN]);
+        say_goodbye(&mut sim, &leavers, Duration::from_millis(apart_ms.into()));
+        assert_no_cell_is_frozen(&mut sim);
+        sim.gets_through(2, BEN);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn goodbyes_of_most_of_a_large_world_freeze_no_cell() {
+    for (seed, leavers, apart_ms) in [(1, 13, 80), (2, 13, 0), (3, 17, 20), (4, 19, 0)] {
+        eprintln!("{leavers} leave, {apart_ms} ms apart");
+        let mut sim = world(seed, 20, 0);
+        let leavers: Vec<_> = sim.peers().take(leavers).collect();
+        say_goodbye(&mut sim, &leavers, Duration::from_millis(apart_ms));
+        assert_no_cell_is_frozen(&mut sim);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn goodbyes_just_after_a_death_shed_the_dead_first() {
+    let mut sim = world(1, 5, 0);
+    sim.crash(PeerNo(4), DiskFate::Kept);
+    say_goodbye(&mut sim, &[SPARE, ADA, PeerNo(3)], Duration::ZERO);
+    assert_no_cell_is_frozen(&mut sim);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn the_last_to_quit_opens_the_world_alone() {
+    let mut sim = world(1, 5, 0);
+    sim.all_but(&[BEN]).into_iter().for_each(|leaver| sim.obey(Order::Terminate(leaver)));
+    sim.run_for(secs(1) / 2);
+    say_goodbye(&mut sim, &[BEN], Duration::ZERO);
+    sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.restart(BEN);
+    assert_no_cell_is_frozen(&mut sim);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn goodbyes_that_leave_nobody_behind_are_soon_over() {
+    for (peers, seconds) in [(3, 2), (20, 2), (60, 5)] {
+        let mut sim = world(1, peers, 0);
+        let everybody: Vec<_> = sim.peers().collect();
+        let took = say_goodbye(&mut sim, &everybody, Duration::ZERO);
+        assert!(took < secs(seconds), "{peers} took {took:?}");
+    }
+}
+
+#[test]
+fn a_cell_resumes_with_a_bare_majority_whenever_the_rest_went() {
+    for (peers, gap_ms) in [3, 5].into_iter().flat_map(|peers| (0..12).map(move |step| (peers, step * 150))) {
+        eprintln!("{peers} peers, {gap_ms} ms apart");
+        let mut sim = world(1, peers, 0);
+        let dead: Vec<_> = sim.peers().take(peers as usize / 2 + 1).collect();
+        sim.crash(dead[0], DiskFate::Kept);
+        sim.run_for(Duration::from_millis(gap_ms));
+        dead[1..].iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+        sim.run_for(secs(6));
+        sim.judge();
+        let unchanged: Vec<_> = cells(&sim).filter(|cell| sim.voters(*cell).len() == peers as usize).collect();
+        sim.restart(dead[0]);
+        sim.run_for(secs(10));
+        assert!(unchanged.into_iter().all(|cell| !sim.judge().is_frozen(cell)), "a restored majority is frozen");
+        dead[1..].iter().for_each(|peer| sim.restart(*peer));
+        sim.assert_promises_kept();
+    }
+}

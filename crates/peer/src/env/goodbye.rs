@@ -1,0 +1,38 @@
+//! How long a peer that has been asked to quit stays on.
+//!
+//! Alone, it needs only to hand over, and those who stay do the rest. But peers that quit together may be a group's
+//! majority, and have to vote each other out one by one, or even find and fill new seats. So a goodbye that overlaps another
+//! lasts for as long as that takes, within a bound.
+
+use std::time::Duration;
+
+use wire::{PeerId, Time};
+
+/// The least that a goodbye lasts, so that its messages get out.
+const SHORTEST: Duration = Duration::from_millis(150);
+/// A goodbye must be over in two seconds, and the shell needs a little of that.
+const USUAL: Duration = Duration::from_millis(1600);
+/// One that overlaps another has twenty.
+const LONGEST: Duration = Duration::from_secs(19);
+
+pub(crate) struct Goodbye {
+    since: Time,
+    /// The fellow members who were saying theirs already. Whoever leaves last is to have the votes.
+    pub earlier: Vec<PeerId>,
+    pub overlaps: bool,
+}
+
+impl Goodbye {
+    pub fn new(now: Time, earlier: Vec<PeerId>) -> Self {
+        Self { since: now, overlaps: !earlier.is_empty(), earlier }
+    }
+
+    /// It `has_business` with its disk or its groups, and one of those may still be `handing_on` its vote.
+    pub fn ends_at(&self, now: Time, has_business: bool, handing_on: impl Fn() -> bool) -> Time {
+        match has_business {
+            false => self.since + SHORTEST,
+            true if self.overlaps && now >= self.since + USUAL && handing_on() => self.since + LONGEST,
+            true => self.since + USUAL,
+        }
+    }
+}

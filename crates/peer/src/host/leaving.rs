@@ -1,0 +1,63 @@
+//! What a host that says [goodbye](crate::env::Goodbye) still owes its groups.
+
+use group::{Group, Member, Standing};
+use wire::{CellId, Contact, PeerId};
+
+use super::Host;
+use super::replica::Replica;
+use crate::Note;
+use crate::env::{Net, Peers};
+use crate::sizes::GROUP_SIZE;
+
+/// The other members that are staying.
+pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item = &'a Member> {
+    let stays = |it: &&Member| net.standing(it.contact.id) == Standing::Up && !group.is_vacant(it.id);
+    group.roster().members.iter().filter(stays)
+}
+
+/// The peers that could be recruited, as far as this one knows.
+fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
+    net.overlay.closest(net.key(cell), GROUP_SIZE).into_iter().filter(|it| net.standing(it.id) == Standing::Up)
+}
+
+impl Host {
+    /// Whether any group would miss this peer and has somebody else to go on with.
+    pub fn is_needed(&self) -> bool {
+        self.replicas.values().any(|replica| replica.group.roster().members.len() > 1)
+    }
+
+    /// The fellow members who are saying goodbye.
+    pub fn leavers(&self, net: &Net) -> Vec<PeerId> {
+        self.partners(net, net.me.id).into_iter().map(|it| it.id).filter(|&it| net.is_leaving(it)).collect()
+    }
+
+    /// Whether a group that can still change counts on our vote, and somebody is there to have it.
+    pub fn is_handing_on(&self, net: &Net) -> bool {
+        self.voting().any(|Replica { cell, group, .. }| {
+            group.has_majority_up(&Peers { net, crowd: 0 })
+                && (stayers(net, group).next().is_some() || neighbours(net, *cell).next().is_some())
+        })
+    }
+
+    /// A neighbour that shares no group with us has not said so if it is leaving too.
+    pub fn check_neighbours(&self, net: &mut Net) {
+        let deserted = self.voting().filter(|replica| stayers(net, &replica.group).next().is_none());
+        let neighbours: Vec<_> = deserted.flat_map(|replica| neighbours(net, replica.cell)).collect();
+        neighbours.into_iter().for_each(|neighbour| net.check(neighbour));
+    }
+
+    /// The word on the cells that will wait for this peer or another that has left, if there are any.
+    pub fn kept_votes(&self, net: &Net) -> Option<Note> {
+        let waits = |it: &&Replica| {
+            let (roster, voters) = (it.group.roster(), stayers(net, &it.group).filter(|stayer| stayer.voter));
+            roster.members.len() > 1 && voters.count() < roster.majority()
+        };
+        let mut cells = self.voting().filter(waits).map(|replica| replica.cell);
+        Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })
+    }
+
+    fn voting(&self) -> impl Iterator<Item = &Replica> {
+        let votes = |group: &Group| group.roster().get(group.me()).is_some_and(|me| me.voter) && !group.is_defunct();
+        self.replicas.values().map(|replica| &**replica).filter(move |replica| votes(&replica.group))
+    }
+}
