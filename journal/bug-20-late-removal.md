@@ -14,7 +14,8 @@ that voter's removal, and was then only half of the group. Demotions and promoti
 3. A removal has no reverse, so an odd group first demotes a voter that it sheds, and then removes the learner.
 4. An unsettled pair may go ahead to three voters. The restart rule already does not count on such a pair.
 
-The model check has the undo and the fourth point, in six new scenes, in some of which another coordinator goes on to a third roster.
+The model check has the undo and the fourth point, in three new scenes, in one of which another coordinator goes on to a third roster. Two more held when they were run once, and are
+too slow to keep: a pair that goes on down to one (3 million states), and a promotion that is undone (12 million).
 
 Dropping the uncommitted entry when its coordinator resigns would be simpler, but does nothing where that coordinator is among the dead.
 

@@ -33,6 +33,7 @@ mod reach;
 mod table;
 mod timing;
 mod transport;
+mod twins;
 mod uplink;
 mod vitals;
 

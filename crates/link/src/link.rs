@@ -27,6 +27,7 @@ pub struct Link {
     /// It is a partner while this is above zero.
     pub holds: u32,
     pub card: Option<Card>,
+    pub twins: crate::twins::Twins,
 
     pub watch: Watch,
     /// As last reported.
@@ -61,6 +62,7 @@ impl Link {
             rumour: None,
             holds: 0,
             card: None,
+            twins: Default::default(),
             watch: Watch::Calm,
             health: Health::Up,
             heard_at: None,

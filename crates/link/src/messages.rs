@@ -94,6 +94,9 @@ impl Links {
         let is_stranger = self.table.find(from.id).is_none();
         let Some(slot) = self.link_within(MAX_CALLERS, now, &from) else { return };
         let link = &mut self.table[slot];
+        if let Some(leaver) = link.twins.leaver(now).filter(|&leaver| leaver != from.addr) {
+            return self.transport.prefer(from.id, leaver);
+        }
         match path {
             Path::Direct(addr) if link.is_direct() && link.contact.addr != addr => {
                 let was_heard = link.heard_at.is_some();
@@ -120,6 +123,10 @@ impl Links {
         for (frame, carried) in frames {
             if path != self.table[slot].path() {
                 self.consider_path(now, slot, path, &frame);
+            }
+            if let Frame::Notice(card) | Frame::Ping { card, .. } | Frame::Pong(card) = &frame {
+                self.table[slot].twins.note(now, from.addr, card);
+                self.table[slot].twins.leaver(now).inspect(|&leaver| self.transport.prefer(from.id, leaver));
             }
             match frame {
                 Frame::Message => {

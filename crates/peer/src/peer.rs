@@ -274,6 +274,7 @@ impl Peer {
                 self.course = Course::Leaving;
                 net.goodbye = Some(Goodbye::new(now, self.host.leavers(net)));
                 net.links.set_condition(now, Condition::Leaving);
+                self.host.call_the_absent(net);
                 self.remember(true);
                 self.player.say_goodbye(&mut self.env);
                 self.save_contacts_and_clocks();

@@ -18,6 +18,14 @@ pub struct Group {
     pub learners: Vec<(MemberId, PeerId)>,
 }
 
+impl Group {
+    /// Whether there are other members, who have no majority without this one.
+    pub fn depends_on(&self, member: MemberId) -> bool {
+        let is_shared = self.voters.len() + self.learners.len() > 1;
+        is_shared && self.voters.len() <= 2 && self.voters.iter().any(|&(voter, _)| voter == member)
+    }
+}
+
 /// The record that is put whenever a replica learns of a change to its group, and erased with the replica.
 pub fn group_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: ROSTER }

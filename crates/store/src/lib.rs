@@ -38,7 +38,7 @@ pub use disk::{Contents, Disk};
 pub use error::Error;
 pub use folder::{Dht, Discovery, Folder, Profile, finish_founding, read_identity, read_profile};
 pub use guard::{CounterFile, MarkFile, Marks, Outside};
-pub use log::{Log, News, Tail};
+pub use log::{Log, News, Tail, read_whole};
 pub use records::Records;
 pub use seed::Seed;
 

@@ -44,7 +44,8 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
     }
     localStorage.setItem("name", name);
     if (way === "backup") await api.upload(form.get("backup") as File);
-    const key = avatar === "key" ? String(form.get("key")) : avatar ? (await api.ask(Number(avatar), "key")).out : null;
+    const oldKey = async () => (await api.ask(Number(avatar), "key-for-successor")).out;
+    const key = avatar === "key" ? String(form.get("key")) : avatar ? await oldKey() : null;
     const origin = way === "join" ? { invite: String(form.get("invite")) } : way;
     await api.add({ origin, name, key, settings: settingsIn(form) });
   }

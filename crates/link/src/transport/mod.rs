@@ -280,6 +280,11 @@ impl Transport {
         }
     }
 
+    /// Sends on a session that was last heard from this address, if the peer has one.
+    pub fn prefer(&mut self, peer: PeerId, addr: SocketAddr) {
+        self.peers.get_mut(&peer).into_iter().for_each(|all| all.sort_by_key(|id| self.sessions[id].addr == addr));
+    }
+
     /// Whether we have yet to get round to dialling this peer.
     pub fn is_undialled(&self, peer: PeerId) -> bool {
         self.peers.get(&peer).is_some_and(|sessions| sessions.iter().all(|id| self.sessions[id].is_unsent()))

@@ -147,6 +147,29 @@ fn a_restart_is_reported_before_anything_that_the_new_boot_says() {
 }
 
 #[test]
+fn of_two_machines_with_one_key_the_one_that_says_goodbye_is_the_one_that_is_reached() {
+    for seed in 0..20 {
+        let (mut net, [friend, old, new]) = (Net::strangers(3, seed), [seed as usize % 2, 1 - seed as usize % 2, 2]);
+        net.form(vec![friend, old]);
+        net.run(ms(5000));
+        net.twin(new, old);
+        let contact = net.nodes[friend].contact;
+        net.with(new, |links, now| links.hold(now, contact));
+        net.run(ms(20_000 + 370 * seed));
+        net.with(old, |links, now| links.set_condition(now, Condition::Leaving));
+        net.with(old, |links, now| links.check(now, contact));
+        net.run(ms(400));
+        for _ in 0..5 {
+            net.send(new, friend, Class::Vote, "let me in", Blob::default());
+            net.run(ms(60));
+            net.send(friend, old, Class::Vote, "give me your vote", Blob::default());
+        }
+        net.run(ms(200));
+        assert_eq!(net.inbox(old).len(), 5, "seed {seed}");
+    }
+}
+
+#[test]
 fn the_address_that_a_peer_was_heard_from_beats_an_old_contact() {
     let mut net = Net::settled(3, 9);
     let old = net.nodes[0].contact;

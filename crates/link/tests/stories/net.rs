@@ -182,6 +182,13 @@ impl Net {
         }
     }
 
+    /// Starts `n` afresh under the key of `original`.
+    pub fn twin(&mut self, n: usize, original: usize) {
+        self.nodes[n].identity = self.nodes[original].identity.clone();
+        self.nodes[n].contact.id = self.id(original);
+        self.restart(n);
+    }
+
     pub fn pause(&mut self, n: usize, span: Duration) {
         self.nodes[n].paused_until = self.now + span;
     }

@@ -98,7 +98,7 @@ impl Refounding {
             None => "This folder's key has none, so it plays as a newcomer.".into(),
         };
         let advice = "Friends keep theirs by moving their keys to new folders before they join:";
-        let moving = "driftmoor key export --dir OLD | driftmoor key import --dir NEW".into();
+        let moving = "driftmoor key export --anyway --dir OLD | driftmoor key import --dir NEW".into();
         sheet.section("Avatars", wrap(&format!("{own} {advice}")).into_iter().chain([moving]));
         Ok(sheet.0)
     }

@@ -1,4 +1,4 @@
-//! `driftmoor key`. The world holds the avatar, so the key is all that has to move.
+//! `driftmoor key`. The world holds the avatar, so the key is all that has to move. The folder's votes do not go with it.
 
 use std::fs::File;
 use std::io::{Read, stdin};
@@ -19,7 +19,11 @@ const LONGEST: u64 = 1 << 10;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Print your secret key. Whoever has it can play as you
-    Export,
+    Export {
+        /// Even if a world waits for this folder's votes: to keep a copy of the key, or for a world that is founded from a backup
+        #[arg(long)]
+        anyway: bool,
+    },
     /// Put an exported key into a new data folder. Then `driftmoor join` its world with any invite, or use `new --from`
     Import {
         /// The file that holds it [default: standard input]
@@ -29,9 +33,19 @@ pub enum Command {
 
 impl Command {
     /// Returns what to print.
-    pub fn run(self, dir: &Path) -> Result<String> {
+    pub async fn run(self, dir: &Path) -> Result<String> {
         match self {
-            Self::Export => Ok(spell(&store::read_identity(dir)?.with_context(|| crate::host::no_world(dir))?)),
+            Self::Export { anyway } => {
+                let identity = store::read_identity(dir)?.with_context(|| crate::host::no_world(dir))?;
+                let cells = if anyway { 0 } else { stranded_cells(dir).await };
+                ensure!(
+                    cells == 0,
+                    "{cells} of the world's cells cannot go on without this folder's vote, which does not move with your key. \
+                     Run this peer while a friend is online, and quit: that hands the vote on. Then export the key. If you \
+                     only want a copy of it, or need it for a world that is founded from a backup, add --anyway"
+                );
+                Ok(spell(&identity))
+            }
             Self::Import { file } => {
                 let source: Box<dyn Read> = match file {
                     Some(file) => {
@@ -45,6 +59,19 @@ impl Command {
             }
         }
     }
+}
+
+/// How many cells would wait for ever if this folder were given up. A peer that runs beside friends has its goodbye to come.
+async fn stranded_cells(dir: &Path) -> usize {
+    if let Ok(client) = super::Client::in_folder(dir).await
+        && client.status().await.is_ok_and(|status| status.partners > status.partners_down)
+    {
+        return 0;
+    }
+    // A key must be had from a folder whose log is beyond reading.
+    let Ok(records) = store::read_whole(dir) else { return 0 };
+    let groups = records.0.iter().filter_map(|(key, value)| peer::stored::group(*key, value));
+    groups.filter(|(me, group)| group.depends_on(*me)).count()
 }
 
 fn import(dir: &Path, identity: &Identity) -> Result<String> {

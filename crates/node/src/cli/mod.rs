@@ -163,7 +163,7 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game.id()).await),
         Command::Vouch { not_a_copy, accept_loss } => print(&vouch::vouch(&dir, not_a_copy, accept_loss).await?),
         Command::Backup { file } => return save(app.game, &dir, &file).await,
-        Command::Key(command) => print(&command.run(&dir)?),
+        Command::Key(command) => print(&command.run(&dir).await?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut grammar::<P>(app), app.name, &mut script);

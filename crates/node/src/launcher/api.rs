@@ -107,6 +107,7 @@ enum Question {
     Doctor,
     Backup,
     Key,
+    KeyForSuccessor,
     NotACopy,
     AcceptLoss,
 }
@@ -118,6 +119,7 @@ async fn ask(State(launcher): Shared, Path(number): Path<Number>, Json(question)
         Question::Doctor => &["doctor"],
         Question::Backup => &["backup", &backup],
         Question::Key => &["key", "export"],
+        Question::KeyForSuccessor => &["key", "export", "--anyway"],
         Question::NotACopy => &["vouch", "--not-a-copy"],
         Question::AcceptLoss => &["vouch", "--accept-loss"],
     };

@@ -4,6 +4,7 @@ use std::fs;
 
 use api::{Outcome, Refusal};
 use rules::Action;
+use rustix::process::Signal;
 use wire::CellId;
 
 use crate::belongings::{Belongings, gather};
@@ -31,6 +32,17 @@ async fn a_newcomer_starts_beside_the_inviter_or_else_where_the_invite_was_made(
     world.kill(&[1]).await;
     let latecomer = world.add(&["join", &invite]).await;
     assert_eq!(fresh(world.client(latecomer)).await.cell, CellId(7));
+}
+
+#[tokio::test]
+async fn a_key_is_not_exported_from_a_folder_that_the_world_waits_for() {
+    let mut world = World::of(2).await;
+    world.settled(0).await;
+    world.stop(1, Signal::TERM).await;
+    world.stop(0, Signal::TERM).await;
+    assert_fails(world.cli(0, &["key", "export"]).await, 1, "hands the vote on");
+    assert_eq!(world.cli(0, &["key", "export", "--anyway"]).await.code, 0);
+    assert_eq!(world.cli(1, &["key", "export"]).await.code, 0);
 }
 
 #[tokio::test]

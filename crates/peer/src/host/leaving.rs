@@ -39,6 +39,13 @@ impl Host {
         })
     }
 
+    /// A fellow member that seems to be away may only have been listening to another machine with our key.
+    pub fn call_the_absent(&self, net: &mut Net) {
+        for partner in self.partners(net, net.me.id) {
+            (net.standing(partner.id) != Standing::Up).then(|| net.check(partner));
+        }
+    }
+
     /// A neighbour that shares no group with us has not said so if it is leaving too.
     pub fn check_neighbours(&self, net: &mut Net) {
         let deserted = self.voting().filter(|replica| stayers(net, &replica.group).next().is_none());

@@ -29,7 +29,7 @@ use format::{HEAD, Header, START, Salt};
 use os::Positioned;
 use peer::{Edit, Key, Limits};
 use read::Cursor;
-pub(crate) use read::read_whole;
+pub use read::read_whole;
 pub use read::{News, Tail};
 use wire::Bytes;
 
