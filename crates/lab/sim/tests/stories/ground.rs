@@ -11,7 +11,12 @@ fn no_patch_is_lost_or_misnamed_while_players_reshape_it_and_one_coordinator_aft
     let (player, cell, _) = sim.guest();
     let before = sim.audit_of(player, cell).ledger.terrain;
     assert!(before.iter().map(|patch| patch.len).sum::<u32>() > 1_500_000);
-    for round in 0..8 {
+    let changed = |after: &[_]| after.iter().filter(|patch| !before.contains(patch)).count();
+    for round in 0..16 {
+        // How soon two players have reshaped ten patches goes by their dice.
+        if round >= 8 && changed(&sim.audit_of(player, cell).ledger.terrain) >= 10 {
+            break;
+        }
         sim.run_for(secs(15));
         let Some(coordinator) = sim.coordinator(cell).filter(|it| *it != player) else { continue };
         sim.crash(coordinator, DiskFate::UnsyncedLost);
@@ -23,7 +28,7 @@ fn no_patch_is_lost_or_misnamed_while_players_reshape_it_and_one_coordinator_aft
     }
     sim.run_for(secs(30));
     let after = sim.audit_of(player, cell).ledger.terrain;
-    assert!(after.iter().filter(|patch| !before.contains(patch)).count() >= 10);
+    assert!(changed(&after) >= 10);
     let is_behind = |reply: &api::Reply| {
         matches!(reply, api::Reply::Outcome { outcome: Outcome::AgainstRules { why: rules::Breach::Unsettled }, .. })
     };
