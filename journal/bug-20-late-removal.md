@@ -12,10 +12,10 @@ that voter's removal, and was then only half of the group. Demotions and promoti
 2. **An undo for those.** A coordinator that applies a change from an odd group to an even one remembers its reverse, until a majority of the new voters has acknowledged the change.
    If it resigns before that, it logs the reverse, and is elected *ahead* by it, by the majority that it had. No entry need lie between the two changes, since no third roster comes into use.
 3. A removal has no reverse, so an odd group first demotes a voter that it sheds, and then removes the learner.
-4. An unsettled pair may go ahead to three voters. The restart rule already does not count on such a pair.
+4. A pair that has just been three may go ahead to three voters again. The restart rule already does not count on such a pair.
 
 The model check has the undo and the fourth point, in three new scenes, in one of which another coordinator goes on to a third roster. Two more held when they were run once, and are
-too slow to keep: a pair that goes on down to one (3 million states), and a promotion that is undone (12 million).
+too slow to keep: a pair that goes on down to one (3 million states), and a promotion that is undone (12 million). A scene of five voters did not finish in six minutes.
 
 Dropping the uncommitted entry when its coordinator resigns would be simpler, but does nothing where that coordinator is among the dead.
 

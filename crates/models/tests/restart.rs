@@ -257,6 +257,13 @@ fn a_seat_that_is_taken_back_keeps_one_history_though_another_disk_is_old_too() 
 }
 
 #[test]
+fn a_seat_that_is_taken_back_while_a_change_is_undone_keeps_one_history() {
+    for group in [undoing(&[THREE, TWO, THREE]), THE_RESTARTED_IS_TAKEN_BACK] {
+        verify(LostDisks { group: Restarts { last_epoch: 2, ..group }, without: None });
+    }
+}
+
+#[test]
 fn a_saved_entry_is_lost_if_a_seat_is_taken_back_unconfirmed_or_an_old_disk_is_a_witness() {
     use lost::Guard::{NoLossInNewPair, OldDiskIsNoWitness, ReclaimedIsUnconfirmed};
     refute(NoLossInNewPair, LostDisks { group: A_FRIEND_COMES, without: Some(NoLossInNewPair) }, NOTHING_LOST);
