@@ -22,7 +22,7 @@
 //!   to it. Watchers check a relay by that. [`Cell::private`] and [`Game::follow`] agree in the same way.
 //! - **No bytes make it panic.** They may come from a stranger.
 //! - **It is bounded.** A saved cell travels in one message with the platform's own records, and an avatar in a few
-//!   kilobytes. Anything bigger goes in chunks.
+//!   kilobytes. Anything bigger goes in chunks, of which a cell keeps fewer than [`MAX_CHUNKS`].
 //!
 //! # Chunks
 //!
@@ -39,6 +39,9 @@ mod grid;
 pub use grid::{Direction, Grid};
 use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World};
+
+/// Peers take no copy of a cell that lists more. With full chunks that is a gigabyte.
+pub const MAX_CHUNKS: usize = 1 << 14;
 
 /// A game's rules. They hold no state of their own.
 pub trait Game: Send + Sync {

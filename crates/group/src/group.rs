@@ -102,7 +102,7 @@ impl Group {
 
     /// Fills an empty seat, which the caller must never fill again. `None` if the image has no such seat.
     pub fn fill(now: Time, me: MemberId, image: Image, proven: bool, rng: Rng, planted: Planted) -> Option<Self> {
-        if !image.is_sound() || image.roster.get(me).is_none() {
+        if !Self::can_fill(me, &image) {
             return None;
         }
         let mut stored = Stored::fresh(me, image);
@@ -110,6 +110,17 @@ impl Group {
         let mut group = Self::resume(now, stored, proven, rng, planted);
         group.outputs.splice(..0, puts);
         Some(group)
+    }
+
+    pub fn can_fill(me: MemberId, image: &Image) -> bool {
+        image.is_sound() && image.roster.get(me).is_some()
+    }
+
+    /// The records from which this replica could be resumed.
+    pub fn slots(&self) -> Vec<(u64, Bytes)> {
+        let image = self.image();
+        Stored { pledges: Pledges { committed: image.committed, ..self.pledges() }, ..Stored::fresh(self.me, image) }
+            .slots()
     }
 
     /// Takes a message that the transport has shown to come from `sender`.
@@ -410,6 +421,12 @@ impl Group {
     /// Whether a message claims a later roster than ours, and comes from a peer that is not in ours.
     pub fn is_from_later_roster(&self, sender: PeerId, message: &Message) -> bool {
         message.to == self.me && message.roster > self.roster().index && self.roster().on_peer(sender).is_none()
+    }
+
+    /// False if [`step`](Self::step) will turn the sender away, whatever it has sent.
+    pub fn may_listen_to(&self, sender: PeerId, message: &Message) -> bool {
+        let member = self.roster().get(message.from);
+        member.map_or(message.roster > self.roster().index, |member| member.contact.id == sender)
     }
 
     /// Turns away removed members. A member that we have not heard of yet is let in: it knows our

@@ -157,6 +157,16 @@ impl Message {
         }
     }
 
+    /// The same liar's image, with or without the claim of a later roster.
+    pub fn forged_image(to: MemberId, image: Image, is_later: bool) -> Self {
+        let heartbeat = Self::forged(to, false);
+        Self {
+            roster: if is_later { heartbeat.roster } else { Index(0) },
+            body: Body::Install(Box::new(image)),
+            ..heartbeat
+        }
+    }
+
     /// What a peer would answer if it took an empty disk for a member's. Only for the planted bug.
     pub fn answer_from_nothing(&self) -> Option<Self> {
         let nothing = Tip { epoch: Epoch(0), index: Index(0) };

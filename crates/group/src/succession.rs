@@ -36,6 +36,10 @@ impl Group {
         self.node.drop_unsent();
     }
 
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended
+    }
+
     /// Only once no successor can ever count its promise.
     pub fn reinstate(&mut self) {
         self.is_suspended = false;

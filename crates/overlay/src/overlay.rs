@@ -12,7 +12,7 @@ use crate::table::Table;
 use crate::upkeep::Upkeep;
 use crate::{Distance, Key, LookupId, Message};
 
-/// Beyond either bound, a new lookup is done at once and has found nothing.
+/// Beyond either bound, a new lookup is refused.
 const MAX_LOOKUPS: usize = 128;
 const MAX_QUERIES: usize = 2048;
 /// Queries go unanswered while this many outputs wait to be polled.
@@ -26,6 +26,8 @@ pub enum Output<V> {
     Found { lookup: LookupId, from: Contact, value: V },
     /// The last word on a lookup that was not finished by hand: the closest peers that answered, closest first.
     Done { lookup: LookupId, closest: Vec<Contact> },
+    /// Too many are under way, so this one has asked nobody.
+    Refused { lookup: LookupId },
 }
 
 /// One peer's part in the overlay. `V` is what a host tells about a cell.
@@ -150,7 +152,9 @@ impl<V: Serialize> Overlay<V> {
     pub fn finish(&mut self, lookup: LookupId) {
         self.lookups.retain(|running| running.id != lookup);
         self.outputs.retain(|output| match output {
-            Output::Found { lookup: of, .. } | Output::Done { lookup: of, .. } => *of != lookup,
+            Output::Found { lookup: of, .. } | Output::Done { lookup: of, .. } | Output::Refused { lookup: of } => {
+                *of != lookup
+            }
             Output::Send { .. } => true,
         });
     }
@@ -238,7 +242,7 @@ impl<V: Serialize> Overlay<V> {
         self.last_lookup.0 += 1;
         let id = self.last_lookup;
         if goal != Goal::Join && (self.lookups.len() >= MAX_LOOKUPS || self.queries.open().len() >= MAX_QUERIES) {
-            self.outputs.push_back(Output::Done { lookup: id, closest: Vec::new() });
+            self.outputs.push_back(Output::Refused { lookup: id });
             return id;
         }
         let mut lookup = Lookup::new(id, key, goal);

@@ -84,7 +84,7 @@ fn every_host_is_reported_until_the_lookup_is_finished() {
                         peer.finish(lookup);
                     }
                 }
-                Output::Done { .. } => panic!("it was finished"),
+                Output::Done { .. } | Output::Refused { .. } => panic!("it was finished"),
             }
         }
         assert_eq!(found, wanted);
@@ -146,10 +146,10 @@ fn a_lost_peer_is_not_handed_on_until_it_is_heard_again_at_its_new_address() {
 }
 
 #[test]
-fn lookups_beyond_the_bound_end_at_once() {
+fn lookups_beyond_the_bound_are_refused_at_once() {
     let mut peer = knowing((1..100).map(contact));
     (0..1000).for_each(|number| _ = peer.find_peers(Time(0), key(number)));
-    let ended = outputs(&mut peer).iter().filter(|output| matches!(output, Output::Done { .. })).count();
+    let ended = outputs(&mut peer).iter().filter(|output| matches!(output, Output::Refused { .. })).count();
     assert_eq!(ended, 1000 - 128);
 }
 
@@ -225,6 +225,7 @@ fn one_address_fills_neither_a_guarded_table_nor_a_lookup_and_cheap_keys_enter_n
                 peer.receive(Time(0), to, answer(&message, [&crowd[..], &cheap].concat(), None), |_| None)
             }
             Output::Done { closest, .. } => break closest,
+            Output::Refused { .. } => panic!("it is the only one"),
             Output::Found { .. } => {}
         }
     };

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use wire::{Map, PeerId, Time};
 
-use crate::message::{AdmissionTalk, CopyTalk, FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk, ThawTalk};
+use crate::message::{
+    AdmissionTalk, CopyTalk, DepositTalk, FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk, ThawTalk,
+};
 
 /// Enough for a peer that begins every lookup that it may at once.
 const CREDIT: Duration = Duration::from_secs(3);
@@ -33,7 +35,7 @@ impl Allowances {
             Message::Petition(..) | Message::Admission(_) => MAX_PETITION,
             _ => link::MAX_MESSAGE,
         };
-        if len > longest {
+        if len > longest || chunks_named(message) > game::MAX_CHUNKS {
             return false;
         }
         let Some(cost) = cost_of(message) else { return true };
@@ -51,6 +53,19 @@ impl Allowances {
     pub fn forget_the_paid(&mut self, now: Time) {
         self.0.retain(|_, paid_at| now < *paid_at);
         self.0.shrink_to(2 * self.0.len());
+    }
+}
+
+/// How many chunks its receiver would keep track of. The time that takes grows with their square.
+fn chunks_named(message: &Message) -> usize {
+    match message {
+        Message::Group(_, message) => message.image().map_or(0, |image| image.checkpoint.chunks.to_vec().len()),
+        Message::Seat(_, SeatTalk::Invite { chunks, .. }) => chunks.len(),
+        Message::Deposit { talk, .. } => match &**talk {
+            DepositTalk::Hold { contents, .. } => contents.all().len(),
+            DepositTalk::Wake { founding, .. } => founding.contents.all().len(),
+        },
+        _ => 0,
     }
 }
 

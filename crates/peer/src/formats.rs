@@ -10,7 +10,7 @@ use crate::cell::{
     Whereabouts, signed_form,
 };
 use crate::env::{Batch, Stamp};
-use crate::host::{Bond, FormerCells, Prepared};
+use crate::host::{Aside, Bond, FormerCells, Prepared};
 use crate::message::Message;
 
 #[test]
@@ -24,7 +24,7 @@ fn messages_change_only_with_their_version() {
 fn records_change_only_with_their_version() {
     let schema =
         Schema::default().with::<Stamp>().with::<Vec<Contact>>().with::<(Whereabouts, u32)>().with::<Prepared>();
-    let schema = schema.with::<FormerCells>().with::<crate::backup::Snapshot>();
+    let schema = schema.with::<Aside>().with::<FormerCells>().with::<crate::backup::Snapshot>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
     let schema = schema.with::<wire::Chain>().with::<Vec<crate::env::Expulsion>>();

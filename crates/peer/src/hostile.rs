@@ -8,8 +8,8 @@ pub use crate::cell::RequestKey;
 use crate::cell::{Contents, Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
 use crate::env::Batch;
 use crate::message::{
-    AdmissionTalk, Answer, ChunkTalk, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Known, Message, Petition,
-    PollTalk, RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
+    AdmissionTalk, Answer, ChunkTalk, Comparison, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Known, Message,
+    Petition, PollTalk, RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
 };
 
 /// Each is said in the name of some cell.
@@ -39,6 +39,14 @@ pub enum Lie {
     Usurp(MemberId),
     /// To the member with this id: you have been removed.
     Dismiss(MemberId),
+    /// To the member with this id: here is your log, with these chunks. With `is_later`, I have joined since you last heard.
+    Image { to: MemberId, chunks: Vec<wire::ChunkRef>, is_later: bool },
+    /// To an applicant: I know of no such invite.
+    Reject,
+    /// Here is a chunk.
+    Chunk(wire::Blob),
+    /// Your history is part of mine, so you can give up your replica.
+    Superseded,
     /// Take a seat in my group.
     Invite,
     /// Keep a seat in this child of mine.
@@ -93,6 +101,10 @@ pub fn is_a_lineage(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Admission(AdmissionTalk::Lineage(..))))
 }
 
+pub fn wakes_a_founder(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Seat(_, SeatTalk::Wake { .. })))
+}
+
 pub fn tells_of_expulsions(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Admission(AdmissionTalk::Expulsions { .. })))
 }
@@ -141,6 +153,16 @@ impl Peer {
             }
             Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
             Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),
+            Lie::Image { to, chunks, is_later } => {
+                let roster = group::Roster::of_voters(&[(MemberId(1), me), (to, victim)]);
+                let image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());
+                Message::Group(cell, group::Message::forged_image(to, image, is_later))
+            }
+            Lie::Chunk(body) => {
+                return self.env.net.send_with(&victim, Message::Chunk(body.name().hash, ChunkTalk::Have), body);
+            }
+            Lie::Reject => Message::Answer(cell, Answer::Admission(Err(protocol::Rejection::Unknown))),
+            Lie::Superseded => Message::Compare(cell, Comparison::Compatible),
             Lie::Invite => {
                 Message::Seat(cell, SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], ahead: 1, tick: Tick(0) })
             }

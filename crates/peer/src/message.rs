@@ -58,9 +58,15 @@ pub(crate) enum Message {
 /// What a sender must have shown for its message to count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Needs {
+    /// It is how a newcomer gets in, or it is signed or hashed, or it counts only from one whom we have asked.
     Nothing,
+    /// It counts only from a member, or from a known voter of the cell that it [speaks for](Message::speaks_for). An
+    /// expelled one serves until it has been replaced.
+    Seat,
     /// It may have been expelled.
     Lineage,
+    /// It has been admitted, or is a member of our own replica's group.
+    Fellowship(CellId),
     Admission,
 }
 
@@ -70,46 +76,64 @@ pub fn respell(message: &[u8]) -> Result<Bytes, wire::Malformed> {
 }
 
 impl Message {
+    /// Every kind is named, so that a new one cannot be added without a decision.
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn needs(&self) -> Needs {
         match self {
-            // A newcomer must find a cell, and apply there.
-            Self::Overlay(_) | Self::Petition(_, Petition::Apply(_)) => Needs::Nothing,
-            Self::Route(
-                _,
-                RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou,
-            )
-            | Self::Admission(AdmissionTalk::Who) => Needs::Nothing,
-            // These count only from a member or a known voter, and an expelled one serves until it has been replaced.
-            Self::Group(..) | Self::Answer(..) | Self::Seat(..) | Self::Petition(_, Petition::Word { .. }) => {
-                Needs::Nothing
-            }
-            Self::Petition(
-                _,
-                Petition::Thaw(_, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
-            )
-            | Self::Deposit { .. } => Needs::Nothing,
-            Self::Offer(_, OfferTalk::Willing { .. } | OfferTalk::Ready(_) | OfferTalk::Prepared { .. }) => {
-                Needs::Admission
-            }
+            Self::Overlay(_) | Self::Providers(Some(_)) => Needs::Nothing,
+            // Silence would tell an old folder that it is current, and the answer is only a number.
+            Self::Poll(_, PollTalk::Ask(_)) => Needs::Nothing,
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
-            Self::Offer(..) | Self::Compare(_, Comparison::State(_)) | Self::Poll(..) => Needs::Nothing,
-            Self::Feed(_, FeedTalk::Tap { .. } | FeedTalk::Renew) | Self::Chunk(_, ChunkTalk::Want { .. }) => {
-                Needs::Admission
-            }
-            // These are signed or hashed, or count only from one whom we asked.
-            Self::Feed(..) | Self::Chunk(..) => Needs::Nothing,
-            Self::Admission(AdmissionTalk::Lineage(..) | AdmissionTalk::Expulsions { .. }) => Needs::Nothing,
-            Self::Admission(AdmissionTalk::Digest(_)) => Needs::Nothing,
-            Self::Compare(..) | Self::Admission(AdmissionTalk::Have { .. }) => Needs::Lineage,
-            Self::Petition(..) | Self::Route(..) | Self::Friends { .. } | Self::HostName(_) => Needs::Admission,
-            Self::Providers(None) | Self::Copies(_) => Needs::Admission,
-            Self::Providers(Some(_)) => Needs::Nothing,
+            Self::Group(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
+            Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
+            Self::Petition(_, petition) => petition.needs(),
+            Self::Route(_, talk) => match talk {
+                RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou => {
+                    Needs::Nothing
+                }
+                RouteTalk::Peek | RouteTalk::Afar(_) => Needs::Admission,
+            },
+            Self::Feed(_, talk) => match talk {
+                FeedTalk::Assign { .. } => Needs::Seat,
+                FeedTalk::Tap { .. } | FeedTalk::Renew => Needs::Admission,
+                FeedTalk::Untap | FeedTalk::Batch(_) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
+                    Needs::Nothing
+                }
+            },
+            Self::Seat(_, talk) => match talk {
+                // A group of none but the expelled must be able to hand its cell on.
+                SeatTalk::Canvass { .. } => Needs::Lineage,
+                SeatTalk::Invite { .. } | SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => Needs::Seat,
+            },
+            Self::Offer(_, talk) => match talk {
+                OfferTalk::Woken { .. } | OfferTalk::Retiring | OfferTalk::Room { .. } => Needs::Seat,
+                OfferTalk::Willing { .. } | OfferTalk::Unwilling | OfferTalk::Full | OfferTalk::Busy { .. } => {
+                    Needs::Admission
+                }
+                OfferTalk::Copying | OfferTalk::Ready(_) | OfferTalk::Prepared { .. } => Needs::Admission,
+            },
+            Self::Chunk(_, talk) => match talk {
+                ChunkTalk::Want { .. } => Needs::Admission,
+                ChunkTalk::Have | ChunkTalk::Lack | ChunkTalk::Busy => Needs::Nothing,
+            },
+            Self::Compare(cell, comparison) => match comparison {
+                Comparison::State(_) => Needs::Seat,
+                Comparison::History(_) | Comparison::Forked => Needs::Fellowship(*cell),
+                Comparison::Compatible => Needs::Admission,
+            },
+            Self::Admission(talk) => match talk {
+                AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
+                AdmissionTalk::Digest(_) | AdmissionTalk::Expulsions { .. } => Needs::Nothing,
+                AdmissionTalk::Have { .. } => Needs::Lineage,
+            },
         }
     }
 
-    /// Whether the sender tells somebody who is looking for a cell that it is a host, and so will want to be believed.
-    pub fn is_testimony(&self) -> bool {
-        matches!(self, Self::Overlay(overlay::Message::Answer { value: Some(_), .. }))
+    /// Whether the sender's lineage should go ahead of it: it needs one, or it will be believed sooner from the admitted.
+    pub fn calls_for_lineage(&self) -> bool {
+        !matches!(self.needs(), Needs::Nothing | Needs::Seat)
+            || matches!(self, Self::Overlay(overlay::Message::Answer { value: Some(_), .. }))
+            || matches!(self, Self::Petition(_, Petition::Word { word: Word::Offer { .. }, .. }))
     }
 
     /// The cell whose voter the sender must be, if the message is to count. A group checks its own messages, and a feed
@@ -241,6 +265,24 @@ pub(crate) enum Petition {
     Invites(u32, InviteRequest),
     /// To a custodian, about this ward.
     Thaw(CellId, ThawTalk),
+}
+
+impl Petition {
+    #[deny(clippy::wildcard_enum_match_arm)]
+    fn needs(&self) -> Needs {
+        match self {
+            Self::Apply(_) => Needs::Nothing,
+            Self::Word { .. } => Needs::Seat,
+            Self::Thaw(_, talk) => match talk {
+                ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
+                ThawTalk::Ask | ThawTalk::Copying | ThawTalk::Held { .. } => Needs::Admission,
+                ThawTalk::Running | ThawTalk::Woken => Needs::Admission,
+            },
+            Self::Enter(_) | Self::Act { .. } | Self::Stay | Self::Goodbye | Self::Starved(_) => Needs::Admission,
+            Self::Audit(_) | Self::Beget(_) | Self::Gauged(_) | Self::Snapshot(_) => Needs::Admission,
+            Self::Mail(..) | Self::Invites(..) => Needs::Admission,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

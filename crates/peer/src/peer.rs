@@ -1,5 +1,7 @@
 //! The peer as a whole: starting, passing each input to the part that it concerns, and leaving.
 
+mod lookups;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -13,8 +15,8 @@ use crate::allowance::Allowances;
 use crate::cell::Clocks;
 use crate::discovery::{self, DhtUse, HostNames};
 use crate::env::{
-    Chunks, Disk, Env, Feeds, GoBetweens, Goodbye, Lineages, Net, PEER_SHELF, Providers, Quest, Record, Routes, Signal,
-    Stamp, Waiter,
+    Chunks, Disk, Env, Feeds, GoBetweens, Goodbye, Lineages, Net, PEER_SHELF, Providers, Record, Routes, Signal, Stamp,
+    Waiter,
 };
 use crate::friends::Friends;
 use crate::habit::Habit;
@@ -484,34 +486,6 @@ impl Peer {
         stirred
     }
 
-    fn drain_overlay(&mut self) -> bool {
-        let (env, mut stirred) = (&mut self.env, false);
-        while let Some(output) = env.net.overlay.poll() {
-            match output {
-                overlay::Output::Send { to, message } => env.net.send(&to, Message::Overlay(message)),
-                overlay::Output::Found { lookup, from, value } => match env.net.quests.get(&lookup) {
-                    Some(&Quest::Route(cell)) => env.routes.learn(&mut env.net, cell, from, value),
-                    Some(&Quest::Kin(cell)) => {
-                        env.routes.learn(&mut env.net, cell, from, value);
-                        self.host.on_kin_found(env, cell);
-                    }
-                    _ => {}
-                },
-                overlay::Output::Done { lookup, closest } => match env.net.quests.remove(&lookup) {
-                    Some(Quest::Route(cell)) => env.routes.on_lookup_done(&mut env.net, cell, !closest.is_empty()),
-                    Some(Quest::Kin(cell)) => {
-                        env.routes.weigh_lone_witnesses(&mut env.net, cell, !closest.is_empty());
-                        self.host.on_kin_found(env, cell);
-                    }
-                    Some(quest) => self.host.on_peers_found(env, lookup, quest, closest),
-                    None => {}
-                },
-            }
-            stirred = true;
-        }
-        stirred
-    }
-
     fn drain_links(&mut self) -> bool {
         let mut stirred = false;
         while let Some(output) = self.env.net.links.poll() {
@@ -527,7 +501,7 @@ impl Peer {
                     Ok(message) if self.allowances.admit(net.now, from.id, &message, head.len()) => {
                         // A friend who returns is needed at once, and its own lookups may be held up by all who have left.
                         if net.is_small_world() && net.standing(from.id) == group::Standing::Up {
-                            net.overlay.heard(net.now, from);
+                            admission::heard(net, from);
                         }
                         self.dispatch(from, message, body)
                     }
@@ -581,11 +555,17 @@ impl Peer {
         stirred
     }
 
-    /// The two gates: for all that needs its sender to be admitted, and for all that claims to speak for a cell.
     pub(crate) fn dispatch(&mut self, from: Contact, message: Message, body: Blob) {
-        let Some(message) = self.gate.screen(&mut self.env.net, from, message) else { return };
+        if let Some(message) = self.screen(from, message) {
+            self.obey(from, message, body);
+        }
+    }
+
+    /// The one way in: it asks for the standing that a message needs, and then for the seat that it claims.
+    fn screen(&mut self, from: Contact, message: Message) -> Option<Message> {
+        let message = self.gate.screen(&mut self.env.net, &self.host, from, message)?;
         if self.host.puts_off(&mut self.env, from, &message) {
-            return;
+            return None;
         }
         let claimed = match &message {
             Message::Group(cell, message) => {
@@ -596,12 +576,9 @@ impl Peer {
             }
             message => message.speaks_for().filter(|_| !self.host.knows_promiser(from.id, message)),
         };
-        let message = match claimed {
+        match claimed {
             Some(cell) => self.env.routes.screen(&mut self.env.net, cell, from, message),
             None => Some(message),
-        };
-        if let Some(message) = message {
-            self.obey(from, message, body);
         }
     }
 
@@ -695,5 +672,7 @@ impl Peer {
     }
 }
 
+#[cfg(test)]
+mod gate_tests;
 #[cfg(test)]
 mod tests;

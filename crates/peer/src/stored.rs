@@ -80,6 +80,12 @@ pub(crate) fn roster(key: Key, value: &[u8]) -> Option<(MemberId, Roster)> {
     (key.slot == ROSTER && key.shelf != PEER_SHELF).then(|| read_roster(value))?
 }
 
+/// The member whose replica was last set aside on this shelf, to make way for another.
+pub fn set_aside(shelf: &[(Key, Bytes)]) -> Option<MemberId> {
+    let (_, record) = shelf.iter().find(|(key, _)| *key == crate::host::aside_key(CellId(key.shelf)))?;
+    Some(wire::decode::<crate::host::Aside>(record).ok()?.replicas().last()?.me)
+}
+
 /// The learner whose promotion is in a replica's log, and is not known there to be committed.
 pub fn promotion(shelf: &[(Key, Bytes)]) -> Option<PeerId> {
     let image = read(shelf)?.image;

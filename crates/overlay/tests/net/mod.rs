@@ -235,6 +235,7 @@ impl Net {
                     let search = self.close(peer, lookup, closest.first().copied());
                     self.searches[search].done = Some((self.now - self.searches[search].started, closest));
                 }
+                Output::Refused { .. } => panic!("no story has so many lookups"),
             }
         }
         let Peer { overlay: Some(overlay), wake, .. } = &mut self.peers[peer] else { return };

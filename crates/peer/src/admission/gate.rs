@@ -7,10 +7,12 @@ use std::time::Duration;
 use wire::{Contact, PeerId, Time};
 
 use crate::env::Net;
+use crate::host::Host;
 use crate::message::{Message, Needs};
 
 /// Long enough for a newcomer that spoke early to be admitted.
 const HELD_FOR: Duration = Duration::from_secs(3);
+/// Once half of the room is taken. Until then a friend may offer a seat in every cell at once.
 const MAX_OF_ONE_SENDER: usize = 8;
 /// A whole crowd may come to a new coordinator that has forgotten them.
 const MAX_HELD: usize = 1024;
@@ -26,20 +28,15 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    pub fn screen(&mut self, net: &mut Net, from: Contact, message: Message) -> Option<Message> {
-        match message.needs() {
-            Needs::Nothing => return Some(message),
-            _ if from.id == net.me.id => return Some(message),
-            Needs::Lineage if net.lineages.of(from.id).is_some() => return Some(message),
-            Needs::Admission if net.lineages.is_admitted(from.id) => return Some(message),
-            Needs::Lineage | Needs::Admission => {}
+    pub fn screen(&mut self, net: &mut Net, host: &Host, from: Contact, message: Message) -> Option<Message> {
+        if has_standing(net, host, from.id, &message) {
+            return Some(message);
         }
         // One that was expelled may since have been invited again.
         net.ask_lineage(&from);
-        if self.held.len() < MAX_HELD
-            && self.held.iter().filter(|(_, sender, _)| sender.id == from.id).count() < MAX_OF_ONE_SENDER
-            && wire::encoded_len(&message) <= MAX_BYTES
-        {
+        let own = || self.held.iter().filter(|(_, sender, _)| sender.id == from.id).count();
+        let has_room = self.held.len() < MAX_HELD / 2 || self.held.len() < MAX_HELD && own() < MAX_OF_ONE_SENDER;
+        if has_room && wire::encoded_len(&message) <= MAX_BYTES {
             self.held.push((net.now + HELD_FOR, from, Box::new(message)));
         }
         None
@@ -68,11 +65,31 @@ impl Gate {
     }
 }
 
+/// Whether the sender may say this at all. Whether it has the seat that it claims is for the group, or the route, to tell.
+pub(crate) fn has_standing(net: &Net, host: &Host, from: PeerId, message: &Message) -> bool {
+    let needs = match message {
+        // A former member knows the ids, and nothing that we have can show its claim to be false.
+        Message::Group(cell, message) if host.claims_to_have_joined(*cell, from, message) => Needs::Admission,
+        _ => message.needs(),
+    };
+    match needs {
+        Needs::Nothing | Needs::Seat => true,
+        _ if from == net.me.id => true,
+        Needs::Lineage => net.lineages.of(from).is_some(),
+        Needs::Fellowship(cell) => host.has_member(cell, from) || net.lineages.is_admitted(from),
+        Needs::Admission => net.lineages.is_admitted(from),
+    }
+}
+
 /// Whether the routing table may have this peer. If it would like to and cannot tell, the peer is asked.
 pub(crate) fn is_trusted(net: &mut Net, contact: Contact) -> bool {
     let is_admitted = net.lineages.is_admitted(contact.id);
     if !is_admitted && net.overlay.has_place_for(contact) {
         net.ask_lineage(&contact);
+        // It may be remembered from the last run, and be saying nothing.
+        if net.lineages.is_expelled(contact.id) {
+            net.overlay.remove(contact.id);
+        }
     }
     is_admitted
 }

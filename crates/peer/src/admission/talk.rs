@@ -17,15 +17,14 @@ impl Peer {
                 let is_news = net.lineages.of(from.id) != Some(&lineage);
                 net.lineages.note(lineage);
                 self.gossip.on_digest(net, from, digest);
-                let is_admitted = net.lineages.is_admitted(from.id);
-                match is_admitted {
+                match net.lineages.is_admitted(from.id) {
                     true if net.links.state(from.id).1 == link::Condition::Leaving => {}
                     true => net.overlay.heard(net.now, from),
                     false => net.overlay.remove(from.id),
                 }
                 is_news.then(|| self.host.on_peer(from.id, false));
                 for (from, message) in self.gate.release(from.id) {
-                    if is_admitted || message.needs() == crate::message::Needs::Lineage {
+                    if super::has_standing(&self.env.net, &self.host, from.id, &message) {
                         self.dispatch(from, *message, Blob::default());
                     }
                 }

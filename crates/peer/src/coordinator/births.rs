@@ -3,22 +3,31 @@
 //! Founders first *prepare* a seat on disk, under an id of their own drawing. The parent then commits those ids, once,
 //! and *wakes* them. Waking fills a prepared seat and can make nothing else, so neither a partition, nor a deposed
 //! parent, nor a wiped disk gives the cell a second beginning.
+//!
+//! The founders are as many as the world can give. Some who are asked may be unable to host, so after a short wait the
+//! other candidates are asked too, and then a majority of those who might have answered will do.
 
 use std::time::Duration;
 
+use group::Standing;
+use link::Condition;
 use wire::{CellId, Contact, MemberId, PeerId, Time};
 
 use super::errands::Errand;
 use super::{Coordinator, Desk};
 use crate::cell::{Command, tree};
-use crate::env::Quest;
+use crate::env::{Net, Peers, Quest};
 use crate::message::{Hint, Message, RouteTalk, SeatTalk};
 use crate::placement::Spread;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
-/// For the lookup, and then for the founders: a handshake, a round trip and an fsync.
-const FIND: Duration = Duration::from_secs(5);
+/// For the lookup, and again for the founders and for the commit.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// After a lookup that was refused, or that too few answered.
+const LOOK_AGAIN: Duration = Duration::from_millis(200);
+/// A handshake, a round trip and an fsync.
 const PREPARE: Duration = Duration::from_millis(700);
+/// Not counting those that are committed, and wait only for their founders.
 const MAX_BIRTHS: usize = 64;
 const MAX_ASKERS: usize = 8;
 /// Rounds of waking after which the parent also looks whether the child is running without those who are silent.
@@ -31,10 +40,79 @@ pub(super) struct Birth {
 }
 
 enum Stage {
-    Finding,
-    Preparing { asked: Vec<Contact>, founders: Vec<(MemberId, Contact)> },
+    Finding { look_at: Time },
+    Preparing(Call),
     Proposed,
     Waking { woken: Vec<PeerId> },
+}
+
+/// A call for founders.
+struct Call {
+    since: Time,
+    asked: Vec<Contact>,
+    /// Asked only if too few of the best answer.
+    spares: Vec<Contact>,
+    founders: Vec<(MemberId, Contact)>,
+}
+
+impl Call {
+    fn ask(&mut self, desk: &mut Desk, child: CellId, peers: Vec<Contact>) {
+        let prepare = Message::Seat(child, SeatTalk::Prepare { parent: desk.state.id() });
+        peers.iter().for_each(|peer| desk.env.net.send(peer, prepare.clone()));
+        self.asked.extend(peers);
+    }
+
+    fn has_enough(&self, desk: &Desk) -> bool {
+        let (net, have) = (&desk.env.net, self.founders.len());
+        let is_awaited =
+            |it: &&Contact| may_host(net, it.id) && self.founders.iter().all(|(_, other)| other.id != it.id);
+        let silent = self.asked.iter().filter(is_awaited).count();
+        match net.now - self.since {
+            _ if have == 0 => false,
+            _ if silent == 0 && have == self.asked.len() => true,
+            _ if silent == 0 && self.spares.is_empty() => true,
+            waited if waited < PREPARE => false,
+            waited if waited < 2 * PREPARE => have >= SHED_FLOOR,
+            // Of two, either may vote alone.
+            _ => have >= SHED_FLOOR || have > silent || silent == 1,
+        }
+    }
+}
+
+fn may_host(net: &Net, peer: PeerId) -> bool {
+    net.standing(peer) != Standing::Down
+        && net.vitals(peer).condition != Condition::Leaving
+        && !net.lineages.is_expelled(peer)
+}
+
+/// Those who could found the cell, the best first, given who has answered its lookup. `None` if that cannot be the whole
+/// truth, as when we are cut off or overloaded.
+fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>) -> Option<Vec<Contact>> {
+    let net = &desk.env.net;
+    let known = net.overlay.closest(net.key(child), overlay::CLOSEST);
+    let is_few = known.len() < overlay::CLOSEST;
+    if !is_few && found.len() < GROUP_SIZE || !desk.group.has_majority_up(&Peers { net, crowd: 0 }) {
+        return None;
+    }
+    // Among few, the table has all who have been admitted. Others answer lookups too.
+    let is_in = |peer| !is_few || net.lineages.is_admitted(peer) || known.iter().any(|known| known.id == peer);
+    found.retain(|it| is_in(it.id) && may_host(net, it.id));
+    let voters = desk.group.roster().voters().map(|voter| net.freshen(voter.contact));
+    let others = known.iter().copied().chain(voters).filter(|_| is_few);
+    for peer in [net.me].into_iter().chain(others).filter(|it| may_host(net, it.id)) {
+        if found.iter().all(|it| it.id != peer.id)
+            && (found.is_empty() || net.world.admission.has_room(peer, found.iter().copied()))
+        {
+            found.push(peer);
+        }
+    }
+    // Loads are not asked for: a player is waiting, and an empty cell weighs nothing.
+    let mut candidates = net.candidates(child, &found);
+    candidates.retain(|it| {
+        found.contains(&it.peer)
+            || may_host(net, it.peer.id) && net.world.admission.has_room(it.peer, found.iter().copied())
+    });
+    Some(Spread::default().choose(candidates, overlay::CLOSEST))
 }
 
 impl Coordinator {
@@ -46,9 +124,10 @@ impl Coordinator {
         if let Some(founders) = desk.state.children.get(&child) {
             return introduce(desk, child, founders, &[asker]);
         }
-        if !self.births.contains_key(&child) && self.births.len() < MAX_BIRTHS {
-            net.look_up(Quest::Founders { parent: self.cell, child });
-            self.births.insert(child, Birth { stage: Stage::Finding, until: net.now + FIND, askers: Vec::new() });
+        let under_way = self.births.values().filter(|birth| !matches!(birth.stage, Stage::Waking { .. }));
+        if !self.births.contains_key(&child) && under_way.count() < MAX_BIRTHS {
+            let stage = Stage::Finding { look_at: net.now };
+            self.births.insert(child, Birth { stage, until: net.now + PATIENCE, askers: Vec::new() });
         }
         if let Some(birth) = self
             .births
@@ -59,59 +138,84 @@ impl Coordinator {
         }
     }
 
-    pub fn on_founders_found(&mut self, desk: &mut Desk, child: CellId, mut closest: Vec<Contact>) {
-        let net = &mut desk.env.net;
-        self.custodian.on_found(net, child, &closest);
-        let Some(birth) = self.births.get_mut(&child).filter(|birth| matches!(birth.stage, Stage::Finding)) else {
+    pub fn on_founders_found(&mut self, desk: &mut Desk, child: CellId, closest: Vec<Contact>) {
+        self.custodian.on_found(&desk.env.net, child, &closest);
+        let Some(birth) = self.births.get_mut(&child).filter(|birth| matches!(birth.stage, Stage::Finding { .. }))
+        else {
             return;
         };
-        let room = net.world.admission.has_room(net.me, closest.iter().copied());
-        closest.extend(Some(net.me).filter(|_| room || closest.is_empty()));
-        // Loads are not asked for: a player is waiting, and an empty cell weighs nothing.
-        let mut candidates = net.candidates(child, &closest);
-        candidates
-            .retain(|it| closest.contains(&it.peer) || net.world.admission.has_room(it.peer, closest.iter().copied()));
-        let mut closest = Spread::default().choose(candidates, GROUP_SIZE);
+        let (net, Some(mut best)) = (&desk.env.net, candidates(desk, child, closest)) else { return };
         // Of two, the one who stays longer votes alone. The other is recruited.
-        if let [one, other] = closest[..] {
-            let longest = net.vitals(one.id).stay.max(net.vitals(other.id).stay);
-            closest.retain(|founder| net.vitals(founder.id).stay == longest);
-        }
-        for contact in &closest {
-            net.send(contact, Message::Seat(child, SeatTalk::Prepare { parent: self.cell }));
-        }
-        (birth.stage, birth.until) = (Stage::Preparing { asked: closest, founders: Vec::new() }, net.now + PREPARE);
+        let spares = match best[..] {
+            [one, other] => {
+                let longest = net.vitals(one.id).stay.max(net.vitals(other.id).stay);
+                best.extract_if(.., |founder| net.vitals(founder.id).stay != longest).collect()
+            }
+            _ => best.split_off(best.len().min(GROUP_SIZE)),
+        };
+        let mut call = Call { since: net.now, asked: Vec::new(), spares, founders: Vec::new() };
+        birth.until = net.now + PATIENCE;
+        call.ask(desk, child, best);
+        birth.stage = Stage::Preparing(call);
     }
 
-    pub fn on_prepared(&mut self, now: Time, from: Contact, child: CellId, seat: MemberId) {
-        if let Some(Birth { stage: Stage::Preparing { asked, founders }, until, .. }) = self.births.get_mut(&child)
+    pub fn on_prepared(&mut self, from: Contact, child: CellId, seat: MemberId) {
+        if let Some(Birth { stage: Stage::Preparing(Call { asked, founders, .. }), .. }) = self.births.get_mut(&child)
             && asked.iter().any(|asked| asked.id == from.id)
             && founders.iter().all(|&(id, founder)| founder.id != from.id && id != seat)
             && seat.0 != 0
         {
             founders.push((seat, from));
-            *until = if founders.len() == asked.len() { now } else { *until };
         }
     }
 
     pub(super) fn tend_births(&mut self, desk: &mut Desk) -> Time {
-        let now = desk.env.net.now;
-        let mut ready = Vec::new();
-        self.births.retain(|&child, birth| match &mut birth.stage {
-            _ if now < birth.until => true,
-            Stage::Preparing { asked, founders } if founders.len() >= asked.len().min(SHED_FLOOR) => {
-                // They are recruited later, as learners.
-                let withheld = desk.env.net.withheld(founders, |(_, founder)| founder.id);
-                founders.retain(|founder| !withheld.contains(founder));
-                ready.push(Command::Beget(child, std::mem::take(founders)));
-                (birth.stage, birth.until) = (Stage::Proposed, now + FIND);
-                true
+        let (now, parent) = (desk.env.net.now, self.cell);
+        let (mut ready, mut wake) = (Vec::new(), Time::NEVER);
+        // Whoever needs the cell asks again.
+        self.births.retain(|_, birth| now < birth.until);
+        for (&child, birth) in &mut self.births {
+            let net = &mut desk.env.net;
+            match &mut birth.stage {
+                Stage::Finding { look_at } => {
+                    if now >= *look_at {
+                        *look_at = now + LOOK_AGAIN;
+                        if !net
+                            .quests
+                            .values()
+                            .any(|it| matches!(it, Quest::Founders { child: of, .. } if *of == child))
+                        {
+                            net.look_up(Quest::Founders { parent, child });
+                        }
+                    }
+                    wake = wake.min(*look_at);
+                }
+                Stage::Preparing(call) if call.has_enough(desk) => {
+                    let (net, founders) = (&desk.env.net, &mut call.founders);
+                    if founders.len() > GROUP_SIZE {
+                        founders.sort_by_key(|(_, founder)| call.asked.iter().position(|it| it.id == founder.id));
+                        founders.truncate(GROUP_SIZE);
+                    }
+                    // They are recruited later, as learners.
+                    let withheld = net.withheld(founders, |(_, founder)| founder.id);
+                    founders.retain(|founder| !withheld.contains(founder));
+                    ready.push(Command::Beget(child, std::mem::take(founders)));
+                    (birth.stage, birth.until) = (Stage::Proposed, now + PATIENCE);
+                }
+                Stage::Preparing(call) => {
+                    if now >= call.since + PREPARE {
+                        let spares = std::mem::take(&mut call.spares);
+                        call.ask(desk, child, spares);
+                    }
+                    let turns = [PREPARE, 2 * PREPARE].map(|wait| call.since + wait);
+                    wake = turns.into_iter().filter(|&turn| now < turn).fold(wake, Time::min);
+                }
+                Stage::Proposed | Stage::Waking { .. } => {}
             }
-            // Whoever needs the cell asks again.
-            _ => false,
-        });
+            wake = wake.min(birth.until);
+        }
         ready.into_iter().for_each(|command| self.submit(now, command));
-        self.births.values().map(|birth| birth.until).min().unwrap_or(Time::NEVER)
+        wake
     }
 
     pub(super) fn on_begot(&mut self, desk: &mut Desk, child: CellId) {

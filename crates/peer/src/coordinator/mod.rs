@@ -82,6 +82,14 @@ enum Question {
     Admission(PeerId, wire::CodeId),
 }
 
+/// What a question waits for.
+#[derive(Clone, Copy)]
+enum Awaited {
+    /// The entry that takes the last of so many commands at the head of the queue.
+    Commands(usize),
+    Entry(Index),
+}
+
 pub(crate) struct Coordinator {
     cell: CellId,
     epoch: Epoch,
@@ -100,8 +108,7 @@ pub(crate) struct Coordinator {
     errands: Errands,
     births: Map<CellId, Birth>,
     custodian: Custodian,
-    /// Each with its entry, once there is one.
-    questions: Vec<(Contact, Question, Option<Index>)>,
+    questions: Vec<(Contact, Question, Awaited)>,
     warm_at: Time,
     /// A much stronger peer is on its way into the group.
     pub awaits_relief: bool,
@@ -394,7 +401,12 @@ impl Coordinator {
     }
 
     fn ask(&mut self, now: Time, asker: Contact, question: Question) {
-        self.questions.push((asker, question, None));
+        let ahead = match question {
+            // The answer tells what came of commands that were submitted for it, or for an earlier copy of it.
+            Question::Invites { .. } | Question::Admission(..) => self.queue.len(),
+            Question::Audit(_) | Question::Snapshot(_) | Question::Knock { .. } => 0,
+        };
+        self.questions.push((asker, question, Awaited::Commands(ahead)));
         self.propose_by = now;
     }
 
@@ -436,9 +448,9 @@ impl Coordinator {
         for fact in facts {
             self.on_fact(desk, fact);
         }
-        let applied = Some(desk.group.applied());
-        let ripe = self.questions.partition_point(|(.., index)| index.is_some() && *index <= applied);
-        for (asker, question, _) in self.questions.drain(..ripe).collect::<Vec<_>>() {
+        let applied = desk.group.applied();
+        let ripe = self.questions.extract_if(.., |(.., it)| matches!(*it, Awaited::Entry(index) if index <= applied));
+        for (asker, question, _) in ripe.collect::<Vec<_>>() {
             match question {
                 Question::Audit(tag) => {
                     desk.env.net.answer(&asker, self.cell, Answer::Audit(tag, Box::new(desk.state.audit())))
@@ -581,7 +593,12 @@ impl Coordinator {
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
         let index = desk.group.propose(data);
-        self.questions.iter_mut().for_each(|(.., entry)| *entry = entry.or(index));
+        for (.., awaited) in &mut self.questions {
+            if let Awaited::Commands(ahead) = *awaited {
+                let left = ahead.saturating_sub(count);
+                *awaited = index.filter(|_| left == 0).map_or(Awaited::Commands(left), Awaited::Entry);
+            }
+        }
         self.next_proposal(desk)
     }
 }

@@ -51,9 +51,10 @@ impl Claims {
     pub fn release(
         &mut self,
         cell: CellId,
-        believed: impl Fn(PeerId) -> bool,
+        believed: impl Fn(PeerId, Option<&Message>) -> bool,
     ) -> impl Iterator<Item = (Contact, Box<Message>)> {
-        let proven = self.0.extract_if(.., move |claim| claim.cell == cell && believed(claim.from.id));
+        let proven =
+            self.0.extract_if(.., move |claim| claim.cell == cell && believed(claim.from.id, claim.message.as_deref()));
         proven.filter_map(|claim| Some((claim.from, claim.message?)))
     }
 

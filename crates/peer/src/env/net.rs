@@ -10,7 +10,7 @@ use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
 use super::{Backlog, Lineages, Providers};
-use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, Needs, Petition, SeatTalk};
+use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
 use crate::sizes::CROWD;
 use crate::sizes::GROUP_SIZE;
 use crate::{ClientId, Effect, Note, Rare};
@@ -97,7 +97,9 @@ impl Net {
         let head = encode(&message);
         let longest = if matches!(message, Message::Group(..)) { LONGEST_FOR_GROUP } else { LONGEST_PROMPT };
         let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
-        if message.needs() != Needs::Nothing || message.is_testimony() {
+        // Among a few, everybody has a place for us in its table, and would only ask.
+        let is_greeting = matches!(message, Message::Overlay(_)) && self.overlay.len() < FEW_REMEMBERED;
+        if is_greeting || message.calls_for_lineage() {
             self.show_lineage(class, to);
         }
         let care = match &message {

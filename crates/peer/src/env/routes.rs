@@ -57,6 +57,8 @@ struct Route {
     vouched_until: Time,
     renew_at: Time,
     witnesses: Option<Box<Witnesses>>,
+    /// One who has been expelled and seems to be all that hosts the cell. Until then it may invite us, and nothing else.
+    expelled_host: Option<Box<(PeerId, Time)>>,
     used: Time,
     trusted_until: Time,
     /// When a lookup last ended without a trace of the cell.
@@ -116,8 +118,9 @@ impl Routes {
     /// back as [`Signal::Proven`] if the sender turns out to be a voter.
     pub fn screen(&mut self, net: &mut Net, cell: CellId, from: Contact, message: Message) -> Option<Message> {
         // A friend who returns is invited to every cell at once, which is more claims than would be held.
-        let is_open_invitation = matches!(message, Message::Seat(_, SeatTalk::Invite { .. })) && net.is_tiny_world();
-        if is_open_invitation || self.is_voter(net, cell, from.id) {
+        let is_admitted = net.lineages.is_admitted(from.id);
+        let may_invite = || is_admitted && net.is_tiny_world() || self.may_hand_on(net.now, cell, from.id);
+        if self.is_voter(net, cell, from.id) || is_invitation(&message) && may_invite() {
             return Some(message);
         }
         tracing::debug!(%cell, from = ?from.id, "a claim needs proof");
@@ -126,8 +129,11 @@ impl Routes {
         let known = self.vouched(net.now, cell);
         // An offer commits us to nothing, so one is taken on credit. The asking then overlaps two commits.
         let offer = matches!(message, Message::Petition(_, Petition::Word { word: Word::Offer { .. }, .. }));
-        let (held, passed) =
-            if offer && first && known.is_none() { (None, Some(message)) } else { (Some(message), None) };
+        let (held, passed) = if offer && is_admitted && first && known.is_none() {
+            (None, Some(message))
+        } else {
+            (Some(message), None)
+        };
         if !net.world.contains(cell) || !self.claims.hold(net.now, cell, from, held) {
             return None;
         }
@@ -139,6 +145,11 @@ impl Routes {
             None => self.ask_about(net, cell, from, first),
         }
         passed
+    }
+
+    fn may_hand_on(&self, now: Time, cell: CellId, peer: PeerId) -> bool {
+        let route = self.routes.get(&cell).filter(|route| now >= route.vouched_until);
+        route.and_then(|route| route.expelled_host.as_deref()).is_some_and(|&(host, until)| host == peer && now < until)
     }
 
     fn ask_about(&mut self, net: &mut Net, cell: CellId, claimant: Contact, first: bool) {
@@ -225,6 +236,10 @@ impl Routes {
         // Our own replica may have been left behind, unless it has a coordinator.
         let known = self.vouched(net.now, cell);
         if own && hint.coordinator.is_some() || known.is_some_and(|known| known.names(teller.id)) {
+            // Or it could go on naming itself for ever.
+            if !own && net.lineages.is_expelled(teller.id) {
+                hint = Hint { voters: Vec::new(), ..hint.into_hearsay() };
+            }
             return self.vouch(net, cell, teller.id, hint);
         }
         let hearsay = known.is_none();
@@ -271,7 +286,7 @@ impl Routes {
         }
         self.merge(net, cell, teller, hint);
         let known = self.routes.get(&cell).filter(|route| net.now < route.vouched_until);
-        let proven = self.claims.release(cell, |sender| known.is_some_and(|route| route.hint.names(sender)));
+        let proven = self.claims.release(cell, |sender, _| known.is_some_and(|route| route.hint.names(sender)));
         net.signals.extend(proven.map(|(from, message)| Signal::Proven(from, message)));
     }
 
@@ -369,10 +384,18 @@ impl Routes {
         let Some(route) = self.routes.get_mut(&cell) else { return };
         let is_open = net.now >= route.vouched_until || route.hint.is_defunct() || route.hint.voters.is_empty();
         if let Some(witnesses) = route.witnesses.as_mut().filter(|_| met && is_open) {
-            let sound = witnesses.unopposed(net.now);
+            let (sound, expelled): (Vec<_>, Vec<_>) =
+                witnesses.unopposed(net).into_iter().partition(|it| net.lineages.is_admitted(it.teller.id));
+            let is_host =
+                |it: &&Testimony| it.hint.coordinator.is_some_and(|coordinator| coordinator.id == it.teller.id);
             if !sound.is_empty() {
                 self.believe(net, cell, sound);
-            } else if let Some(search) = route.search.as_mut().filter(|_| !witnesses.is_empty()) {
+            } else if let Some(host) = expelled.iter().find(is_host).map(|it| it.teller.id) {
+                route.expelled_host = Some(Box::new((host, net.now + VOUCHED_FOR)));
+                let invitations =
+                    self.claims.release(cell, |sender, held| sender == host && held.is_some_and(is_invitation));
+                net.signals.extend(invitations.map(|(from, message)| Signal::Proven(from, message)));
+            } else if let Some(search) = route.search.as_mut().filter(|_| witnesses.has_any_with_a_lineage(net)) {
                 (search.needed, search.until) = (true, search.until.max(net.now + INTEREST));
             }
         }
@@ -387,6 +410,11 @@ impl Routes {
             route.missed = Some(net.now);
             if search.needed { self.ask_parent(net, cell) } else { self.end_search(net, cell) }
         }
+    }
+
+    pub fn on_lookup_refused(&mut self, now: Time, cell: CellId) {
+        let search = self.routes.get_mut(&cell).and_then(|route| route.search.as_mut());
+        search.into_iter().for_each(|search| search.lookup = Lookup::NotBefore(now + ROUND));
     }
 
     /// The way to `parent` has been found, so requests for its children can go.
@@ -522,4 +550,8 @@ impl Routes {
             self.doubt(net, parent);
         }
     }
+}
+
+fn is_invitation(message: &Message) -> bool {
+    matches!(message, Message::Seat(_, SeatTalk::Invite { .. }))
 }

@@ -34,51 +34,51 @@ pub(super) struct Testimony {
     pub teller: Contact,
     pub hint: Hint,
     near: bool,
-    /// Whether it has shown a lineage, and whether that is still good.
-    is_known: bool,
-    is_admitted: bool,
     until: Time,
 }
 
 impl Witnesses {
-    pub fn is_empty(&self) -> bool {
-        self.heard.is_empty()
+    pub fn has_any_with_a_lineage(&self, net: &Net) -> bool {
+        self.heard.iter().any(|witness| net.lineage(witness.teller.id).is_some())
     }
 
     /// Takes in a host's own account of its group. Returns all that can now be believed.
     pub fn hear(&mut self, net: &Net, cell: CellId, teller: Contact, hint: Hint) -> Vec<Testimony> {
         let admission = net.world.admission;
         let near = is_near(net, cell, teller.id) && admission.admits(teller.id);
-        let (is_known, is_admitted) = (net.lineage(teller.id).is_some(), net.lineages.is_admitted(teller.id));
-        let new = Testimony { teller, hint, near, is_known, is_admitted, until: net.now + HEARD_FOR };
-        if net.is_tiny_world() && is_admitted {
+        let new = Testimony { teller, hint, near, until: net.now + HEARD_FOR };
+        if net.is_tiny_world() && new.is_admitted(net) {
             return vec![new];
         }
         let same = |old: &Testimony| old.teller.id == teller.id || admission.is_one_home(old.teller.addr, teller.addr);
         self.heard.retain(|old| net.now < old.until && !same(old));
         if self.heard.len() == MAX_WITNESSES {
-            self.heard.remove(self.heard.iter().position(|old| !old.near).unwrap_or(0));
+            self.heard.remove(self.heard.iter().position(|old| !old.near || !old.is_admitted(net)).unwrap_or(0));
         }
         self.heard.push(new);
         self.take(|witness, all| {
             let seconds = |other: &Testimony| {
-                other.near && other.is_admitted && other.teller != witness.teller && other.names(witness)
+                other.near && other.is_admitted(net) && other.teller != witness.teller && other.names(witness)
             };
-            witness.near && all.iter().any(seconds) && !all.iter().any(|other| witness.yields_to(other))
+            witness.near
+                && all.iter().any(seconds)
+                && !all.iter().any(|other| other.is_admitted(net) && witness.yields_to(other))
         })
     }
 
     /// A lookup for the cell has run its whole course. A group of one, or one that the world has just outgrown, has no
     /// two witnesses, and must be able to recruit all the same. Returns those whom nobody has gainsaid for long enough.
-    pub fn unopposed(&mut self, now: Time) -> Vec<Testimony> {
-        self.heard.retain(|old| now < old.until);
+    pub fn unopposed(&mut self, net: &Net) -> Vec<Testimony> {
+        self.heard.retain(|old| net.now < old.until);
         self.lookups = if self.heard.is_empty() { 0 } else { self.lookups.saturating_add(1) };
         let patient = self.lookups >= LOOKUPS_UNOPPOSED;
         // So must a group whose voters have all been expelled, or its cell would be lost with them.
         let agrees = |other: &Testimony, witness: &Testimony| {
-            other.names(witness) || other.yields_to(witness) || !other.is_known
+            other.names(witness) || other.yields_to(witness) && witness.is_admitted(net) || !other.is_admitted(net)
         };
-        self.take(|witness, all| patient && witness.is_known && all.iter().all(|other| agrees(other, witness)))
+        self.take(|witness, all| {
+            patient && net.lineage(witness.teller.id).is_some() && all.iter().all(|other| agrees(other, witness))
+        })
     }
 
     /// If any is `sound`, the case is closed.
@@ -93,6 +93,10 @@ impl Witnesses {
 }
 
 impl Testimony {
+    fn is_admitted(&self, net: &Net) -> bool {
+        net.lineages.is_admitted(self.teller.id)
+    }
+
     /// Those who left without hearing of their removal would otherwise vouch for each other for ever.
     fn yields_to(&self, other: &Self) -> bool {
         self.hint.is_defunct() && self.hint.roster < other.hint.roster && !other.hint.is_defunct()

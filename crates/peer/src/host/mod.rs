@@ -10,6 +10,7 @@ mod keeper;
 mod leaving;
 mod limits;
 mod lost_seats;
+mod orphans;
 mod ousting;
 mod poll;
 mod promises;
@@ -33,6 +34,8 @@ use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, dec
 use self::deposits::Deposits;
 use self::images::Images;
 use self::limits::Allowance;
+pub(crate) use self::orphans::{Aside, aside_key};
+use self::orphans::{ORPHANED, is_needed_at_once};
 pub(crate) use self::poll::FormerCells;
 use self::poll::{Objectors, Polling};
 #[cfg(test)]
@@ -52,8 +55,6 @@ use crate::{Key, Unreadable};
 
 /// Every replica is looked in on once in this many rounds of chores.
 const ROUNDS_A_TOUR: usize = 10;
-/// A member that has had no coordinator for this long looks whether the group has moved on without it.
-const ORPHANED: Duration = Duration::from_secs(30);
 /// Longer than any election takes in a group that has the voters for it.
 const OVERDUE: Duration = Duration::from_secs(5);
 /// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
@@ -69,6 +70,7 @@ const SCRUB: (usize, usize) = (1, 24);
 #[derive(Default)]
 pub(crate) struct Host {
     replicas: BTreeMap<CellId, Box<Replica>>,
+    asides: BTreeMap<CellId, Aside>,
     seats: Seats,
     images: Images,
     promises: Promises,
@@ -93,11 +95,6 @@ fn newborn(env: &Env, cell: CellId, founders: &[(MemberId, Contact)]) -> Image {
     Image::first(Roster::of_voters(founders), state, chunks)
 }
 
-/// Whether groups have too few peers to do without this one. While it starts, those whom it remembers may pass for running.
-fn is_needed_at_once(net: &Net) -> bool {
-    net.is_small_world() || net.is_tiny_world()
-}
-
 impl Host {
     /// There is no `doubt` if the disk is known to be the one that was last written.
     pub fn load(
@@ -114,7 +111,10 @@ impl Host {
             if let Some(prepared) = record(prepared_key(cell)) {
                 host.seats.load(env, cell, decode(prepared).map_err(|_| Unreadable(prepared_key(cell)))?, proven);
             }
-            if first != prepared_key(cell) && env.net.world.contains(cell) {
+            if let Some(aside) = record(aside_key(cell)) {
+                host.load_aside(env, cell, decode(aside).map_err(|_| Unreadable(aside_key(cell)))?);
+            }
+            if !group::records::SPARE.contains(&first.slot) && env.net.world.contains(cell) {
                 let stored =
                     Stored::read(shelf.iter().map(|(key, value)| (key.slot, value))).ok_or(Unreadable(first))?;
                 let mut group = Group::resume(env.net.now, stored, proven, env.net.rng.fork(), env.planted);
@@ -172,6 +172,7 @@ impl Host {
             replica.erase(env);
             self.promises.forget(env, cell);
             self.seats.restore(env, cell);
+            self.asides.get(&cell).inspect(|aside| aside.write(env, cell));
         }
     }
 
@@ -231,6 +232,14 @@ impl Host {
         partners
     }
 
+    pub fn has_member(&self, cell: CellId, peer: PeerId) -> bool {
+        self.replicas.get(&cell).is_some_and(|replica| replica.group.roster().on_peer(peer).is_some())
+    }
+
+    pub fn claims_to_have_joined(&self, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
+        self.replicas.get(&cell).is_some_and(|replica| replica.group.is_from_later_roster(sender, message))
+    }
+
     /// Whether the sender claims to have joined a group that is working well without it. A former member knows enough
     /// to do that. A group that has no coordinator must take its word, for it may be the only one who can lead.
     pub fn is_unheard_of(&self, net: &Net, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
@@ -253,9 +262,19 @@ impl Host {
         let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
             _ if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, &message) => return,
-            Some(replica) => replica.group.me() == member,
+            Some(replica) if replica.group.me() == member => {
+                // The group would turn it away, so nothing may be fetched for it.
+                if message.image().is_some() && !replica.group.may_listen_to(from.id, &message) {
+                    return;
+                }
+                true
+            }
             None if self.returned_seat(env, from, cell, &message).is_some() => true,
-            None => message.image().is_some() && (self.seats.keeps(cell, member) || amnesiac),
+            _ => {
+                message.image().is_some()
+                    && (self.seats.keeps(cell, member) || amnesiac)
+                    && self.has_place_for(env, cell)
+            }
         };
         if ours {
             self.images
@@ -273,6 +292,7 @@ impl Host {
     /// Gives a message to the replica, which its image may first have to make.
     fn step(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
         self.reclaim(env, from, cell, &message);
+        message.image().inspect(|image| self.make_way(env, cell, message.addressee(), image));
         if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {
             let (now, member) = (env.net.now, message.addressee());
             let amnesiac =
@@ -313,7 +333,10 @@ impl Host {
         else {
             return false;
         };
-        let replica = self.replicas.get_mut(cell).filter(|replica| replica.is_coordinating_awake());
+        let replica = self
+            .replicas
+            .get_mut(cell)
+            .filter(|it| it.is_coordinating_awake() && env.net.lineages.is_admitted(from.id));
         replica.and_then(|it| it.coordinate(env, |it, desk| it.puts_off(desk, from, *source, player.id))) == Some(true)
     }
 
@@ -342,9 +365,8 @@ impl Host {
     }
 
     pub fn on_seat(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SeatTalk) {
-        let willing = env.net.condition() == Condition::Well
-            && !self.replicas.contains_key(&cell)
-            && env.net.world.contains(cell);
+        let willing =
+            env.net.condition() == Condition::Well && self.has_place_for(env, cell) && env.net.world.contains(cell);
         match talk {
             SeatTalk::Canvass { ahead, .. } | SeatTalk::Invite { ahead, .. }
                 if willing && !self.seats.has_room_for(env, cell, ahead) =>
@@ -386,14 +408,18 @@ impl Host {
             SeatTalk::Wake { parent, voters }
                 if tree::parent(cell) == Some(parent) && env.net.condition() != Condition::Sick =>
             {
-                if let Some((member, seat)) =
-                    self.seats.prepared(cell).and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
+                let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
+                if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
                 {
                     let image = newborn(env, cell, &voters);
                     self.fill(env, cell, member, seat, image);
                     self.drive(env);
                 }
-                env.disk.wait(Waiter::Send(from, Box::new(Message::Offer(parent, OfferTalk::Woken { child: cell }))));
+                // The parent forgets the founders once all have said so.
+                if self.replicas.contains_key(&cell) {
+                    env.disk
+                        .wait(Waiter::Send(from, Box::new(Message::Offer(parent, OfferTalk::Woken { child: cell }))));
+                }
             }
             SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => {}
         }
@@ -403,7 +429,7 @@ impl Host {
         let Some(replica) = self.touch(cell) else { return };
         match offer {
             OfferTalk::Prepared { child, seat } => {
-                replica.coordinate(env, |parent, desk| parent.on_prepared(desk.env.net.now, from, child, seat));
+                replica.coordinate(env, |parent, _| parent.on_prepared(from, child, seat));
             }
             OfferTalk::Woken { child } => {
                 replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
@@ -431,53 +457,11 @@ impl Host {
         }
     }
 
-    pub fn on_comparison(&mut self, env: &mut Env, from: Contact, cell: CellId, comparison: Comparison) {
-        let is_successor = self.successor(env, cell).is_some_and(|hint| hint.names(from.id));
-        let Some(replica) = self.touch(cell) else { return };
-        let ours = replica.group.position();
-        match comparison {
-            Comparison::State(digest) => replica.on_digest(env, from.id, digest),
-            Comparison::History(theirs) if replica.group.contradicts(&theirs) => env.report_fork(cell, from),
-            Comparison::History(theirs) => {
-                let answer =
-                    if theirs.index <= ours.index { Comparison::Compatible } else { Comparison::History(ours) };
-                env.net.send(&from, Message::Compare(cell, answer));
-            }
-            Comparison::Compatible if is_successor => {
-                replica.wanted_by.get_or_insert(Box::new(from));
-                self.erase(env, cell);
-            }
-            Comparison::Compatible => {}
-            Comparison::Forked => {
-                replica.group.shun(from.id);
-                env.raise(cell, Trouble::Forked, Some(from.id));
-            }
+    /// A birth looks again by itself.
+    pub fn on_lookup_refused(&mut self, env: &mut Env, lookup: LookupId, quest: Quest) {
+        if let Quest::Recruits(_) = quest {
+            self.on_peers_found(env, lookup, quest, Vec::new());
         }
-    }
-
-    /// An orphan's own lookup has met a host of its cell, whose roster may show that the group has gone on without it.
-    /// The replica is given up once one of them has found our history in theirs.
-    pub fn on_kin_found(&mut self, env: &mut Env, cell: CellId) {
-        let Some(voters) = self.successor(env, cell).map(|hint| hint.voters.clone()) else { return };
-        let question = Comparison::History(self.replicas[&cell].group.position());
-        voters.iter().for_each(|voter| env.net.send(voter, Message::Compare(cell, question)));
-    }
-
-    /// The group that is said to have gone on without our replica.
-    fn successor<'a>(&self, env: &'a Env, cell: CellId) -> Option<&'a Hint> {
-        let hint = env.routes.vouched(env.net.now, cell)?;
-        let left_behind = |replica: &Replica| {
-            let voter = replica.group.roster().get(replica.group.me()).is_some_and(|me| me.voter);
-            // A small group keeps those whom it may still count on.
-            let is_wanted = is_needed_at_once(&env.net) && hint.coordinator.is_some();
-            let orphaned =
-                replica.group.adrift_since().is_some_and(|since| is_wanted || env.net.now - since >= ORPHANED)
-                    || replica.group.needs_poll() && replica.group.doubt() == Some(Doubt::Outdated);
-            // A learner is in no hint. It gives up its seat only to a group that works without it.
-            orphaned && hint.roster > replica.group.roster().index && (voter || hint.coordinator.is_some())
-        };
-        (hint.voters.iter().all(|voter| voter.id != env.net.me.id) && left_behind(self.replicas.get(&cell)?))
-            .then_some(hint)
     }
 
     /// Something has changed about a peer. If it is `back`, it may have missed or lost something.
@@ -565,6 +549,7 @@ impl Host {
     pub fn do_chores(&mut self, env: &mut Env) {
         let now = env.net.now;
         self.seats.expire(env);
+        self.review_asides(env);
         self.images.expire(env);
         self.deposits.expire(env);
         self.tend_promises(env);
@@ -657,7 +642,10 @@ impl Host {
                     self.timers.push(Reverse((time, cell)));
                 }
                 Fate::WakeAt(_) => {}
-                Fate::Removed => self.erase(env, cell),
+                Fate::Removed => {
+                    self.erase(env, cell);
+                    self.take_up_aside(env, cell);
+                }
             }
         }
     }

@@ -59,6 +59,8 @@ pub(super) struct Replica {
     pub keeper: Option<Box<Keeper>>,
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
     pub wanted_by: Option<Box<Contact>>,
+    /// The last to say that its group has gone on without it.
+    pub superseded_by: Option<Box<PeerId>>,
     consistency: Consistency,
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
@@ -112,6 +114,7 @@ impl Replica {
             skimming: None,
             keeper: None,
             wanted_by: None,
+            superseded_by: None,
             consistency: Consistency::default(),
             partners: Vec::new(),
             pinned: ChunkList::default(),

@@ -22,8 +22,6 @@ const INVITATION: Duration = Duration::from_secs(20);
 const MAX_COPYING: usize = 12;
 /// A seat whose copy is done costs no uplink, and may wait long: its inviter may have died. It holds up no other.
 const MAX_INVITED: usize = 256;
-/// Prepared seats of births that came to nothing are never called for, so the excess is dropped.
-const MAX_PREPARED: usize = 256;
 
 pub(crate) fn prepared_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.start }
@@ -33,8 +31,9 @@ pub(crate) fn prepared_key(cell: CellId) -> Key {
 pub(super) struct Seats {
     /// In memory only: if one is lost, the group admits a learner that says it is vacant, and sheds it.
     invited: BTreeMap<CellId, Invited>,
-    /// On disk: a founder is a voter from the start.
-    prepared: BTreeMap<CellId, (Prepared, Time)>,
+    /// On disk: a founder is a voter from the start. Nothing tells us that a birth came to nothing, and one that was
+    /// committed needs its seats, so they stay until they are filled. That is ten bytes for each cell at most.
+    prepared: BTreeMap<CellId, Prepared>,
 }
 
 struct Invited {
@@ -64,7 +63,7 @@ impl Seats {
             prepared.proven = false;
             env.disk.edit(Edit::Put(prepared_key(cell), encode(&prepared)));
         }
-        self.prepared.insert(cell, (prepared, env.net.now));
+        self.prepared.insert(cell, prepared);
     }
 
     pub fn copying(&self) -> impl Iterator<Item = CellId> {
@@ -87,7 +86,7 @@ impl Seats {
     }
 
     pub fn prepared(&self, cell: CellId) -> Option<MemberId> {
-        self.prepared.get(&cell).map(|(prepared, _)| prepared.seat)
+        self.prepared.get(&cell).map(|prepared| prepared.seat)
     }
 
     pub fn on_invite(
@@ -127,21 +126,17 @@ impl Seats {
 
     /// A founder's seat. Nobody may be told of it before it is on disk.
     pub fn keep(&mut self, env: &mut Env, child: CellId) -> MemberId {
-        if !self.prepared.contains_key(&child) {
-            let oldest = self.prepared.iter().min_by_key(|(_, (_, since))| *since).map(|(&cell, _)| cell);
-            oldest.filter(|_| self.prepared.len() >= MAX_PREPARED).inspect(|&oldest| self.unprepare(env, oldest));
+        let draw = || {
             let prepared = Prepared { seat: MemberId::draw(&mut env.secrets), proven: true };
             env.disk.edit(Edit::Put(prepared_key(child), encode(&prepared)));
-            self.prepared.insert(child, (prepared, env.net.now));
-        }
-        self.prepared[&child].0.seat
+            prepared
+        };
+        self.prepared.entry(child).or_insert_with(draw).seat
     }
 
     /// The cell's shelf has been erased with a replica. A seat in its successor stays.
     pub fn restore(&self, env: &mut Env, cell: CellId) {
-        self.prepared
-            .get(&cell)
-            .inspect(|(prepared, _)| env.disk.edit(Edit::Put(prepared_key(cell), encode(prepared))));
+        self.prepared.get(&cell).inspect(|prepared| env.disk.edit(Edit::Put(prepared_key(cell), encode(prepared))));
     }
 
     fn unprepare(&mut self, env: &mut Env, cell: CellId) {
@@ -154,9 +149,9 @@ impl Seats {
     /// What a replica that fills `seat` starts with. The caller must [`vacate`](Self::vacate) in the same batch.
     pub fn seat(&self, now: Time, cell: CellId, seat: MemberId) -> Option<Seat> {
         let invited = self.invited.get(&cell).filter(|invited| invited.seat == seat);
-        let prepared = self.prepared.get(&cell).filter(|(prepared, _)| prepared.seat == seat);
+        let prepared = self.prepared.get(&cell).filter(|prepared| prepared.seat == seat);
         (invited.map(|invited| Seat { proven: true, clock: invited.clock }))
-            .or(prepared.map(|(prepared, _)| Seat { proven: prepared.proven, clock: Clock::new(now) }))
+            .or(prepared.map(|prepared| Seat { proven: prepared.proven, clock: Clock::new(now) }))
     }
 
     pub fn vacate(&mut self, env: &mut Env, cell: CellId) {

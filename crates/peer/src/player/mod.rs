@@ -134,6 +134,11 @@ impl Player {
         let was_admitted = std::mem::replace(&mut self.admission, admission) == Admission::Admitted;
         self.wake = now;
         match admission {
+            // A rejection may not last.
+            Admission::Admitted if matches!(self.place, Place::Out(_, Wait::NotAdmitted { .. })) => {
+                self.place = Place::Seeking { landed: false, glimpse: None };
+                self.ask(now);
+            }
             _ if matches!(self.place, Place::Out(..)) => {}
             Admission::Admitted if !was_admitted => self.knock_at(now),
             Admission::Expelled { .. } | Admission::Rejected { .. } if was_admitted && self.logged_in => {

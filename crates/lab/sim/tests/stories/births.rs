@@ -1,12 +1,15 @@
 //! A cell has one beginning, whatever the network and the disks do.
 
-use driftmoor_sim::Sim;
+use driftmoor_sim::{Sim, Verdict};
 use peer::genesis::home_of;
+use peer::hostile::Lie;
 use rules::Action;
-use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
+use stage::{FOUNDER, PeerNo};
 use wire::{CellId, Invite};
 
+use crate::outsiders::{expel, turned_away};
+use crate::small_worlds::{founded, until_every_group_has};
 use crate::telling::{Telling, is_saved, secs};
 
 /// A world that has grown from one founder, and one of its cells that nobody has needed yet.
@@ -132,4 +135,110 @@ fn newcomers_bound_for_an_unborn_cell_land_there_once_its_frozen_parent_resumes(
     absent.iter().for_each(|peer| sim.restart(*peer));
     sim.within(30, "they land", |sim| newcomers.iter().all(|it| sim.cell_of(*it) == Some(unborn)));
     sim.assert_promises_kept();
+}
+
+/// Peers on a map of which most is unborn, and the children of the root that are.
+fn wide_world(peers: usize) -> (Sim, Vec<CellId>) {
+    let mut sim = founded(1, 500);
+    for _ in 1..peers {
+        let newcomer = sim.join(FOUNDER);
+        sim.gets_through(10, newcomer);
+    }
+    until_every_group_has(&mut sim, peers.min(9));
+    let unborn = (1..sim.population().world().cells.min(512)).map(CellId).filter(|it| sim.voters(*it).is_empty());
+    let unborn = unborn.collect();
+    (sim, unborn)
+}
+
+#[test]
+fn a_burst_of_lookups_has_no_cell_born_on_a_few_disks() {
+    let (mut sim, unborn) = wide_world(12);
+    let parent = sim.coordinator(CellId(0)).unwrap();
+    (0..).zip(&unborn[..250]).for_each(|(tag, &cell)| sim.request(parent, api::Request::Audit { tag, cell }));
+    let mut born = 0;
+    for _ in 0..100 {
+        sim.run_for(secs(1) / 10);
+        sim.judge();
+        let sizes: Vec<_> = unborn.iter().map(|cell| sim.voters(*cell).len()).filter(|size| *size > 0).collect();
+        assert!(sizes.iter().all(|size| *size >= 5), "{sizes:?}");
+        born = sizes.len();
+    }
+    assert!(born >= 100, "only {born} were born");
+}
+
+fn assert_cells_are_born_and_guests_join(mut sim: Sim, unborn: &[CellId], able: usize) {
+    for &cell in &unborn[..3] {
+        sim.audit_of(FOUNDER, cell);
+        sim.judge();
+        assert!(sim.voters(cell).len() >= able, "cell {cell} has only {:?}", sim.voters(cell));
+    }
+    let newcomer = sim.join(FOUNDER);
+    sim.gets_through(20, newcomer);
+}
+
+#[test]
+fn callers_who_were_turned_away_stop_no_birth_though_they_outnumber_the_friends() {
+    for friends in [1, 3] {
+        let (mut sim, unborn) = wide_world(friends);
+        (0..10).for_each(|_| _ = turned_away(&mut sim));
+        assert_cells_are_born_and_guests_join(sim, &unborn, friends);
+    }
+}
+
+#[test]
+fn a_friend_who_was_expelled_stops_no_birth() {
+    let (mut sim, unborn) = wide_world(4);
+    expel(&mut sim, PeerNo(3));
+    assert_cells_are_born_and_guests_join(sim, &unborn, 3);
+}
+
+#[test]
+fn a_friend_whose_disk_has_stalled_stops_no_birth() {
+    let (mut sim, unborn) = wide_world(4);
+    sim.condition(PeerNo(3), |home| home.disk_full = true);
+    assert_cells_are_born_and_guests_join(sim, &unborn, 3);
+}
+
+#[test]
+fn a_friend_on_a_slow_line_stops_no_birth() {
+    let (mut sim, unborn) = wide_world(4);
+    sim.condition(PeerNo(3), |home| home.delay = secs(1) / 2);
+    assert_cells_are_born_and_guests_join(sim, &unborn, 3);
+}
+
+fn lose_wakes(sim: &mut Sim) {
+    sim.intercept(|_, _, _, it| if peer::hostile::wakes_a_founder(&it.head) { Verdict::Drop } else { Verdict::Pass });
+}
+
+#[test]
+fn a_committed_birth_completes_however_many_seats_are_prepared_before_its_founders_wake() {
+    let (mut sim, unborn) = wide_world(5);
+    let (root, parent) = (CellId(0), sim.coordinator(CellId(0)).unwrap());
+    lose_wakes(&mut sim);
+    sim.request(parent, api::Request::Audit { tag: 0, cell: unborn[0] });
+    sim.run_for(secs(3));
+    for &other in &unborn[1..300] {
+        for founder in sim.all_but(&[parent]).into_iter().map(|it| sim.contact(it)).collect::<Vec<_>>() {
+            sim.tamper(parent, |peer| peer.lie(founder, root, Lie::Prepare(other)));
+        }
+        sim.run_for(secs(1) / 100);
+    }
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.audit_of(parent, unborn[0]);
+}
+
+#[test]
+fn births_that_wait_for_their_founders_hold_up_no_other() {
+    let (mut sim, unborn) = wide_world(5);
+    let parent = sim.coordinator(CellId(0)).unwrap();
+    lose_wakes(&mut sim);
+    for (tag, &cell) in (0..).zip(&unborn[..80]) {
+        sim.request(parent, api::Request::Audit { tag, cell });
+        sim.run_for(secs(1) / 5);
+    }
+    sim.run_for(secs(3));
+    let committed = unborn.iter().filter(|&&cell| !sim.shelf(parent, cell).is_empty()).count();
+    assert!(committed >= 70, "the parent has stopped at {committed}");
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    unborn[..80].iter().for_each(|&cell| _ = sim.audit_of(parent, cell));
 }

@@ -1,0 +1,179 @@
+//! Peers that have the world's secret and altered code, but were never admitted, have been expelled, or hold no seat.
+
+use api::{Admission, Reply, Request};
+use driftmoor_sim::Sim;
+use peer::hostile::Lie;
+use stage::scenario::DiskFate;
+use stage::{FOUNDER, PeerNo};
+use wire::{Blob, CellId, ChunkRef, Hash, Invite, MemberId};
+
+use crate::small_worlds::world_of;
+use crate::telling::{Telling, secs};
+
+const FRIENDS: [PeerNo; 3] = [PeerNo(0), PeerNo(1), PeerNo(2)];
+
+/// A running peer whose invite was no good.
+pub fn turned_away(sim: &mut Sim) -> PeerNo {
+    let invite = Invite { code: wire::Code([7; _]), ..sim.invite(FOUNDER) };
+    let caller = sim.join_with(invite);
+    sim.within(20, "it is turned away", |sim| matches!(sim.admission(caller), Admission::Rejected { .. }));
+    caller
+}
+
+pub fn expel(sim: &mut Sim, rogue: PeerNo) {
+    let lineage = sim.lineage(rogue).unwrap();
+    let (maker, invite, guest) = (lineage.inviter().unwrap().peer(), lineage.branch().unwrap(), Some(lineage.peer()));
+    assert!(matches!(sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest }), Reply::Invitations { .. }));
+    sim.within(60, "it has no seat", |sim| sim.status(rogue).hosted.is_empty());
+}
+
+/// Whose replica a peer's disk has, and its group.
+fn replica(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<(MemberId, peer::stored::Group)> {
+    sim.shelf(peer, cell).iter().find_map(|(key, value)| peer::stored::group(*key, value))
+}
+
+fn hosted(sim: &mut Sim, peer: PeerNo) -> Vec<CellId> {
+    sim.status(peer).hosted.iter().map(|hosted| hosted.cell).collect()
+}
+
+/// Each friend comes online alone, as friends do, and hears the lies about each of its replicas for a while.
+fn lie_to_each_alone(mut sim: Sim, cells: &[CellId], liar: PeerNo, lies: impl Fn(MemberId) -> Vec<Lie>) {
+    let lineage = sim.lineage(liar).unwrap().chain();
+    for friend in FRIENDS {
+        let before: Vec<_> = cells.iter().map(|&cell| (cell, replica(&sim, friend, cell).unwrap())).collect();
+        sim.restart(friend);
+        let victim = sim.contact(friend);
+        for _ in 0..45 {
+            for (cell, (member, _)) in &before {
+                // Any claim in the cell's name has the victim look for witnesses, and the liar is the only one.
+                let claims = [Lie::Fenced, Lie::Coordinating { with: Vec::new() }];
+                let all = [Lie::Lineage(lineage.clone())].into_iter().chain(claims).chain(lies(*member));
+                sim.tamper(liar, |peer| all.for_each(|lie| peer.lie(victim, *cell, lie)));
+            }
+            sim.run_for(secs(1));
+        }
+        for (cell, before) in before {
+            assert_eq!(replica(&sim, friend, cell), Some(before), "{friend}'s replica of cell {cell}");
+        }
+        sim.crash(friend, DiskFate::Kept);
+    }
+    sim.crash(liar, DiskFate::Kept);
+    FRIENDS.into_iter().for_each(|friend| sim.restart(friend));
+    sim.gets_through(30, FOUNDER);
+    assert_eq!(sim.look(FOUNDER).view.chat[0].text, "in the beginning");
+}
+
+fn after_an_expulsion() -> (Sim, Vec<CellId>, PeerNo) {
+    let (mut sim, rogue) = (world_of(4), PeerNo(3));
+    expel(&mut sim, rogue);
+    sim.run_for(secs(10));
+    let cells = hosted(&mut sim, FOUNDER);
+    FRIENDS.into_iter().for_each(|friend| sim.crash(friend, DiskFate::Kept));
+    (sim, cells, rogue)
+}
+
+#[test]
+fn an_expelled_peer_cannot_have_replicas_given_up_by_passing_for_their_group() {
+    let (sim, cells, rogue) = after_an_expulsion();
+    lie_to_each_alone(sim, &cells, rogue, |_| vec![Lie::Superseded]);
+}
+
+#[test]
+fn nor_by_the_member_ids_that_it_still_knows() {
+    let (sim, cells, rogue) = after_an_expulsion();
+    let lies = |to| vec![Lie::Usurp(to), Lie::Image { to, chunks: Vec::new(), is_later: true }, Lie::Dismiss(to)];
+    lie_to_each_alone(sim, &cells, rogue, lies);
+}
+
+#[test]
+fn nor_can_a_guest_who_has_no_seat() {
+    let mut sim = world_of(3);
+    let (cells, invite) = (hosted(&mut sim, FOUNDER), sim.invite(FOUNDER));
+    FRIENDS.into_iter().for_each(|friend| sim.crash(friend, DiskFate::Kept));
+    let guest = sim.join_with(invite);
+    sim.within(20, "it goes ahead on its long invite", |sim| sim.admission(guest) == Admission::Admitted);
+    lie_to_each_alone(sim, &cells, guest, |_| vec![Lie::Superseded, Lie::Invite]);
+}
+
+#[test]
+fn a_caller_is_not_counted_among_a_few_friends_and_seats_none_of_them() {
+    let mut sim = world_of(3);
+    let caller = turned_away(&mut sim);
+    let hosted = hosted(&mut sim, FOUNDER);
+    let unborn = (0..9).map(CellId).find(|cell| !hosted.contains(cell)).unwrap();
+    for _ in 0..15 {
+        for victim in FRIENDS.map(|friend| sim.contact(friend)) {
+            let lies = [Lie::Invite, Lie::Coordinating { with: Vec::new() }];
+            sim.tamper(caller, |peer| lies.into_iter().for_each(|lie| peer.lie(victim, unborn, lie)));
+        }
+        sim.run_for(secs(1));
+        for status in FRIENDS.map(|friend| sim.status(friend)) {
+            assert_eq!((status.copying, status.contacts, status.hosted.len()), (Vec::new(), 2, hosted.len()));
+        }
+    }
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_former_member_cannot_fill_a_fellows_disk_with_the_chunks_of_an_image() {
+    let (mut sim, rogue) = (world_of(4), PeerNo(3));
+    expel(&mut sim, rogue);
+    let (cell, victim) = (CellId(0), sim.contact(FOUNDER));
+    let (to, _) = replica(&sim, FOUNDER, cell).unwrap();
+    let junk = Vec::from_iter((0..8).map(|byte| Blob::Bytes(vec![byte; 10_000].into())));
+    let before = sim.status(FOUNDER).chunk_bytes;
+    for is_later in [false, true] {
+        let image = Lie::Image { to, chunks: junk.iter().map(Blob::name).collect(), is_later };
+        for lie in [image].into_iter().chain(junk.iter().cloned().map(Lie::Chunk)) {
+            sim.tamper(rogue, |peer| peer.lie(victim, cell, lie));
+            sim.run_for(secs(1) / 4);
+        }
+    }
+    assert_eq!(sim.status(FOUNDER).chunk_bytes, before);
+}
+
+#[test]
+fn a_replica_that_gives_way_on_one_peers_word_is_set_aside_and_not_erased() {
+    let (mut sim, cell) = (Sim::story("peers.online = 12\nworld.cells_per_peer = 0.25\nworld.cell_kb = 10"), CellId(0));
+    let friend = sim.voters(cell)[0];
+    let (old, _) = replica(&sim, friend, cell).unwrap();
+    let others = sim.all_but(&[friend]);
+    sim.crash(friend, DiskFate::Kept);
+    sim.run_for(secs(15));
+    let newcomer = sim.join(others[0]);
+    sim.gets_through(10, newcomer);
+    for leaver in others {
+        sim.leave(leaver);
+        sim.run_for(secs(5));
+    }
+
+    // The only voter is one of whom the friend has never heard.
+    assert_eq!(sim.voters(cell), [newcomer]);
+    let invite = sim.invite(newcomer);
+    sim.restart_with(friend, invite);
+    sim.within(60, "it is recruited", |sim| replica(sim, friend, cell).is_some_and(|(member, _)| member != old));
+    sim.crash(friend, DiskFate::Kept);
+    sim.restart(friend);
+    sim.gets_through(20, friend);
+    assert_eq!(peer::stored::set_aside(&sim.shelf(friend, cell)), Some(old));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn an_image_of_more_chunks_than_a_cell_can_have_is_not_looked_at_whoever_sends_it() {
+    let (mut sim, cell) = (world_of(3), CellId(0));
+    let (victim, (to, _)) = (sim.contact(FOUNDER), replica(&sim, FOUNDER, cell).unwrap());
+    let fetches = |sim: &mut Sim, count: u32| {
+        let junk = Blob::Bytes(count.to_le_bytes().to_vec().into());
+        let others = (1..count)
+            .map(|number| ChunkRef { hash: Hash::of(&[count, number].map(u32::to_le_bytes).concat()), len: 1 });
+        let image = Lie::Image { to, chunks: others.chain([junk.name()]).collect(), is_later: true };
+        let before = sim.status(FOUNDER).chunk_bytes;
+        for lie in [image, Lie::Chunk(junk)] {
+            sim.tamper(PeerNo(1), |peer| peer.lie(victim, cell, lie));
+            sim.run_for(secs(5));
+        }
+        sim.status(FOUNDER).chunk_bytes > before
+    };
+    assert_eq!([20_000, 1_000].map(|count| fetches(&mut sim, count)), [false, true]);
+}

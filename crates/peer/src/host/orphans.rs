@@ -1,0 +1,196 @@
+//! Replicas whose groups are said to have gone on without them.
+//!
+//! Those who say so may be strangers to the replica, and nothing in its log can prove them right. So one peer's word
+//! erases nothing: the replica runs on, and is only *set aside* on disk when its place is needed for a new seat. It is
+//! taken up again if that seat is lost. It is erased on the word of two, and not even then among a few friends, where
+//! the first liar could have seated the second witness.
+
+use std::time::Duration;
+
+use group::records::Stored;
+use group::{Doubt, Group, Image};
+use protocol::Trouble;
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, CellId, ChunkRef, Contact, MemberId, PeerId, encode};
+
+use super::Host;
+use super::replica::Replica;
+use crate::cell::Clock;
+use crate::env::{Env, Net, Peers};
+use crate::message::{Comparison, Hint, Message, OfferTalk};
+use crate::sizes::GROUP_SIZE;
+use crate::{Edit, Key};
+
+/// A member that has had no coordinator for this long looks whether the group has moved on without it.
+pub(super) const ORPHANED: Duration = Duration::from_secs(30);
+
+pub(crate) fn aside_key(cell: CellId) -> Key {
+    Key { shelf: cell.0, slot: group::records::SPARE.end - 1 }
+}
+
+/// So many replicas of one cell may be set aside. A friend who is often away may be left behind again and again.
+const MAX_ASIDE: usize = 4;
+
+/// Whole replicas, the oldest first, in one record beside the one that took their place.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Aside(Vec<Former>);
+
+#[derive(Serialize, Deserialize)]
+struct Former {
+    /// On whose word it was set aside.
+    teller: PeerId,
+    slots: Vec<(u64, Bytes)>,
+}
+
+impl Former {
+    fn read(&self) -> Option<Stored> {
+        Stored::read(self.slots.iter().map(|(slot, value)| (*slot, value)))
+    }
+}
+
+impl Aside {
+    pub fn replicas(&self) -> impl Iterator<Item = Stored> {
+        self.0.iter().filter_map(Former::read)
+    }
+
+    pub(super) fn write(&self, env: &mut Env, cell: CellId) {
+        env.disk.edit(Edit::Put(aside_key(cell), encode(self)));
+    }
+
+    fn chunks(&self) -> Vec<ChunkRef> {
+        self.replicas().flat_map(|stored| stored.image.checkpoint.chunks.to_vec()).collect()
+    }
+
+    /// No peer may push out a replica that was set aside on its own word.
+    fn has_room_for(&self, teller: PeerId) -> bool {
+        self.0.len() < MAX_ASIDE || self.0[0].teller != teller
+    }
+}
+
+/// Whether groups have too few peers to do without this one. While it starts, those whom it remembers may pass for running.
+pub(super) fn is_needed_at_once(net: &Net) -> bool {
+    net.is_small_world() || net.is_tiny_world()
+}
+
+impl Host {
+    pub fn on_comparison(&mut self, env: &mut Env, from: Contact, cell: CellId, comparison: Comparison) {
+        let is_successor = self.successor(env, cell).is_some_and(|hint| hint.names(from.id));
+        let Some(replica) = self.touch(cell) else { return };
+        let ours = replica.group.position();
+        match comparison {
+            Comparison::State(digest) => replica.on_digest(env, from.id, digest),
+            Comparison::History(theirs) if replica.group.contradicts(&theirs) => env.report_fork(cell, from),
+            Comparison::History(theirs) => {
+                let answer =
+                    if theirs.index <= ours.index { Comparison::Compatible } else { Comparison::History(ours) };
+                env.net.send(&from, Message::Compare(cell, answer));
+            }
+            Comparison::Compatible if is_successor => self.on_superseded(env, cell, from),
+            Comparison::Compatible => {}
+            Comparison::Forked => {
+                replica.group.shun(from.id);
+                env.raise(cell, Trouble::Forked, Some(from.id));
+            }
+        }
+    }
+
+    /// An orphan's own lookup has met a host of its cell, whose roster may show that the group has gone on without it.
+    /// They are asked whether they find our history in theirs.
+    pub fn on_kin_found(&mut self, env: &mut Env, cell: CellId) {
+        let Some(voters) = self.successor(env, cell).map(|hint| hint.voters.clone()) else { return };
+        let question = Comparison::History(self.replicas[&cell].group.position());
+        voters.iter().for_each(|voter| env.net.send(voter, Message::Compare(cell, question)));
+    }
+
+    /// The group that is said to have gone on without our replica.
+    fn successor<'a>(&self, env: &'a Env, cell: CellId) -> Option<&'a Hint> {
+        let hint = env.routes.vouched(env.net.now, cell)?;
+        let left_behind = |replica: &Replica| {
+            let voter = replica.group.roster().get(replica.group.me()).is_some_and(|me| me.voter);
+            // A small group keeps those whom it may still count on.
+            let is_wanted = is_needed_at_once(&env.net) && hint.coordinator.is_some();
+            let orphaned =
+                replica.group.adrift_since().is_some_and(|since| is_wanted || env.net.now - since >= ORPHANED)
+                    || replica.group.needs_poll() && replica.group.doubt() == Some(Doubt::Outdated);
+            // A learner is in no hint. It gives up its seat only to a group that works without it.
+            orphaned && hint.roster > replica.group.roster().index && (voter || hint.coordinator.is_some())
+        };
+        (hint.voters.iter().all(|voter| voter.id != env.net.me.id) && left_behind(self.replicas.get(&cell)?))
+            .then_some(hint)
+    }
+
+    fn on_superseded(&mut self, env: &mut Env, cell: CellId, teller: Contact) {
+        let Some(replica) = self.replicas.get_mut(&cell) else { return };
+        let is_seconded = replica.superseded_by.replace(Box::new(teller.id)).is_some_and(|first| *first != teller.id);
+        let recruiter = replica.wanted_by.take().map_or(teller, |it| *it);
+        if is_seconded && !(is_needed_at_once(&env.net) && self.has_place_for(env, cell)) {
+            self.drop_aside(env, cell);
+            self.erase(env, cell);
+        }
+        if self.has_place_for(env, cell) {
+            env.net.send(&recruiter, Message::Offer(cell, OfferTalk::Willing { burden: 0 }));
+        }
+    }
+
+    /// Whether a new seat in the cell could be filled.
+    pub(super) fn has_place_for(&self, env: &Env, cell: CellId) -> bool {
+        let Some(Replica { group, superseded_by, .. }) = self.replicas.get(&cell).map(Box::as_ref) else { return true };
+        let Some(&teller) = superseded_by.as_deref() else { return false };
+        // A member can have a replica removed in any case.
+        let has_room = self.asides.get(&cell).is_none_or(|it| it.has_room_for(teller)) || self.has_member(cell, teller);
+        has_room && !group.is_halted() && !group.is_suspended() && self.successor(env, cell).is_some()
+    }
+
+    /// Sets the cell's replica aside, if this image will fill a new seat in its place.
+    pub(super) fn make_way(&mut self, env: &mut Env, cell: CellId, seat: MemberId, image: &Image) {
+        let fills = self.seats.keeps(cell, seat) && Group::can_fill(seat, image) && self.has_place_for(env, cell);
+        let Some(old) = self.replicas.get(&cell).filter(|old| fills && old.group.me() != seat) else { return };
+        let Some(&teller) = old.superseded_by.as_deref() else { return };
+        let former = Former { teller, slots: old.group.slots() };
+        let mut aside = self.drop_aside(env, cell).unwrap_or_default();
+        if aside.has_room_for(teller) {
+            aside.0.drain(..(aside.0.len() + 1).saturating_sub(MAX_ASIDE));
+            aside.0.push(former);
+        }
+        self.load_aside(env, cell, aside);
+        self.erase(env, cell);
+    }
+
+    /// A whole group that works, in a world that is not small, is the second word that was lacking.
+    pub(super) fn review_asides(&mut self, env: &mut Env) {
+        let is_borne_out = |group: &Group| {
+            group.coordinator().is_some() && group.voters_up(&Peers { net: &env.net, crowd: 0 }) >= GROUP_SIZE
+        };
+        let mut cells = self.asides.keys().copied().filter(|_| !is_needed_at_once(&env.net));
+        if let Some(cell) = cells.find(|cell| self.replicas.get(cell).is_some_and(|it| is_borne_out(&it.group))) {
+            self.drop_aside(env, cell);
+        }
+    }
+
+    pub(super) fn load_aside(&mut self, env: &mut Env, cell: CellId, aside: Aside) {
+        env.chunks.pin(&aside.chunks());
+        self.asides.insert(cell, aside);
+    }
+
+    /// The cell's replica has just been erased. The last that was set aside is like any that is read from an unproven disk.
+    pub(super) fn take_up_aside(&mut self, env: &mut Env, cell: CellId) {
+        let Some(mut aside) = self.drop_aside(env, cell) else { return };
+        let Some((stored, slots)) = aside.0.pop().and_then(|it| Some((it.read()?, it.slots))) else { return };
+        if !aside.0.is_empty() {
+            aside.write(env, cell);
+            self.load_aside(env, cell, aside);
+        }
+        for (slot, value) in slots {
+            env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value));
+        }
+        let group = Group::resume(env.net.now, stored, false, env.net.rng.fork(), env.planted);
+        self.insert(env, cell, group, Clock::new(env.net.now));
+    }
+
+    fn drop_aside(&mut self, env: &mut Env, cell: CellId) -> Option<Aside> {
+        let (aside, slot) = (self.asides.remove(&cell)?, aside_key(cell).slot);
+        env.chunks.unpin(env.net.now, &aside.chunks());
+        env.disk.edit(Edit::Erase { shelf: cell.0, slots: slot..slot + 1 });
+        Some(aside)
+    }
+}

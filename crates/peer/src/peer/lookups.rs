@@ -1,0 +1,42 @@
+//! Passes what lookups find to the parts that began them.
+
+use crate::Peer;
+use crate::env::Quest;
+use crate::message::Message;
+
+impl Peer {
+    /// Returns whether some part may now have more to do.
+    pub(super) fn drain_overlay(&mut self) -> bool {
+        let (env, mut stirred) = (&mut self.env, false);
+        while let Some(output) = env.net.overlay.poll() {
+            match output {
+                overlay::Output::Send { to, message } => env.net.send(&to, Message::Overlay(message)),
+                overlay::Output::Found { lookup, from, value } => match env.net.quests.get(&lookup) {
+                    Some(&Quest::Route(cell)) => env.routes.learn(&mut env.net, cell, from, value),
+                    Some(&Quest::Kin(cell)) => {
+                        env.routes.learn(&mut env.net, cell, from, value);
+                        self.host.on_kin_found(env, cell);
+                    }
+                    _ => {}
+                },
+                overlay::Output::Done { lookup, closest } => match env.net.quests.remove(&lookup) {
+                    Some(Quest::Route(cell)) => env.routes.on_lookup_done(&mut env.net, cell, !closest.is_empty()),
+                    Some(Quest::Kin(cell)) => {
+                        env.routes.weigh_lone_witnesses(&mut env.net, cell, !closest.is_empty());
+                        self.host.on_kin_found(env, cell);
+                    }
+                    Some(quest) => self.host.on_peers_found(env, lookup, quest, closest),
+                    None => {}
+                },
+                // It says nothing of who is there.
+                overlay::Output::Refused { lookup } => match env.net.quests.remove(&lookup) {
+                    Some(Quest::Route(cell)) => env.routes.on_lookup_refused(env.net.now, cell),
+                    Some(quest) => self.host.on_lookup_refused(env, lookup, quest),
+                    None => {}
+                },
+            }
+            stirred = true;
+        }
+        stirred
+    }
+}
