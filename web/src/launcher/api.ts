@@ -20,6 +20,7 @@ export interface World {
     cells: number;
     peers: number;
     verdict: string | null;
+    losses: string[];
     turned_away: string | null;
     waiting: string[];
     disk_stalled: boolean;

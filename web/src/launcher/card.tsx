@@ -100,6 +100,11 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
         {hosting?.verdict && (
           <p class={/^Friends can /.test(hosting.verdict) ? "note good" : "note"}>{hosting.verdict}</p>
         )}
+        {hosting?.losses.map((words) => (
+          <p class="note">
+            <strong>The backup was not whole.</strong> {words}
+          </p>
+        ))}
         {hosting?.waiting.map((words) => (
           <p class="note">{sentence(words)}</p>
         ))}

@@ -104,6 +104,20 @@ impl Refounding {
     }
 }
 
+/// The sentences in a founder's report that say what was lost.
+pub fn losses_in(report: &str) -> Vec<String> {
+    let mut sections = Vec::<(&str, String)>::new();
+    let rows = report.lines().skip_while(|row| !row.starts_with("Founded")).take_while(|row| !row.is_empty());
+    for (label, words) in rows.filter_map(|row| row.split_at_checked(Sheet::INDENT)) {
+        match sections.last_mut().filter(|_| label.trim().is_empty()) {
+            Some((_, earlier)) => earlier.extend([" ", words]),
+            None => sections.push((label.trim(), words.into())),
+        }
+    }
+    let losses = sections.into_iter().filter(|(label, _)| !["Founded", "Lost", "Avatars"].contains(label));
+    losses.map(|(_, words)| words).collect()
+}
+
 fn find(sources: &[Source], hash: Hash) -> Result<Option<Bytes>> {
     Ok(sources.iter().find_map(|source| source.chunk(hash).transpose()).transpose()?)
 }
@@ -155,4 +169,25 @@ pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
                  is dropped. A newer backup or folder would keep it.";
     say("Outdated", emptied_cells.len(), format!("The copies of cells {} {words}", some_of(emptied_cells.iter())));
     say("Outdated", emptied_avatars.len(), format!("Avatars {} come back empty-handed.", players(emptied_avatars)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_launcher_finds_every_loss_in_a_report_and_nothing_else() {
+        let report = |losses: Losses| {
+            let mut sheet = Sheet::default();
+            sheet.section("Founded", ["world 1234".into(), "2 cells".into()]);
+            describe(&losses, &mut sheet);
+            sheet.section("Avatars", ["Yours is in cell 3.".into()]);
+            losses_in(&format!("{}\nPeer 5678 is hosting world 1234.", sheet.0))
+        };
+        assert_eq!(report(Losses::default()), [""; 0]);
+        let cells = BTreeSet::from([wire::CellId(7)]);
+        let said = report(Losses { missing_cells: cells.clone(), emptied_cells: cells, ..Losses::default() });
+        assert_eq!((said.len(), &*said[0]), (2, "Cells 7 are in no copy, and begin again."));
+        assert!(said[1].starts_with("The copies of cells 7") && said[1].ends_with("would keep it."), "{said:?}");
+    }
 }

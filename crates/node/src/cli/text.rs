@@ -11,6 +11,9 @@ pub fn plain(text: &str) -> String {
 pub struct Sheet(pub String);
 
 impl Sheet {
+    /// Where a section's rows begin.
+    pub const INDENT: usize = 11;
+
     pub fn line(&mut self, line: &str) {
         self.0.extend([&plain(line), "\n"]);
     }
@@ -18,7 +21,7 @@ impl Sheet {
     /// Writes nothing if there are no rows.
     pub fn section(&mut self, mut label: &str, rows: impl IntoIterator<Item = String>) {
         for row in rows {
-            self.line(&format!("{:<10} {row}", std::mem::take(&mut label)));
+            self.line(&format!("{:<1$} {row}", std::mem::take(&mut label), Self::INDENT - 1));
         }
     }
 }

@@ -15,6 +15,7 @@ use wire::{Identity, Invite};
 use super::Launcher;
 use super::folders::{Number, Settings};
 use super::peers::{Life, becomes_free};
+use crate::backup::refound::losses_in;
 use crate::cli::{Client, key, waiting};
 use crate::founder::VERDICT;
 
@@ -48,6 +49,8 @@ struct Hosting {
     peers: u32,
     /// Whether friends can reach a founder.
     verdict: Option<String>,
+    /// What a world that has just been founded from a backup lacks.
+    losses: Vec<String>,
     /// Why the world does not let this player in.
     turned_away: Option<String>,
     waiting: Vec<String>,
@@ -107,6 +110,7 @@ impl Launcher {
             cells: status.hosted.len(),
             peers: status.partners.saturating_sub(status.partners_down),
             verdict: output.split("\n\n").find(|words| words.contains(VERDICT)).map(|it| it.replace('\n', " ")),
+            losses: losses_in(&output),
             turned_away: is_turned_away.then(|| status.admission.to_string()),
             waiting: waiting::sentences(&status).chain(applying).collect(),
             disk_stalled: status.disk_stalled,

@@ -1,0 +1,11 @@
+# Bug 84: the launcher never showed what a refounding lost
+
+**How it showed.** By reading: BACKUPS.md says to read the report before inviting anybody, and the launcher left it in a file.
+
+**Cause.** The page took only the verdict on reach from the peer's output.
+
+**Fix.** The world's card shows each loss in the report, until that peer next starts.
+
+**Test.** `the_launcher_finds_every_loss_in_a_report_and_nothing_else`. It tests the reading of the report, and not the page.
+
+**Cost.** Nothing.
