@@ -29,6 +29,14 @@ impl Homestead {
     }
 }
 
+/// What an abandoned homestead leaves on common land. Anybody may harvest what was ripe by then, and no more ripens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Remains {
+    pub abandoned: Tick,
+    pub tiles: Vec<Option<Surface>>,
+    pub crops: Vec<Crop>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Keeper {
     pub player: PlayerId,
@@ -132,7 +140,10 @@ impl View {
 
     /// The item that a harvest would give, and the input that a workshop would use up for it.
     pub(crate) fn next_harvest(&self, who: Slot, id: BuildingId, tick: Tick) -> Result<(Item, Option<Item>), Breach> {
-        let input = self.kept_building(who, id)?.items.first().copied();
+        if self.remains.is_none() {
+            self.kept_by(who)?;
+        }
+        let input = self.building(id).ok_or(Breach::NoSuchBuilding)?.items.first().copied();
         let crop = self.crop(id).filter(|_| self.ripe(id, tick) > 0).ok_or(Breach::NotRipe)?;
         Ok((self.next_item(crop.kind), input))
     }
@@ -151,7 +162,18 @@ impl View {
 
 impl View {
     pub fn crop(&self, building: BuildingId) -> Option<&Crop> {
-        self.homestead.as_ref()?.crops.iter().find(|crop| crop.building == building)
+        let crops = self.homestead.as_ref().map(|home| &home.crops).or(self.remains.as_ref().map(|it| &it.crops))?;
+        crops.iter().find(|crop| crop.building == building)
+    }
+
+    fn crop_mut(&mut self, building: BuildingId) -> Option<&mut Crop> {
+        let crops = self.homestead.as_mut().map(|home| &mut home.crops);
+        crops.or(self.remains.as_mut().map(|it| &mut it.crops))?.iter_mut().find(|crop| crop.building == building)
+    }
+
+    /// How far time has gone for the crops.
+    fn season(&self, tick: Tick) -> Tick {
+        self.remains.as_ref().map_or(tick, |remains| remains.abandoned)
     }
 
     pub fn price(&self, stall: BuildingId) -> Option<Kind> {
@@ -160,7 +182,7 @@ impl View {
 
     /// How many items wait in a building at `tick`.
     pub fn ripe(&self, building: BuildingId, tick: Tick) -> u64 {
-        let since = self.crop(building).and_then(|crop| tick.0.checked_sub(crop.ripe.0));
+        let since = self.crop(building).and_then(|crop| self.season(tick).0.checked_sub(crop.ripe.0));
         let made = since.map_or(0, |since| (since / self.pace(building)).saturating_add(1));
         made.min(self.inputs(building).unwrap_or(MAX_RIPE))
     }
@@ -172,8 +194,8 @@ impl View {
 
     /// A workshop is about to get another input. The time that it has stood idle is lost.
     pub(crate) fn restock(&mut self, building: BuildingId, tick: Tick) -> Option<()> {
-        let (inputs, pace) = (self.inputs(building)?, self.pace(building));
-        let crop = self.homestead.as_mut()?.crops.iter_mut().find(|crop| crop.building == building)?;
+        let (inputs, pace, tick) = (self.inputs(building)?, self.pace(building), self.season(tick));
+        let crop = self.crop_mut(building)?;
         crop.ripe.0 = crop.ripe.0.max(tick.0.saturating_add(pace).saturating_sub(inputs * pace));
         Some(())
     }
@@ -199,10 +221,15 @@ impl View {
         let keeper = |slot| self.figure(slot).map(|it| Keeper { player: it.player, name: it.name.clone() });
         match *event {
             Event::Claimed { ref title, .. } => {
-                let fresh = Homestead::new(String::new(), keeper(slot)?);
+                let mut fresh = Homestead::new(String::new(), keeper(slot)?);
+                // A wild island has no building that yields.
+                fresh.tiles = self.remains.take().map(|remains| remains.tiles).unwrap_or_default();
                 self.homestead.get_or_insert(fresh.into()).title.clone_from(title);
             }
-            Event::Abandoned { .. } => self.homestead = None,
+            Event::Abandoned { .. } => {
+                let Homestead { tiles, crops, .. } = *self.homestead.take()?;
+                self.remains = Some(Box::new(Remains { abandoned: tick, tiles, crops }));
+            }
             Event::Shared { player, .. } => {
                 let friend = keeper(self.slot_of(player)?)?;
                 self.homestead.as_mut()?.friends.push(friend);
@@ -234,7 +261,7 @@ impl View {
                 self.serial = item.id.serial.saturating_add(1);
                 let (pace, most) = (self.pace(building), self.inputs(building).unwrap_or(MAX_RIPE));
                 self.building_mut(building)?.items.retain(|item| Some(*item) != input);
-                let crop = self.homestead.as_mut()?.crops.iter_mut().find(|crop| crop.building == building)?;
+                let (tick, crop) = (self.season(tick), self.crop_mut(building)?);
                 // The time that it stood full is lost.
                 crop.ripe.0 =
                     crop.ripe.0.max(tick.0.saturating_sub(most.saturating_sub(1) * pace)).saturating_add(pace);

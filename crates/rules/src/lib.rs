@@ -55,7 +55,7 @@ pub use cell::{Cell, Effects};
 pub use event::Event;
 pub use game::Direction;
 pub use grid::{biome_of, hearth, leagues, neighbour};
-pub use homestead::{Crop, Homestead, Keeper, Price, Tile};
+pub use homestead::{Crop, Homestead, Keeper, Price, Remains, Tile};
 pub use id::id;
 pub use island::{Node, NodeId, Spot, Walk, is_night};
 pub use item::{Item, ItemId};

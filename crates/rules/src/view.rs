@@ -51,6 +51,8 @@ pub struct View {
     pub serial: u64,
     /// Null on common land.
     pub homestead: Option<Box<Homestead>>,
+    /// Null unless it is common land that was a homestead.
+    pub remains: Option<Box<crate::Remains>>,
     /// The patches of ground that have been shaped, in order. Their chunks are read on demand.
     pub terrain: Vec<Patch>,
     pub works: Vec<Work>,
@@ -156,6 +158,7 @@ impl View {
             serial: id.0 + buildings.len() as u64,
             buildings,
             homestead: None,
+            remains: None,
             terrain: Vec::new(),
             works: Vec::new(),
             festival: None,
@@ -175,6 +178,7 @@ impl View {
             pages: Vec::new(),
             mural: None,
             homestead: homestead.map(Box::new),
+            remains: None,
             terrain: Vec::new(),
             works: self.works.clone(),
             festival: self.festival.clone(),

@@ -29,16 +29,21 @@ export function isWild({ homestead, present, buildings, terrain }: View): boolea
 }
 
 export function cropOf(view: View, building: BuildingId): Crop | undefined {
-  return view.homestead?.crops.find((crop) => crop.building === building);
+  return (view.homestead ?? view.remains)?.crops.find((crop) => crop.building === building);
 }
 
 export function priceOf(view: View, stall: BuildingId): Kind | undefined {
   return view.homestead?.prices.find((price) => price.stall === stall)?.kind;
 }
 
+/** How far time has gone for the crops. Nothing ripens once a homestead is abandoned. */
+function season({ remains }: View, tick: Tick): Tick {
+  return remains?.abandoned ?? tick;
+}
+
 /** How many items wait in a building at `tick`. */
 export function ripe(view: View, building: BuildingId, tick: Tick): number {
-  const since = tick - (cropOf(view, building)?.ripe ?? Infinity);
+  const since = season(view, tick) - (cropOf(view, building)?.ripe ?? Infinity);
   return since < 0
     ? 0
     : Math.min(inputs(view, building) ?? limits.MAX_RIPE, Math.floor(since / pace(view, building)) + 1);
@@ -52,7 +57,8 @@ function inputs({ buildings }: View, building: BuildingId): number | undefined {
 /** A workshop is about to get another input. The time that it has stood idle is lost. */
 export function restock(view: View, building: BuildingId, tick: Tick): void {
   const [crop, held] = [cropOf(view, building), inputs(view, building)];
-  if (crop && held !== undefined) crop.ripe = Math.max(crop.ripe, tick + pace(view, building) * (1 - held));
+  if (crop && held !== undefined)
+    crop.ripe = Math.max(crop.ripe, season(view, tick) + pace(view, building) * (1 - held));
 }
 
 /** The ticks that a building takes for each item. */
@@ -69,10 +75,21 @@ export function changeHomestead(view: View, slot: Slot, tick: Tick, event: Flat<
     return figure && { player: figure.player, name: figure.name };
   };
   const owner = event.type === "claimed" && keeper(view.avatars[slot]?.player);
-  if (owner) view.homestead ??= { title: "", owner, friends: [], tiles: [], crops: [], prices: [] };
+  if (owner) {
+    view.homestead ??= { title: "", owner, friends: [], tiles: view.remains?.tiles ?? [], crops: [], prices: [] };
+    view.remains = null;
+  }
+  const building = (wanted: BuildingId) => view.buildings.find(({ id }) => id === wanted);
+  if (event.type === "harvested") {
+    view.serial = Number(event.item.id.split(".")[1]) + 1;
+    const [crop, ticks] = [cropOf(view, event.building), pace(view, event.building)];
+    const [most, maker] = [inputs(view, event.building) ?? limits.MAX_RIPE, building(event.building)];
+    if (crop) crop.ripe = Math.max(crop.ripe, season(view, tick) - (most - 1) * ticks) + ticks;
+    if (maker) maker.items = maker.items.filter(({ id }) => id !== event.input?.id);
+    return maker?.at;
+  }
   const home = view.homestead;
   if (!home) return;
-  const building = (wanted: BuildingId) => view.buildings.find(({ id }) => id === wanted);
   const sow = (building: BuildingId, kind: Kind | null | undefined, ticks = pace(view, building)) => {
     if (kind)
       home.crops = [...home.crops.filter((it) => it.building !== building), { building, kind, ripe: tick + ticks }];
@@ -83,6 +100,7 @@ export function changeHomestead(view: View, slot: Slot, tick: Tick, event: Flat<
     case "claimed":
       return void (home.title = event.title);
     case "abandoned":
+      view.remains = { abandoned: tick, tiles: home.tiles, crops: home.crops };
       return void (view.homestead = null);
     case "shared": {
       const friend = keeper(event.player);
@@ -109,14 +127,6 @@ export function changeHomestead(view: View, slot: Slot, tick: Tick, event: Flat<
       const { grows } = kindInfo(event.item.kind);
       sow(event.garden, grows, event.first ? limits.FIRST_FRUIT_TICKS : undefined);
       return building(event.garden)?.at;
-    }
-    case "harvested": {
-      view.serial = Number(event.item.id.split(".")[1]) + 1;
-      const [crop, ticks] = [cropOf(view, event.building), pace(view, event.building)];
-      const [most, maker] = [inputs(view, event.building) ?? limits.MAX_RIPE, building(event.building)];
-      if (crop) crop.ripe = Math.max(crop.ripe, tick - (most - 1) * ticks) + ticks;
-      if (maker) maker.items = maker.items.filter(({ id }) => id !== event.input?.id);
-      return maker?.at;
     }
     case "priced":
       home.prices = home.prices.filter(({ stall }) => stall !== event.stall);

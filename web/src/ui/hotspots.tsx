@@ -70,17 +70,17 @@ function Hotspot(props: {
 /** A click harvests what is ripe, or else opens the building, if there is anything to do in it. */
 function Door({ game, building: { id, design, at, items } }: Props & { building: Building }) {
   const [{ view }, { name, holds, stages, size }] = [game.scene, designInfo(design)];
-  if (!holds && !stages.length && !game.keeps) return null;
   const [crop, price, sort] = [
     cropOf(view, id),
     priceOf(view, id),
     size >= 10 ? "door tall" : size > 4 ? "door" : "door small",
   ];
   const ready = ripe(view, id, game.tick) - game.attempts.awaited("harvest").filter((it) => it.building === id).length;
-  if (crop && ready > 0 && game.keeps && !holds) {
+  if (crop && ready > 0 && (view.remains || (game.keeps && !holds))) {
     const [label, badge] = [`Harvest ${kindInfo(crop.kind).name}`, [<Icon kind={crop.kind} />, ready]];
     return <Hotspot {...{ at, sort, label, badge }} onClick={() => game.act({ harvest: { building: id } })} />;
   }
+  if (!holds && !stages.length && !game.keeps) return null;
   const note = holds
     ? `${items.length} of ${holds}`
     : crop

@@ -131,7 +131,7 @@ export class Things {
 
   /** With the strokes that are pending, and the one that is being made. */
   private pave(game: Game): void {
-    const tiles = [...(game.scene.view.homestead?.tiles ?? [])];
+    const tiles = [...((game.scene.view.homestead ?? game.scene.view.remains)?.tiles ?? [])];
     const strokes = [
       ...game.attempts.awaited("pave"),
       { surface: game.paving?.surface ?? null, tiles: game.paving?.stroke ?? [] },

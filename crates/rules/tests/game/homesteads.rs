@@ -140,6 +140,20 @@ fn a_garden_bears_while_its_island_sleeps_until_it_is_full() {
 }
 
 #[test]
+fn an_abandoned_homestead_keeps_its_tiles_and_what_was_ripe_but_yields_no_more() {
+    let mut island = homestead();
+    let mill = raise(&mut island, "windmill");
+    let (surface, tile) = ("cobbles".parse().ok(), Tile::under(Spot::CENTRE));
+    island.act(ADA, Action::Pave { surface, tiles: vec![tile] }).unwrap();
+    island.wait(8 * HOUR);
+    island.act(ADA, Action::Abandon {}).unwrap();
+    island.wait(1000 * HOUR);
+    let harvests = [BOB, ADA, BOB].map(|player| island.act(player, Action::Harvest { building: mill }).map(drop));
+    assert_eq!(harvests, [Ok(()), Ok(()), Err(Breach::NotRipe)]);
+    assert!(serde_json::to_string(&island.view).unwrap().contains("cobbles"));
+}
+
+#[test]
 fn workshops_yield_only_at_home_are_few_and_go_twice_as_fast_under_the_beacon() {
     let mut common = Island::with(&[ADA]);
     let idle = raise(&mut common, "windmill");

@@ -496,6 +496,11 @@ export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" |
  */
 export type Rejection = "unknown" | "expired" | "used_up" | "withdrawn" | "expelled" | "full";
 
+/**
+ * What an abandoned homestead leaves on common land. Anybody may harvest what was ripe by then, and no more ripens.
+ */
+export type Remains = { abandoned: Tick, tiles: Array<Surface | null>, crops: Array<Crop>, };
+
 export type Reply = { "type": "hello", api: number, player: PeerId, world: WorldInfo, } | { "type": "view", scene: Scene, } | { "type": "resumed", cell: CellId, version: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick, events: Array<Committed>, } | { "type": "stale", cell: CellId, why: Staleness | null, } | { "type": "waiting", why: Wait, } | { "type": "outcome", id: ActionId, outcome: Outcome, } | { "type": "look", tag: number, scene: Scene, } | { "type": "audit", tag: number, audit: Audit, } | { "type": "read", tag: number, data: Data, } | { "type": "peek", tag: number, scene: Scene, } | { "type": "posted", tag: number, breach: Breach | null, } | { "type": "status", tag: number, status: Status, } | { "type": "invite", tag: number, invite: string, } | { "type": "invitations", tag: number, invites: Array<Invitation>,
 /**
  * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
@@ -755,6 +760,10 @@ serial: number,
  * Null on common land.
  */
 homestead: Homestead | null,
+/**
+ * Null unless it is common land that was a homestead.
+ */
+remains: Remains | null,
 /**
  * The patches of ground that have been shaped, in order. Their chunks are read on demand.
  */

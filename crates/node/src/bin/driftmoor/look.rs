@@ -105,9 +105,9 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
     let nodes = view.nodes.iter().enumerate().map(|(id, node)| format!("{id} {}", node.kind)).collect::<Vec<_>>();
     sheet.section("Nodes", [list(nodes)]);
     let buildings = view.buildings.iter().filter(|building| !building.design.is_chest());
-    match view.homestead {
-        Some(_) => sheet.section("Built", buildings.map(|building| at_home(view, building, *tick))),
-        None => sheet.section("Built", tally(buildings.map(|building| building.design))),
+    match view.homestead.is_some() || view.remains.is_some() {
+        true => sheet.section("Built", buildings.map(|building| at_home(view, building, *tick))),
+        false => sheet.section("Built", tally(buildings.map(|building| building.design))),
     }
     let works = view.buildings.iter().filter_map(|building| {
         let wants = list(view.wants(building.id).map(|(kind, count)| format!("{count} {kind}")));
@@ -150,6 +150,7 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
 
 fn at_home(view: &View, Building { id, design, at, .. }: &Building, tick: Tick) -> String {
     let crop = view.crop(*id).map(|crop| match view.ripe(*id, tick) {
+        0 if view.remains.is_some() => String::new(),
         0 => format!(", {} in {} min", crop.kind, crop.ripe.0.saturating_sub(tick.0).div_ceil(60 * Tick::PER_SECOND)),
         ripe => format!(", {ripe} {} ready", crop.kind),
     });
