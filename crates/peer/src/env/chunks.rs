@@ -445,8 +445,11 @@ impl Chunks {
                 }
                 let lacks = |chunk: &ChunkRef, holder: &Contact| copy.lacks.contains(&(chunk.hash, holder.id));
                 let is_rare = |chunk| copy.holders.iter().all(|it| lacks(chunk, it) || !is_good(net, it));
+                // A holder whose line has turned out to be overrun may not even get its `Busy` out in time.
+                let is_awaited = |ask: &Ask| !is_good(net, holder) || !net.vitals(ask.holder.id).is_strained();
                 let wanted = |chunk: &ChunkRef| {
-                    presence(chunk) == Some(Presence::Absent) && self.asked.iter().all(|ask| ask.chunk != *chunk)
+                    presence(chunk) == Some(Presence::Absent)
+                        && !self.asked.iter().any(|ask| ask.chunk == *chunk && is_awaited(ask))
                 };
                 let mut askable = copy.missing.iter().filter(|it| wanted(it) && !lacks(it, holder));
                 let Some(&chunk) = askable.find(|it| !is_second_best || is_rare(it)) else {
