@@ -50,16 +50,21 @@ fn watch(sim: &mut Sim, seconds: u64) {
     assert!(!sim.run_until(secs(seconds), has_majority), "the guest has a majority: {:?}", votes(sim));
 }
 
-/// Every group comes to have so many voters, with the guest in the minority.
+/// Every group comes to have so many voters, with the guest in the minority. Cells that are born meanwhile are only watched.
 #[track_caller]
 fn settles_at(sim: &mut Sim, voters: usize) {
+    sim.judge();
+    let born: Vec<_> =
+        (0..sim.population().world().cells).map(CellId).filter(|it| !sim.voters(*it).is_empty()).collect();
     watch(sim, 20);
-    for _ in 0..20 {
-        let is_settled = votes(sim).iter().all(|(friends, guests)| friends + guests == voters && guests < friends);
-        if is_settled && groups(sim).concat().iter().all(|voter| sim.is_running(*voter)) {
+    for _ in 0..10 {
+        let is_settled = |group: Vec<PeerNo>| {
+            let guests = group.iter().filter(|voter| is_guest(**voter)).count();
+            group.len() == voters && 2 * guests < voters && group.iter().all(|voter| sim.is_running(*voter))
+        };
+        if born.iter().all(|cell| is_settled(sim.voters(*cell))) {
             return;
         }
-        // A cell may have just been born.
         watch(sim, 1);
     }
     panic!("not all have {voters} running voters: {:?}", groups(sim));

@@ -43,7 +43,7 @@ fn black_out(sim: &mut Sim, of: usize) -> Vec<PeerNo> {
 
 #[test]
 fn after_an_hour_of_churn_no_provider_has_more_than_a_third_of_any_group() {
-    let keys = "peers.online = 80\nworld.cells_per_peer = 2\nchurn.median_session = '30m'\nduration = '60m'";
+    let keys = "peers.online = 80\nworld.cells_per_peer = 2\nchurn.median_session = '30m'\nduration = '62m'";
     let mut sim = Sim::story(&format!("{keys}\n{PROVIDERS}"));
     for minute in 0..60 {
         assert_eq!(over_quota(&mut sim), 0, "after {minute} minutes");
@@ -55,6 +55,9 @@ fn after_an_hour_of_churn_no_provider_has_more_than_a_third_of_any_group() {
 
     black_out(&mut sim, 0);
     sim.within(60, "every group is whole again", all_whole);
+    // The churn ends only now, so that the audit meets no newcomer.
+    let churn_ends = sim.population().scenario().settles_at();
+    sim.run_for(churn_ends - sim.now());
     let report = sim.conclude();
     assert!(report.violations().is_empty() && report.figure("frozen.cells_ever") == Some(0.0), "{}", report.summary());
 }

@@ -37,10 +37,10 @@ fn play(mut sim: Sim, figures: &[(&str, f64)]) -> Report {
 #[test]
 fn with_an_always_on_peer_every_visit_can_play_and_no_cell_ever_freezes() {
     for (friends, seed) in [2, 3, 5, 10].into_iter().flat_map(|friends| (1..=3).map(move |seed| (friends, seed))) {
-        play(
-            week(friends, 1, seed, ""),
-            &[("visits.played", 1.0), ("visits.within_5s", 1.0), ("frozen.cells_ever", 0.0)],
-        );
+        let expected = [("visits.played", 1.0), ("visits.within_5s", 1.0), ("frozen.cells_ever", 0.0)];
+        for chunks in ["week.copies = false", ""] {
+            play(week(friends, 1, seed, chunks), &expected);
+        }
     }
 }
 
@@ -56,7 +56,11 @@ fn friends_who_were_dropped_from_many_groups_make_up_three_voters_before_anybody
 fn without_one_a_visit_waits_only_while_its_voters_are_away() {
     for (friends, seed) in [2, 3, 5, 10].into_iter().flat_map(|friends| (1..=3).map(move |seed| (friends, seed))) {
         let expected = [("visits.kept_waiting", 0.0), ("frozen.cells_at_end", 0.0)];
-        for addresses in ["week.moved = 0\nweek.rendezvous = false", ""] {
+        for addresses in [
+            "week.moved = 0\nweek.rendezvous = false\nweek.copies = false",
+            "week.moved = 0\nweek.rendezvous = false",
+            "",
+        ] {
             let report = play(week(friends, 0, seed, addresses), &expected);
             assert!(report.figure("frozen.cells_ever") > Some(0.0), "nobody ever had to wait");
         }
@@ -65,8 +69,8 @@ fn without_one_a_visit_waits_only_while_its_voters_are_away() {
 
 #[test]
 fn with_three_online_any_one_may_be_destroyed_the_always_on_peer_too() {
-    for seed in 0..9 {
-        let mut sim = week(6, 1, seed, "");
+    for (seed, chunks) in (0..9).flat_map(|seed| [(seed, "week.copies = false"), (seed, "")]) {
+        let mut sim = week(6, 1, seed, chunks);
         sim.run_for(secs(200));
         let online = |sim: &Sim| sim.peers().filter(|peer| sim.is_running(*peer)).collect::<Vec<_>>();
         let mut last_change = (sim.now(), Vec::new());
