@@ -38,6 +38,8 @@ its children's repairs, and would be stale exactly when it mattered. The voters 
 **Releases go one voter at a time, by rounds.** Calling the whole thaw off when a bare majority shows up would throw away the promises of those who have left. A release
 begins a new round, and a promise counts only in its own, so the custodian keeps no list of void promises.
 
+What was found later is in the files of bugs 11 and 21 to 26.
+
 ## Wrong guesses
 
 - *"Whoever sees a majority online may release all of it."* A voter that had gone a moment before still looked online, and lost its promise. Now each releases only itself.
@@ -60,7 +62,7 @@ counterexample without it.
 | Two custodians, with releases or with an old disk | 54 and 93 thousand |
 
 Five voters from a cold start, with two custodians and an old disk, held in 24 M states, once. A change of five voters, an election and an old disk all at once did not finish, so each pair of those is checked, and
-the swarm has all three. The model leaves out deposits, which only liveness rests on, and the
+the swarm has all three. Lost logs and ceded promises have scenes of their own. The model leaves out deposits, which only liveness rests on, and the
 successor's own birth.
 
 ## Results

@@ -52,6 +52,8 @@ pub struct Group {
     pub(crate) is_suspended: bool,
     /// Its disk is proven, but it does not stand until its peer has polled: see [`await_poll`](Self::await_poll).
     pub(crate) awaits_poll: bool,
+    /// Until then it takes the word of a member of a later roster that a majority is in reach.
+    pub(crate) summoned_until: Time,
     pub(crate) rng: Rng,
     pub(crate) planted: Planted,
 }
@@ -84,6 +86,7 @@ impl Group {
             halted: None,
             is_suspended: false,
             awaits_poll: false,
+            summoned_until: Time(0),
             rng,
             planted,
         };
@@ -144,7 +147,8 @@ impl Group {
             return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
         }
         self.note_repute(&message);
-        if self.is_suspended && !matches!(message.body, Body::Removed { .. } | Body::Vacant) {
+        self.note_summons(now, &message);
+        if self.is_suspended && !message.body.is_for_the_suspended() {
             return;
         }
         if !self.reconcile_lives(now, &message) {
@@ -392,8 +396,11 @@ impl Group {
     }
 
     /// The others may need this member until they know that it is gone, and the one who knows may yet come back with an
-    /// old disk. So the replica is given up only on the word of two.
+    /// old disk. So the replica is given up only on the word of two. One that we do not know to have had a seat has no word.
     pub(crate) fn on_removed(&mut self, teller: MemberId, seconded: bool) {
+        if self.roster().get(teller).is_none() {
+            return;
+        }
         if seconded || self.dismissed_by.replace(teller).is_some_and(|first| first != teller) {
             self.outputs.push(Output::Removed);
         } else {

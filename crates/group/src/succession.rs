@@ -5,12 +5,17 @@
 //!
 //! The owner keeps the promise on disk, and suspends the replica again whenever it loads it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use wire::{Contact, Epoch, Hash, Index, MemberId, PeerId, Time, encode};
 
 use crate::log::{NUMBER_LIMIT, Tip};
 use crate::message::Body;
 use crate::{Entry, Group, Image, Message, Payload, Roster};
+
+/// Longer than the pause between two campaigns.
+const SUMMONS: Duration = Duration::from_secs(10);
 
 /// How up to date a replica is. Of two with the same log, the one that has applied the later roster is the better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +28,14 @@ impl Rank {
     /// The index of the first roster of a group that succeeds this replica. Every roster of the old group is earlier.
     pub fn successor(self) -> Index {
         Index(self.tip.index.0.saturating_add(1))
+    }
+}
+
+impl Body {
+    /// Whether a suspended member still takes it. To tell what its log holds is neither a vote nor an acknowledgment, so
+    /// a majority that never promised can be confirmed, and go on, without the custodian.
+    pub(crate) fn is_for_the_suspended(&self) -> bool {
+        matches!(self, Self::Removed { .. } | Self::Vacant | Self::Confirm { .. } | Self::Fetch)
     }
 }
 
@@ -51,16 +64,34 @@ impl Group {
     }
 
     /// Whether the voters that are online could go on by themselves. A bare majority can unless one of it is unconfirmed.
-    pub fn can_resume(&self, is_online: impl Fn(PeerId) -> bool) -> bool {
-        let (mut online, mut confirmed) = (0, 0);
-        for (place, member) in self.roster().members.iter().enumerate() {
-            if member.voter && self.vacated >> place & 1 == 0 && is_online(member.contact.id) {
-                let own = self.doubt().is_none() || self.has_owners_word();
-                online += 1;
-                confirmed += usize::from(if member.id == self.me { own } else { self.unconfirmed >> place & 1 == 0 });
-            }
+    pub fn can_resume(&self, now: Time, is_online: impl Fn(PeerId) -> bool) -> bool {
+        let is_marked = |bits: u32, id| {
+            self.roster().members.iter().position(|member| member.id == id).is_some_and(|place| bits >> place & 1 == 1)
+        };
+        let is_confirmed = |id| match id == self.me {
+            true => self.doubt().is_none() || self.has_owners_word(),
+            false => !is_marked(self.unconfirmed, id),
+        };
+        let suffices = |roster: &Roster| {
+            let online = || roster.voters().filter(|it| !is_marked(self.vacated, it.id) && is_online(it.contact.id));
+            online().count() > roster.majority()
+                || online().filter(|it| is_confirmed(it.id)).count() == roster.majority()
+        };
+        now < self.summoned_until || suffices(self.roster()) || self.roster_ahead().is_some_and(|it| suffices(&it))
+    }
+
+    /// Only a member that has a majority in reach stands or coordinates. If its roster is later, it knows better than we do.
+    pub(crate) fn note_summons(&mut self, now: Time, message: &Message) {
+        if message.roster > self.roster().index && matches!(message.body, Body::Canvass { .. } | Body::Heartbeat { .. })
+        {
+            self.summoned_until = now + SUMMONS;
         }
-        online > self.roster().majority() || confirmed == self.roster().majority()
+    }
+
+    /// Whether this member coordinates, and every voter has told it that it has this entry. None of them was suspended then.
+    pub fn all_voters_have(&self, index: Index) -> bool {
+        let has = |id| self.node.progress(id).is_some_and(|progress| progress.matched >= index);
+        self.node.is_leader() && self.roster().voters().all(|voter| has(voter.id))
     }
 
     pub(crate) fn note_repute(&mut self, message: &Message) {

@@ -25,7 +25,15 @@ const fn commit(index: u8) -> Step {
 const fn scene(configurations: &'static [Members], opening: &'static [Step], last_epoch: u8) -> Thaws {
     let group =
         Restarts { configurations, demotes: false, opening, last_epoch, appends: Appends::Whole, without: None };
-    Thaws { group, has_old_disk: true, custodians: 1, promises: Promises::AtOnce, without: None }
+    Thaws {
+        group,
+        has_old_disk: true,
+        custodians: 1,
+        promises: Promises::AtOnce,
+        loses_logs: false,
+        cedes: false,
+        without: None,
+    }
 }
 
 const OF_FIVE: &[Step] = &[vote(2), vote(3), append(0, 1), append(2, 1), append(3, 1), append(4, 1), commit(1)];
@@ -58,6 +66,10 @@ const RELEASES_IN_A_CHANGE: Thaws = sound_disks(releasing(1, scene(&[THREE, FOUR
 const TWO_CUSTODIANS: Thaws = Thaws { custodians: 2, ..sound_disks(releasing(1, scene(&[THREE], &[vote(2)], 1))) };
 /// Member 0 may promise to one, and its old copy to the other.
 const TWO_CUSTODIANS_AND_AN_OLD_DISK: Thaws = Thaws { custodians: 2, ..releasing(0, scene(&[THREE], &[vote(2)], 1)) };
+const CESSION: Thaws = Thaws { cedes: true, custodians: 2, ..sound_disks(releasing(1, scene(&[THREE], &[], 1))) };
+const CESSION_WITH_AN_OLD_DISK: Thaws = Thaws { cedes: true, ..TWO_CUSTODIANS_AND_AN_OLD_DISK };
+const LOST_LOGS: Thaws =
+    Thaws { loses_logs: true, ..sound_disks(releasing(0, scene(&[FIVE], &[vote(2), vote(3)], 1))) };
 
 #[test]
 fn a_group_that_may_be_alive_is_thawed_without_loss() {
@@ -82,6 +94,19 @@ fn voters_that_are_released_may_go_on_and_promise_again() {
 #[test]
 fn two_custodians_never_both_decide() {
     [TWO_CUSTODIANS, TWO_CUSTODIANS_AND_AN_OLD_DISK].into_iter().for_each(verify);
+}
+
+#[test]
+fn one_custodian_may_cede_its_promises_to_the_other() {
+    [CESSION, CESSION_WITH_AN_OLD_DISK].into_iter().for_each(verify);
+    needs(Guard::Ceded, CESSION, NOTHING_LOST);
+    needs(Guard::RoundOfCession, CESSION, NOTHING_LOST);
+}
+
+#[test]
+fn a_lesser_log_may_stand_in_for_one_that_is_lost() {
+    verify(LOST_LOGS);
+    needs(Guard::NoneHadBetter, LOST_LOGS, NOTHING_LOST);
 }
 
 fn needs(guard: Guard, scene: Thaws, promise: &'static str) {

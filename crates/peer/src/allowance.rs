@@ -30,7 +30,10 @@ pub(crate) struct Allowances(Map<PeerId, Time>);
 impl Allowances {
     pub fn admit(&mut self, now: Time, from: PeerId, message: &Message, len: usize) -> bool {
         let longest = match message {
-            Message::Petition(_, Petition::Act { .. } | Petition::Thaw(_, ThawTalk::Promise(_))) => MAX_ACTION,
+            Message::Petition(
+                _,
+                Petition::Act { .. } | Petition::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..)),
+            ) => MAX_ACTION,
             Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_PETITION,
             Message::Petition(..) | Message::Admission(_) => MAX_PETITION,
             _ => link::MAX_MESSAGE,

@@ -10,7 +10,7 @@ use crate::cell::{
     Whereabouts, signed_form,
 };
 use crate::env::{Batch, Stamp};
-use crate::host::{Aside, Bond, FormerCells, Prepared};
+use crate::host::{Aside, FormerCells, Prepared};
 use crate::message::Message;
 
 #[test]
@@ -28,7 +28,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
     let schema = schema.with::<wire::Chain>().with::<Vec<crate::env::Expulsion>>();
-    let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>().with::<Bond>();
+    let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 

@@ -14,8 +14,8 @@ use wire::{
 
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{
-    Contents, Delivery, Digest, Founding, Login, Maker, Promise, Report, RequestKey, Round, Start, TransferNumber,
-    Whereabouts,
+    Contents, Delivery, Digest, Founding, Login, Maker, Parcel, Promise, Report, RequestKey, Round, Start,
+    TransferNumber, Whereabouts,
 };
 use crate::env::{Expulsion, ExpulsionId};
 
@@ -147,6 +147,7 @@ impl Message {
                 _,
                 Petition::Thaw(cell, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
             )
+            | Self::Petition(_, Petition::Thaw(_, ThawTalk::Cede(cell, _)))
             | Self::Deposit { custodian: cell, .. }
             | Self::Seat(cell, SeatTalk::Invite { .. })
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
@@ -275,6 +276,7 @@ impl Petition {
             Self::Word { .. } => Needs::Seat,
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
+                ThawTalk::Cede(..) => Needs::Seat,
                 ThawTalk::Ask | ThawTalk::Copying | ThawTalk::Held { .. } => Needs::Admission,
                 ThawTalk::Running | ThawTalk::Woken => Needs::Admission,
             },
@@ -298,6 +300,9 @@ pub(crate) enum ThawTalk {
         round: Round,
         member: MemberId,
     },
+
+    /// From a custodian that is later in line: count these promises as your own.
+    Cede(CellId, Box<Parcel>),
 
     // The answers to a [`DepositTalk`].
     Copying,

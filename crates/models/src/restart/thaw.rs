@@ -4,7 +4,7 @@
 //! so a thaw may begin in any state, and those who have not promised run on behind their partition.
 //!
 //! A custodian is a cell, so each of its steps is one committed entry. What a voter is told of it may be out of date, and
-//! a promise may arrive at any later time.
+//! a promise may arrive at any later time. So may those that one custodian has ceded to the other.
 
 use std::hash::{Hash, Hasher};
 
@@ -36,6 +36,12 @@ pub enum Guard {
     Rounds,
     /// The custodian remembers a thaw, and frees nobody whom it has superseded.
     Superseded,
+    /// A log that stands in for the best has only the promises of those who had no better.
+    NoneHadBetter,
+    /// A custodian frees nobody whose promise it has ceded.
+    Ceded,
+    /// Ceded promises count only in the round that they were ceded for.
+    RoundOfCession,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +52,10 @@ pub struct Thaws {
     /// One or two.
     pub custodians: usize,
     pub promises: Promises,
+    /// Whether any promised log may take the place of the best.
+    pub loses_logs: bool,
+    /// Whether the second custodian may once cede its promises to the first.
+    pub cedes: bool,
     pub without: Option<Guard>,
 }
 
@@ -74,6 +84,16 @@ pub enum Step {
     /// The process learns that its promise is not held, and never will be.
     GoOn(ProcessId),
     Decide(usize),
+    /// The log of this member takes the place of the best.
+    FallBack {
+        custodian: usize,
+        member: MemberId,
+    },
+    Cede,
+    /// The ceded promises reach the first custodian.
+    TakeOver,
+    /// The process learns where its promise has gone.
+    Follow(ProcessId),
     /// A bit for each process that promises.
     Thaw {
         custodian: usize,
@@ -95,8 +115,17 @@ struct Promise {
 struct Custodian {
     round: u8,
     held: [bool; MEMBERS],
+    /// What each had. It is kept only where logs are lost.
+    copies: [Option<Replica>; MEMBERS],
     best: Option<Replica>,
     has_thawed: bool,
+}
+
+/// What the second custodian had when it ceded, and the round of the first that it did so for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Cession {
+    from: Custodian,
+    round: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -111,13 +140,16 @@ pub struct State {
     group: super::State,
     voters: [Voter; MEMBERS + 1],
     custodians: [Custodian; 2],
+    cession: Option<Cession>,
     successors: [Option<Log>; 2],
 }
 
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let held = |member| self.custodians.map(|custodian| custodian.held[member]);
-        let tag = |member| fingerprint((self.voters[member], held(member)));
+        let held = |member| self.custodians.map(|custodian| (custodian.held[member], custodian.copies[member]));
+        let ceded = |member| self.cession.map(|it| it.from.held[member]);
+        let tag = |member| fingerprint((self.voters[member], held(member), ceded(member)));
+        self.cession.map(|it| (it.round, it.from.round, it.from.best)).hash(hasher);
         self.group.hash_tagged(std::array::from_fn(tag), hasher);
         (self.voters[NEW], self.custodians.map(|it| (it.round, it.best, it.has_thawed)), self.successors).hash(hasher);
     }
@@ -137,7 +169,19 @@ fn require(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
-/// The processes that take part in a step of the group.
+fn rank((log, commit): Replica) -> impl Ord {
+    (log.position(), commit)
+}
+
+impl State {
+    /// The bond that this process would have if it knew that its promise has been ceded.
+    fn moved(&self, process: ProcessId) -> Option<(usize, u8)> {
+        let (Cession { from, round: to }, (custodian, round)) = (self.cession?, self.voters[process].bound?);
+        (custodian == 1 && round <= from.round && from.held[member(process)]).then_some((0, to))
+    }
+}
+
+/// The processes that take part in a step of the group. One that only tells of its log does not.
 fn actors(step: super::Step) -> Vec<ProcessId> {
     use super::Step::*;
     match step {
@@ -146,7 +190,7 @@ fn actors(step: super::Step) -> Vec<ProcessId> {
         Commit { coordinator, .. } | ProposeChange { coordinator, .. } | ProposeEntry { coordinator } => {
             vec![coordinator]
         }
-        Ask(other) | Adopt(other) => vec![NEW, other],
+        Ask(_) | Adopt(_) => vec![NEW],
         CopyDisk | Confirm => Vec::new(),
     }
 }
@@ -169,9 +213,13 @@ impl Thaws {
             }
             Step::Promise { process, custodian } => self.promise(state, process, custodian)?,
             Step::Accept(process) => self.accept(state, process)?,
-            Step::Withdraw { custodian, member } => self.next_round(state, custodian)?.held[member] = false,
+            Step::Withdraw { custodian, member } => {
+                let custodian = self.next_round(state, custodian)?;
+                (custodian.held[member], custodian.copies[member]) = (false, None);
+            }
             Step::CallOff(custodian) => self.next_round(state, custodian)?.close(),
             Step::GoOn(process) => {
+                require(state.moved(process).is_none() || !self.has(Guard::Ceded))?;
                 let (custodian, round) = state.voters[process].bound.take()?;
                 let custodian = state.custodians[custodian];
                 let is_let_go = custodian.round > round && !custodian.held[member(process)];
@@ -179,6 +227,23 @@ impl Thaws {
                 require(!custodian.has_thawed || !self.has(Guard::Superseded))?;
             }
             Step::Decide(custodian) => self.decide(state, custodian)?,
+            Step::FallBack { custodian, member } => {
+                state.custodians[custodian].best = Some(state.custodians[custodian].copies[member]?)
+            }
+            Step::Cede => {
+                let [first, second] = &mut state.custodians;
+                require(state.cession.is_none() && second.best.is_some())?;
+                state.cession = Some(Cession { from: *second, round: first.round });
+                second.close();
+                second.round += 1;
+            }
+            Step::TakeOver => {
+                let (Cession { from, round }, first) = (state.cession?, &mut state.custodians[0]);
+                require(round == first.round || !self.has(Guard::RoundOfCession))?;
+                first.held = std::array::from_fn(|member| first.held[member] || from.held[member]);
+                first.best = first.best.into_iter().chain(from.best).max_by_key(|&copy| rank(copy));
+            }
+            Step::Follow(process) => state.voters[process].bound = Some(state.moved(process)?),
             Step::Thaw { custodian, processes } => {
                 for process in (0..=NEW).filter(|process| processes >> process & 1 == 1) {
                     self.promise(state, process, custodian)?;
@@ -208,7 +273,7 @@ impl Thaws {
         let custodian = &mut state.custodians[custodian];
         require(round == custodian.round || !self.has(Guard::Rounds))?;
         custodian.held[member(process)] = true;
-        let rank = |(log, commit): Replica| (log.position(), commit);
+        custodian.copies[member(process)] = self.loses_logs.then_some(copy);
         if custodian.best.is_none_or(|best| rank(copy) > rank(best) && self.has(Guard::BestLog)) {
             custodian.best = Some(copy);
         }
@@ -232,7 +297,9 @@ impl Thaws {
             Some(Guard::OneToSpare) => voters.len() / 2 + 1,
             _ => voters.len() / 2 + 2,
         };
-        require(voters.count(|voter| custodian.held[voter]) >= needed)?;
+        let had_better = |voter: MemberId| custodian.copies[voter].is_some_and(|copy| rank(copy) > rank((log, commit)));
+        let counts = |voter| custodian.held[voter] && !(had_better(voter) && self.has(Guard::NoneHadBetter));
+        require(voters.count(counts) >= needed)?;
         custodian.close();
         (custodian.round, custodian.has_thawed) = (custodian.round + 1, true);
         *state.successors.iter_mut().find(|successor| successor.is_none())? = Some(log);
@@ -242,7 +309,7 @@ impl Thaws {
 
 impl Custodian {
     fn close(&mut self) {
-        (self.held, self.best) = Default::default();
+        (self.held, self.copies, self.best) = Default::default();
     }
 }
 
@@ -278,10 +345,15 @@ impl Model for Thaws {
             }
             steps.extend((0..=NEW).map(|process| Step::Promise { process, custodian }));
             let held = (0..MEMBERS).filter(|&member| state.custodians[custodian].held[member]);
-            steps.extend(held.map(|member| Step::Withdraw { custodian, member }));
+            steps.extend(
+                held.flat_map(|member| [Step::Withdraw { custodian, member }, Step::FallBack { custodian, member }]),
+            );
             steps.extend([Step::CallOff(custodian), Step::Decide(custodian)]);
         }
         steps.extend((0..=NEW).flat_map(|process| [Step::Accept(process), Step::GoOn(process)]));
+        if self.cedes {
+            steps.extend((0..=NEW).map(Step::Follow).chain([Step::Cede, Step::TakeOver]));
+        }
     }
 
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
@@ -291,14 +363,19 @@ impl Model for Thaws {
         for voter in state.voters.iter_mut().filter(|_| self.has(Guard::Rounds)) {
             voter.sent.take_if(|sent| sent.round != state.custodians[sent.custodian].round);
         }
-        // Whoever is superseded never acts again, so it no longer matters what it held.
-        for (voter, process) in state.voters.iter_mut().zip(&mut state.group.processes) {
-            if self.without.is_none()
-                && voter.bound.is_some_and(|(custodian, _)| state.custodians[custodian].has_thawed)
-                && voter.sent.is_none()
-            {
-                *process = Process { role: Role::Follower, ..Process::default() };
-            }
+        // Whoever is superseded never acts again, so what it held matters only while the restarted member may ask for it.
+        let is_superseded = state.voters.map(|voter| {
+            voter.sent.is_none() && voter.bound.is_some_and(|(custodian, _)| state.custodians[custodian].has_thawed)
+        });
+        let may_ask = match state.group.processes[NEW].role {
+            Role::Stopped => self.has_old_disk && !is_superseded[X],
+            role => matches!(role, Role::Unconfirmed { .. }) && !is_superseded[NEW],
+        };
+        for (process, _) in
+            state.group.processes.iter_mut().zip(is_superseded).filter(|it| it.1 && self.without.is_none())
+        {
+            let kept = if may_ask { *process } else { Process::default() };
+            *process = Process { role: Role::Follower, has_voted: false, ..kept };
         }
         (state != *before).then_some(state)
     }

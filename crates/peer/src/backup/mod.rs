@@ -43,6 +43,7 @@ pub use survey::{Survey, UnreadableCell};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
 
 use crate::Key;
+use crate::cell::{redact_checkpoint, redact_entry};
 use crate::env::PEER_SHELF;
 
 /// A world with more cells than this is not small, and its friends keep no copies of it.
@@ -72,10 +73,10 @@ impl Snapshot {
         })
     }
 
-    /// What a running replica knows to be committed.
-    pub(crate) fn of(cell: CellId, group: &Group) -> Self {
-        let entries: Vec<_> = group.history().cloned().collect();
-        Self { cell, checkpoint: group.checkpoint().clone(), committed: entries.len(), entries }
+    /// What a running replica knows to be committed, for anybody to see. `None` if it cannot be read.
+    pub(crate) fn of(cell: CellId, group: &Group) -> Option<Self> {
+        let entries: Vec<_> = group.history().map(redact_entry).collect::<Option<_>>()?;
+        Some(Self { cell, checkpoint: redact_checkpoint(group.checkpoint())?, committed: entries.len(), entries })
     }
 
     /// The chunks that must be kept with it. Its entries hold those that were stored later.

@@ -4,37 +4,88 @@
 //! enough of them it commits a *successor*: a new group, which starts from the best of their logs. A voter promises to one
 //! custodian at a time, and only an entry here releases it. So a cell has one successor or goes on as it was, never both.
 //!
+//! Two custodians may each hold too few promises. The later in line then *cedes* its own to the other: it commits that it
+//! will never count or release them, and passes them on as if their voters had sent them in the other's current round.
+//!
 //! Nothing here rests on the ward's really being frozen. `crates/models` checks the rule, and each of its parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use group::{Rank, Roster};
 use serde::{Deserialize, Serialize};
-use wire::{Bug, CellId, ChunkRef, Contact, Epoch, Index, MemberId, PeerId, Planted};
+use wire::{Bug, CellId, ChunkRef, Contact, Epoch, Hash, Index, MemberId, PeerId, Planted, encode};
 
 /// Twice a parent's children. A voter that finds no room turns to the next custodian.
 const MAX_THAWS: usize = 1024;
+/// Promises in one thaw. Those of a ward's former members count for nothing, but must be held too.
+const MAX_PROMISES: usize = 2 * Roster::MAX;
+/// Of one ward's promises, ever. A voter whose promise was ceded may come at any time, and must be told where it went.
+const MAX_MOVES: usize = 4 * MAX_PROMISES;
 
 /// A promise counts only in the round in which it was asked for, and every release begins another. So one that arrives
 /// late cannot count after its voter has been told that it is free.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Round(u64);
 
+/// To whom a replica has promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Bond {
+    pub custodian: CellId,
+    pub round: Round,
+}
+
+/// Names a member to anybody, without giving away its id, which only its group may know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Alias(u64);
+
+impl Alias {
+    fn of(member: MemberId) -> Self {
+        Self(Hash::of(&encode(&("driftmoor alias", member))).short())
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Custody {
     pub thaws: BTreeMap<CellId, Thaw>,
     /// The last of each ward that has had one. None is forgotten: a voter that it superseded may come at any time.
     pub successors: BTreeMap<CellId, Successor>,
+    /// Ceded promises, until the other custodian has taken them or never will.
+    pub parcels: BTreeMap<CellId, Parcel>,
+    moves: BTreeMap<CellId, Vec<Move>>,
     next_round: Round,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Thaw {
     round: Round,
-    pub promised: Vec<(MemberId, PeerId)>,
+    pub promised: Vec<Promiser>,
     /// The highest that any of them had reached.
     epoch: Epoch,
+    /// The best log, unless that was lost. Only the promises of those who had no better count for it.
     pub best: Option<Manifest>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Promiser {
+    voter: (MemberId, PeerId),
+    rank: Rank,
+}
+
+/// All that a thaw held when it was ceded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    pub to: Bond,
+    promised: Vec<Promiser>,
+    epoch: Epoch,
+    best: Manifest,
+}
+
+/// What a member promised here before this round, it has promised `to` another.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Move {
+    member: Alias,
+    before: Round,
+    to: Bond,
 }
 
 /// Names all that one replica held. The contents are too big for a custodian, and are deposited near the ward's key.
@@ -85,6 +136,14 @@ pub(crate) enum ThawCommand {
         promise: Box<Promise>,
         is_deposited: bool,
     },
+    /// The best log is lost, and this one has been deposited. It takes its place only if that ends the thaw, since the
+    /// best may yet be found.
+    FallBack(Box<Manifest>),
+    Cede(Bond),
+    /// From a custodian that has ceded these.
+    Adopt(Box<Parcel>),
+    /// The parcel for this round need not be sent again.
+    Delivered(Bond),
     /// At the wish of a voter that promised in `round`.
     Release {
         round: Round,
@@ -107,12 +166,13 @@ pub(crate) struct Report {
     /// Members of earlier rosters than this have been superseded.
     pub successor: Index,
     pub thaw: Option<Progress>,
+    pub moves: Vec<Move>,
     pub has_room: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Progress {
-    pub promised: Vec<MemberId>,
+    pub promised: Vec<Alias>,
     /// The voters who have not, and how many of them must. Both are empty until the first has promised.
     pub awaited: Vec<PeerId>,
     pub needed: u32,
@@ -129,37 +189,70 @@ impl Contents {
     }
 }
 
+impl Manifest {
+    /// A voter that is named twice would count twice.
+    fn is_sound(&self) -> bool {
+        let peers = BTreeSet::from_iter(self.voters.iter().map(|&(_, peer)| peer));
+        self.voters.len() <= Roster::MAX && peers.len() == self.voters.len()
+    }
+}
+
+impl Parcel {
+    /// Whether, by this report of the custodian that it is for, it has been adopted or never will be.
+    pub fn is_delivered(&self, report: &Report) -> bool {
+        report.round > self.to.round || self.promised.iter().all(|it| report.holds(it.voter.0))
+    }
+}
+
 impl Thaw {
     pub fn round(&self) -> Round {
         self.round
     }
 
+    pub fn holds(&self, voter: (MemberId, PeerId)) -> bool {
+        self.promised.iter().any(|it| it.voter == voter)
+    }
+
     /// Whether this is the promise of a voter that is bound by it.
     pub fn takes(&self, voter: PeerId, promise: &Promise) -> bool {
-        let has_room = self.promised.len() < 2 * Roster::MAX && promise.manifest.voters.len() <= Roster::MAX;
-        self.promised.contains(&(promise.member, voter)) || promise.round == self.round && has_room
+        let is_timely = promise.round == self.round && self.promised.len() < MAX_PROMISES;
+        promise.manifest.is_sound() && (self.holds((promise.member, voter)) || is_timely)
     }
 
     /// The best log, if enough of its voters have promised.
     pub fn winner(&self, planted: Planted) -> Option<&Manifest> {
-        self.best.as_ref().filter(|best| self.needed(best, planted) == 0)
+        self.best.as_ref().filter(|best| self.is_enough_for(best, planted))
     }
 
-    fn needed(&self, best: &Manifest, planted: Planted) -> usize {
-        let promised = best.voters.iter().filter(|voter| self.promised.contains(voter)).count();
-        quorum(best.voters.len(), planted).saturating_sub(promised)
+    pub fn is_enough_for(&self, log: &Manifest, planted: Planted) -> bool {
+        self.needed(log, planted) == 0
+    }
+
+    /// The voters by this log whose promises do not count for it: they have given none, or had more than it has.
+    fn awaited(&self, log: &Manifest) -> impl Iterator<Item = PeerId> {
+        let counts = |voter| self.promised.iter().any(|it| it.voter == voter && it.rank <= log.rank);
+        log.voters.iter().filter(move |&&voter| !counts(voter)).map(|&(_, peer)| peer)
+    }
+
+    fn needed(&self, log: &Manifest, planted: Planted) -> usize {
+        quorum(log.voters.len(), planted).saturating_sub(log.voters.len() - self.awaited(log).count())
     }
 
     /// Whether the peer has promised, or is a voter by the best log.
     pub fn knows(&self, peer: PeerId) -> bool {
-        self.promised.iter().chain(self.best.iter().flat_map(|best| &best.voters)).any(|&(_, voter)| voter == peer)
+        let voters = self.best.iter().flat_map(|best| &best.voters);
+        self.promised.iter().map(|it| &it.voter).chain(voters).any(|&(_, voter)| voter == peer)
+    }
+
+    fn hold(&mut self, promiser: Promiser) {
+        self.promised.retain(|it| it.voter != promiser.voter);
+        self.promised.push(promiser);
     }
 
     fn progress(&self, planted: Planted) -> Progress {
-        let voters = self.best.iter().flat_map(|best| &best.voters);
         Progress {
-            promised: self.promised.iter().map(|&(member, _)| member).collect(),
-            awaited: voters.filter(|voter| !self.promised.contains(voter)).map(|&(_, peer)| peer).collect(),
+            promised: self.promised.iter().map(|it| Alias::of(it.voter.0)).collect(),
+            awaited: self.best.iter().flat_map(|best| self.awaited(best)).collect(),
             needed: self.best.as_ref().map_or(0, |best| self.needed(best, planted)) as u32,
         }
     }
@@ -172,8 +265,31 @@ impl Custody {
             round: thaw.map_or(self.next_round, Thaw::round),
             successor: self.successor(ward),
             thaw: thaw.map(|thaw| thaw.progress(planted)),
+            moves: self.moves.get(&ward).cloned().unwrap_or_default(),
             has_room: self.thaws.len() < MAX_THAWS,
         }
+    }
+
+    /// The wards that need something done.
+    pub fn wards(&self) -> impl Iterator<Item = CellId> {
+        let unwoken = self.successors.iter().filter(|(_, it)| it.founding.is_some()).map(|(ward, _)| ward);
+        self.thaws.keys().chain(unwoken).chain(self.parcels.keys()).copied()
+    }
+
+    pub fn may_cede(&self, ward: CellId) -> bool {
+        let moves = self.moves.get(&ward).map_or(0, Vec::len);
+        let has_any = self.thaws.get(&ward).is_some_and(|thaw| thaw.best.is_some());
+        has_any && !self.parcels.contains_key(&ward) && moves + MAX_PROMISES <= MAX_MOVES
+    }
+
+    fn cede(&mut self, ward: CellId, to: Bond) {
+        let Some(Thaw { promised, epoch, best: Some(best), .. }) = self.thaws.remove(&ward) else { return };
+        let moves = self.moves.entry(ward).or_default();
+        for member in promised.iter().map(|it| Alias::of(it.voter.0)) {
+            moves.retain(|it| it.member != member);
+            moves.push(Move { member, before: self.next_round, to });
+        }
+        self.parcels.insert(ward, Parcel { to, promised, epoch, best });
     }
 
     fn successor(&self, ward: CellId) -> Index {
@@ -183,7 +299,7 @@ impl Custody {
     pub(super) fn obey(&mut self, ward: CellId, command: ThawCommand, planted: Planted) {
         let (fresh, superseded) = (self.next_round, self.successor(ward));
         self.next_round.0 = fresh.0.saturating_add(1);
-        let has_room = self.thaws.len() < MAX_THAWS;
+        let (has_room, may_cede) = (self.thaws.len() < MAX_THAWS, self.may_cede(ward));
         match (command, self.thaws.get_mut(&ward)) {
             (ThawCommand::Begin, None) if has_room => {
                 self.thaws.insert(ward, Thaw { round: fresh, promised: Vec::new(), epoch: Epoch(0), best: None });
@@ -192,18 +308,42 @@ impl Custody {
                 if thaw.takes(voter, &promise) && promise.manifest.rank.roster >= superseded =>
             {
                 let Promise { member, epoch, manifest, .. } = *promise;
-                let (rank, best) = (Some(manifest.rank), thaw.best.as_ref().map(|best| best.rank));
-                if is_deposited && rank >= best {
+                let (rank, best) = (manifest.rank, thaw.best.as_ref().map(|best| best.rank));
+                if is_deposited && Some(rank) >= best {
                     thaw.best = Some(manifest);
-                } else if rank > best {
+                } else if Some(rank) > best {
                     return;
                 }
                 thaw.epoch = thaw.epoch.max(epoch);
-                thaw.promised.retain(|&promised| promised != (member, voter));
-                thaw.promised.push((member, voter));
+                thaw.hold(Promiser { voter: (member, voter), rank });
+            }
+            (ThawCommand::FallBack(log), Some(thaw))
+                if log.is_sound() && log.rank.roster >= superseded && thaw.is_enough_for(&log, planted) =>
+            {
+                thaw.best = Some(*log);
+            }
+            (ThawCommand::Cede(to), _) if may_cede => self.cede(ward, to),
+            (ThawCommand::Adopt(parcel), Some(thaw))
+                if parcel.to.round == thaw.round
+                    && parcel.best.is_sound()
+                    && parcel.best.rank.roster >= superseded
+                    && parcel.promised.len() <= MAX_PROMISES =>
+            {
+                for promiser in parcel.promised.into_iter().filter(|it| it.rank.roster >= superseded) {
+                    if thaw.promised.len() < MAX_PROMISES {
+                        thaw.hold(promiser);
+                    }
+                }
+                thaw.epoch = thaw.epoch.max(parcel.epoch);
+                if thaw.best.as_ref().is_none_or(|best| parcel.best.rank >= best.rank) {
+                    thaw.best = Some(parcel.best);
+                }
+            }
+            (ThawCommand::Delivered(to), _) if self.parcels.get(&ward).is_some_and(|it| it.to == to) => {
+                self.parcels.remove(&ward);
             }
             (ThawCommand::Release { round, voter }, Some(thaw)) => {
-                let released = thaw.promised.extract_if(.., |promised| *promised == voter).count();
+                let released = thaw.promised.extract_if(.., |it| it.voter == voter).count();
                 if released > 0 && thaw.promised.is_empty() {
                     self.thaws.remove(&ward);
                 } else if released > 0 || round == thaw.round {
@@ -229,10 +369,58 @@ impl Custody {
 impl Report {
     /// Whether a member of `roster` that promised in `round` may take part in its group again.
     pub fn frees(&self, member: MemberId, roster: Index, round: Round) -> bool {
-        self.round > round && !self.holds(member) && roster >= self.successor
+        self.round > round && !self.holds(member) && roster >= self.successor && self.moved(member, round).is_none()
+    }
+
+    /// Where that promise has gone, if it has been ceded.
+    pub fn moved(&self, member: MemberId, round: Round) -> Option<Bond> {
+        let member = Alias::of(member);
+        self.moves.iter().find(|it| it.member == member && round < it.before).map(|it| it.to)
     }
 
     pub fn holds(&self, member: MemberId) -> bool {
-        self.thaw.as_ref().is_some_and(|thaw| thaw.promised.contains(&member))
+        self.thaw.as_ref().is_some_and(|thaw| thaw.promised.contains(&Alias::of(member)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use group::{ChunkList, Image};
+
+    use super::*;
+
+    const WARD: CellId = CellId(1);
+
+    /// The custody after each of `promisers` has promised a log with these voters.
+    fn after(voters: &[(MemberId, PeerId)], promisers: &[(MemberId, PeerId)]) -> Custody {
+        let (mut custody, planted) = (Custody::default(), Planted::default());
+        custody.obey(WARD, ThawCommand::Begin, planted);
+        let rank = Image::first(Roster::of_voters(&[]), wire::Bytes::new(), ChunkList::default()).rank();
+        let manifest = Manifest { rank, voters: voters.into(), contents: Contents { image: vec![], chunks: vec![] } };
+        for &(member, voter) in promisers {
+            let promise = Box::new(Promise { round: Round(0), member, epoch: Epoch(1), manifest: manifest.clone() });
+            custody.obey(WARD, ThawCommand::Promise { voter, promise, is_deposited: true }, planted);
+        }
+        custody
+    }
+
+    fn has_won(voters: &[(MemberId, PeerId)], promisers: &[(MemberId, PeerId)]) -> bool {
+        after(voters, promisers).thaws[&WARD].winner(Planted::default()).is_some()
+    }
+
+    #[test]
+    fn a_voter_that_is_named_twice_counts_for_nothing() {
+        let three = [1, 2, 3].map(|n| (MemberId(n.into()), PeerId([n; 32])));
+        assert!(has_won(&three, &three));
+        assert!(!has_won(&[three[0]; 3], &three[..1]));
+        let one_key = three.map(|(member, _)| (member, three[0].1));
+        assert!(!has_won(&one_key, &one_key));
+    }
+
+    #[test]
+    fn a_report_shows_no_member_id() {
+        let voter = (MemberId(0x1234_5678_9abc_def0), PeerId([1; 32]));
+        let report = after(&[voter], &[voter]).report(WARD, Planted::default());
+        assert!(report.holds(voter.0) && !encode(&report).windows(8).any(|it| *it == encode(&voter.0)[..]));
     }
 }

@@ -41,6 +41,11 @@ pub fn custodians(world: &World, cell: CellId) -> Vec<CellId> {
     line
 }
 
+/// Whether `ward` is an ancestor of its `custodian`, so that each is in the other's care.
+pub(crate) fn is_in_a_ring(ward: CellId, custodian: CellId) -> bool {
+    std::iter::successors(parent(custodian), |&cell| parent(cell)).any(|ancestor| ancestor == ward)
+}
+
 /// The cell that makes a player's avatar, and can always lead to it.
 pub fn home_of(world: &World, player: PlayerId) -> CellId {
     CellId((Hash::of(&player.0).short() % u64::from(world.cells)) as u32)

@@ -6,17 +6,20 @@
 //! they are *deposited* with the peers nearest the ward's key. The custodian *visits* those now and then, as Kademlia
 //! republishes a value, and each newcomer among them copies from the rest. On the last visit they prepare seats, and the
 //! rest is a birth (see `births`).
+//!
+//! The root and the cells down to the middle are in each other's care, and must never wait for each other. So the lower
+//! of two shows its thaw of the upper only once all its own voters have that in their logs, and with it there they promise nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wire::{CellId, Contact, MemberId, PeerId, Time};
+use wire::{CellId, Contact, Index, MemberId, PeerId, Time};
 
 use super::Desk;
 use crate::Rare;
-use crate::cell::{Command, Contents, Founding, Promise, Thaw, ThawCommand, tree};
+use crate::cell::{Bond, Command, Contents, Founding, Promise, Report, Thaw, ThawCommand, tree};
 use crate::env::{Net, Quest};
-use crate::message::{Answer, DepositTalk, Message, ThawTalk};
+use crate::message::{Answer, DepositTalk, Message, Petition, ThawTalk};
 use crate::placement::Spread;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
@@ -26,6 +29,10 @@ const HOLDERS: usize = SHED_FLOOR;
 /// Time for a lookup, for each holder to check who asks, and for a copy. Those who are asked again go on where they were.
 const LONGEST_VISIT: Duration = Duration::from_secs(20);
 const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// For founders that have all that they need to answer once more.
+const ROLL_CALL: Duration = Duration::from_secs(2);
+/// How often the custodians that are earlier in line are asked whether they have a thaw of the same ward.
+const COMPARE_EVERY: Duration = Duration::from_secs(15);
 /// Each begins with a lookup and a few handshakes.
 const VISITS_AT_ONCE: usize = 12;
 /// A voter that is online asks more often than this.
@@ -35,7 +42,7 @@ const WITNESSES: usize = 2;
 
 /// Like all that a coordinator holds, it may be lost at any moment.
 #[derive(Default)]
-pub(super) struct Custodian {
+pub(crate) struct Custodian {
     wards: BTreeMap<CellId, Ward>,
     /// For the coordinator to propose.
     pub commands: Vec<Command>,
@@ -44,16 +51,27 @@ pub(super) struct Custodian {
 
 #[derive(Default)]
 struct Ward {
-    /// When it is next visited, or its founders woken.
+    /// When it is next visited, and when its other custodians are next asked.
     due: Time,
+    compare_at: Time,
+    /// An entry of the custodian's own log by which the thaw had begun.
+    begun: Option<Index>,
     visit: Option<Visit>,
     /// Voters that have lately called. They are told of every change, and are the first source of a deposit.
     callers: Vec<(Contact, Time)>,
     holders: Vec<Contact>,
     /// A promise that waits for its log to be deposited.
     offer: Option<(PeerId, Promise)>,
-    /// The last visit found nobody who has the best log, so an equal one will do.
+    /// The last visit found nobody who has the best log, so an equal one will do, or a lesser that has enough promises.
     is_lost: bool,
+    waking: Waking,
+}
+
+/// It goes on beside any later thaw: a successor that is frozen needs its founders all the more.
+#[derive(Default)]
+struct Waking {
+    roster: Index,
+    due: Time,
     woken: Vec<PeerId>,
     tries: u32,
 }
@@ -78,13 +96,20 @@ enum Purpose {
     Offer(PeerId, Box<Promise>),
     Keep,
     Found,
+    /// A successor cannot be taken back, so it is committed only in the moment in which all its founders have answered.
+    RollCall,
+}
+
+impl Purpose {
+    fn wants_seats(&self) -> bool {
+        matches!(self, Self::Found | Self::RollCall)
+    }
 }
 
 impl Custodian {
     pub fn left_in(desk: &Desk) -> Self {
-        let custody = &desk.state.custody;
-        let unwoken = custody.successors.iter().filter(|(_, it)| it.founding.is_some()).map(|(ward, _)| ward);
-        let wards = custody.thaws.keys().chain(unwoken).map(|&ward| (ward, Ward::default()));
+        let begun = Some(desk.group.last_index());
+        let wards = desk.state.custody.wards().map(|ward| (ward, Ward { begun, ..Ward::default() }));
         Self { wards: wards.collect(), ..Self::default() }
     }
 
@@ -98,9 +123,8 @@ impl Custodian {
 
     pub fn on_talk(&mut self, desk: &mut Desk, from: Contact, cell: CellId, talk: ThawTalk) {
         let (now, thaw) = (desk.env.net.now, desk.state.custody.thaws.get(&cell));
-        if !tree::custodians(&desk.env.net.world, cell).contains(&desk.state.id()) {
-            return;
-        }
+        let line = tree::custodians(&desk.env.net.world, cell);
+        let Some(place) = line.iter().position(|&it| it == desk.state.id()) else { return };
         let is_voter = matches!(talk, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. });
         if is_voter || matches!(talk, ThawTalk::Ask) && thaw.is_some_and(|thaw| thaw.knows(from.id)) {
             let fresh = || Ward { due: now + VISIT_EVERY, ..Ward::default() };
@@ -115,15 +139,20 @@ impl Custodian {
             ThawTalk::Begin(_) => {}
             ThawTalk::Promise(promise) => {
                 thaw.filter(|thaw| thaw.takes(from.id, &promise))
-                    .inspect(|it| self.on_promise(cell, it, from.id, promise));
+                    .inspect(|it| self.on_promise(desk, cell, it, from.id, promise));
             }
             ThawTalk::Release { round, member } if thaw.is_some() => {
                 self.submit(cell, ThawCommand::Release { round, voter: (member, from.id) })
             }
-            ThawTalk::Release { .. } => {}
+            ThawTalk::Cede(rival, parcel)
+                if thaw.is_some() && line[place + 1..].contains(&rival) && parcel.to.custodian == line[place] =>
+            {
+                self.submit(cell, ThawCommand::Adopt(parcel))
+            }
+            ThawTalk::Release { .. } | ThawTalk::Cede(..) => {}
             ThawTalk::Held { image, seat } => {
                 if let Some(visit) = self.visit_to(cell, from).filter(|visit| visit.contents.image == image) {
-                    let is_wanted = seat.is_some_and(|seat| seat.0 != 0) == matches!(visit.purpose, Purpose::Found);
+                    let is_wanted = seat.is_some_and(|seat| seat.0 != 0) == visit.purpose.wants_seats();
                     let is_new =
                         visit.held.iter().all(|held| held.0.id != from.id && (seat.is_none() || held.1 != seat));
                     visit.held.extend((is_wanted && is_new).then_some((from, seat)));
@@ -140,7 +169,9 @@ impl Custodian {
             ThawTalk::Woken => {
                 let is_founder = |it: &Founding| it.founders.iter().any(|(_, founder)| founder.id == from.id);
                 let ward = self.wards.get_mut(&cell).filter(|_| founding(desk, cell).is_some_and(is_founder));
-                ward.filter(|ward| !ward.woken.contains(&from.id)).into_iter().for_each(|it| it.woken.push(from.id));
+                if let Some(woken) = ward.map(|ward| &mut ward.waking.woken).filter(|it| !it.contains(&from.id)) {
+                    woken.push(from.id);
+                }
             }
         }
         self.wake = now;
@@ -150,24 +181,45 @@ impl Custodian {
         self.wards.get_mut(&cell)?.visit.as_mut().filter(|visit| visit.near.iter().any(|near| near.id == peer.id))
     }
 
-    /// Its voter repeats it until it is held.
-    fn on_promise(&mut self, cell: CellId, thaw: &Thaw, voter: PeerId, promise: Box<Promise>) {
+    /// Its voter repeats it until it is held, and for as long as the best log is lost.
+    fn on_promise(&mut self, desk: &Desk, cell: CellId, thaw: &Thaw, voter: PeerId, promise: Box<Promise>) {
         let Some(ward) = self.wards.get_mut(&cell) else { return };
         let (rank, best) = (Some(promise.manifest.rank), thaw.best.as_ref().map(|best| best.rank));
-        if rank > best || rank == best && ward.is_lost {
+        let would_serve = rank == best || thaw.is_enough_for(&promise.manifest, desk.env.planted);
+        if rank > best || ward.is_lost && would_serve {
+            // The voter may not stay until a vain search has ended.
+            ward.visit.take_if(|it| ward.is_lost && it.held.is_empty() && !matches!(it.purpose, Purpose::Offer(..)));
             if ward.visit.is_none() && ward.offer.as_ref().is_none_or(|(_, it)| rank > Some(it.manifest.rank)) {
                 ward.offer = Some((voter, *promise));
             }
-        } else if !thaw.promised.contains(&(promise.member, voter)) {
+        } else if !thaw.holds((promise.member, voter)) {
             self.submit(cell, ThawCommand::Promise { voter, promise, is_deposited: false });
         }
     }
 
     fn report(&self, desk: &mut Desk, ward: CellId, askers: &[Contact]) {
-        let report = desk.state.custody.report(ward, desk.env.planted);
-        let wants_log = self.wards.get(&ward).is_some_and(|ward| ward.is_lost);
+        let (mut report, known) = (desk.state.custody.report(ward, desk.env.planted), self.wards.get(&ward));
+        let is_known_to_all = || known.and_then(|it| it.begun).is_some_and(|begun| desk.group.all_voters_have(begun));
+        if tree::is_in_a_ring(ward, desk.state.id()) && !is_known_to_all() {
+            // The round is that of the thaw, which nobody is bound by yet. So this frees only those who are free.
+            report.thaw.take_if(|thaw| thaw.promised.is_empty());
+        }
+        let wants_log = known.is_some_and(|ward| ward.is_lost);
         for asker in askers {
             desk.env.net.answer(asker, desk.state.id(), Answer::Thaw { ward, report: report.clone(), wants_log });
+        }
+    }
+
+    /// A custodian that is earlier in line has reported. Two thaws might each stay short of a quorum, so ours gives way.
+    pub fn on_rival(&mut self, desk: &Desk, rival: CellId, cell: CellId, report: &Report) {
+        let custody = &desk.state.custody;
+        let has_won = custody.thaws.get(&cell).is_some_and(|thaw| thaw.winner(desk.env.planted).is_some());
+        if let Some(parcel) =
+            custody.parcels.get(&cell).filter(|it| it.to.custodian == rival && it.is_delivered(report))
+        {
+            self.submit(cell, ThawCommand::Delivered(parcel.to));
+        } else if report.thaw.is_some() && custody.may_cede(cell) && !has_won {
+            self.submit(cell, ThawCommand::Cede(Bond { custodian: rival, round: report.round }));
         }
     }
 
@@ -176,8 +228,12 @@ impl Custodian {
         let (now, thaw) = (desk.env.net.now, desk.state.custody.thaws.get(&cell));
         tracing::debug!(cell = cell.0, report = ?desk.state.custody.report(cell, desk.env.planted), "custody");
         let ward = self.wards.entry(cell).or_insert_with(|| Ward { due: now + VISIT_EVERY, ..Ward::default() });
-        if thaw.map_or(ward.tries == 0, |thaw| thaw.winner(desk.env.planted).is_some()) {
+        ward.begun = thaw.map(|_| ward.begun.unwrap_or(desk.group.applied()));
+        if thaw.is_some_and(|thaw| thaw.winner(desk.env.planted).is_some()) {
             ward.due = now;
+        }
+        if desk.state.custody.parcels.contains_key(&cell) {
+            ward.compare_at = now;
         }
         let callers = ward.callers(now);
         self.report(desk, cell, &callers);
@@ -188,7 +244,12 @@ impl Custodian {
         if let Some(visit) =
             self.wards.get_mut(&cell).and_then(|ward| ward.visit.as_mut()).filter(|it| it.near.is_empty())
         {
-            visit.near = Spread::default().choose(net.candidates(cell, closest), overlay::CLOSEST);
+            let has_room = |peer| net.world.admission.has_room(peer, closest.iter().copied());
+            // A lookup never finds the peer that makes it.
+            let closest = Vec::from_iter(closest.iter().copied().chain(has_room(net.me).then_some(net.me)));
+            let mut candidates = net.candidates(cell, &closest);
+            candidates.retain(|it| closest.contains(&it.peer) || has_room(it.peer));
+            visit.near = Spread::default().choose(candidates, overlay::CLOSEST);
             (visit.next, self.wake) = (net.now, net.now);
         }
     }
@@ -202,23 +263,28 @@ impl Custodian {
         let mut visits = self.wards.values().filter(|ward| ward.visit.is_some()).count();
         let (commands, mut wake) = (&mut self.commands, Time::NEVER);
         self.wards.retain(|&cell, ward| {
-            let command = if let Some(thaw) = desk.state.custody.thaws.get(&cell) {
-                // Somebody is waiting for the others, and will not stay for long.
-                let is_routine = ward.offer.is_none() && thaw.winner(desk.env.planted).is_none();
-                let may_visit = visits < if is_routine { VISITS_AT_ONCE / 3 } else { VISITS_AT_ONCE };
-                let was_idle = ward.visit.is_none();
-                let command = ward.tend_thaw(desk, cell, thaw, may_visit);
-                visits += usize::from(was_idle && ward.visit.is_some());
-                command
-            } else if let Some(founding) = founding(desk, cell) {
-                ward.wake_founders(desk, cell, founding)
-            } else {
+            let mut submit = |command: Option<_>| commands.extend(command.map(|it| Command::Thaw(cell, it)));
+            let (custody, founding) = (&desk.state.custody, founding(desk, cell));
+            if let Some(founding) = founding {
+                submit(ward.wake_founders(desk, cell, founding));
+                wake = wake.min(ward.waking.due);
+            }
+            wake = wake.min(ward.compare(desk, cell));
+            let Some(thaw) = custody.thaws.get(&cell) else {
+                (ward.visit, ward.offer, ward.is_lost) = (None, None, false);
+                if founding.is_some() || custody.parcels.contains_key(&cell) {
+                    ward.due = now + VISIT_EVERY;
+                }
                 // Its first command may be on its way.
-                ward.visit = None;
                 wake = wake.min(ward.due.max(now + ASK_AGAIN));
                 return now < ward.due;
             };
-            commands.extend(command.map(|command| Command::Thaw(cell, command)));
+            // Somebody is waiting for the others, and will not stay for long.
+            let is_routine = ward.offer.is_none() && thaw.winner(desk.env.planted).is_none();
+            let may_visit = visits < if is_routine { VISITS_AT_ONCE / 3 } else { VISITS_AT_ONCE };
+            let was_idle = ward.visit.is_none();
+            submit(ward.tend_thaw(desk, cell, thaw, may_visit));
+            visits += usize::from(was_idle && ward.visit.is_some());
             let due = if ward.offer.is_some() || ward.due <= now { now + ASK_AGAIN } else { ward.due };
             wake = wake.min(ward.visit.as_ref().map_or(due, |visit| visit.next.min(visit.until)));
             true
@@ -237,9 +303,26 @@ impl Ward {
         self.callers.iter().filter(|&&(_, at)| now - at < CALLER_LASTS).map(|&(caller, _)| caller).collect()
     }
 
+    /// Asks the custodians that are earlier in line how they stand, and sends on what has been ceded. Returns when it next will.
+    fn compare(&mut self, desk: &mut Desk, cell: CellId) -> Time {
+        let (now, own, parcel) = (desk.env.net.now, desk.state.id(), desk.state.custody.parcels.get(&cell));
+        if now >= self.compare_at {
+            self.compare_at = now + COMPARE_EVERY;
+            if let Some(parcel) = parcel {
+                let talk = ThawTalk::Cede(own, Box::new(parcel.clone()));
+                desk.env.petition(parcel.to.custodian, Petition::Thaw(cell, talk));
+            }
+            if parcel.is_some() || desk.state.custody.may_cede(cell) {
+                for rival in tree::custodians(&desk.env.net.world, cell).into_iter().take_while(|&it| it != own) {
+                    desk.env.petition(rival, Petition::Thaw(cell, ThawTalk::Ask));
+                }
+            }
+        }
+        self.compare_at
+    }
+
     fn tend_thaw(&mut self, desk: &mut Desk, cell: CellId, thaw: &Thaw, may_visit: bool) -> Option<ThawCommand> {
         let (now, has_won) = (desk.env.net.now, thaw.winner(desk.env.planted).is_some());
-        (self.tries, self.woken) = Default::default();
         if self.visit.is_some() {
             return self.continue_visit(desk, cell, thaw);
         }
@@ -256,9 +339,7 @@ impl Ward {
             (_, None) => return Some(ThawCommand::CallOff(thaw.round())),
         };
         desk.env.net.look_up(Quest::Founders { parent: desk.state.id(), child: cell });
-        let ((near, asked, willing, held, witnesses, rounds), until) = (Default::default(), now + LONGEST_VISIT);
-        self.visit =
-            Some(Visit { purpose, contents, near, asked, willing, held, witnesses, rounds, next: until, until });
+        self.visit = Some(Visit::new(purpose, contents, now + LONGEST_VISIT));
         None
     }
 
@@ -269,12 +350,11 @@ impl Ward {
             self.visit = None;
             return Some(ThawCommand::CallOff(thaw.round()));
         }
-        let wanted = if matches!(visit.purpose, Purpose::Found) { GROUP_SIZE } else { HOLDERS };
-        let is_enough = visit.held.len() >= HOLDERS;
+        let (wanted, is_enough) = (visit.wanted(), visit.held.len() >= HOLDERS);
         if visit.held.len() < wanted && now < visit.until && !(is_enough && visit.rounds > 1 && now >= visit.next) {
             if now >= visit.next {
                 let sources = callers.into_iter().chain(self.holders.iter().copied()).collect();
-                visit.ask(&mut desk.env.net, desk.state.id(), cell, wanted, sources);
+                visit.ask(&mut desk.env.net, desk.state.id(), cell, sources);
             }
             return None;
         }
@@ -289,14 +369,29 @@ impl Ward {
             self.due = now + if self.is_lost && !is_held { VISIT_EVERY * 10 } else { ASK_AGAIN };
         }
         match purpose {
+            // Its voter offers it again, and the copies go on where they were.
+            Purpose::Offer(..) if !is_enough => None,
             Purpose::Offer(voter, promise) => {
-                self.is_lost &= !is_held;
-                is_held.then_some(ThawCommand::Promise { voter, promise, is_deposited: true })
+                self.is_lost = false;
+                Some(match thaw.best.as_ref().is_some_and(|best| best.rank > promise.manifest.rank) {
+                    true => ThawCommand::FallBack(Box::new(promise.manifest)),
+                    false => ThawCommand::Promise { voter, promise, is_deposited: true },
+                })
             }
-            Purpose::Found if is_enough => {
-                let founders = held.iter().filter_map(|&(founder, seat)| Some((seat?, founder))).collect();
+            Purpose::RollCall if held.len() >= wanted => {
+                let mut founders: Vec<_> = held.iter().filter_map(|&(founder, seat)| Some((seat?, founder))).collect();
+                // They are recruited later, as learners.
+                let withheld = desk.env.net.withheld(&founders, |(_, founder)| founder.id);
+                founders.retain(|founder| !withheld.contains(founder));
                 Some(ThawCommand::Decide { image: contents.image, founders })
             }
+            Purpose::Found | Purpose::RollCall if is_enough => {
+                let roll_call = Visit::new(Purpose::RollCall, contents, now + ROLL_CALL);
+                let visit = self.visit.insert(Visit { near: self.holders.clone(), ..roll_call });
+                visit.ask(&mut desk.env.net, desk.state.id(), cell, self.holders.clone());
+                None
+            }
+            Purpose::RollCall => None,
             Purpose::Found | Purpose::Keep => {
                 // The last promise may have come during the visit.
                 if is_enough && thaw.winner(desk.env.planted).is_some() {
@@ -309,24 +404,29 @@ impl Ward {
     }
 
     fn wake_founders(&mut self, desk: &mut Desk, cell: CellId, founding: &Founding) -> Option<ThawCommand> {
-        let (now, custodian) = (desk.env.net.now, desk.state.id());
-        (self.visit, self.offer) = (None, None);
-        if now < self.due {
+        let (now, custodian, callers) = (desk.env.net.now, desk.state.id(), self.callers(desk.env.net.now));
+        if self.waking.roster != founding.roster {
+            self.waking = Waking { roster: founding.roster, ..Waking::default() };
+        }
+        let Waking { due, woken, tries, .. } = &mut self.waking;
+        if now < *due {
             return None;
         }
-        (self.due, self.tries) = (now + (ASK_AGAIN * (self.tries + 1)).min(VISIT_EVERY), self.tries + 1);
-        let route = desk.env.routes.vouched(now, cell);
-        let is_running = route.is_some_and(|hint| hint.roster >= founding.roster && hint.coordinator.is_some());
-        if is_running || self.woken.len() == founding.founders.len() {
+        (*due, *tries) = (now + (ASK_AGAIN * (*tries + 1)).min(VISIT_EVERY), *tries + 1);
+        // A founder is needed until it has woken, or the successor has committed a roster without it.
+        let later = desk.env.routes.vouched(now, cell).filter(|hint| hint.roster > founding.roster);
+        let founders = founding.founders.iter().map(|&(_, founder)| founder);
+        let is_needed = |it: &Contact| !woken.contains(&it.id) && later.is_none_or(|hint| hint.names(it.id));
+        let needed: Vec<_> = founders.clone().filter(is_needed).collect();
+        if needed.is_empty() {
             desk.env.net.rare(cell, Rare::Thawed);
             return Some(ThawCommand::Settle(founding.roster));
         }
-        if self.tries > 1 {
+        if *tries > 1 {
             desk.env.routes.warm(&mut desk.env.net, cell);
         }
-        let founders = founding.founders.iter().map(|&(_, founder)| founder);
-        let sources: Vec<_> = founders.clone().chain(self.callers(now)).collect();
-        for founder in founders.filter(|founder| !self.woken.contains(&founder.id)) {
+        let sources: Vec<_> = founders.chain(callers).collect();
+        for founder in needed {
             let wake = DepositTalk::Wake { founding: founding.clone(), sources: sources.clone() };
             desk.env.net.send(&founder, Message::Deposit { ward: cell, custodian, talk: Box::new(wake) });
         }
@@ -335,17 +435,30 @@ impl Ward {
 }
 
 impl Visit {
+    fn new(purpose: Purpose, contents: Contents, until: Time) -> Self {
+        let (near, asked, willing, held, witnesses, rounds) = Default::default();
+        Self { purpose, contents, near, asked, willing, held, witnesses, rounds, next: until, until }
+    }
+
+    fn wanted(&self) -> usize {
+        match self.purpose {
+            Purpose::Offer(..) | Purpose::Keep => HOLDERS,
+            Purpose::Found => GROUP_SIZE,
+            Purpose::RollCall => self.near.len(),
+        }
+    }
+
     /// Every other round it asks more peers, in the place of any that are gone or full. Only the first round trusts that
     /// the known sources will do.
-    fn ask(&mut self, net: &mut Net, custodian: CellId, ward: CellId, wanted: usize, mut sources: Vec<Contact>) {
+    fn ask(&mut self, net: &mut Net, custodian: CellId, ward: CellId, mut sources: Vec<Contact>) {
         if self.rounds.is_multiple_of(2) {
-            self.asked = self.near.len().min(self.asked + wanted.saturating_sub(self.willing.len()));
+            self.asked = self.near.len().min(self.asked + self.wanted().saturating_sub(self.willing.len()));
         }
         let asked = &self.near[..self.asked];
         sources.extend(if self.rounds > 0 || sources.is_empty() { &self.near[..] } else { &[] });
         sources.sort_by_key(|source| source.id);
         sources.dedup_by_key(|source| source.id);
-        let seat = matches!(self.purpose, Purpose::Found);
+        let seat = self.purpose.wants_seats();
         for holder in asked.iter().filter(|near| self.held.iter().all(|(holder, _)| holder.id != near.id)) {
             let hold = DepositTalk::Hold { contents: self.contents.clone(), sources: sources.clone(), seat };
             net.send(holder, Message::Deposit { ward, custodian, talk: Box::new(hold) });

@@ -107,7 +107,7 @@ pub(crate) struct Coordinator {
     crossings: Map<PlayerId, Crossing>,
     errands: Errands,
     births: Map<CellId, Birth>,
-    custodian: Custodian,
+    pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
     warm_at: Time,
     /// A much stronger peer is on its way into the group.
@@ -456,8 +456,9 @@ impl Coordinator {
                     desk.env.net.answer(&asker, self.cell, Answer::Audit(tag, Box::new(desk.state.audit())))
                 }
                 Question::Snapshot(tag) => {
-                    let snapshot = Box::new(Snapshot::of(self.cell, desk.group));
-                    desk.env.net.answer(&asker, self.cell, Answer::Snapshot(tag, snapshot))
+                    if let Some(snapshot) = Snapshot::of(self.cell, desk.group) {
+                        desk.env.net.answer(&asker, self.cell, Answer::Snapshot(tag, Box::new(snapshot)))
+                    }
                 }
                 Question::Knock { login, asked, roster } => self.welcome(desk, asker, login, asked, roster),
                 Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),

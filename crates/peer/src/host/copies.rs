@@ -34,8 +34,9 @@ impl Host {
     pub fn serve_copy(&self, net: &mut Net, to: Contact, cell: CellId, serial: Tag, outline: &Outline) {
         if let Some(replica) = self.replicas.get(&cell).filter(|replica| may_show(replica))
             && (to.id == net.me.id || has_room(net))
+            && let Some(snapshot) = Snapshot::of(cell, &replica.group)
         {
-            let patch = Patch::of(&encode(&Snapshot::of(cell, &replica.group)), outline);
+            let patch = Patch::of(&encode(&snapshot), outline);
             let answer = Message::Answer(cell, Answer::Copy(serial, Box::new(patch)));
             net.send_as(Class::Repair, &to, answer, Blob::default());
         }

@@ -38,8 +38,6 @@ pub(crate) use self::orphans::{Aside, aside_key};
 use self::orphans::{ORPHANED, is_needed_at_once};
 pub(crate) use self::poll::FormerCells;
 use self::poll::{Objectors, Polling};
-#[cfg(test)]
-pub(crate) use self::promises::Bond;
 use self::promises::{Promises, bond_key};
 pub(crate) use self::replica::diverged_key;
 use self::replica::{Fate, Replica};
@@ -254,7 +252,8 @@ impl Host {
     pub fn knows_promiser(&self, from: PeerId, message: &Message) -> bool {
         let Message::Petition(custodian, Petition::Thaw(ward, _)) = message else { return false };
         let state = self.replicas.get(custodian).and_then(|replica| replica.state());
-        state.and_then(|state| state.custody.thaws.get(ward)).is_some_and(|thaw| thaw.knows(from))
+        let thaw = state.and_then(|state| state.custody.thaws.get(ward));
+        message.speaks_for() == Some(*ward) && thaw.is_some_and(|thaw| thaw.knows(from))
     }
 
     pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {

@@ -12,11 +12,10 @@ use std::time::Duration;
 
 use group::{Doubt, Group};
 use link::Condition;
-use serde::{Deserialize, Serialize};
 use wire::{Blob, CellId, ChunkRef, Time, encode};
 
 use super::Host;
-use crate::cell::{Contents, Manifest, Progress, Promise, Report, Round, quorum, tree};
+use crate::cell::{Applied, Bond, Contents, Manifest, Progress, Promise, Report, State, quorum, tree};
 use crate::env::{Env, Net, Quest};
 use crate::friends::is_online;
 use crate::message::{Petition, ThawTalk};
@@ -36,13 +35,6 @@ const EAGER: Duration = Duration::from_secs(30);
 
 pub(crate) fn bond_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.start + 2 }
-}
-
-/// To whom a replica has promised.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Bond {
-    custodian: CellId,
-    round: Round,
 }
 
 #[derive(Default)]
@@ -144,8 +136,14 @@ impl Host {
         if self.replicas.contains_key(&cell) && self.promises.0.contains_key(&cell) {
             self.touch(cell);
         }
-        let is_in_line = tree::custodians(&env.net.world, cell).contains(&custodian);
-        let Some(inquiry) = self.promises.0.get_mut(&cell).filter(|_| is_in_line) else { return };
+        let line = tree::custodians(&env.net.world, cell);
+        let Some(place) = line.iter().position(|&it| it == custodian) else { return };
+        for &later in &line[place + 1..] {
+            if let Some(replica) = self.touch(later).filter(|replica| replica.is_coordinating_awake()) {
+                replica.coordinate(env, |it, desk| it.custodian.on_rival(desk, custodian, cell, &report));
+            }
+        }
+        let Some(inquiry) = self.promises.0.get_mut(&cell) else { return };
         inquiry.reports.retain(|(from, ..)| *from != custodian);
         inquiry.reports.push((custodian, report.clone(), now));
         let Some(group) = self.replicas.get_mut(&cell).map(|replica| &mut replica.group) else { return };
@@ -153,6 +151,12 @@ impl Host {
         let would_promise = report.thaw.is_some() && inquiry.should_promise(env, cell, group);
         match &mut inquiry.bound {
             Some(bound) if bound.bond.custodian != custodian => {}
+            Some(bound) if let Some(to) = report.moved(group.me(), bound.bond.round) => {
+                tracing::info!(cell = cell.0, custodian = to.custodian.0, "a promise has been passed on");
+                env.disk.edit(Edit::Put(bond_key(cell), encode(&to)));
+                (bound.bond, bound.written, bound.is_held) = (to, env.disk.next(), false);
+                (inquiry.since, inquiry.next) = (now, now);
+            }
             Some(bound) if report.frees(group.me(), group.roster().index, bound.bond.round) => {
                 let slot = bond_key(cell).slot;
                 env.disk.edit(Edit::Erase { shelf: cell.0, slots: slot..slot + 1 });
@@ -163,7 +167,7 @@ impl Host {
                 (inquiry.bound, inquiry.since, inquiry.next) = (None, now, now);
             }
             Some(bound) => (bound.is_held, bound.wants_log) = (report.holds(group.me()), wants_log),
-            None if would_promise => {
+            None if would_promise && !holds_an_ancestor(env, cell, group) => {
                 let bond = Bond { custodian, round: report.round };
                 tracing::info!(
                     cell = cell.0,
@@ -180,7 +184,19 @@ impl Host {
 }
 
 fn can_resume(net: &Net, group: &Group) -> bool {
-    group.can_resume(|peer| is_online(net, peer))
+    group.can_resume(net.now, |peer| is_online(net, peer))
+}
+
+/// Such a cell must not wait for that ancestor in its turn. The whole log counts, since the thaw may have been committed
+/// without this member's knowing.
+fn holds_an_ancestor(env: &Env, cell: CellId, group: &Group) -> bool {
+    let world = &env.net.world;
+    if !tree::custodians(world, cell).iter().any(|&above| tree::custodians(world, above).contains(&cell)) {
+        return false;
+    }
+    let state =
+        State::replay(env.game, world, env.planted, group.checkpoint(), group.entries(), &mut Applied::default());
+    state.is_none_or(|state| state.custody.wards().any(|ward| tree::is_in_a_ring(ward, cell)))
 }
 
 /// A custodian whose voters are all the ward's would freeze with it, and leave it bound. That is so among friends.

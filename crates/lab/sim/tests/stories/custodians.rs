@@ -1,0 +1,339 @@
+//! Thaws that go wrong halfway: the custodian, the holders of the log or the successor's founders fail too.
+
+use std::time::Duration;
+
+use driftmoor_sim::{Sim, Verdict};
+use peer::hostile::Lie;
+use peer::{Rare, stored};
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::{CellId, Lane, MemberId, Time};
+
+use crate::telling::{Telling, secs};
+use crate::thaws::{MIDDLE, ROOT, power_cut, shared, visit, wards_of_root};
+
+/// The slot in which a founder keeps its seat.
+const PREPARED_SEAT: u64 = 8;
+
+/// Nine cells, and the child of the root that has the fewest voters in common with its custodians.
+fn world() -> (Sim, CellId) {
+    let shape = "duration = '1500s'\npeers.online = 45\nworld.cells_per_peer = 0.2\nworld.thaws = true";
+    let mut sim = Sim::story(&format!("{shape}\nplayers.zipf = 0\nplayers.actions_per_s = 0.2"));
+    sim.run_for(secs(10));
+    let children = (1..9).map(CellId).filter(|&cell| cell != MIDDLE);
+    let cell = children.min_by_key(|&cell| shared(&sim, cell, ROOT) + shared(&sim, cell, MIDDLE)).unwrap();
+    (sim, cell)
+}
+
+fn runs(sim: &mut Sim, cell: CellId) -> bool {
+    sim.coordinator(cell).is_some_and(|coordinator| sim.is_running(coordinator))
+}
+
+fn kill(sim: &mut Sim, peers: &[PeerNo]) {
+    peers.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+}
+
+fn restart(sim: &mut Sim, peers: &[PeerNo]) {
+    peers.iter().for_each(|peer| sim.restart(*peer));
+}
+
+fn group_at(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<(MemberId, stored::Group)> {
+    sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value))
+}
+
+fn voters_at(sim: &Sim, peer: PeerNo, cell: CellId) -> Vec<PeerNo> {
+    group_at(sim, peer, cell).unwrap().1.voters.iter().map(|(_, voter)| sim.number(*voter)).collect()
+}
+
+/// All voters of the cell's custodians go for good, but for its own.
+fn lose_custodians(sim: &mut Sim, cell: CellId) {
+    sim.judge();
+    let (own, mut lost) = (sim.voters(cell), [sim.voters(ROOT), sim.voters(MIDDLE)].concat());
+    lost.retain(|peer| !own.contains(peer));
+    lost.sort();
+    lost.dedup();
+    power_cut(sim, &lost);
+    sim.run_for(secs(5));
+    assert!(!runs(sim, ROOT) && !runs(sim, MIDDLE), "the scene is not set");
+}
+
+/// Five voters have promised by turns, and the sixth has just started. Returns the old voters.
+fn begin_thaw(sim: &mut Sim, cell: CellId) -> Vec<PeerNo> {
+    let old = sim.voters(cell);
+    power_cut(sim, &old[..5]);
+    sim.run_for(secs(40));
+    power_cut(sim, &old[5..]);
+    sim.restart(old[0]);
+    sim.run_for(secs(40));
+    sim.restart(old[1]);
+    old
+}
+
+#[test]
+fn a_snapshot_shows_no_member_id_of_a_cell_or_of_its_wards() {
+    let (mut sim, cell) = world();
+    let asker = sim.peers().find(|peer| [cell, ROOT].iter().all(|it| !sim.voters(*it).contains(peer))).unwrap();
+    let spare = sim.voters(ROOT).into_iter().find(|voter| !sim.voters(cell).contains(voter)).unwrap();
+    power_cut(&mut sim, &[spare]);
+    begin_thaw(&mut sim, cell);
+    let (mut snapshots, mut ids) = (Vec::new(), Vec::new());
+    for _ in 0..10 {
+        let api::Reply::Read { data, .. } = sim.ask(asker, |tag| api::Request::Snapshot { tag, cell: ROOT }) else {
+            panic!("no snapshot")
+        };
+        snapshots.push(data.0);
+        ids.extend(sim.peers().flat_map(|peer| [cell, ROOT].map(|it| Some(group_at(&sim, peer, it)?.0))).flatten());
+        sim.run_for(secs(4));
+    }
+    assert!(runs(&mut sim, cell), "the scene is not set");
+    ids.sort();
+    ids.dedup();
+    ids.retain(|id| snapshots.iter().any(|snapshot| snapshot.windows(8).any(|it| it == id.0.to_le_bytes())));
+    assert_eq!(ids, []);
+}
+
+#[test]
+fn a_peer_without_a_seat_cannot_dismiss_a_frozen_cells_members_though_it_knows_their_ids() {
+    let (mut sim, cell) = world();
+    let voters = sim.voters(cell);
+    let liar = sim.peers().find(|peer| !voters.contains(peer)).unwrap();
+    kill(&mut sim, &voters[..5]);
+    sim.run_for(secs(5));
+    let members: Vec<_> =
+        voters[5..].iter().map(|&it| (group_at(&sim, it, cell).unwrap().0, sim.contact(it))).collect();
+    for _ in 0..25 {
+        members.iter().for_each(|&(id, host)| sim.tamper(liar, |peer| peer.lie(host, cell, Lie::Dismiss(id))));
+        sim.run_for(secs(1));
+    }
+    assert!(voters.iter().all(|voter| !sim.shelf(*voter, cell).is_empty()));
+}
+
+#[test]
+fn a_majority_that_never_promised_needs_no_custodian_though_it_has_rebooted() {
+    let (mut sim, cell) = world();
+    let voters = sim.voters(cell);
+    power_cut(&mut sim, &voters[..5]);
+    sim.run_for(secs(40));
+    lose_custodians(&mut sim, cell);
+    restart(&mut sim, &voters[..5]);
+    sim.within(15, "the cell resumes", |sim| runs(sim, cell));
+}
+
+/// For all that they can tell, the other four have promised too, and the cell has a successor.
+#[test]
+#[should_panic(expected = "known issue 21: a majority waits for its custodian")]
+fn with_thaws_a_bare_majority_resumes_without_the_custodian_that_some_of_it_promised_to() {
+    let (mut sim, cell) = world();
+    let voters = sim.voters(cell);
+    kill(&mut sim, &voters[..5]);
+    sim.run_for(secs(40));
+    lose_custodians(&mut sim, cell);
+    sim.restart(voters[0]);
+    assert!(sim.run_until(secs(60), |sim| runs(sim, cell)), "known issue 21: a majority waits for its custodian");
+}
+
+/// Most founders lose power just before they are woken, and the rest promise. Then all come back but one that had woken.
+#[test]
+fn founders_are_woken_however_late_they_come_back() {
+    for away in [10, 40] {
+        let (mut sim, cell) = world();
+        let old = group_at(&sim, sim.voters(cell)[0], cell).unwrap().1.index;
+        begin_thaw(&mut sim, cell);
+        let has_woken = |sim: &Sim, peer| group_at(sim, peer, cell).is_some_and(|(_, group)| group.index > old);
+        sim.within(60, "a founder wakes", |sim| sim.peers().any(|peer| has_woken(sim, peer)));
+        let first = sim.peers().find(|peer| has_woken(&sim, *peer)).unwrap();
+        let mut founders = voters_at(&sim, first, cell);
+        let majority = founders.len() / 2 + 1;
+        founders.retain(|founder| !has_woken(&sim, *founder));
+        power_cut(&mut sim, &founders[..majority]);
+        sim.run_for(secs(away));
+
+        let down: Vec<_> = sim.peers().filter(|peer| !sim.is_running(*peer)).collect();
+        power_cut(&mut sim, &[first]);
+        restart(&mut sim, &down);
+        sim.within(90, "the successor runs", |sim| runs(sim, cell));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn founders_that_vanish_after_offering_their_seats_are_not_counted_on() {
+    let (mut sim, cell) = world();
+    let old = begin_thaw(&mut sim, cell);
+    let (mut offered, mut lost) = (Vec::<(PeerNo, Time)>::new(), Vec::new());
+    sim.within(60, "five founders offer their seats", |sim| {
+        for peer in sim.peers().filter(|peer| sim.shelf(*peer, cell).iter().any(|(key, _)| key.slot == PREPARED_SEAT)) {
+            if offered.len() < 5 && offered.iter().all(|(known, _)| *known != peer) {
+                offered.push((peer, sim.now()));
+            }
+        }
+        for &(peer, at) in &offered {
+            if sim.is_running(peer) && sim.now() - at >= Duration::from_millis(10) {
+                power_cut(sim, &[peer]);
+                lost.push(peer);
+            }
+        }
+        lost.len() == 5
+    });
+    sim.run_for(secs(30));
+    let back: Vec<_> = old.into_iter().filter(|voter| !sim.is_running(*voter) && !lost.contains(voter)).collect();
+    restart(&mut sim, &back);
+    sim.within(90, "the cell resumes", |sim| runs(sim, cell));
+    sim.assert_promises_kept();
+}
+
+/// Four voters of each would wait for the other. Then one of each that has not promised goes for good.
+#[test]
+fn the_root_and_the_middle_cell_never_wait_for_each_other() {
+    for (first, second) in [(MIDDLE, ROOT), (ROOT, MIDDLE)] {
+        let (mut sim, _) = world();
+        let apart = |sim: &Sim, cell, other| {
+            let mut voters = sim.voters(cell);
+            voters.sort_by_key(|voter| sim.voters(other).contains(voter));
+            voters
+        };
+        let of_first = apart(&sim, first, second);
+        kill(&mut sim, &of_first[..5]);
+        sim.run_for(secs(40));
+        sim.judge();
+        let of_second = apart(&sim, second, first);
+        kill(&mut sim, &of_second[..5]);
+        sim.run_for(secs(14));
+        restart(&mut sim, &of_first[..5]);
+        sim.within(10, "the first resumes", |sim| runs(sim, first));
+        sim.run_for(secs(8));
+        kill(&mut sim, &of_first[..1]);
+        sim.run_for(secs(20));
+        restart(&mut sim, &of_second[1..5]);
+        sim.within(90, "both resume", |sim| runs(sim, first) && runs(sim, second));
+        sim.assert_promises_kept();
+    }
+}
+
+/// Four voters go, and two more when two of the first have been shed, which leaves three of seven. One of the first then
+/// comes back, with its roster of nine, and is all that they lack.
+#[test]
+fn a_voter_with_an_outdated_roster_is_released_for_the_majority_that_needs_it() {
+    let (mut sim, cell) = world();
+    let coordinator = sim.coordinator(cell).unwrap();
+    let mut followers = voters_at(&sim, coordinator, cell);
+    followers.retain(|voter| *voter != coordinator);
+    kill(&mut sim, &followers[..4]);
+    sim.within(10, "two are shed", |sim| voters_at(sim, coordinator, cell).len() == 7);
+    kill(&mut sim, &followers[4..7]);
+    sim.run_for(secs(40));
+    let voters = voters_at(&sim, coordinator, cell);
+    let outdated = *followers[..4].iter().find(|voter| voters.contains(voter)).unwrap();
+    sim.restart(outdated);
+    sim.run_for(secs(30));
+    assert!(voters.len() == 7 && voters_at(&sim, outdated, cell).len() == 9, "the scene is not set");
+
+    sim.restart(followers[4]);
+    sim.within(20, "four of seven resume", |sim| runs(sim, cell));
+    sim.assert_promises_kept();
+}
+
+/// So many promise to the root. While that is frozen, the first four promise to the middle cell. Returns the voters.
+fn split_promises(sim: &mut Sim, cell: CellId, to_the_root: usize) -> Vec<PeerNo> {
+    let voters = sim.voters(cell);
+    let (gone, left) = voters.split_at(voters.len() - to_the_root);
+    kill(sim, gone);
+    sim.run_for(secs(40));
+    kill(sim, left);
+    sim.run_for(secs(20));
+    sim.judge();
+    let mut of_root = sim.voters(ROOT);
+    of_root.sort_by_key(|voter| sim.voters(MIDDLE).contains(voter));
+    kill(sim, &of_root[..5]);
+    restart(sim, &voters[..4]);
+    sim.run_for(secs(60));
+    kill(sim, &voters[..4]);
+    restart(sim, &of_root[..5]);
+    voters
+}
+
+#[test]
+fn promises_to_two_custodians_count_together() {
+    let (mut sim, cell) = world();
+    let voters = split_promises(&mut sim, cell, 4);
+    sim.within(120, "the cell is thawed", |sim| runs(sim, cell));
+    restart(&mut sim, &voters);
+    sim.run_for(secs(30));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_voter_follows_its_ceded_promise_and_is_released_there() {
+    let (mut sim, cell) = world();
+    let voters = split_promises(&mut sim, cell, 1);
+    sim.run_for(secs(60));
+    assert!(wards_of_root(&mut sim).contains(&(cell, 5)));
+    restart(&mut sim, &voters[..5]);
+    sim.within(20, "the bare majority resumes", |sim| runs(sim, cell));
+    assert!(!sim.has_taken(Rare::Thawed, Time(0)));
+    sim.assert_promises_kept();
+}
+
+/// Seven voters miss the last entry. The two who have it promise, and are lost with all who hold their log.
+#[test]
+fn a_lesser_log_serves_if_the_best_is_lost_and_enough_voters_had_no_more() {
+    let (mut sim, cell) = world();
+    let coordinator = sim.coordinator(cell).unwrap();
+    let player = sim.peers().find(|peer| sim.cell_of(*peer) == Some(cell)).unwrap();
+    let mut others = sim.voters(cell);
+    others.retain(|voter| *voter != coordinator);
+    others.sort_by_key(|voter| *voter == player);
+    kill(&mut sim, &others[..7]);
+    sim.say(player, "never saved");
+    sim.run_for(secs(40));
+    let chunk = stored::chunks(&sim.shelf(coordinator, cell)).unwrap()[0].hash;
+    let holders: Vec<_> = sim.peers().filter(|peer| sim.is_running(*peer) && sim.is_whole(*peer, chunk)).collect();
+    assert!(holders.len() >= 5, "the scene is not set");
+    power_cut(&mut sim, &holders);
+    sim.run_for(secs(90));
+    assert!(runs(&mut sim, ROOT), "the scene is not set");
+
+    others[..6].iter().for_each(|voter| visit(&mut sim, *voter));
+    sim.within(60, "the cell is thawed", |sim| runs(sim, cell));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_log_that_only_its_own_voter_holds_does_not_count() {
+    let (mut sim, cell) = world();
+    let mut voters = sim.voters(cell);
+    voters.sort_by_key(|voter| sim.voters(ROOT).contains(voter));
+    let last = voters.pop().unwrap();
+    sim.intercept(move |_, from, _, packet| match from == last && packet.lane == Lane::Bulk {
+        true => Verdict::Drop,
+        false => Verdict::Pass,
+    });
+    kill(&mut sim, &voters);
+    sim.run_for(secs(60));
+    assert!(wards_of_root(&mut sim).contains(&(cell, 0)));
+}
+
+#[test]
+fn one_guests_peers_are_no_majority_of_a_successor() {
+    let shape = "duration = '1500s'\nworld.start = 'founded'\npeers.online = 4\nworld.cells_per_peer = 4";
+    let mut sim = Sim::story(&format!("{shape}\nworld.thaws = true\nplayers.actions_per_s = 0.1"));
+    sim.run_for(secs(10));
+    let (friends, invite) = (Vec::from_iter(sim.peers()), sim.invite(stage::FOUNDER));
+    let guests = Vec::from_iter((0..14).map(|_| sim.join_with(invite.clone())));
+    sim.run_for(secs(60));
+    sim.judge();
+    let born = (1..16).map(CellId).filter(|&cell| sim.voters(cell).len() == 7);
+    let cell = born.min_by_key(|&cell| shared(&sim, cell, ROOT)).unwrap();
+    let old = group_at(&sim, friends[0], cell).unwrap().1.index;
+    let gone = Vec::from_iter(sim.voters(cell).into_iter().filter(|it| guests.contains(it) || *it == friends[3]));
+    power_cut(&mut sim, &gone);
+    sim.run_for(secs(40));
+    let mut visitors = gone.into_iter().filter(|it| guests.contains(it));
+    visit(&mut sim, visitors.next().unwrap());
+    sim.restart(visitors.next().unwrap());
+
+    let has_woken = |sim: &Sim, peer| group_at(sim, peer, cell).is_some_and(|(_, group)| group.index > old);
+    sim.within(60, "a founder wakes", |sim| sim.peers().any(|peer| has_woken(sim, peer)));
+    let founders = voters_at(&sim, sim.peers().find(|peer| has_woken(&sim, *peer)).unwrap(), cell);
+    assert!(2 * founders.iter().filter(|it| guests.contains(it)).count() < founders.len(), "{founders:?}");
+}

@@ -1,0 +1,36 @@
+//! A cell as it may be shown to somebody without a seat.
+//!
+//! Member ids are a group's secret. A log has its own group's in each change of voters, its children's in each birth, and
+//! its wards' in each thaw. No copy needs any of those: a world that is made of copies has new groups.
+
+use group::{Checkpoint, Entry, Payload};
+use wire::{Bytes, CellId, Tick, decode, encode};
+
+use super::{Badge, Command, Custody, Proposal, State};
+
+/// `None` if it cannot be read.
+pub(crate) fn redact_checkpoint(checkpoint: &Checkpoint) -> Option<Checkpoint> {
+    let mut parts: (State<()>, CellId, Tick, Vec<Badge>, Bytes) = decode(&checkpoint.state).ok()?;
+    parts.0.custody = Custody::default();
+    parts.0.children.values_mut().for_each(Vec::clear);
+    Some(Checkpoint { state: encode(&parts), ..checkpoint.clone() })
+}
+
+/// `None` if it cannot be read.
+pub(crate) fn redact_entry(entry: &Entry) -> Option<Entry> {
+    let payload = match &entry.payload {
+        Payload::Data(data) if !data.is_empty() => {
+            let mut proposal: Proposal = decode(data).ok()?;
+            proposal.commands.retain_mut(|command| {
+                if let Command::Beget(_, founders) = command {
+                    founders.clear();
+                }
+                !matches!(command, Command::Thaw(..))
+            });
+            Payload::Data(encode(&proposal))
+        }
+        Payload::Data(_) | Payload::Change(_) => Payload::Data(Bytes::new()),
+        Payload::Opening(opening) => Payload::Opening(*opening),
+    };
+    Some(Entry { epoch: entry.epoch, payload })
+}

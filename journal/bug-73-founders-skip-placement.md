@@ -1,0 +1,11 @@
+# 73. A thaw's founders skipped the limits on homes and branches
+
+**Seen.** Suspected from reading. A successor could begin with one guest's peers in the majority, or with too many of one home.
+
+**Cause.** The custodian chose founders as a birth does, but without `has_room` and `withheld`.
+
+**Fix.** It applies both.
+
+**Test.** `custodians::one_guests_peers_are_no_majority_of_a_successor`. The limit on homes has none, since simulated worlds relax it.
+
+**Cost.** As for a birth.
