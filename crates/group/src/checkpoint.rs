@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode};
 
-use crate::{Chain, Entry};
+use crate::{Chain, Entry, Forgotten};
 
 /// The owner's state after the entry at `index`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,7 @@ pub struct Checkpoint {
     pub chain: Chain,
     /// The entries that opened the last few epochs, oldest first.
     pub openings: Vec<(Index, Chain)>,
+    pub forgotten: Forgotten,
     pub state: Bytes,
     /// The bulk contents that the state refers to.
     pub chunks: ChunkList,
@@ -106,8 +107,15 @@ mod tests {
     fn a_checkpoint_that_is_written_or_read_holds_nothing_but_its_record() {
         let chunks = (1..4).map(|len| ChunkRef { hash: Hash::of(&[len]), len: len.into() }).collect();
         let (chain, openings) = (Chain::default(), vec![(Index(7), Chain::default())]);
-        let first =
-            Checkpoint { index: Index(300), epoch: Epoch(2), chain, openings, state: "an island".into(), chunks };
+        let first = Checkpoint {
+            index: Index(300),
+            epoch: Epoch(2),
+            chain,
+            openings,
+            forgotten: Forgotten::default(),
+            state: "an island".into(),
+            chunks,
+        };
         let mut written = first.clone();
         let record = written.record();
         for checkpoint in [written, Checkpoint::read(&record).unwrap()] {

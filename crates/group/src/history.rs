@@ -17,8 +17,29 @@ use crate::log::Log;
 use crate::message::Body;
 use crate::{Entry, Group, Image, Message, Payload};
 
-/// Epochs whose openings a checkpoint keeps. A member that is further behind is taken for a laggard, unchecked.
+/// Epochs whose openings a checkpoint lists. Earlier ones are [`Forgotten`].
 pub(crate) const OPENINGS_KEPT: usize = 32;
+
+/// A Bloom filter of the openings that are no longer listed. It never denies one of ours, so it raises no false alarm. It
+/// mistakes one of another history for ours once in a hundred after 100 elections, and twice in five after 1,000.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forgotten(Option<Box<[[u8; 32]; 8]>>);
+
+impl Forgotten {
+    pub(crate) fn insert(&mut self, opening: Chain) {
+        let bytes = self.0.get_or_insert_default().as_flattened_mut();
+        Self::bits(opening).into_iter().for_each(|(byte, bit)| bytes[byte] |= bit);
+    }
+
+    fn lacks(&self, opening: Chain) -> bool {
+        let is_clear = |bytes: &[u8]| Self::bits(opening).iter().any(|&(byte, bit)| bytes[byte] & bit == 0);
+        self.0.as_ref().is_some_and(|bytes| is_clear(bytes.as_flattened()))
+    }
+
+    fn bits(Chain(hash): Chain) -> [(usize, u8); 2] {
+        [0, 2].map(|at| (hash[at].into(), 1 << (hash[at + 1] % 8)))
+    }
+}
 
 /// A hash of a log up to some entry. It guards against accidents, not against liars, so it is short.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,7 +112,10 @@ impl Log {
         let link = self.link(position.index);
         if position.index <= self.applied {
             differs(link.map(|(_, chain)| chain), position.chain)
-                || differs(self.opening_of(position.index), position.opening)
+                || match self.opening_of(position.index) {
+                    Some(ours) => ours != position.opening,
+                    None => self.checkpoint.forgotten.lacks(position.opening),
+                }
         } else {
             link.is_some_and(|(epoch, chain)| epoch == position.epoch && chain != position.chain)
                 || self.position().contradicts(position)

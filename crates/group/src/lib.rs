@@ -44,7 +44,7 @@ mod thrift;
 
 pub use checkpoint::{Checkpoint, ChunkList};
 pub use group::{Group, Role};
-pub use history::{Chain, Position};
+pub use history::{Chain, Forgotten, Position};
 pub use log::{Entry, Image, Payload};
 pub use message::Message;
 pub use restart::{Doubt, Era, OwnersWord};

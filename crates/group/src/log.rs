@@ -53,7 +53,8 @@ impl Image {
         let founders: Vec<_> = roster.members.iter().map(|member| member.id).collect();
         let chain = Chain::default().then(&Entry { epoch: Epoch(1), payload: Payload::Data(encode(&founders)) });
         let (index, openings) = (Index(1), vec![(Index(1), chain)]);
-        let checkpoint = Checkpoint { index, epoch: Epoch(1), chain, openings, state, chunks };
+        let checkpoint =
+            Checkpoint { index, epoch: Epoch(1), chain, openings, forgotten: Default::default(), state, chunks };
         Self { checkpoint, entries: Vec::new(), committed: Index(1), roster }
     }
 
@@ -181,9 +182,10 @@ impl Log {
             (epoch, chain) = self.link(index).expect("the applied entries are in the log");
             openings.extend((epoch > before).then_some((index, chain)));
         }
-        openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT));
+        let mut forgotten = std::mem::take(&mut self.checkpoint.forgotten);
+        openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT)).for_each(|(_, chain)| forgotten.insert(chain));
         openings.shrink_to_fit();
-        self.checkpoint = Checkpoint { index: self.applied, epoch, chain, openings, state, chunks };
+        self.checkpoint = Checkpoint { index: self.applied, epoch, chain, openings, forgotten, state, chunks };
     }
 
     /// Puts `entry` at `index`, in place of everything from there on.

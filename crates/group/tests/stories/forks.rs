@@ -113,3 +113,29 @@ fn a_member_that_is_many_epochs_and_checkpoints_behind_is_no_fork() {
         crew.assert_agreed("ABC");
     }
 }
+
+/// Whether C's history is still its own after the other has had so many elections more.
+fn stays_apart_after(elections: u32) -> bool {
+    let mut crew = twins();
+    for _ in 0..elections {
+        crew.crash("AB");
+        crew.restart("AB");
+        crew.coordinator_among("AB");
+        ['A', 'B'].into_iter().for_each(|name| crew.checkpoint(name, 0));
+        crew.run_for(Duration::from_millis(10));
+    }
+    crew.heal();
+    crew.run_for(A_WHILE);
+    texts(&crew, 'C') == ["one history"] && !crew.forks.is_empty()
+}
+
+#[test]
+fn nor_once_one_side_has_had_more_elections_than_a_checkpoint_lists() {
+    [33, 40, 150].into_iter().for_each(|elections| assert!(stays_apart_after(elections), "after {elections}"));
+}
+
+#[test]
+#[should_panic(expected = "known issue 82: the shorter history is overwritten")]
+fn nor_after_thousands_of_elections() {
+    assert!(stays_apart_after(6000), "known issue 82: the shorter history is overwritten");
+}

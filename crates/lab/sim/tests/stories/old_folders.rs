@@ -245,16 +245,25 @@ fn either_of_two_voters_gets_every_cell_back_from_the_other_with_an_old_or_empty
     }
 }
 
+fn recorded_invite(sim: &mut Sim) -> Invite {
+    match sim.ask(ANN, |tag| Request::Invite { tag, options: Default::default() }) {
+        Reply::Invite { invite, .. } => invite.parse().unwrap(),
+        other => panic!("Ann gave no invite: {other:?}"),
+    }
+}
+
 #[test]
 fn the_empty_one_of_two_voters_is_given_the_chunks_of_the_cell_that_would_admit_it() {
     let mut sim = founded(1, 1);
-    sim.join(ANN);
+    let short = Invite { permit: None, ..recorded_invite(&mut sim) };
+    sim.join_with(short.clone());
     until_every_group_has(&mut sim, 2);
     (0..8).for_each(|page| sim.saves(ANN, Action::Write { data: Data(vec![page; 16_000].into()) }));
     sim.run_for(secs(60));
     sim.crash(BO, DiskFate::Empty);
     sim.crash(ANN, DiskFate::Kept);
-    sim.peers().for_each(|peer| sim.restart(peer));
+    sim.restart(ANN);
+    sim.restart_with(BO, short);
     sim.peers().for_each(|peer| sim.gets_through(40, peer));
     sim.assert_promises_kept();
 }
