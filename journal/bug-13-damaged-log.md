@@ -8,7 +8,7 @@ damaged folder. A backup restored to one of two likewise froze each cell that wa
 **Fix.**
 - *The seat is taken back* (`group/src/reclaim.rs`). A peer that is called for a seat that it does not have asks for the caller's log, and gets it if it is one of at most two
   voters. The replica counts as a disk that is known to be old, so it votes only once the restart rule has confirmed it. One of two needs just the other. A lone voter
-  takes the best of its friends' logs, and then needs `vouch --accept-loss`.
+  takes the best of its friends' logs, and then needs `vouch --accept-loss`. Such a voter is given the cell's chunks without a lineage, which it may have lost too.
 - *The log is salvaged* (`store/src/log/salvage.rs`). Every sound frame is read. The peer keeps its lineage and its contacts from it. `new --from` takes each cell's last readable
   checkpoint and the entries that are sure to follow, beside `copies/`, and says how many bytes were unreadable and how many entries of which cells are gone. `doctor` gives the two commands.
 - *Nothing is destroyed.* The chunks that only the damaged log names get a second name in `damaged/`, and a second damaged log no longer replaces the first.

@@ -11,7 +11,7 @@ use crate::{Doubt, Group, Image, Message, Roster};
 
 impl Roster {
     /// Whether the others are no majority without this member.
-    pub(crate) fn depends_on(&self, member: MemberId) -> bool {
+    pub fn depends_on(&self, member: MemberId) -> bool {
         self.voters().count() <= 2 && self.get(member).is_some_and(|it| it.voter)
     }
 }

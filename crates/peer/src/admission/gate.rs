@@ -8,7 +8,7 @@ use wire::{Contact, PeerId, Time};
 
 use crate::env::Net;
 use crate::host::Host;
-use crate::message::{Message, Needs};
+use crate::message::{ChunkTalk, Message, Needs};
 
 /// Long enough for a newcomer that spoke early to be admitted.
 const HELD_FOR: Duration = Duration::from_secs(3);
@@ -70,6 +70,11 @@ pub(crate) fn has_standing(net: &Net, host: &Host, from: PeerId, message: &Messa
     let needs = match message {
         // A former member knows the ids, and nothing that we have can show its claim to be false.
         Message::Group(cell, message) if host.claims_to_have_joined(*cell, from, message) => Needs::Admission,
+        Message::Chunk(hash, ChunkTalk::Want { .. })
+            if !net.lineages.is_admitted(from) && host.waits_for_voter_to_have(from, *hash) =>
+        {
+            Needs::Seat
+        }
         _ => message.needs(),
     };
     match needs {

@@ -1,8 +1,8 @@
 //! Seats whose replicas this peer has lost, with a damaged log or to an old backup, and that their groups cannot do without.
 //! `group/src/reclaim.rs` has the rule.
 
-use group::{Group, Image};
-use wire::{CellId, Contact, Index};
+use group::{Group, Image, Roster};
+use wire::{CellId, Contact, Hash, Index, PeerId};
 
 use super::Host;
 use crate::cell::Clock;
@@ -42,6 +42,14 @@ impl Host {
             self.insert(env, cell, group, Clock::new(now));
             self.seats.vacate(env, cell);
         }
+    }
+
+    /// Whether a cell that cannot do without `peer` has this chunk. A peer that has lost its lineage with its log may have to
+    /// be admitted again by that very cell.
+    pub fn waits_for_voter_to_have(&self, peer: PeerId, chunk: Hash) -> bool {
+        let depends = |roster: &Roster| roster.on_peer(peer).is_some_and(|member| roster.depends_on(member.id));
+        let mut waiting = self.replicas.values().filter(|replica| depends(replica.group.roster()));
+        waiting.any(|replica| replica.needed().any(|it| it.hash == chunk))
     }
 
     /// Not if the seat has yet to be filled, or if it was given up on purpose.

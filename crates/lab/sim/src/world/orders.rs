@@ -26,7 +26,8 @@ impl Sim {
             Order::Vanish(peer) => self.vanish(peer),
             Order::Crash { peer, disk } => {
                 self.probe_cells_of(peer);
-                self.set_back.extend(matches!(disk, DiskFate::Old | DiskFate::Corrupt).then_some(peer));
+                self.set_back
+                    .extend(matches!(disk, DiskFate::Old | DiskFate::Corrupt | DiskFate::Empty).then_some(peer));
                 self.engine.with(peer, |host, _| host.kill(now, disk));
             }
             Order::Move(peer) => self.engine.with(peer, |host, _| host.renumber()),

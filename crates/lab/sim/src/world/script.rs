@@ -302,7 +302,7 @@ impl Sim {
     }
 
     /// Whether the peer, since it last started, has shown its player a cell.
-    /// Whether its disk has ever been put back to an earlier time, or damaged.
+    /// Whether its disk has ever been put back to an earlier time, damaged or emptied.
     pub fn was_set_back(&self, peer: PeerNo) -> bool {
         self.set_back.contains(&peer)
     }
