@@ -50,8 +50,8 @@ async def play(world, options):
         await world.join(invite=shared if len(world.peers) >= options.peers - options.branch else None)
     world.network()
     await sleep(8)
-    await world.settle()  # If this fails, the scene could not be set.
     try:
+        await world.settle()
         for number, name in enumerate(schedule):
             if options.minutes and world.recorder.now() > 60 * options.minutes:
                 break

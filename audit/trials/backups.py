@@ -1,9 +1,12 @@
 """Trials of docs/BACKUPS.md."""
 
 import asyncio
+import itertools
 import resource
 import subprocess
 from asyncio import sleep
+
+from world import spawn
 
 from .stage import CELLS, Friend, contents, trial
 
@@ -129,3 +132,37 @@ async def backup_of_many_avatars(stage):
         heir = Friend(stage, f"Heir{number}").start("new", "--local", "--from", source)
         found = [key for cell in range(CELLS) for key in (await heir.ask("audit", cell=cell))["audit"]["ledger"]["avatars"]]
         stage.expect("K5", f"a world from {source.name} has each avatar once", keys <= set(found) and len(found) == len(set(found)), len(found))
+
+
+@trial
+async def backups_beside_trouble(stage):
+    """Backups race one another and are killed. Then one is made at `--max-disk`, and one without a majority."""
+    ada, bo, cy = await stage.world(3)
+    file, heirs = stage.root / "world.backup", itertools.count()
+    await bo.leave()
+    bo.options = ["--max-disk=16MB"]
+    await bo.start().plays()
+    for _ in range(300):
+        await ada.write(stage.rng.randbytes(7000).hex())
+    cell = (await ada.write("<last>"))["cell"]
+
+    async def is_whole():
+        heir = Friend(stage, f"Heir{next(heirs)}").start("new", "--local", "--from", file)
+        has_all = await heir.plays(15) and "<last>" in await heir.logbook(cell)
+        await heir.end()
+        return has_all
+
+    for _ in range(3):
+        said = await asyncio.gather(*(friend.run("backup", file) for friend in (ada, bo, cy, ada)))
+        stage.expect("K3", "backups that race leave a whole file", await is_whole(), said)
+        process = spawn([ada.binary, f"--dir={ada.folder}", "backup", file], stdout=subprocess.DEVNULL)
+        await sleep(stage.rng.uniform(0.01, 0.1))
+        process.kill()
+        process.wait()
+        stage.expect("K3", "one that is killed leaves a whole file", await is_whole())
+    file.unlink()
+    stage.expect("K1", "a peer with --max-disk makes a whole backup", (await bo.run("backup", file))[0] == 0 and await is_whole())
+    file.unlink()
+    await asyncio.gather(ada.end(), bo.end())
+    code, said = await cy.run("backup", file)
+    stage.expect("K2", "without a majority it exits 1, with this peer's last copy", code == 1 and await is_whole(), said)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import resource
+import signal
 import time
 from asyncio import sleep
 from collections import Counter, defaultdict
@@ -191,3 +192,21 @@ async def greedy_clients_harm_nobody(stage):
             break
     for _, writer in filter(None, idle):
         writer.close()
+
+
+@trial
+async def commands_end_in_time(stage):
+    """With their own peer paused, and then with the others gone."""
+    ada, bo, cy = await stage.world(3)
+
+    async def timed(*words):
+        began = time.monotonic()
+        code, said = await ada.run(*words)
+        stage.expect("R1", f"`act {words[1]}` exits with 3 or 4 within 15 s", code in (3, 4) and time.monotonic() - began < 16, (code, time.monotonic() - began, said))
+
+    commands = (("act", "say", "hi"), ("act", "sail", 8), ("act", "gather"), ("act", "letter", bo.key, "hi"))
+    ada.process.send_signal(signal.SIGSTOP)
+    await asyncio.gather(*(timed(*words) for words in commands))
+    await asyncio.gather(bo.end(), cy.end())
+    ada.process.send_signal(signal.SIGCONT)
+    await asyncio.gather(*(timed(*words) for words in commands))

@@ -183,3 +183,18 @@ async def other_formats_are_refused(stage):
         stage.expect("G20", "and changes nothing", contents(ada.folder) == before)
         ada.binary = ours
         stage.expect("G20", "its own program plays on", await ada.start().plays())
+
+
+@trial
+async def one_folder_has_one_peer(stage):
+    """Three found a world in one folder at once, and later three come back to it."""
+    for number in range(5):
+        ada = Friend(stage, f"Ada{number}")
+        for command in (["new", "--local", "--sandbox"], ["run"]):
+            processes = [ada.start(*command).process for _ in range(3)]
+            plays = await ada.plays(20)
+            await sleep(1)
+            running = [process for process in processes if process.poll() is None]
+            stage.expect("G12", f"one `{command[0]}` of three goes on", plays and len(running) == 1, ada.log.read_text()[-500:])
+            for ada.process in running:
+                await ada.end()

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 import time
 from asyncio import sleep
 
@@ -103,3 +104,70 @@ async def only_those_above_expel(stage):
         friend.start()
     stage.expect("I7", "Bo plays after everybody has restarted", await bo.plays())
     stage.expect("I5", "Ed does not", not await ed.plays(5))
+
+
+@trial
+async def the_admitted_get_back_by_closed_invites(stage):
+    """Each loses all but its key, after its invite was used up, expired, withdrawn, or closed by another guest's expulsion."""
+    ada, _, _ = await stage.world(3)
+    terms = {"used up": {"uses": 1}, "expired": {"seconds": 15}, "withdrawn": {}, "closed": {}}
+    expiry, invites = time.monotonic() + 16, {what: await ada.invite(**options) for what, options in terms.items()}
+    guests = {what: Friend(stage, what.replace(" ", "-")).start("join", invite) for what, invite in invites.items()}
+    rogue = Friend(stage, "Rogue").start("join", invites["closed"])
+    for guest in (*guests.values(), rogue):
+        await guest.do("gather", node=None)
+    await ada.run("withdraw", invites["withdrawn"])
+    await ada.run("expel", (await rogue.status())["peer"], "--yes")
+    await sleep(max(3, expiry - time.monotonic()))
+    for what, guest in guests.items():
+        things = await guest.items()
+        await guest.leave()
+        guest.keep_only_key()
+        is_back = await guest.start("join", invites[what]).plays(TOLD_S) and await guest.items() == things
+        stage.expect("I3", f"a guest gets back by its {what} invite", is_back, (await guest.status())["admission"])
+    letter = {"letter": {"name": "Rogue", "letter": {"sent": 1, "text": "hi", "home": None, "festival": None}}}
+    for kind, fields in (("post", {"to": ada.key, "action": letter}), ("peek", {"cell": 0}), ("snapshot", {"cell": 0}), ("audit", {"cell": 0})):
+        reply = await rogue.line.ask(kind, **fields)
+        stage.expect("I6", f"the expelled get an error for `{kind}`", reply.get("type") == "error", str(reply)[:200])
+    await rogue.leave()
+    rogue.keep_only_key()
+    stage.expect("I5", "a lost log undoes no expulsion", not await rogue.start("join", invites["closed"]).plays(10))
+
+
+@trial
+async def long_invites_can_be_withdrawn(stage):
+    friends = ada, bo, cy = await stage.world(3)
+    await asyncio.gather(bo.end(), cy.end())
+    invite = await ada.invite(label="long")
+    bo.start(), cy.start()
+    await stage.whole(friends)
+    await ada.plays()
+    stage.expect("I2", "a long invite can be withdrawn", (said := await ada.run("withdraw", invite))[0] == 0, said)
+    stage.expect("I2", "it then admits nobody, while its cell answers", not await Friend(stage, "Di").start("join", invite).plays(15))
+
+
+@trial
+async def names_mislead_nobody(stage):
+    """Two guests have one name, and whatever a player can name has a terminal code or a direction character in it."""
+    ada, bo, cy = await stage.world(3)
+    twins = [await stage.join(name, ada) for name in ("Twin1", "Twin2")]
+    for twin in twins:
+        await twin.leave()
+        shutil.rmtree(twin.folder)
+        twin.name = "Twin"
+        await twin.start("join", await ada.invite()).plays()
+    stage.expect("I5", "a name that two have expels nobody", (said := await ada.run("expel", "Twin", "--yes"))[0], said)
+    for code in ("\x1b[2J", "\x9b2J", "\u202e", "\u2066"):
+        text = f"a{code}b"
+        await bo.line.ask("invite", options={"label": text})
+        letter = {"name": text, "letter": {"sent": time.time_ns() // 10**6, "text": "hi", "home": None, "festival": None}}
+        await bo.line.ask("post", to=ada.key, action={"letter": letter})
+        await cy.line.ask("post", to=ada.key, action={"letter": {"name": "Cy", "letter": {**letter["letter"], "text": text}}})
+        await cy.act({"rename": {"name": text}})
+        guest = Friend(stage, f"Guest{len(stage.friends)}")
+        guest.name = text
+        await guest.start("join", await ada.invite()).plays(5)
+        for words in (["invites", "--all"], ["letters"], ["look"], ["status"], ["doctor"], ["expel", bo.key]):
+            _, said = await ada.run(*words)
+            stage.expect("S5", f"`{words[0]}` prints no {code!r}", code not in said, said)
+        await guest.leave()

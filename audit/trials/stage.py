@@ -45,6 +45,7 @@ class Friend:
     def __init__(self, stage, name, binary=None):
         self.stage, self.name, self.binary = stage, name, binary or stage.binary
         self.host = f"{stage.net}.{len(stage.friends) + 1}"
+        self.listen = None  # Unless it is port 4100 of its host.
         self.folder, self.marks, self.state, self.log = (stage.root / f"{name}{end}" for end in ("", ".marks", ".state", ".log"))
         self.process, self.key, self.options, self.line = None, None, [], self.new_line()
         stage.friends.append(self)
@@ -55,7 +56,7 @@ class Friend:
 
     def start(self, *command, under=()):
         options = [f"--dir={self.folder}", f"--marks={self.marks}", f"--state={self.state}", f"--name={self.name}",
-                   f"--listen={self.host}:4100", f"--http={self.host}:4102", "--dht=off", "--lan=off", "--map-port=never"]  # fmt: skip
+                   f"--listen={self.listen or self.host + ':4100'}", f"--http={self.host}:4102", "--dht=off", "--lan=off", "--map-port=never"]  # fmt: skip
         with open(self.log, "a") as log:
             self.process = spawn([*under, self.binary, *map(str, command or ["run"]), *options, *self.options], stdout=log, stderr=log)
         self.stage.processes.append(self.process)
@@ -79,6 +80,11 @@ class Friend:
 
     def reboot(self):
         shutil.rmtree(self.marks, ignore_errors=True)
+
+    def keep_only_key(self):
+        for path in self.folder.iterdir():
+            if path.name != "key":
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
 
     def copy_to(self, folder):
         shutil.rmtree(folder, ignore_errors=True)

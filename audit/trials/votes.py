@@ -1,8 +1,8 @@
 """Trials of where the votes go among a few friends: goodbyes, empty disks and lost coordinators."""
 
 import asyncio
-import shutil
 import signal
+import socket
 import statistics
 import time
 from asyncio import sleep
@@ -76,9 +76,7 @@ async def friend_returns_with_an_empty_disk(stage):
         await bo.leave()
         await cy.leave()
         await sleep(2)
-        for path in bo.folder.iterdir():
-            if path.name != "key":
-                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        bo.keep_only_key()
         for friend in (first, second):
             friend.start(*["join", invite] * (friend is bo))
             await sleep(stage.rng.choice((0, 3)))
@@ -155,3 +153,26 @@ async def births_come_in_a_burst(stage):
             stage.expect("B8", "a cell that was asked for in a burst answers after one crash", reply, cell)
         if not all(replies):
             return
+
+
+@trial
+async def friends_on_ipv6(stage):
+    """All crash, and all but one come back on other ports."""
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        return stage.not_checked.append("IPv6, which this machine's loopback lacks")
+    friends = ada, *guests = [Friend(stage, name) for name in ("Ada", "Bo", "Cy", "Di")]
+    for friend in friends:
+        friend.listen = "[::1]:0"
+        friend.start(*["new", "--local", "--sandbox"] if friend is ada else ["join", await ada.invite()])
+        stage.expect("R6", "a friend plays over IPv6", await friend.plays())
+        friend.key = (await friend.status())["peer"]
+    await stage.whole(friends)
+    ada.listen = (await ada.status())["addr"]
+    await sleep(10)
+    await asyncio.gather(*(friend.end() for friend in friends))
+    for friend in (*guests, ada):
+        friend.start()
+    for friend in friends:
+        stage.expect("R6", "and again after a crash of all", await friend.plays())
