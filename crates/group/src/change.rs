@@ -45,9 +45,13 @@ struct Waiting {
     lapses_at: Option<Time>,
 }
 
-/// Two voters never do, since the restart rule counts on their needing each other, unless they have just been three.
+/// The restart rule counts on two voters needing each other, once they have settled. Until then they may go back.
 fn can_go_ahead(applied: &Roster, logged: &Roster) -> bool {
-    applied.voters().count() > 2 || applied.unsettled && applied.joined.is_none() && logged.voters().count() == 3
+    let goes_back = match applied.joined {
+        Some(joined) => logged.get(joined).is_some_and(|it| !it.voter),
+        None => logged.voters().count() == 3,
+    };
+    applied.voters().count() > 2 || applied.unsettled && goes_back
 }
 
 impl Group {
@@ -120,7 +124,7 @@ impl Group {
             && !self.is_borne_out()
             && self.rosters().len() == 1
         {
-            self.node.propose_change_while_applying(*undo);
+            self.node.force_change(*undo);
         }
     }
 
@@ -196,9 +200,8 @@ impl Group {
 
         let (coordinating, tip) = (self.node.is_leader(), self.tip().index);
         if let (false, Phase::Coordinating(reign)) = (roster.has_voters_of(&before), &mut self.phase) {
-            let voters = before.voters().count();
             reign.spacing.fence = tip;
-            reign.spacing.undo = change.reverse().filter(|_| voters > 1 && voters % 2 == 1).map(Box::new);
+            reign.spacing.undo = change.reverse().filter(|_| before.voters().count() % 2 == 1).map(Box::new);
         }
         match change {
             Change::Admit(member, _) if coordinating => self.send_image(now, member),

@@ -160,6 +160,15 @@ fn a_group_that_undoes_a_change_keeps_one_history() {
 }
 
 #[test]
+fn a_lone_voter_that_undoes_a_promotion_keeps_one_history() {
+    const SCENES: [&[Members]; 2] = [&[ONE, TWO, TWO, ONE, OTHER], &[OTHER, TWO, TWO, OTHER, ONE]];
+    for configurations in SCENES {
+        let group = Restarts { last_epoch: 3, ..small_world(configurations) };
+        verify(LostDisks { group, without: None });
+    }
+}
+
+#[test]
 fn so_does_one_in_which_another_coordinator_goes_on_from_that_change() {
     verify(UNDONE_OR_REPLACED);
 }

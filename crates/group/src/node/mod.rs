@@ -212,9 +212,10 @@ impl Node {
         self.raw_mut().raft.lead_transferee = successor.map(|successor| successor.0);
     }
 
-    /// Raft takes a change for pending until all that was committed with it has been applied.
-    pub fn propose_change_while_applying(&mut self, change: Change) {
-        self.raw_mut().raft.pending_conf_index = 0;
+    /// Proposes a change even during a handover, or while the last is being applied, when Raft takes that for pending.
+    pub fn force_change(&mut self, change: Change) {
+        let raft = &mut self.raw_mut().raft;
+        (raft.pending_conf_index, raft.lead_transferee) = (0, None);
         self.propose_change(change);
     }
 

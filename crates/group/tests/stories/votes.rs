@@ -96,3 +96,22 @@ fn a_promotion_that_a_restored_majority_cannot_finish_is_undone() {
     crew.run_for(A_WHILE);
     crew.assert_agreed("BC");
 }
+
+#[test]
+fn a_lone_voter_takes_back_a_vote_that_its_holder_never_acknowledged() {
+    for hands_over in [false, true] {
+        let mut crew = Crew::of("AB");
+        crew.change('A', Change::Demote(seat('B')));
+        crew.rest();
+        crew.hold(|letter| letter.from == 'B');
+        crew.log('A', Change::Promote(seat('B')));
+        crew.until("B has a vote", |crew| crew.voters('A') == "AB");
+        hands_over.then(|| crew.hand_over('A', 'B'));
+        crew.crash("B");
+        crew.release();
+        crew.run_for(A_WHILE);
+        crew.assert_agreed("A");
+        crew.restart("B");
+        crew.assert_agreed("AB");
+    }
+}

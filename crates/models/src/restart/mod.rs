@@ -64,7 +64,7 @@ pub enum Guard {
     OwnEntryFirst,
     /// Once it has applied a change, it commits a later entry before it proposes the next, unless that is its reverse.
     EntryBetweenChanges,
-    /// Neither of two voters goes ahead, unless they were three and have committed no other change since.
+    /// Neither of two voters goes ahead, but back to what they were, if they have committed no other change since.
     PairsStayBehind,
     /// A known copy is not confirmed while it may be the only voter. Without this, the rollback guard has been deceived.
     NoCopyAlone,

@@ -65,8 +65,8 @@ impl Restarts {
     /// The logged configuration, if it may go by that.
     fn ahead(&self, process: &Process) -> Option<Members> {
         let [applied, logged] = self.configurations_of(process)[..] else { return None };
-        let is_unsettled = self.before(process).is_some_and(|before| before.len() == 3) && logged.len() == 3;
-        (applied.len() > 2 || is_unsettled || !self.has(Guard::PairsStayBehind)).then_some(logged)
+        let goes_back = self.before(process).is_some_and(|it| it == logged || it.len() == 3 && logged.len() == 3);
+        (applied.len() > 2 || goes_back || !self.has(Guard::PairsStayBehind)).then_some(logged)
     }
 
     /// The configuration that the applied one followed.
