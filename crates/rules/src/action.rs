@@ -155,12 +155,20 @@ pub enum Action {
     Letter {
         name: String,
         letter: Letter,
+        /// Drawn at random for each letter. It tells a repeat from another with the same words and time.
+        #[serde(default)]
+        #[ts(optional, type = "number")]
+        nonce: Option<u64>,
     },
     /// To be posted to oneself. `name` is the friend's.
     KeepCopy {
         friend: PlayerId,
         name: String,
         letter: Letter,
+        /// Drawn at random for each letter. It tells a repeat from another with the same words and time.
+        #[serde(default)]
+        #[ts(optional, type = "number")]
+        nonce: Option<u64>,
     },
     /// Likewise. It throws that friend's letters away.
     Forget {
@@ -302,4 +310,8 @@ pub enum Breach {
     MailboxFull,
     #[error("that is not done on an island, but posted")]
     NeedsPosting,
+    #[error(
+        "the mailbox can no longer tell whether it has had a letter of that date. If this one is new, write it again"
+    )]
+    LetterTooOld,
 }

@@ -39,6 +39,7 @@ mod logbook;
 mod mail;
 mod permits;
 mod platform;
+mod receipts;
 mod shore;
 mod site;
 mod terrain;

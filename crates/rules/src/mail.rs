@@ -1,7 +1,7 @@
 //! Letters, and the friends that they come from.
 //!
 //! A player's mailbox is in the cell that the platform takes their post to, and only they are shown it. A letter is posted
-//! twice: to the friend, and as a copy to the writer. Filing one again, or two in another order, gives the same mailbox.
+//! twice: to the friend, and as a copy to the writer. Each is filed once, and they are kept in the order in which they came.
 
 use std::collections::BTreeMap;
 
@@ -11,11 +11,12 @@ use wire::{CellId, PlayerId};
 
 use crate::decide::{nameable, require, sayable};
 use crate::limits::{MAX_CORRESPONDENTS, MAX_LETTERS, MAX_MAIL};
+use crate::receipts::{Novelty, Receipt, Receipts, Thread};
 use crate::{Action, Breach};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, TS)]
 pub struct Letter {
-    /// In milliseconds since 1970, by the writer's clock. It only orders letters.
+    /// In milliseconds since 1970, by the writer's clock. It is shown, and decides nothing about which are kept.
     #[ts(type = "number")]
     pub sent: u64,
     /// With none, it is a calling card, which only says who and where the writer is.
@@ -31,67 +32,71 @@ pub struct Letter {
 pub struct PenFriend {
     pub player: PlayerId,
     pub name: String,
-    /// From the friend, and to them. Each is oldest first, and only its last may be a calling card.
+    /// From the friend, and to them. Each is in the order of arrival, and only its last may be a calling card.
     pub received: Vec<Letter>,
     pub sent: Vec<Letter>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Mailboxes(BTreeMap<PlayerId, Vec<PenFriend>>);
+pub(crate) struct Mailboxes {
+    friends: BTreeMap<PlayerId, Vec<PenFriend>>,
+    receipts: Receipts,
+}
 
 impl Mailboxes {
     pub fn of(&self, player: PlayerId) -> Vec<PenFriend> {
-        self.0.get(&player).cloned().unwrap_or_default()
+        self.friends.get(&player).cloned().unwrap_or_default()
     }
 
     pub fn receive(&mut self, from: PlayerId, to: PlayerId, action: &Action) -> Result<(), Breach> {
         match action {
-            Action::Letter { name, letter } if from != to => self.file(to, from, name, letter, false),
-            Action::KeepCopy { friend, name, letter } if from == to && *friend != to => {
-                self.file(to, *friend, name, letter, true)
+            Action::Letter { name, letter, nonce } if from != to => {
+                self.file(Thread { owner: to, friend: from, is_own: false }, name, letter, *nonce)
+            }
+            Action::KeepCopy { friend, name, letter, nonce } if from == to && *friend != to => {
+                self.file(Thread { owner: to, friend: *friend, is_own: true }, name, letter, *nonce)
             }
             Action::Forget { friend } if from == to => {
-                self.0.entry(to).and_modify(|friends| friends.retain(|it| it.player != *friend));
+                self.friends.entry(to).and_modify(|friends| friends.retain(|it| it.player != *friend));
                 Ok(())
             }
             _ => Err(Breach::Malformed),
         }
     }
 
-    fn file(
-        &mut self,
-        owner: PlayerId,
-        player: PlayerId,
-        name: &str,
-        letter: &Letter,
-        own: bool,
-    ) -> Result<(), Breach> {
+    fn file(&mut self, thread: Thread, name: &str, letter: &Letter, nonce: Option<u64>) -> Result<(), Breach> {
         let name = nameable(name)?;
         if !letter.text.is_empty() {
             sayable(&letter.text)?;
         }
-        let known = self.0.get(&owner).map_or(&[][..], Vec::as_slice);
+        let (Thread { owner, friend: player, is_own }, receipt) = (thread, Receipt::of(letter, nonce));
+        match self.receipts.novelty(thread, receipt) {
+            Novelty::New => {}
+            Novelty::Repeat => return Ok(()),
+            Novelty::Unsure => return Err(Breach::LetterTooOld),
+        }
+        let known = self.friends.get(&owner).map_or(&[][..], Vec::as_slice);
         let index = known.iter().position(|friend| friend.player == player).unwrap_or(known.len());
         if index == known.len() {
-            let all: usize = self.0.values().map(Vec::len).sum();
+            let all: usize = self.friends.values().map(Vec::len).sum();
             require(index < MAX_CORRESPONDENTS && all < MAX_MAIL, Breach::MailboxFull)?;
             let (received, sent) = Default::default();
-            self.0.entry(owner).or_default().push(PenFriend { player, name: name.into(), received, sent });
+            self.friends.entry(owner).or_default().push(PenFriend { player, name: name.into(), received, sent });
         }
-        let friend = &mut self.0.entry(owner).or_default()[index];
-        if !own && friend.received.last().is_none_or(|last| last <= letter) {
+        let friend = &mut self.friends.entry(owner).or_default()[index];
+        if !is_own {
             friend.name = name.into();
         }
-        let letters = if own { &mut friend.sent } else { &mut friend.received };
-        if let Err(place) = letters.binary_search(letter) {
-            letters.insert(place, letter.clone());
-        }
-        let last = letters.pop();
+        let letters = if is_own { &mut friend.sent } else { &mut friend.received };
         letters.retain(|letter| !letter.text.is_empty());
         // A card pushes no letter out.
-        let room = MAX_LETTERS - usize::from(last.as_ref().is_some_and(|last| !last.text.is_empty()));
+        let room = MAX_LETTERS - usize::from(!letter.text.is_empty());
         letters.drain(..letters.len().saturating_sub(room));
-        letters.extend(last);
+        letters.push(letter.clone());
+        let is_shown = |thread: &Thread| {
+            self.friends.get(&thread.owner).into_iter().flatten().any(|it| it.player == thread.friend)
+        };
+        self.receipts.add(thread, receipt, is_shown);
         Ok(())
     }
 }

@@ -46,7 +46,7 @@ export class Client {
   private socket: Socket | null = null;
   private closed = false;
   /** Tells this client's actions from another's that have the same ids. */
-  private readonly nonce = Number(crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n);
+  private readonly nonce = drawNonce();
   private lastAction = 0;
   private lastTag = 0;
   /** Each is sent again on a new connection, oldest first, until it is answered or its asker gives up. */
@@ -263,6 +263,11 @@ export class Client {
     this.send(this.sight.subscription());
     this.unanswered.forEach(({ request }) => this.send(request.type === "act" ? { ...request, retry: true } : request));
   }
+}
+
+/** 53 random bits. */
+export function drawNonce(): number {
+  return Number(crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n);
 }
 
 export function isSaved(outcome: Outcome): outcome is Extract<Outcome, { saved: unknown }> {

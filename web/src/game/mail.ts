@@ -1,6 +1,6 @@
 /** The player's friends and their letters. The mailbox is in the world; only what has been read is kept in the browser. */
 
-import type { CellId, Letter, PeerId, PenFriend } from "@driftmoor/client";
+import { type CellId, drawNonce, type Letter, type PeerId, type PenFriend } from "@driftmoor/client";
 import type { Game } from "./game";
 
 const [CHECK_EVERY_MS, WHILE_OPEN_MS] = [12_000, 2000];
@@ -19,12 +19,13 @@ export class Mail {
   }
 
   unread({ player, received }: PenFriend): number {
-    const read = Number(localStorage.getItem(`read ${this.game.player} ${player}`));
-    return received.filter(({ sent, text }) => text && sent > read).length;
+    // By their own dates and not by the latest, since a friend's clock may have been set back.
+    const read = localStorage.getItem(`read ${this.game.player} ${player}`)?.split(",") ?? [];
+    return received.filter(({ sent, text }) => text && !read.includes(`${sent}`)).length;
   }
 
   markRead({ player, received }: PenFriend): void {
-    localStorage.setItem(`read ${this.game.player} ${player}`, `${received.at(-1)?.sent ?? 0}`);
+    localStorage.setItem(`read ${this.game.player} ${player}`, received.map(({ sent }) => sent).join());
   }
 
   /** With no text it is a calling card, which makes the two friends. Says whether it was saved. */
@@ -32,8 +33,9 @@ export class Mail {
     const { game } = this;
     const letter: Letter = { sent: Date.now(), text, home: game.scene.satchel.home, festival };
     this.told.set(friend.player, letter.home);
-    if (!(await game.attempts.act({ letter: { name: game.name || "A drifter", letter } }, friend.player))) return false;
-    await game.client.post(game.player, { keep_copy: { friend: friend.player, name: friend.name, letter } });
+    const [name, nonce] = [game.name || "A drifter", drawNonce()];
+    if (!(await game.attempts.act({ letter: { name, letter, nonce } }, friend.player))) return false;
+    await game.client.post(game.player, { keep_copy: { friend: friend.player, name: friend.name, letter, nonce } });
     this.checked = -Infinity;
     return true;
   }

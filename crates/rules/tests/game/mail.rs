@@ -11,22 +11,79 @@ fn letter(sent: u64, text: &str) -> Letter {
 }
 
 fn from(name: &str, letter: Letter) -> Action {
-    Action::Letter { name: name.into(), letter }
+    Action::Letter { name: name.into(), letter, nonce: None }
+}
+
+fn received(cell: &Cell) -> Vec<Letter> {
+    cell.friends_of(BOB).into_iter().flat_map(|friend| friend.received).collect()
 }
 
 #[test]
-fn letters_in_any_order_and_any_number_of_times_give_one_mailbox() {
-    let all =
-        Vec::from_iter((0..20).map(|n| from(&format!("Ada {n}"), letter(n, if n % 3 == 1 { "" } else { "hello" }))));
-    let mailbox = |seed| {
-        let (mut cell, mut all) = (Island::at(6).cell, [&all[..], &all].concat());
+fn a_mailbox_keeps_the_last_letters_to_arrive_whatever_their_dates_and_however_often_they_come() {
+    for seed in 0..50 {
+        let all = Vec::from_iter((0..20).map(|n| letter(n, if n % 3 == 1 { "" } else { "hello" })));
+        let (mut cell, mut all, mut arrived) = (Island::at(6).cell, [&all[..], &all].concat(), Vec::new());
         Rng::with_seed(seed).shuffle(&mut all);
-        all.iter().for_each(|action| cell.receive(ADA, BOB, action).unwrap());
-        cell.friends_of(BOB)
+        for letter in all {
+            cell.receive(ADA, BOB, &from(&format!("Ada {}", letter.sent), letter.clone())).unwrap();
+            if !arrived.contains(&letter) {
+                arrived.push(letter);
+            }
+        }
+        let last = arrived.last().unwrap().clone();
+        assert_eq!(cell.friends_of(BOB)[0].name, format!("Ada {}", last.sent));
+        arrived.retain(|letter| !letter.text.is_empty());
+        arrived.drain(..arrived.len() - MAX_LETTERS);
+        arrived.extend(Some(last).filter(|card| card.text.is_empty()));
+        assert_eq!(received(&cell), arrived);
+    }
+}
+
+#[test]
+fn a_letter_that_was_thrown_away_does_not_come_again_and_its_twin_with_another_nonce_does() {
+    let (mut cell, first) = (Island::at(6).cell, from("Ada", letter(1, "hello")));
+    cell.receive(ADA, BOB, &first).unwrap();
+    cell.receive(BOB, BOB, &Action::Forget { friend: ADA }).unwrap();
+    cell.receive(ADA, BOB, &first).unwrap();
+    assert_eq!(cell.friends_of(BOB), []);
+    cell.receive(ADA, BOB, &Action::Letter { name: "Ada".into(), letter: letter(1, "hello"), nonce: Some(1) }).unwrap();
+    assert_eq!(received(&cell).len(), 1);
+}
+
+#[test]
+fn after_any_number_from_a_fast_clock_a_new_letter_arrives_and_no_old_one_comes_again() {
+    let (mut cell, a_day) = (Island::at(6).cell, 86_400_000);
+    let dates = Vec::from_iter((0..500).chain(a_day..a_day + 500));
+    dates.iter().for_each(|&sent| cell.receive(ADA, BOB, &from("Ada", letter(sent, "hello"))).unwrap());
+    cell.receive(ADA, BOB, &from("Ada", letter(2000, "the clock is right again"))).unwrap();
+    let before = received(&cell);
+    assert_eq!(before.last().unwrap().sent, 2000);
+    for sent in dates {
+        let answer = cell.receive(ADA, BOB, &from("Ada", letter(sent, "hello")));
+        assert!(matches!(answer, Ok(()) | Err(Breach::LetterTooOld)) && received(&cell) == before);
+    }
+    assert_eq!(cell.receive(ADA, BOB, &from("Ada", letter(7, "never had"))), Err(Breach::LetterTooOld));
+}
+
+#[test]
+fn the_receipts_of_forgotten_friends_are_bounded_and_blur_only_their_owners_mailbox() {
+    let (mut cell, hello) = (Island::at(6).cell, from("Somebody", letter(1, "hello")));
+    cell.receive(ADA, BOB, &hello).unwrap();
+    cell.receive(BOB, BOB, &Action::Forget { friend: ADA }).unwrap();
+    let stranger = |n: u64| PeerId(wire::Hash::of(&n.to_le_bytes()).0);
+    let mut size_after = |strangers: std::ops::Range<u64>| {
+        for n in strangers {
+            cell.receive(stranger(n), CYD, &from("Somebody", letter((1 << 40) + n, "hello"))).unwrap();
+            cell.receive(CYD, CYD, &Action::Forget { friend: stranger(n) }).unwrap();
+        }
+        game::Cell::save(&mut cell).state.len()
     };
-    assert!((1..50).all(|seed| mailbox(seed) == mailbox(0)));
-    let [PenFriend { name, received, .. }] = &mailbox(0)[..] else { panic!() };
-    assert_eq!((name.as_str(), received.len(), received.last()), ("Ada 19", MAX_LETTERS + 1, Some(&letter(19, ""))));
+    assert_eq!(size_after(0..4200), size_after(4200..4300));
+    for n in 0..200 {
+        _ = cell.receive(stranger(n), CYD, &from("Somebody", letter((1 << 40) + n, "hello")));
+    }
+    cell.receive(ADA, BOB, &hello).unwrap();
+    assert_eq!((cell.friends_of(CYD), cell.friends_of(BOB)), (vec![], vec![]));
 }
 
 #[test]
@@ -38,7 +95,7 @@ fn only_its_owner_sees_a_mailbox_or_throws_anything_out_of_it() {
         [view, private].concat().windows(8).any(|bytes| bytes == b"Dear Bob")
     };
     assert_eq!([BOB, CYD].map(reads), [true, false]);
-    let forged = Action::KeepCopy { friend: ADA, name: "Ada".into(), letter: letter(2, "I owe you") };
+    let forged = Action::KeepCopy { friend: ADA, name: "Ada".into(), letter: letter(2, "I owe you"), nonce: None };
     for action in [forged, Action::Forget { friend: ADA }] {
         assert_eq!(cell.receive(CYD, BOB, &action), Err(Breach::Malformed));
         cell.receive(BOB, BOB, &action).unwrap();

@@ -1,6 +1,7 @@
 //! `driftmoor act`: from words to an action, and from its outcome to an exit code.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -238,12 +239,13 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
     let friend = player_called(known.clone().into_iter(), to)?;
     let sent = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
     let letter = Letter { sent, text, home: scene.satchel.home, festival: None };
-    match by(deadline, client.post(friend, Action::Letter { name, letter: letter.clone() })).await {
+    let nonce = Some(RandomState::new().hash_one(sent));
+    match by(deadline, client.post(friend, Action::Letter { name, letter: letter.clone(), nonce })).await {
         Ok(None) => {}
         Ok(Some(why)) => return Err(Unsent::Breach(why)),
         Err(_) => return Ok(Some(Outcome::Unknown)),
     }
-    let copy = Action::KeepCopy { friend, name: known[&friend].into(), letter };
+    let copy = Action::KeepCopy { friend, name: known[&friend].into(), letter, nonce };
     if !matches!(by(deadline, client.post(client.player(), copy)).await, Ok(None)) {
         complain("your own copy may not have been kept");
     }

@@ -1,0 +1,123 @@
+//! Which letters a cell's mailboxes have had, long after they have let them go.
+//!
+//! A letter leaves a receipt, by which a repeat is known. When there are too many, the oldest are blurred into spans of
+//! the times that they were sent. A letter outside the spans is still certainly new, whatever its writer's clock has done.
+//! Of one inside them nobody can tell, and it is neither filed nor confirmed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use wire::{Hash, PlayerId, encode};
+
+use crate::Letter;
+use crate::limits::MAX_MAIL;
+
+/// Receipts in one thread, and in the whole cell: about 250 KB.
+const MAX_IN_THREAD: usize = 256;
+const MAX_IN_CELL: usize = 16_384;
+/// Twice as many as the mailboxes can show.
+const MAX_THREADS: usize = 4 * MAX_MAIL;
+const MAX_SPANS: usize = 8;
+
+/// One direction of a correspondence, in one mailbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Thread {
+    pub owner: PlayerId,
+    pub friend: PlayerId,
+    /// These are the owner's copies of what they wrote.
+    pub is_own: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    sent: u64,
+    digest: [u8; 8],
+}
+
+impl Receipt {
+    pub fn of(letter: &Letter, nonce: Option<u64>) -> Self {
+        Self { sent: letter.sent, digest: Hash::of(&encode(&(letter, nonce))).0.as_chunks().0[0] }
+    }
+}
+
+pub(crate) enum Novelty {
+    New,
+    Repeat,
+    Unsure,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Receipts {
+    threads: BTreeMap<Thread, Kept>,
+    /// For each owner, what is left of the threads that had to make room.
+    dropped: BTreeMap<PlayerId, Spans>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Kept {
+    /// In the order in which they came.
+    exact: VecDeque<Receipt>,
+    blurred: Spans,
+}
+
+impl Receipts {
+    pub fn novelty(&self, thread: Thread, receipt: Receipt) -> Novelty {
+        let kept = self.threads.get(&thread);
+        let mut spans = kept.map(|kept| &kept.blurred).into_iter().chain(self.dropped.get(&thread.owner));
+        if kept.is_some_and(|kept| kept.exact.contains(&receipt)) {
+            Novelty::Repeat
+        } else if spans.any(|spans| spans.cover(receipt.sent)) {
+            Novelty::Unsure
+        } else {
+            Novelty::New
+        }
+    }
+
+    /// Whoever takes the most room gives some up, so a flood blurs only its own receipts.
+    pub fn add(&mut self, thread: Thread, receipt: Receipt, is_shown: impl Fn(&Thread) -> bool) {
+        let kept = self.threads.entry(thread).or_default();
+        kept.exact.push_back(receipt);
+        if kept.exact.len() > MAX_IN_THREAD {
+            kept.blur_oldest();
+        } else if self.threads.values().map(|kept| kept.exact.len()).sum::<usize>() > MAX_IN_CELL {
+            self.threads.values_mut().max_by_key(|kept| kept.exact.len()).map(Kept::blur_oldest);
+        }
+        if self.threads.len() > MAX_THREADS {
+            let forgotten = Vec::from_iter(self.threads.keys().copied().filter(|thread| !is_shown(thread)));
+            let most = forgotten.chunk_by(|a, b| a.owner == b.owner).max_by_key(|threads| threads.len());
+            if let Some((thread, kept)) = most.and_then(|threads| self.threads.remove_entry(&threads[0])) {
+                let spans = self.dropped.entry(thread.owner).or_default();
+                kept.exact.iter().map(|it| (it.sent, it.sent)).chain(kept.blurred.0).for_each(|span| spans.add(span));
+            }
+        }
+    }
+}
+
+impl Kept {
+    fn blur_oldest(&mut self) {
+        if let Some(Receipt { sent, .. }) = self.exact.pop_front() {
+            self.blurred.add((sent, sent));
+        }
+    }
+}
+
+/// Times from and to, both included, in the order of their beginnings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Spans(Vec<(u64, u64)>);
+
+impl Spans {
+    fn cover(&self, time: u64) -> bool {
+        self.0.iter().any(|&(from, to)| (from..=to).contains(&time))
+    }
+
+    /// The narrowest gap is closed first, so the one that a wrong clock leaves stays open.
+    fn add(&mut self, span: (u64, u64)) {
+        let spans = &mut self.0;
+        spans.insert(spans.partition_point(|other| *other < span), span);
+        let narrowest = (1..spans.len()).min_by_key(|&at| spans[at].0.saturating_sub(spans[at - 1].1));
+        if let Some(at) = narrowest.filter(|_| spans.len() > MAX_SPANS) {
+            let (_, to) = spans.remove(at);
+            spans[at - 1].1 = spans[at - 1].1.max(to);
+        }
+    }
+}
