@@ -17,6 +17,8 @@ export const launcher = localStorage.getItem("launcher") || null;
 export function connect(): Client {
   // So that not even a reload shows an island as older than it has been seen.
   const sight = new Sight(JSON.parse(sessionStorage.getItem(`seen ${token}`) ?? "[]"));
-  addEventListener("pagehide", () => sessionStorage.setItem(`seen ${token}`, JSON.stringify(sight.positions())));
+  // Unless the player has been told that the island was set back, and to reload.
+  const seen = () => (sight.waiting === "set_back" ? [] : sight.positions());
+  addEventListener("pagehide", () => sessionStorage.setItem(`seen ${token}`, JSON.stringify(seen())));
   return new Client({ sight, open: () => new WebSocket(`ws://${location.host}/api?token=${token}`) });
 }

@@ -101,6 +101,16 @@ test("an older view is never shown, not even after a reload", async () => {
   expect(await page.locator(".place").count()).toBe(0);
 });
 
+test("an island that was set back says so, and after a reload is shown as it is", async () => {
+  peer.commit([{ said: { who: 0, text: "the latest" } }]);
+  await page.locator(".chat").getByText("the latest").waitFor();
+  Object.assign(peer.scene, { version: 1 }).view.chat = [];
+  peer.say({ type: "waiting", why: "set_back" });
+  await page.getByText("has gone on from an old copy").waitFor();
+  await page.reload();
+  await page.locator(".place").waitFor();
+});
+
 test("a player who has no name is asked for one", async () => {
   peer.commit([{ renamed: { who: 0, name: "Drifter 1111" } }]);
   await page.reload();

@@ -76,7 +76,14 @@ export class Puppet {
           return seen && this.say({ type: "peek", tag: request.tag, scene: { ...this.scene, ...seen } });
         }
         this.requests.push(request);
-        if (request.type === "subscribe") this.say({ type: "view", scene: this.scene });
+        if (request.type !== "subscribe") return;
+        this.say({ type: "view", scene: this.scene });
+        // A real peer is never silent for long.
+        const ticking = setInterval(() => {
+          const { cell, epoch, tick } = this.scene;
+          socket.send(JSON.stringify({ type: "events", cell, epoch, tick, events: [] } satisfies Reply));
+        }, 1000);
+        socket.on("close", () => clearInterval(ticking));
       });
     });
     this.arrive(ME, "Ada");

@@ -115,6 +115,10 @@ impl Progress for Scene {
         self.last_action
     }
 
+    fn is_stale(&self) -> bool {
+        self.stale.is_some()
+    }
+
     fn stale(&mut self) -> &mut Option<Staleness> {
         &mut self.stale
     }

@@ -15,6 +15,9 @@ use crate::{Address, Connection, Error, Sight};
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// A little longer than the peer takes to answer anything.
 pub const PATIENCE: Duration = Duration::from_secs(13);
+/// A watched cell is heard from every second. Only the peer marks it stale, so one that is paused must be noticed here,
+/// within the five seconds that are promised.
+const SILENT_SUBSCRIPTION: Duration = Duration::from_secs(4);
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 
 pub enum Target {
@@ -107,11 +110,13 @@ impl<D: Dialect> Session<D> {
         }
         // A connection can die without ending. It is given up if the peer owes an answer and says nothing at all.
         let mut silent_since = Instant::now();
+        let mut heard = silent_since;
         loop {
             let owes = !self.unanswered.is_empty();
+            let is_current = self.sight.borrow().is_current();
             tokio::select! {
                 reply = replies.recv() => {
-                    silent_since = Instant::now();
+                    (silent_since, heard) = (Instant::now(), Instant::now());
                     self.deliver(player, reply?)?;
                 }
                 command = self.commands.recv() => {
@@ -124,6 +129,7 @@ impl<D: Dialect> Session<D> {
                     }
                 }
                 () = sleep_until(silent_since + PATIENCE), if owes => return Err(Error::TimedOut),
+                () = sleep_until(heard + SILENT_SUBSCRIPTION), if is_current => return Err(Error::TimedOut),
             }
         }
     }

@@ -33,6 +33,10 @@ impl<D: Dialect> Sight<D> {
         self.scene.as_ref().filter(|_| self.waiting.is_none())
     }
 
+    pub(crate) fn is_current(&self) -> bool {
+        self.in_play().is_some_and(|scene| !scene.is_stale())
+    }
+
     /// The request that carries on from here and shows nothing older.
     pub(crate) fn subscription(&self) -> RequestIn<D> {
         Request::Subscribe {

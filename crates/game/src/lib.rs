@@ -70,6 +70,11 @@ pub trait Game: Send + Sync {
     /// Whether `event` could be the result of `action`. A player's own event is its acknowledgment, and this keeps one
     /// from acknowledging another action that was given the same id.
     fn answers(&self, event: &[u8], action: &[u8]) -> bool;
+
+    /// Whether an action would mean something else in another cell. If a crossing overtakes it, it is then refused.
+    fn is_local(&self, _action: &[u8]) -> bool {
+        false
+    }
 }
 
 impl std::fmt::Debug for dyn Game {

@@ -26,6 +26,7 @@ fn records_change_only_with_their_version() {
         Schema::default().with::<Stamp>().with::<Vec<Contact>>().with::<(Whereabouts, u32)>().with::<Prepared>();
     let schema = schema.with::<Aside>().with::<FormerCells>().with::<crate::backup::Snapshot>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
+    let schema = schema.with::<Vec<(CellId, crate::player::Extent)>>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
     let schema = schema.with::<wire::Chain>().with::<Vec<crate::env::Expulsion>>();
     let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();

@@ -4,8 +4,8 @@ mod changes;
 
 use std::time::Duration;
 
-use protocol::{Audit, Reply, Scene, Tag};
-use wire::{Blob, CellId, Data, Hash, Time};
+use protocol::{Audit, Reply, Scene, Staleness, Tag};
+use wire::{Blob, CellId, Data, Hash, PeerId, Time};
 
 use self::changes::Changes;
 use crate::ClientId;
@@ -13,6 +13,7 @@ use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::Mail;
 use crate::env::{Env, Net};
 use crate::message::{ChunkTalk, CopyTalk, Message, Petition, RouteTalk};
+use crate::player::Player;
 
 /// A player's read is served like the repair of a group that is down to this many voters.
 const URGENCY: usize = crate::sizes::SHED_FLOOR;
@@ -22,6 +23,8 @@ const ASK_AGAIN_FOR_A_COPY: Duration = Duration::from_secs(3);
 /// How long friends have to say what has changed. A later answer counts the next time.
 const CHANGES_WITHIN: Duration = Duration::from_secs(1);
 const DEADLINE: Duration = Duration::from_secs(12);
+/// A coordinator that is still behind what an earlier run showed, after so many answers, has been set back.
+const SET_BACK: usize = 5;
 const MAX_OPEN: usize = 256;
 
 #[derive(Default)]
@@ -40,6 +43,8 @@ struct Inquiry {
     subject: Subject,
     serial: Tag,
     tries: usize,
+    /// Glimpses that were older than what has been shown.
+    behind: usize,
     next: Time,
     deadline: Time,
 }
@@ -75,7 +80,7 @@ impl Inquiries {
         }
         self.serial = self.serial.wrapping_add(1);
         let (serial, next, deadline) = (self.serial, net.now, net.now + DEADLINE);
-        self.open.push(Inquiry { client, tag, cell, subject, serial, tries: 0, next, deadline });
+        self.open.push(Inquiry { client, tag, cell, subject, serial, tries: 0, behind: 0, next, deadline });
         self.wake = Some(net.now);
     }
 
@@ -103,10 +108,30 @@ impl Inquiries {
         }
     }
 
-    pub fn on_glimpse(&mut self, net: &mut Net, serial: Tag, mut scene: Box<Scene>) {
-        if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Glimpse, serial, scene.cell) {
-            scene.stale.get_or_insert(protocol::Staleness::OutOfTouch);
-            net.reply(client, Reply::Peek { tag, scene });
+    pub fn on_glimpse(
+        &mut self,
+        net: &mut Net,
+        player: &mut Player,
+        from: PeerId,
+        serial: Tag,
+        proposals: u64,
+        mut scene: Box<Scene>,
+    ) {
+        let is_answered = |it: &Inquiry| it.subject == Subject::Glimpse && (it.serial, it.cell) == (serial, scene.cell);
+        let Some(at) = self.open.iter().position(is_answered) else { return };
+        let inquiry = &mut self.open[at];
+        let leads = scene.coordinator == Some(from) && scene.stale != Some(Staleness::NoMajority);
+        if leads && inquiry.behind >= SET_BACK {
+            player.overrule(scene.cell);
+        }
+        scene.stale.get_or_insert(Staleness::OutOfTouch);
+        if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene) {
+            self.open.remove(at);
+            return;
+        }
+        inquiry.behind += 1;
+        if inquiry.behind == 1 {
+            (inquiry.next, self.wake) = (net.now, Some(net.now));
         }
     }
 
@@ -161,7 +186,10 @@ impl Inquiries {
                 // Each asker keeps to a voter of its own, so that a cell at which a whole world looks has nine uplinks.
                 Subject::Glimpse if !unknown => {
                     let turn = usize::from(env.net.me.id.0[0]) + inquiry.tries;
-                    let voter = voters[turn % voters.len()];
+                    // A follower hears of a commit only with the next entry.
+                    let ahead =
+                        env.routes.coordinator(inquiry.cell).filter(|_| inquiry.behind > 0 && inquiry.tries % 3 == 1);
+                    let voter = ahead.unwrap_or(voters[turn % voters.len()]);
                     env.net.send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial)));
                 }
                 Subject::Chunk(hash) if env.chunks.has(hash) => {

@@ -442,8 +442,8 @@ pub(crate) enum Answer {
     Snapshot(Tag, Box<Snapshot>),
     /// That mail is committed.
     Posted(Tag, Option<game::Breach>),
-    /// One member's last committed state, for somebody who is not in the cell.
-    Afar(Tag, Box<protocol::Scene>),
+    /// One member's last committed state, for somebody who is not in the cell, and how many proposals led to it.
+    Afar(Tag, u64, Box<protocol::Scene>),
     /// From a custodian. If it `wants_log`, the deposit has been lost, and those who have promised should do so again.
     Thaw {
         ward: CellId,

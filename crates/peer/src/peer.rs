@@ -171,7 +171,7 @@ impl Peer {
         let mut player = Player::new(&mut env, name, invite, remembered);
         // What a folder saw before it was restored may be older than what its player has seen since.
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
-        player.recall(last_seen.and_then(|last_seen| decode(last_seen).ok()));
+        player.recall(last_seen, record(Record::Shown));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;
         let mut peer = Self {
@@ -442,6 +442,7 @@ impl Peer {
             while let Some(waiter) = self.env.disk.next_released() {
                 match waiter {
                     Waiter::Replica(cell) => self.host.on_written(cell, self.env.disk.durable()),
+                    Waiter::Player => self.player.wake = self.env.net.now,
                     Waiter::Send(to, message) => self.env.net.send(&to, *message),
                     Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),
                 }
@@ -611,8 +612,8 @@ impl Peer {
                 self.inquiries.on_snapshot(&mut env.net, serial, &snapshot)
             }
             Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
-            Message::Answer(cell, Answer::Afar(serial, scene)) if scene.cell == cell => {
-                self.inquiries.on_glimpse(&mut env.net, serial, scene)
+            Message::Answer(cell, Answer::Afar(serial, proposals, scene)) if scene.cell == cell => {
+                self.inquiries.on_glimpse(&mut env.net, &mut self.player, from.id, serial, proposals, scene)
             }
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)

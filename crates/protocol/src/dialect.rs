@@ -41,6 +41,8 @@ pub trait Progress {
 
     fn last_action(&self) -> ActionId;
 
+    fn is_stale(&self) -> bool;
+
     fn stale(&mut self) -> &mut Option<Staleness>;
 
     /// Nothing goes backward.
@@ -54,6 +56,10 @@ impl<V, P> Progress for Scene<V, P> {
 
     fn last_action(&self) -> ActionId {
         self.last_action
+    }
+
+    fn is_stale(&self) -> bool {
+        self.stale.is_some()
     }
 
     fn stale(&mut self) -> &mut Option<Staleness> {

@@ -323,6 +323,10 @@ pub enum Wait {
     PlayingElsewhere,
     #[error("your cell has two histories, and one does not follow from the other; restart this peer to play on")]
     TwoHistories,
+    #[error(
+        "this cell has gone on from an old copy, and lacks some of what you have seen; start this client afresh to play on"
+    )]
+    SetBack,
     #[error("{admission}")]
     NotAdmitted { admission: Admission },
 }

@@ -191,6 +191,21 @@ impl Action {
         }
     }
 
+    /// Whether it names something of one island, or changes the island for good.
+    pub fn is_local(&self) -> bool {
+        use Action::*;
+        !matches!(
+            self,
+            Walk { .. }
+                | Gather { node: None }
+                | Craft { .. }
+                | Say { .. }
+                | Rename { .. }
+                | Cross { .. }
+                | Sail { .. }
+        )
+    }
+
     pub fn is_crossing(&self) -> bool {
         self.way().is_some()
     }

@@ -83,6 +83,10 @@ impl Game for Driftmoor {
     fn answers(&self, event: &[u8], action: &[u8]) -> bool {
         decode::<Event>(event).is_ok_and(|event| decode(action).is_ok_and(|action| event.answers(&action)))
     }
+
+    fn is_local(&self, action: &[u8]) -> bool {
+        decode::<Action>(action).is_ok_and(|action| action.is_local())
+    }
 }
 
 impl game::Cell for Cell {

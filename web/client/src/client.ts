@@ -10,6 +10,11 @@ import { slotOf } from "./view";
 const PATIENCE_MS = 13_000;
 /** Between attempts to connect, and between retries of an action whose outcome is unknown. */
 const RETRY_MS = 250;
+/**
+ * A watched cell is heard from every second. Only the peer marks it stale, so one that is paused must be noticed here,
+ * within the five seconds that are promised.
+ */
+const SILENCE_MS = 4000;
 /** Clients that chose one id would all choose the next too, so each skips up to this many. */
 const SCATTER = 1024;
 
@@ -19,6 +24,12 @@ export interface Options {
   /** Opens a WebSocket to the peer. It is called again whenever the last one has ended. */
   open: () => Socket;
   sight?: Sight;
+}
+
+export interface ActOptions {
+  patienceMs?: number;
+  onId?: (id: ActionId) => void;
+  cell?: CellId;
 }
 
 interface News {
@@ -45,6 +56,7 @@ export class Client {
 
   private socket: Socket | null = null;
   private closed = false;
+  private silence?: ReturnType<typeof setTimeout>;
   /** Tells this client's actions from another's that have the same ids. */
   private readonly nonce = drawNonce();
   private lastAction = 0;
@@ -86,13 +98,16 @@ export class Client {
     });
   }
 
-  /** Acts, at most once, and retries for as long as the outcome is unknown and `patienceMs` lasts. */
-  async act(action: Action, { patienceMs = PATIENCE_MS, onId = (_: ActionId) => {} } = {}): Promise<Outcome> {
+  /**
+   * Acts, at most once, and retries for as long as the outcome is unknown and `patienceMs` lasts. With a `cell`, it is
+   * refused if the avatar is in another by then.
+   */
+  async act(action: Action, { patienceMs = PATIENCE_MS, onId, cell }: ActOptions = {}): Promise<Outcome> {
     const deadline = performance.now() + patienceMs;
-    let request = { type: "act" as const, id: this.nextAction(), action, retry: false, nonce: this.nonce };
+    let request = { type: "act" as const, id: this.nextAction(), action, retry: false, nonce: this.nonce, cell };
     let outcome: Outcome = "unknown";
     while (!this.closed && performance.now() < deadline) {
-      onId(request.id);
+      onId?.(request.id);
       const reply = await this.ask(`action ${request.id}`, request, deadline - performance.now());
       outcome = reply?.type === "outcome" ? reply.outcome : "unknown";
       if (outcome === "unknown") {
@@ -116,7 +131,7 @@ export class Client {
   /** Walks to a node, works for as long as one item takes, and gathers it. */
   async gather(node: Api.NodeId): Promise<Outcome> {
     for (;;) {
-      const { view, satchel, tick } = await this.look();
+      const { cell, view, satchel, tick } = await this.look();
       const [source, me] = [view.nodes[node], slotOf(view, this.hello!.player)];
       const ready = source && me !== null ? workedAt(view, me, source, powerOf(satchel), tick) : 0;
       if (ready === "too_far") {
@@ -126,7 +141,7 @@ export class Client {
       }
       if (typeof ready === "number" && ready > tick)
         await new Promise((resolve) => setTimeout(resolve, ((ready + 1 - tick) / TICKS_PER_SECOND) * 1000));
-      const outcome = await this.act({ gather: { node } });
+      const outcome = await this.act({ gather: { node } }, { cell });
       // A creature may have moved on meanwhile.
       const why = outcome !== "unknown" && "against_rules" in outcome && outcome.against_rules.why;
       if (why !== "too_far" && why !== "still_working") return outcome;
@@ -185,6 +200,7 @@ export class Client {
   /** Actions still under way end as unknown. */
   close(): void {
     this.closed = true;
+    clearTimeout(this.silence);
     this.socket?.close();
     this.unanswered.forEach(({ answer }) => answer({ type: "error", tag: null, message: "the client was closed" }));
   }
@@ -225,13 +241,18 @@ export class Client {
     } catch {
       return this.hangUp();
     }
-    this.socket.onmessage = ({ data }) => this.hear(JSON.parse(data));
+    this.socket.onmessage = ({ data }) => {
+      clearTimeout(this.silence);
+      this.silence = setTimeout(() => this.scene?.stale === null && this.hangUp(), SILENCE_MS);
+      this.hear(JSON.parse(data));
+    };
     this.socket.onclose = () => this.hangUp();
     // A close always follows.
     this.socket.onerror = () => {};
   }
 
   private hangUp(): void {
+    clearTimeout(this.silence);
     if (this.socket) {
       this.socket.onmessage = this.socket.onclose = null;
       this.socket.close();

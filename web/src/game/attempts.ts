@@ -95,7 +95,11 @@ export class Attempts {
     this.changed();
 
     const began = performance.now();
-    const options = { patienceMs: PATIENCE_MS, onId: (id: ActionId) => void (attempt.id = id) };
+    // A click on this island must not be done to the next.
+    const cell = ["say", "craft", "rename", "cross", "sail"].includes(attempt.action.type)
+      ? undefined
+      : sight.scene.cell;
+    const options = { patienceMs: PATIENCE_MS, cell, onId: (id: ActionId) => void (attempt.id = id) };
     const outcome = crowded ? { refused: { why: "overloaded" as const } } : await this.send(action, to, options);
     const state = isSaved(outcome) ? "saved" : outcome === "unknown" ? "unknown" : "undone";
     attempt.state = state;

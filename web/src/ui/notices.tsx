@@ -16,6 +16,8 @@ function waitingFor(why: Wait): string {
   if (why === "playing_elsewhere") return sentence(refusals.playing_elsewhere);
   if (why === "two_histories")
     return "Your island has two histories, and one does not follow from the other. Restart your peer to play on.";
+  if (why === "set_back")
+    return "This island has gone on from an old copy, and lacks some of what you have seen. Reload the page to play on.";
   if ("not_admitted" in why) return notAdmitted(why.not_admitted.admission);
   return "Your avatar is on its way, and lands as soon as that island answers.";
 }

@@ -1,10 +1,13 @@
 //! The client API, attacked and misused.
 
+use std::time::Duration;
+
 use api::{Outcome, Reply, Request};
 use client::Address;
 use futures_util::future::join_all;
 use futures_util::{SinkExt, StreamExt};
 use rules::Action;
+use rustix::process::{Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_tungstenite::tungstenite::Message;
@@ -156,6 +159,32 @@ async fn a_homestead_is_claimed_built_on_and_rearranged_from_the_terminal() {
     let seen = world.cli(0, &["look"]).await.out;
     assert!(seen.contains("Haven, Wren's homestead") && seen.contains("1: cairn at 140 128"), "{seen}");
     assert_eq!([act("harvest 1").await, act("remove 1").await, act("abandon").await], [1, 0, 0]);
+}
+
+#[tokio::test]
+async fn the_command_line_gives_no_verdict_by_a_stale_view_and_says_that_a_mailbox_may_be_stale() {
+    let mut world = World::of(3).await;
+    world.settled(0).await;
+    assert_eq!(world.cli(0, &["act", "pick-up", "driftwood"]).await.code, 1);
+    world.kill(&[1, 2]).await;
+    for words in [&["act", "pick-up", "driftwood"][..], &["act", "letter", "Nobody", "hello"]] {
+        let ran = world.cli(0, words).await;
+        assert_eq!(ran.code, 3, "{ran:?}");
+    }
+    let ran = world.cli(0, &["letters"]).await;
+    assert!(ran.out.to_lowercase().contains("stale"), "{ran:?}");
+}
+
+#[tokio::test]
+async fn a_scene_is_stale_while_its_own_peer_is_paused() {
+    let world = World::of(1).await;
+    let client = world.client(0);
+    within("a current scene", client.until(|scene| scene.stale.is_none())).await;
+    kill_process(world.pid(0), Signal::STOP).unwrap();
+    let marked = tokio::time::timeout(Duration::from_secs(5), client.until(|scene| scene.stale.is_some())).await;
+    kill_process(world.pid(0), Signal::CONT).unwrap();
+    assert!(marked.is_ok());
+    within("the mark to be lifted", client.until(|scene| scene.stale.is_none())).await;
 }
 
 /// Wine can leave a killed program's connection open, and so can a tunnel to a peer on another machine.

@@ -32,7 +32,11 @@ async fn a_letter_reaches_every_friends_copies_though_nobody_is_in_the_cell_of_i
 
     for peer in 1..4 {
         let text = format!("greetings to {peer}");
-        let letter = Action::Letter { name: "P0".into(), letter: Letter { sent: 1, text, home: None, festival: None } };
+        let letter = Action::Letter {
+            name: "P0".into(),
+            letter: Letter { sent: 1, text, home: None, festival: None },
+            nonce: None,
+        };
         assert_eq!(world.client(0).post(world.client(peer).player(), letter).await.unwrap(), None);
     }
     for peer in 1..4 {

@@ -169,7 +169,7 @@ impl World {
         prlimit(Some(self.pid(peer)), Resource::Fsize, limit).unwrap();
     }
 
-    fn pid(&self, peer: usize) -> Pid {
+    pub fn pid(&self, peer: usize) -> Pid {
         Pid::from_raw(self.peers[peer].process.as_ref().unwrap().id().unwrap() as i32).unwrap()
     }
 

@@ -37,6 +37,7 @@ pub(crate) enum Record {
     Providers,
     Lineage,
     Expulsions,
+    Shown,
 }
 
 impl Record {
@@ -88,6 +89,7 @@ impl Stamp {
 
 pub(crate) enum Waiter {
     Replica(CellId),
+    Player,
     /// A message that vouches for what was written.
     Send(Contact, Box<Message>),
     Reply(crate::ClientId, Box<protocol::Reply>),

@@ -279,7 +279,9 @@ impl Replica {
         };
         let game = state.game.cell();
         let answer = match afar {
-            Some(tag) => game.glimpse(player.id).map(|seen| Answer::Afar(tag, scene(seen, Default::default()).into())),
+            Some(tag) => game
+                .glimpse(player.id)
+                .map(|seen| Answer::Afar(tag, state.proposals, scene(seen, Default::default()).into())),
             None => state.passport(player.id).map(|(_, passport)| Answer::Glimpse {
                 crossings: passport.crossings,
                 scene: scene((game.view(), game.private(player.id)), passport.last_action()).into(),

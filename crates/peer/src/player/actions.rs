@@ -48,6 +48,7 @@ struct Open {
     action: Bytes,
     /// If it is a crossing.
     way: Option<Way>,
+    is_local: bool,
     /// The only cell in which it may be applied.
     meant_for: Option<CellId>,
     signature: Option<Signature>,
@@ -135,9 +136,10 @@ impl Actions {
                 let sign = || net.identity.sign(SIGNED_ACTION, &signed_form(&net.world, id, &asked.action));
                 let open = Open {
                     signature: intent.signed.then(sign),
+                    is_local: env.game.is_local(&asked.action),
                     action: asked.action,
                     way: intent.way,
-                    meant_for: asked.cell,
+                    meant_for: asked.cell.or(self.ids.meant_for(key)),
                     askers: vec![client],
                     taken: net.now,
                     sent: None,
@@ -159,7 +161,17 @@ impl Actions {
         if open.can_be_refused() {
             self.ids.came_to_nothing(key);
         }
+        if let (Some(_), Outcome::Saved { cell, .. }) = (open.way, outcome) {
+            self.leave_behind(cell);
+        }
         open.askers.into_iter().for_each(|asker| net.reply(asker, Reply::Outcome { id: key.id, outcome }));
+    }
+
+    /// What was asked of a cell before the client could know that it had left must not be done to the next.
+    fn leave_behind(&mut self, cell: CellId) {
+        for (key, open) in self.open.iter_mut().filter(|(_, open)| open.is_local && open.put_to[0] == Some(cell)) {
+            self.ids.bind(*key, *open.meant_for.get_or_insert(cell));
+        }
     }
 
     pub fn on_outcome(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use protocol::{FREE_IDS, ID_STRIDE};
-use wire::{ActionId, Hash, encode};
+use wire::{ActionId, CellId, Hash, encode};
 
 use super::actions::Asked;
 use crate::ClientId;
@@ -30,6 +30,8 @@ struct Taken {
     client: ClientId,
     /// False once it has certainly come to nothing.
     may_be_saved: bool,
+    /// The cell that it was left behind in.
+    meant_for: Option<CellId>,
 }
 
 impl Ids {
@@ -61,7 +63,7 @@ impl Ids {
 
     pub fn note(&mut self, key: RequestKey, client: ClientId, may_be_saved: bool) {
         self.last = self.last.max(key.id);
-        self.taken.entry(key).or_insert(Taken { client, may_be_saved }).may_be_saved |= may_be_saved;
+        self.taken.entry(key).or_insert(Taken { client, may_be_saved, meant_for: None }).may_be_saved |= may_be_saved;
         if self.taken.len() > REMEMBERED {
             self.forgotten = self.forgotten.max(self.taken.pop_first().map(|(key, _)| key.id));
         }
@@ -69,6 +71,14 @@ impl Ids {
 
     pub fn came_to_nothing(&mut self, key: RequestKey) {
         self.taken.entry(key).and_modify(|taken| taken.may_be_saved = false);
+    }
+
+    pub fn bind(&mut self, key: RequestKey, cell: CellId) {
+        self.taken.entry(key).and_modify(|taken| taken.meant_for = Some(cell));
+    }
+
+    pub fn meant_for(&self, key: RequestKey) -> Option<CellId> {
+        self.under(key.id).filter(|(it, _)| it.fingerprint == key.fingerprint).find_map(|(_, taken)| taken.meant_for)
     }
 
     /// Whether this very request may have been sent on before.

@@ -1,11 +1,12 @@
 //! What the player last saw, kept on disk in a small world, to be shown as stale when nobody else is there to ask.
 
-use protocol::Scene;
+use protocol::{Scene, Tag};
 use serde::{Deserialize, Serialize};
-use wire::encode;
+use wire::{Bytes, CellId, Time, decode, encode};
 
 use super::{Place, Player};
-use crate::env::{Env, Record};
+use crate::env::{Env, Net, Record};
+use crate::{ClientId, SMALL_WORLD};
 
 /// Without its attachment.
 #[derive(Serialize, Deserialize)]
@@ -15,15 +16,25 @@ pub(crate) struct LastSeen {
 }
 
 impl Player {
-    pub fn recall(&mut self, last_seen: Option<LastSeen>) {
-        self.last_seen = last_seen.map(Box::new);
+    /// Takes in the records of an earlier run.
+    pub fn recall(&mut self, last_seen: Option<&Bytes>, shown: Option<&Bytes>) {
+        self.last_seen = last_seen.and_then(|record| decode(record).ok());
+        self.viewers.shown.recall(shown.and_then(|record| decode(record).ok()).unwrap_or_default());
     }
 
     /// A change to what the player owns is noted at once. Any other only if `thorough`, since a view is kilobytes long.
     pub fn remember(&mut self, env: &mut Env, thorough: bool) {
-        let (Place::In(visit), Some(lead)) = (&self.place, self.lead) else { return };
-        let Some(mirror) = env.feeds.mirror(visit.cell) else { return };
-        let scene = visit.scene(&env.feeds, env.routes.hint(visit.cell), mirror, self.actions.ids.last);
+        if thorough {
+            self.viewers.shown.write(&mut env.disk);
+        }
+        let Some(lead) = self.lead else { return };
+        let scene = match &self.place {
+            Place::In(visit) if let Some(mirror) = env.feeds.mirror(visit.cell) => {
+                visit.scene(&env.feeds, env.routes.hint(visit.cell), mirror, self.actions.ids.last)
+            }
+            Place::Seeking { glimpse: Some(it), .. } if self.seen(it.cell) == Some(it.version) => (**it).clone(),
+            _ => return,
+        };
         let is_news = |LastSeen { crossings, scene: last }: &LastSeen| {
             (*crossings, &last.private, &last.voters) != (lead.crossings, &scene.private, &scene.voters)
                 || thorough && last.version != scene.version
@@ -34,6 +45,35 @@ impl Player {
             env.disk.put_casually(Record::LastSeen, encode(&last_seen));
             self.last_seen = Some(Box::new(last_seen));
         }
+    }
+
+    /// Writes down what is about to be shown to a client that only looks, and then shows it. Returns when to be called again.
+    pub(super) fn release_looks(&mut self, env: &mut Env) -> Time {
+        if self.viewers.shown.must_write() {
+            if env.net.overlay.len() < SMALL_WORLD {
+                self.remember(env, true);
+            }
+            self.viewers.shown.write(&mut env.disk);
+        }
+        self.viewers.shown.release(&mut env.net, &mut env.disk)
+    }
+
+    /// Answers a `peek`, unless the scene is older than what has been shown.
+    pub fn show_from_afar(
+        &mut self,
+        net: &mut Net,
+        client: ClientId,
+        tag: Tag,
+        proposals: u64,
+        scene: Box<Scene>,
+    ) -> bool {
+        self.wake = net.now;
+        self.viewers.peek(net, client, tag, proposals, scene)
+    }
+
+    /// The cell has gone on from an old copy, so what earlier runs showed of it no longer binds.
+    pub fn overrule(&mut self, cell: CellId) {
+        self.viewers.shown.overrule(cell);
     }
 
     /// What others see the avatar as, while it is in sight.

@@ -8,6 +8,7 @@ mod ids;
 mod memory;
 mod proof;
 mod seen;
+mod shown;
 mod viewers;
 mod visit;
 
@@ -21,6 +22,8 @@ pub(crate) use self::actions::Asked;
 pub(crate) use self::memory::LastSeen;
 use self::proof::Proof;
 use self::seen::Seen;
+#[cfg(test)]
+pub(crate) use self::shown::Extent;
 use self::viewers::{History, Showing, Viewers};
 use self::visit::{Progress, Visit, has_attachment};
 use crate::ClientId;
@@ -66,6 +69,8 @@ pub(crate) struct Player {
     /// Numbers the knocks. The next may be the same, unless somebody has since asked for a view.
     asked: u32,
     asked_at: Time,
+    /// The last knock that a client waits for. It may be the one after `asked`.
+    awaited_knock: u32,
     proof: Proof,
     knock: Option<Knock>,
     spoke: Time,
@@ -111,6 +116,7 @@ impl Player {
             last_seen: None,
             asked: 1,
             asked_at: now,
+            awaited_knock: 0,
             proof: Proof::new(now),
             knock: Some(Knock { at: now, unanswered: 0 }),
             spoke: now,
@@ -156,7 +162,7 @@ impl Player {
 
     /// How far any client has been shown a cell since this peer started.
     pub fn seen(&self, cell: CellId) -> Option<wire::Version> {
-        self.viewers.seen(cell)
+        self.viewers.shown.in_this_run(cell).map(|extent| extent.version)
     }
 
     /// Whether a cell that we do not know of may be about to receive the avatar.
@@ -181,12 +187,12 @@ impl Player {
     }
 
     pub fn subscribe(&mut self, now: Time, client: ClientId, resume: Option<Position>, seen: Vec<Position>) {
-        let asked = self.ask(now);
+        let asked = self.ask_for_a_client(now);
         self.viewers.subscribe(now, client, asked, resume, seen);
     }
 
     pub fn look(&mut self, env: &mut Env, client: ClientId, tag: Tag) {
-        let asked = self.ask(env.net.now);
+        let asked = self.ask_for_a_client(env.net.now);
         self.viewers.look(&mut env.net, client, tag, asked);
     }
 
@@ -201,11 +207,24 @@ impl Player {
         }
     }
 
+    /// Returns the knock whose welcome will be later than anything saved so far. Only the last knock's welcome ends a
+    /// lapse, so one that is under way is answered first, or a client that kept asking would keep the view stale.
+    fn ask_for_a_client(&mut self, now: Time) -> u32 {
+        self.wake = self.wake.min(now);
+        self.awaited_knock = if self.is_knock_under_way() { self.asked + 1 } else { self.ask(now) };
+        self.awaited_knock
+    }
+
+    fn is_knock_under_way(&self) -> bool {
+        let is_unwelcomed = matches!(&self.place, Place::In(visit) if visit.fresh < self.asked);
+        self.knock.as_ref().is_some_and(|knock| self.welcome.is_some() || is_unwelcomed && knock.unanswered > 0)
+    }
+
     /// Knocks anew, so that the welcome is later than anything saved so far.
     fn ask(&mut self, now: Time) -> u32 {
         (self.is_wanted, self.asked, self.asked_at) = (true, self.asked + 1, now);
         // The count leads to the avatar's home, so an impatient client must not keep it from rising.
-        let is_lost = matches!(self.place, Place::Seeking { landed: false, .. });
+        let is_lost = matches!(self.place, Place::Seeking { .. });
         let unanswered = self.knock.as_ref().filter(|_| is_lost).map_or(0, |knock| knock.unanswered);
         (self.knock, self.wake) = (Some(Knock { at: now, unanswered }), self.wake.min(now));
         self.asked
@@ -388,6 +407,9 @@ impl Player {
         let now = env.net.now;
         self.follow_events(env);
         let mut wake = self.take_welcome(env);
+        if self.awaited_knock > self.asked && !self.is_knock_under_way() && !matches!(self.place, Place::Out(..)) {
+            self.ask(now);
+        }
         env.routes.stand_among(match &self.place {
             Place::In(visit) if !visit.is_out_of_sight() => {
                 let (cell, heard) = (visit.cell, visit.heard);
@@ -442,7 +464,7 @@ impl Player {
             }
             wake = wake.min(self.spoke + WATCH_LEASE / 3);
         }
-        self.wake = wake.min(due).min(self.show(env, lapse));
+        self.wake = wake.min(due).min(self.show(env, lapse)).min(self.release_looks(env));
     }
 
     fn follow_events(&mut self, env: &mut Env) {
@@ -578,7 +600,7 @@ impl Player {
     }
 
     fn show(&mut self, env: &mut Env, lapse: Staleness) -> Time {
-        let Env { game, net, feeds, routes, .. } = env;
+        let Env { net, feeds, routes, .. } = env;
         let wait = match (&self.place, self.lead) {
             (Place::Out(_, wait), _) => *wait,
             _ if matches!(self.admission, Admission::Rejected { .. } | Admission::Expelled { .. }) => {
@@ -592,13 +614,12 @@ impl Player {
             Place::In(visit) if let Some(mirror) = feeds.mirror(visit.cell) => {
                 let scene = &|| visit.scene(feeds, routes.hint(visit.cell), mirror, last_action);
                 let position = Position { cell: visit.cell, version: visit.version };
-                let me = net.me.id;
                 let showing = Showing {
                     fresh: visit.fresh,
                     stale: visit.stale,
                     position,
                     complete: has_attachment(feeds, mirror),
-                    history: Some(History { mirror, departs: &|committed| visit.is_departure(*game, me, committed) }),
+                    history: Some(History { mirror, since: visit.began }),
                     scene,
                 };
                 self.viewers.serve(net, Some(showing), wait, lapse)

@@ -9,6 +9,7 @@ use std::time::Duration;
 use protocol::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
 use wire::{CellId, Epoch, Tick, Time, Version};
 
+use super::shown::{MAX_SEEN, Shown};
 use crate::env::{Mirror, Net};
 use crate::{ClientId, Rare};
 
@@ -20,14 +21,12 @@ const EXPLAIN: Duration = Duration::from_secs(1);
 const GIVE_WARNING: Duration = Duration::from_millis(1500);
 const LOOK_DEADLINE: Duration = Duration::from_secs(10);
 const MAX_LOOKS: usize = 64;
-/// Cells for which this peer remembers how far any of its clients has seen.
-const MAX_SEEN: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Viewers {
     subscribers: BTreeMap<ClientId, Subscriber>,
     looks: Vec<(ClientId, Tag, Request)>,
-    seen: BTreeMap<CellId, Version>,
+    pub shown: Shown,
 }
 
 /// A wish for a view.
@@ -68,8 +67,8 @@ pub(super) struct Showing<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct History<'a> {
     pub mirror: &'a Mirror,
-    /// Whether an event is the player's own departure.
-    pub departs: &'a dyn Fn(&Committed) -> bool,
+    /// The avatar has been here from this version on. Of what it did elsewhere, earlier events do not tell.
+    pub since: Version,
 }
 
 impl Viewers {
@@ -99,8 +98,22 @@ impl Viewers {
         }
     }
 
-    pub fn seen(&self, cell: CellId) -> Option<Version> {
-        self.seen.get(&cell).copied()
+    /// Answers with a cell from afar, unless that would take the client back.
+    pub fn peek(&mut self, net: &mut Net, client: ClientId, tag: Tag, proposals: u64, scene: Box<Scene>) -> bool {
+        let (position, shown) = (Position { cell: scene.cell, version: scene.version }, self.shown.ever(scene.cell));
+        let subscriber = self.subscribers.get(&client);
+        if scene.version < shown.version
+            || proposals < shown.proposals
+            || subscriber.is_some_and(|it| is_behind(position, &it.seen))
+        {
+            return false;
+        }
+        self.shown.note(position, proposals);
+        match subscriber {
+            Some(_) => net.reply(client, Reply::Peek { tag, scene }),
+            None => self.shown.hold(net, client, Reply::Peek { tag, scene }),
+        }
+        true
     }
 
     pub fn forget(&mut self, client: ClientId) {
@@ -109,7 +122,7 @@ impl Viewers {
     }
 
     pub fn pass_on(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, tick: Tick, events: &Arc<[Committed]>) {
-        events.last().inspect(|last| self.note_seen(Position { cell, version: last.version }));
+        events.last().inspect(|last| self.shown.note(Position { cell, version: last.version }, 0));
         for (&client, _) in self.subscribers.iter().filter(|(_, subscriber)| matches!(subscriber.feed, Feed::Following))
         {
             net.reply(client, Reply::Events { cell, epoch, tick, events: events.clone() });
@@ -153,19 +166,18 @@ impl Viewers {
             .any(|request| now >= request.since + GIVE_WARNING)
     }
 
-    fn note_seen(&mut self, Position { cell, version }: Position) {
-        if self.seen.len() >= MAX_SEEN && !self.seen.contains_key(&cell) {
-            self.seen.pop_first();
-        }
-        let seen = self.seen.entry(cell).or_default();
-        *seen = version.max(*seen);
-    }
-
     /// Serves whoever can be served, and returns when to be called again. `lapse` is why a view would be stale.
     pub fn serve(&mut self, net: &mut Net, showing: Option<Showing>, wait: Wait, lapse: Staleness) -> Time {
         let now = net.now;
-        let showing =
-            showing.filter(|it| self.seen.get(&it.position.cell).is_none_or(|&seen| it.position.version >= seen));
+        self.shown.release_to(net, |client| self.subscribers.contains_key(&client));
+        let followed = showing.as_ref().map_or(Some(lapse), |showing| showing.stale);
+        // A cell that has welcomed this run has all that was committed before, unless it has been set back.
+        if let Some(Showing { position, history: Some(_), .. }) = showing
+            && position.version < self.shown.ever(position.cell).version
+        {
+            self.shown.overrule(position.cell);
+        }
+        let showing = showing.filter(|it| it.position.version >= self.shown.ever(it.position.cell).version);
         // `Some(stale)` if the request can be met.
         let verdict = |request: Request| {
             let showing = showing.as_ref()?;
@@ -190,7 +202,7 @@ impl Viewers {
 
         self.looks.retain(|&(client, tag, request)| {
             let subscriber = self.subscribers.get(&client);
-            let backward = |it: &Showing| subscriber.is_some_and(|subscriber| is_behind(it, &subscriber.seen));
+            let backward = |it: &Showing| subscriber.is_some_and(|subscriber| is_behind(it.position, &subscriber.seen));
             let answer = match verdict(request).filter(|(showing, stale)| stale.is_none() || !backward(showing)) {
                 Some((showing, stale)) => {
                     shown = Some(showing.position);
@@ -204,18 +216,20 @@ impl Viewers {
                     return true;
                 }
             };
-            net.reply(client, answer);
+            match subscriber {
+                Some(_) => net.reply(client, answer),
+                None => self.shown.hold(net, client, answer),
+            }
             false
         });
 
         for (&client, subscriber) in &mut self.subscribers {
             let Feed::Wanting { request, resume, told } = &mut subscriber.feed else {
-                let why = showing.as_ref().and_then(|showing| showing.stale);
-                subscriber.mark(net, client, why);
+                subscriber.mark(net, client, followed);
                 continue;
             };
             let request = *request;
-            let behind = |it: &Showing| is_behind(it, &subscriber.seen);
+            let behind = |it: &Showing| is_behind(it.position, &subscriber.seen);
             match verdict(request)
                 .filter(|(showing, stale)| !behind(showing) && (stale.is_none() || subscriber.showing.is_none()))
             {
@@ -227,10 +241,8 @@ impl Viewers {
                     match resume
                         .zip(showing.history)
                         .and_then(|(from, history)| Some((from.version, history, history.mirror.since(from.version)?)))
-                        // This cell's events do not tell what became of the avatar on a journey.
-                        .filter(|(_, history, missed)| {
-                            missed.clone().all(|recent| !recent.events.iter().any(history.departs))
-                        }) {
+                        .filter(|(from, history, _)| *from >= history.since)
+                    {
                         Some((version, History { mirror, .. }, missed)) => {
                             net.reply(client, Reply::Resumed { cell, version });
                             for recent in missed {
@@ -258,16 +270,29 @@ impl Viewers {
                 }
                 None => {
                     await_next(request);
-                    if subscriber.showing.is_none() && *told != Some(wait) && now >= request.since + EXPLAIN {
-                        *told = Some(wait);
-                        net.reply(client, Reply::Waiting { why: wait });
-                    } else if now >= request.since + GIVE_WARNING {
+                    // The cell as it is now lacks what the client has seen.
+                    let is_set_back =
+                        verdict(request).is_some_and(|(showing, stale)| stale.is_none() && behind(showing));
+                    resume.take_if(|_| is_set_back);
+                    let why = if is_set_back || *told == Some(Wait::SetBack) && wait == Wait::Joining {
+                        Wait::SetBack
+                    } else {
+                        wait
+                    };
+                    // To one that has a view, the stale mark says all there is to say of the search for that cell.
+                    let is_news =
+                        subscriber.showing.is_none_or(|(to, _)| why != Wait::Joining && why != Wait::InTransit { to });
+                    if is_news && *told != Some(why) && now >= request.since + EXPLAIN {
+                        *told = Some(why);
+                        net.reply(client, Reply::Waiting { why });
+                    }
+                    if now >= request.since + GIVE_WARNING {
                         subscriber.mark(net, client, Some(lapse));
                     }
                 }
             }
         }
-        shown.inspect(|&position| self.note_seen(position));
+        shown.inspect(|&position| self.shown.note(position, 0));
         wake
     }
 }
@@ -281,8 +306,8 @@ impl Subscriber {
     }
 }
 
-fn is_behind(showing: &Showing, seen: &[Position]) -> bool {
-    seen.iter().any(|seen| seen.cell == showing.position.cell && seen.version > showing.position.version)
+fn is_behind(position: Position, seen: &[Position]) -> bool {
+    seen.iter().any(|seen| seen.cell == position.cell && seen.version > position.version)
 }
 
 #[cfg(test)]
@@ -298,7 +323,7 @@ mod tests {
         let at = |version| Position { cell: CELL, version: Version(version) };
         let mirror = Mirror::new(Box::new(rules::Cell::new(&net.world, CELL).view()), Version(41), Tick(0), Epoch(1));
         let serve = |viewers: &mut Viewers, net: &mut Net, position, stale, mirror: Option<&Mirror>| {
-            let history = mirror.map(|mirror| History { mirror, departs: &|_| false });
+            let history = mirror.map(|mirror| History { mirror, since: Version(0) });
             let scene = || panic!("a view of {position:?} was shown");
             let showing = Showing { fresh: 1, stale, position, complete: true, history, scene: &scene };
             viewers.serve(net, Some(showing), Wait::Joining, Staleness::OutOfTouch);

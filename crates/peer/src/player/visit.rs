@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use game::{Concern, Game};
-use protocol::{Committed, Scene, Staleness};
-use wire::{ActionId, Blob, Bytes, CellId, Data, PlayerId, Tick, Time, Version};
+use protocol::{Scene, Staleness};
+use wire::{ActionId, Blob, Bytes, CellId, Data, Tick, Time, Version};
 
 use super::actions::Actions;
 use super::viewers::Viewers;
@@ -14,6 +14,8 @@ use crate::message::{Hint, Welcome};
 pub(super) struct Visit {
     pub cell: CellId,
     pub version: Version,
+    /// The version of the first welcome.
+    pub began: Version,
     /// Zero until the mirror has been followed once.
     pub tick: Tick,
     welcomed: Tick,
@@ -41,6 +43,7 @@ impl Visit {
         Self {
             cell,
             version,
+            began: version,
             tick: Tick(0),
             welcomed,
             present,
@@ -98,10 +101,6 @@ impl Visit {
         Progress::Stayed
     }
 
-    pub fn is_departure(&self, game: &dyn Game, me: PlayerId, committed: &Committed) -> bool {
-        matches!(game.follow(me, &mut self.private.clone(), committed.tick, &committed.event), Concern::Departed(_))
-    }
-
     /// The latest tick that this visit is known to have reached, by its welcome or its events.
     pub fn counted(&self) -> Tick {
         self.tick.max(self.welcomed)
@@ -156,6 +155,7 @@ mod tests {
         let visit = Visit {
             cell,
             version,
+            began: version,
             tick,
             welcomed: tick,
             present: true,

@@ -66,6 +66,7 @@ export const breaches: Record<Breach, string> = {
   "hands_full": "you are already crafting 4 things. Wait for one to finish",
   "has_homestead": "you have a homestead already. Abandon it first",
   "hiding": "that creature is not about at this hour",
+  "letter_too_old": "the mailbox can no longer tell whether it has had a letter of that date. If this one is new, write it again",
   "logbook_full": "this island's logbook is full. Write on another island",
   "mailbox_full": "that mailbox has no room for another friend",
   "malformed": "that is no action of this game",

@@ -3,7 +3,15 @@
 /**
  * Only gathering and crossing need the avatar to be near. The rest take effect at once, and it walks over by itself.
  */
-export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | null, } } | { "craft": { kind: Kind, } } | { "build": { design: Design, at: Spot | null, inscription: Data, } } | { "drop": { item: ItemId, } } | { "pick_up": { item: ItemId, } } | { "put": { chest: BuildingId, item: ItemId, } } | { "take": { chest: BuildingId, item: ItemId, } } | { "offer": { to: PeerId | null, give: Array<ItemId>, want: Array<Kind>, } } | { "accept": { from: Slot, offer: OfferId, } } | { "cancel": { offer: OfferId, } } | { "say": { text: string, } } | { "write": { data: Data, } } | { "paint": { data: Data, } } | { "cross": { direction: Direction, } } | { "sail": { cell: CellId, } } | { "rename": { name: string, } } | { "claim": { title: string, } } | { "abandon": Record<string, never> } | { "share": { player: PeerId, } } | { "unshare": { player: PeerId, } } | { "move": { building: BuildingId, to: Spot, } } | { "remove": { building: BuildingId, } } | { "pave": { surface: Surface | null, tiles: Array<Tile>, } } | { "plant": { garden: BuildingId, item: ItemId, } } | { "harvest": { building: BuildingId, } } | { "price": { stall: BuildingId, price: Kind | null, } } | { "buy": { stall: BuildingId, item: ItemId, price: Kind, } } | { "use": { item: ItemId, } } | { "give": { building: BuildingId, kind: Kind, } } | { "sculpt": { brush: Brush, size: number, spots: Array<Spot>, } } | { "settle": { patch: PatchId, old: Data, } } | { "letter": { name: string, letter: Letter, } } | { "keep_copy": { friend: PeerId, name: string, letter: Letter, } } | { "forget": { friend: PeerId, } };
+export type Action = { "walk": { to: Spot, } } | { "gather": { node: NodeId | null, } } | { "craft": { kind: Kind, } } | { "build": { design: Design, at: Spot | null, inscription: Data, } } | { "drop": { item: ItemId, } } | { "pick_up": { item: ItemId, } } | { "put": { chest: BuildingId, item: ItemId, } } | { "take": { chest: BuildingId, item: ItemId, } } | { "offer": { to: PeerId | null, give: Array<ItemId>, want: Array<Kind>, } } | { "accept": { from: Slot, offer: OfferId, } } | { "cancel": { offer: OfferId, } } | { "say": { text: string, } } | { "write": { data: Data, } } | { "paint": { data: Data, } } | { "cross": { direction: Direction, } } | { "sail": { cell: CellId, } } | { "rename": { name: string, } } | { "claim": { title: string, } } | { "abandon": Record<string, never> } | { "share": { player: PeerId, } } | { "unshare": { player: PeerId, } } | { "move": { building: BuildingId, to: Spot, } } | { "remove": { building: BuildingId, } } | { "pave": { surface: Surface | null, tiles: Array<Tile>, } } | { "plant": { garden: BuildingId, item: ItemId, } } | { "harvest": { building: BuildingId, } } | { "price": { stall: BuildingId, price: Kind | null, } } | { "buy": { stall: BuildingId, item: ItemId, price: Kind, } } | { "use": { item: ItemId, } } | { "give": { building: BuildingId, kind: Kind, } } | { "sculpt": { brush: Brush, size: number, spots: Array<Spot>, } } | { "settle": { patch: PatchId, old: Data, } } | { "letter": { name: string, letter: Letter,
+/**
+ * Drawn at random for each letter. It tells a repeat from another with the same words and time.
+ */
+nonce?: number, } } | { "keep_copy": { friend: PeerId, name: string, letter: Letter,
+/**
+ * Drawn at random for each letter. It tells a repeat from another with the same words and time.
+ */
+nonce?: number, } } | { "forget": { friend: PeerId, } };
 
 /**
  * Names one action of one player for ever, so that a retry can be told from a new action.
@@ -45,7 +53,7 @@ export type Branch = Hash;
 /**
  * Why an action is against the rules, in words for the player.
  */
-export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting";
+export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting" | "letter_too_old";
 
 /**
  * The first three change heights. Each of the rest lays a colour, whose number is its place among them.
@@ -367,7 +375,7 @@ items: Array<[Item, Place]>, pages: Array<ChunkRef>, open_page: Data, mural: Chu
 
 export type Letter = {
 /**
- * In milliseconds since 1970, by the writer's clock. It only orders letters.
+ * In milliseconds since 1970, by the writer's clock. It is shown, and decides nothing about which are kept.
  */
 sent: number,
 /**
@@ -459,7 +467,7 @@ export type PeerId = string;
  */
 export type PenFriend = { player: PeerId, name: string,
 /**
- * From the friend, and to them. Each is oldest first, and only its last may be a calling card.
+ * From the friend, and to them. Each is in the order of arrival, and only its last may be a calling card.
  */
 received: Array<Letter>, sent: Array<Letter>, };
 
@@ -773,7 +781,7 @@ terrain: Array<Patch>, works: Array<Work>,
  */
 festival: Festival | null, };
 
-export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories" | { "not_admitted": { admission: Admission, } };
+export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories" | "set_back" | { "not_admitted": { admission: Admission, } };
 
 /**
  * Cells that save nothing until more of their voters are online, as far as this peer knows who those are.

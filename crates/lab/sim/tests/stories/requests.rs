@@ -9,11 +9,11 @@ use wire::{ActionId, CellId};
 
 use crate::telling::{is_saved, secs};
 
-const PLAYER: PeerNo = PeerNo(3);
+pub const PLAYER: PeerNo = PeerNo(3);
 const TAKEN: Outcome = Outcome::Refused { why: Refusal::IdTaken };
 
 /// A world without the lab's own players, since those never share an id.
-fn world() -> Sim {
+pub fn world() -> Sim {
     let keys = "world.start = 'founded'\npeers.online = 5\nworld.cells_per_peer = 1";
     let mut sim = Sim::of_game(&rules::Driftmoor, keys);
     sim.run_for(secs(40));
@@ -25,23 +25,23 @@ fn say(id: u64, nonce: Option<u64>, retry: bool) -> Request {
     Request::Act { id: ActionId(id), action: Action::Say { text: "same".into() }, retry, nonce, cell: None }
 }
 
-fn tell(sim: &mut Sim, seconds: u64, requests: impl IntoIterator<Item = Request>) -> Vec<Reply> {
+pub fn tell(sim: &mut Sim, seconds: u64, requests: impl IntoIterator<Item = Request>) -> Vec<Reply> {
     requests.into_iter().for_each(|request| sim.tell(PLAYER, request.encode()));
     sim.run_for(secs(seconds));
     sim.take_replies(PLAYER).into_iter().map(|reply| reply.decode::<api::Driftmoor>()).collect()
 }
 
-fn outcomes(sim: &mut Sim, seconds: u64, requests: impl IntoIterator<Item = Request>) -> Vec<Outcome> {
+pub fn outcomes(sim: &mut Sim, seconds: u64, requests: impl IntoIterator<Item = Request>) -> Vec<Outcome> {
     let outcome = |reply| if let Reply::Outcome { outcome, .. } = reply { Some(outcome) } else { None };
     tell(sim, seconds, requests).into_iter().filter_map(outcome).collect()
 }
 
-fn look(sim: &mut Sim) -> Scene {
+pub fn look(sim: &mut Sim) -> Scene {
     let scene = |reply| if let Reply::Look { scene, .. } = reply { Some(*scene) } else { None };
     tell(sim, 3, [Request::Look { tag: 0 }]).into_iter().find_map(scene).expect("the look is answered")
 }
 
-fn restart(sim: &mut Sim) {
+pub fn restart(sim: &mut Sim) {
     sim.crash(PLAYER, DiskFate::Kept);
     sim.restart(PLAYER);
 }
@@ -123,4 +123,26 @@ fn no_id_leaves_the_player_without_a_next_one() {
         let next = look(&mut sim).last_action.0 + 1;
         assert!(next < FREE_IDS + 3 && is_saved(outcomes(&mut sim, 2, [say(next, None, false)])[0]));
     }
+}
+
+#[test]
+fn an_action_that_a_crossing_overtakes_is_not_done_on_the_next_island() {
+    let mut sim = world();
+    let cell = CellId((look(&mut sim).cell.0 + 1) % 5);
+    // The first copy is lost, and the next is due only after the crossing.
+    sim.intercept(|_, from, _, packet| match from == PLAYER && packet.head.windows(6).any(|it| it == b"Ditton") {
+        true => Verdict::Drop,
+        false => Verdict::Pass,
+    });
+    sim.tell(PLAYER, Request::act(ActionId(1), Action::Sail { cell }, false).encode());
+    let claim = Request::act(ActionId(2), Action::Claim { title: "Ditton".into() }, false);
+    assert!(matches!(outcomes(&mut sim, 5, [claim])[..], [Outcome::Saved { .. }, ..]));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(5));
+    let scene = look(&mut sim);
+    assert!(scene.cell == cell && scene.view.homestead.is_none());
+
+    let (action, elsewhere) = (Action::Claim { title: "Haven".into() }, Some(CellId((cell.0 + 1) % 5)));
+    let astray = Request::Act { id: ActionId(3), action, retry: true, nonce: None, cell: elsewhere };
+    assert_eq!(outcomes(&mut sim, 2, [astray]), [Outcome::Refused { why: Refusal::LeftTheCell }]);
 }

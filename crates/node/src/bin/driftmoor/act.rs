@@ -6,9 +6,10 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::str::FromStr;
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
-use api::{Outcome, Scene};
+use api::{Outcome, Scene, Staleness};
 use driftmoor::cli::{complain, print};
 use rules::{
     Action, Approach, Breach, Brush, BuildingId, Design, Direction, Item, ItemId, Kind, Letter, NodeId, OfferId, Spot,
@@ -169,6 +170,8 @@ enum Unsent {
     Breach(Breach),
     Usage(String),
     Unreachable(client::Error),
+    /// The words can be understood only by a view, and that may lack what they mean.
+    Stale(Staleness),
 }
 
 pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
@@ -182,6 +185,10 @@ pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
         Err(Unsent::Usage(why)) => {
             complain(&why);
             return 2.into();
+        }
+        Err(Unsent::Stale(why)) => {
+            complain(&format!("nothing was done: {why}"));
+            return 3.into();
         }
         Err(Unsent::Unreachable(why)) => {
             complain(&format!("nothing was done: {why}"));
@@ -205,9 +212,10 @@ async fn attempt(dir: &Path, verb: Verb) -> Result<Option<Outcome>, Unsent> {
     if let Verb::Letter { player, text } = verb {
         return write(&client, deadline, &player, text.join(" ")).await;
     }
-    let action = by(deadline, async { Ok(verb.resolve(&client).await) }).await??;
+    let looked_at = OnceLock::new();
+    let action = by(deadline, async { Ok(verb.resolve(&client, &looked_at).await) }).await??;
     loop {
-        let outcome = client.act_within(deadline - Instant::now(), action.clone()).await;
+        let outcome = client.act_in(looked_at.get().copied(), deadline - Instant::now(), action.clone()).await;
         let Outcome::AgainstRules { why: Breach::TooFar | Breach::StillWorking } = outcome else {
             return Ok(Some(outcome));
         };
@@ -236,7 +244,8 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
     let mut known: BTreeMap<_, _> = present(&scene).collect();
     known.extend(mailbox.friends.iter().map(|friend| (friend.player, friend.name.as_str())));
     let name = known.remove(&client.player()).unwrap_or("A drifter").to_owned();
-    let friend = player_called(known.clone().into_iter(), to)?;
+    let friend =
+        player_called(known.clone().into_iter(), to).map_err(|unsent| scene.stale.map_or(unsent, Unsent::Stale))?;
     let sent = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
     let letter = Letter { sent, text, home: scene.satchel.home, festival: None };
     let nonce = Some(RandomState::new().hash_one(sent));
@@ -253,9 +262,13 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
 }
 
 impl Verb {
-    /// Looks around only if the words need it.
-    async fn resolve(self, client: &Client) -> Result<Action, Unsent> {
-        let look = async || client.look().await.map_err(Unsent::Unreachable);
+    /// Looks around only if the words need it, and then notes the cell in which they have that meaning.
+    async fn resolve(self, client: &Client, looked_at: &OnceLock<CellId>) -> Result<Action, Unsent> {
+        let look = async || {
+            let scene = client.look().await.map_err(Unsent::Unreachable)?;
+            _ = looked_at.set(scene.cell);
+            scene.stale.map_or(Ok(scene), |why| Err(Unsent::Stale(why)))
+        };
         let find = async |thing, among: &dyn Fn(&Scene) -> Vec<Item>, lack| match thing {
             Thing::This(id) => Ok(id),
             Thing::Any(_) => take(&mut among(&look().await?), thing).ok_or(Unsent::Breach(lack)),
@@ -342,7 +355,7 @@ impl Verb {
                         Some(chunk) => client.read(cell, chunk.hash).await.map_err(Unsent::Unreachable)?,
                         None => Default::default(),
                     };
-                    client.act(Action::Settle { patch: patch.id, old: Data(old) }).await;
+                    client.act_in(Some(cell), ANSWER_WITHIN, Action::Settle { patch: patch.id, old: Data(old) }).await;
                 }
                 Action::Sculpt { brush, size: rules::limits::MAX_BRUSH, spots: vec![Spot { x, y }] }
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use api::{Scene, Status};
+use api::{Scene, Staleness, Status};
 use driftmoor::cli::text::{Sheet, list};
 use driftmoor::cli::waiting;
 use rules::{Building, Item, Kind, Spot, View};
@@ -39,7 +39,8 @@ pub async fn look(client: &Client, as_json: bool) -> Result<String> {
 
 pub async fn letters(client: &Client) -> Result<String> {
     let mut sheet = Sheet::default();
-    for friend in client.peek(None).await?.friends {
+    let Scene { friends, stale, .. } = client.peek(None).await?;
+    for friend in friends {
         let home = friend.received.last().and_then(|letter| letter.home).map(|home| format!(", of cell {home}"));
         sheet.line(&format!("{} {:.8}{}", friend.name, friend.player, home.unwrap_or_default()));
         let mut letters: Vec<_> =
@@ -50,7 +51,15 @@ pub async fn letters(client: &Client) -> Result<String> {
             sheet.line(&format!("  {way} {}{}", letter.text, festival.unwrap_or_default()));
         }
     }
-    Ok(if sheet.0.is_empty() { "No letters yet. Write one with `driftmoor act letter`.".into() } else { sheet.0 })
+    if sheet.0.is_empty() {
+        sheet.line("No letters yet. Write one with `driftmoor act letter`.");
+    }
+    sheet.line(&match stale {
+        Some(why @ Staleness::NoMajority) => format!("STALE: letters may be missing, since {why}."),
+        _ => "This is your mailbox as one of its hosts last knew it. It may be stale, and lack the latest letters."
+            .into(),
+    });
+    Ok(sheet.0)
 }
 
 fn json(scene: &Scene, player: PlayerId, status: Option<Status>) -> Value {

@@ -1,0 +1,177 @@
+//! What a client is shown is true however often it asks, and however it comes back.
+
+use std::time::Duration;
+
+use api::{Outcome, Position, Reply, Request, Wait};
+use driftmoor_sim::{Sim, Verdict};
+use rules::{Action, Letter};
+use stage::PeerNo;
+use stage::scenario::{Direction, DiskFate};
+use wire::{ActionId, CellId, Version};
+
+use crate::requests::{PLAYER, look, outcomes, restart, tell, world};
+use crate::telling::{Telling, is_saved, secs};
+
+fn keep_looking(sim: &mut Sim, player: PeerNo, every: Duration, seconds: u64) {
+    let end = sim.now() + secs(seconds);
+    while sim.now() < end {
+        sim.request(player, Request::Look { tag: 1 << 20 });
+        sim.run_for(every);
+    }
+}
+
+fn subscribe(resume: Option<Position>, seen: Option<Position>) -> Request {
+    Request::Subscribe { resume, seen: Vec::from_iter(seen) }
+}
+
+fn peeked(replies: Vec<Reply>) -> Option<api::Scene> {
+    replies.into_iter().find_map(|reply| if let Reply::Peek { scene, .. } = reply { Some(*scene) } else { None })
+}
+
+#[test]
+fn a_client_that_looks_faster_than_the_cell_answers_does_not_keep_its_player_stale() {
+    let mut sim = Sim::story("peers.online = 5");
+    let (player, ..) = sim.guest();
+    let cut = sim.partition(&[player], Direction::Both);
+    sim.run_for(secs(5));
+    sim.mend(cut);
+    keep_looking(&mut sim, player, Duration::from_millis(20), 8);
+    let lately = Duration::from_millis(500);
+    let since = sim.now();
+    keep_looking(&mut sim, player, lately / 25, 1);
+    assert!(sim.was_told(player, since, |reply| matches!(reply, Reply::Look { scene, .. } if scene.stale.is_none())));
+}
+
+#[test]
+fn a_client_that_keeps_looking_does_not_hide_a_crossing_that_its_peer_missed() {
+    let mut sim = Sim::story("peers.online = 5\nworld.cells_per_peer = 2");
+    let (player, world) = (PeerNo(0), *sim.population().world());
+    let home = peer::genesis::home_of(&world, sim.id(player));
+    let mut abroad = (0..world.cells).map(CellId).filter(|cell| *cell != home);
+    let left = abroad.find(|cell| sim.coordinator(*cell).is_some_and(|it| it != player)).unwrap();
+    let reached = abroad.find(|cell| sim.coordinator(*cell).is_some_and(|it| it != player)).unwrap();
+    if sim.cell_of(player) != Some(left) {
+        sim.travel(player, left);
+    }
+    sim.run_for(secs(3));
+    sim.intercept(move |_, _, to, _| if to == player { Verdict::Drop } else { Verdict::Pass });
+    sim.send(player, Action::Sail { cell: reached });
+    keep_looking(&mut sim, player, secs(1) / 2, 15);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    keep_looking(&mut sim, player, secs(1) / 2, 15);
+    assert_eq!(sim.cell_of(player), Some(reached));
+}
+
+#[test]
+fn a_goodbye_does_not_unmark_a_stale_view() {
+    let mut sim = Sim::story("");
+    let (player, cell, _) = sim.guest();
+    sim.majority_of(cell, &[player]).iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+    sim.run_for(secs(6));
+    let since = sim.now();
+    sim.leave(player);
+    sim.run_for(secs(3));
+    assert!(!sim.was_told(player, since, |reply| matches!(reply, Reply::Stale { why: None, .. })));
+}
+
+#[test]
+fn a_client_that_resumes_from_its_own_departure_is_given_a_view() {
+    let mut sim = world();
+    let home = look(&mut sim).cell;
+    let sail = |id, cell| [Request::act(ActionId(id), Action::Sail { cell }, false)];
+    // So that the way is known, and the journey is short.
+    for (id, cell) in [(1, CellId((home.0 + 1) % 5)), (2, home)] {
+        assert!(is_saved(outcomes(&mut sim, 5, sail(id, cell))[0]));
+    }
+    let Outcome::Saved { cell, version } = outcomes(&mut sim, 1, sail(3, CellId((home.0 + 1) % 5)))[0] else {
+        panic!()
+    };
+    assert!(is_saved(outcomes(&mut sim, 1, sail(4, home))[0]));
+    let replies = tell(&mut sim, 1, [subscribe(Some(Position { cell, version }), None)]);
+    assert!(matches!(replies[0], Reply::View { .. }), "{replies:?}");
+}
+
+#[test]
+fn a_client_that_has_seen_more_than_the_cell_has_is_told_so_and_is_never_resumed() {
+    let mut sim = world();
+    let scene = look(&mut sim);
+    let ahead = Some(Position { cell: scene.cell, version: Version(scene.version.0 + 2) });
+    let replies = tell(&mut sim, 3, [subscribe(ahead, None)]);
+    assert!(replies.contains(&Reply::Waiting { why: Wait::SetBack }), "{replies:?}");
+    let replies =
+        tell(&mut sim, 3, (1..4).map(|id| Request::act(ActionId(id), Action::Say { text: "on".into() }, false)));
+    assert!(replies.iter().any(|reply| matches!(reply, Reply::View { .. })), "{replies:?}");
+    assert!(!replies.iter().any(|reply| matches!(reply, Reply::Resumed { .. })));
+}
+
+#[test]
+fn a_client_that_resumes_is_told_why_its_player_is_out_of_play() {
+    let mut sim = Sim::story("");
+    let (player, cell, coordinator) = sim.guest();
+    let (contact, resume) = (sim.contact(player), Some(sim.sight(player).unwrap().position));
+    sim.tamper(coordinator, |peer| peer.lie(contact, cell, peer::hostile::Lie::Fenced));
+    sim.run_for(secs(3));
+    let since = sim.now();
+    sim.request(player, subscribe(resume, None));
+    sim.run_for(secs(3));
+    assert!(sim.was_told(player, since, |reply| *reply == Reply::Waiting { why: Wait::PlayingElsewhere }));
+}
+
+#[test]
+fn a_look_after_a_power_cut_shows_no_less_than_the_last_one_before_it() {
+    let mut sim = world();
+    for id in 1..4 {
+        sim.tell(PLAYER, Request::act(ActionId(id), Action::Say { text: "hello".into() }, false).encode());
+    }
+    sim.run_for(secs(1) / 2);
+    sim.tell(PLAYER, Request::Look { tag: 1 }.encode());
+    let mut before = None;
+    sim.within(2, "the look is answered", |sim| {
+        let version = |reply| if let protocol::Reply::Look { scene, .. } = reply { Some(scene) } else { None };
+        before =
+            sim.take_replies(PLAYER).into_iter().find_map(version).map(|scene: Box<protocol::Scene>| scene.version);
+        before.is_some()
+    });
+    sim.all_but(&[]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::UnsyncedLost));
+    sim.restart(PLAYER);
+    sim.run_for(secs(1));
+    assert!(Some(look(&mut sim).version) >= before);
+}
+
+#[test]
+fn a_peek_shows_no_less_than_the_events_that_came_before_it() {
+    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 0.2");
+    for player in sim.all_but(&[]) {
+        let id = sim.send(player, Action::Say { text: "hello".into() });
+        sim.within(2, "it is saved", |sim| sim.outcome(player, id).is_some());
+        let Position { cell, version } = sim.sight(player).unwrap().position;
+        let Reply::Peek { scene, .. } = sim.ask(player, |tag| Request::Peek { tag, cell: Some(cell) }) else {
+            panic!()
+        };
+        assert!(scene.version >= version, "{player} was shown {} after {version}", scene.version);
+    }
+}
+
+#[test]
+fn a_mailbox_that_has_shown_a_letter_is_never_shown_without_it_even_after_a_restart() {
+    let mut sim = world();
+    let laggard = PeerNo(1);
+    let (to, peek) = (sim.id(PLAYER), || [Request::Peek { tag: 1, cell: None }]);
+    let cut = sim.partition(&[laggard, PLAYER], Direction::Both);
+    sim.run_for(secs(5));
+    let letter = Letter { sent: 1, text: "hello".into(), home: None, festival: None };
+    let action = Action::Letter { name: "Ada".into(), letter, nonce: None };
+    sim.tell(PeerNo(0), Request::Post { tag: 1, to, action }.encode());
+    sim.run_for(secs(5));
+    sim.mend(cut);
+    let cut = sim.partition(&[laggard], Direction::Both);
+    sim.run_for(secs(5));
+    assert_eq!(peeked(tell(&mut sim, 5, peek())).unwrap().friends.len(), 1);
+
+    sim.mend(cut);
+    sim.partition(&[laggard, PLAYER], Direction::Both);
+    for _ in 0..2 {
+        assert!(peeked(tell(&mut sim, 13, peek())).is_none_or(|scene| scene.friends.len() == 1));
+        restart(&mut sim);
+    }
+}

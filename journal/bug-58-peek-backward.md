@@ -1,0 +1,16 @@
+# Bug 58: `peek` went backward
+
+**How it showed.** With no fault, a `peek` showed an earlier version than the events that the client had just been sent. A mailbox could
+lose a letter between two peeks.
+
+**Cause.** Any voter answered, and nothing compared the answer with what had been shown. Letters do not raise the version, so two mailboxes
+could not be compared at all.
+
+**Fix.** A glimpse from afar says how many proposals led to it. One that is behind in that or in its version is dropped, and the coordinator
+is asked. What an earlier run showed yields only to a coordinator with a majority that is still behind after several seconds, which means an
+accepted loss.
+
+**Test.** `views::a_peek_shows_no_less_…` and `views::a_mailbox_that_has_shown_a_letter_…`.
+
+**Cost.** A round trip more when a follower lags, and an `error` when only laggards are in reach. A stale `look` is likewise never older
+than a `peek`. The wire changed.

@@ -1,0 +1,1 @@
+import"./init-e2pocfZo.js";import"./init-HXGfru_u.js";
