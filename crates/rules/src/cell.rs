@@ -202,6 +202,8 @@ impl Cell {
     /// Shows or hides an avatar as its player comes and goes. There is an event only if that changes anything.
     pub fn set_present(&mut self, player: PlayerId, present: bool, out: &mut Effects) {
         let (Some(resident), Some(at)) = (self.residents.get(&player), self.spot_of(player)) else { return };
+        // A walk may lead over a bay, but nobody stays there.
+        let at = self.view.shape.ashore(at);
         let (event, presence) = match (resident.presence, present) {
             (Presence::Present(slot), false) => (Event::Left { slot, player }, Presence::Absent(at)),
             (Presence::Absent(_), true) => {
