@@ -101,11 +101,13 @@ impl<V: Serialize> Overlay<V> {
             }
             Message::Answer { nonce, contacts, value } if contacts.len() <= MAX_CONTACTS => {
                 let Some(query) = self.queries.answered(now, from.id, nonce) else { return };
+                let is_news = trusted && self.table.get(from.id).is_none();
                 trusted.then(|| self.heard(now, from));
                 match query.purpose {
                     Purpose::Lookup(lookup) => self.take_answer(now, lookup, query.to, &contacts, value),
                     Purpose::Check | Purpose::Meet | Purpose::Retry => self.meet(now, &contacts),
                     Purpose::Addresses => self.take_addresses(now, &contacts),
+                    Purpose::Book => self.take_find(now, is_news, &contacts),
                 }
             }
             Message::Query { .. } | Message::Answer { .. } | Message::Addresses { .. } => {}

@@ -26,6 +26,8 @@ pub(crate) enum Purpose {
     Retry,
     /// What does this neighbour have for the address book?
     Addresses,
+    /// Is anybody at this address from the book?
+    Book,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

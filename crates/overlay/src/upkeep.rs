@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::Serialize;
 use wire::{Contact, PeerId, Rng, Time};
 
+use crate::address_book::Bookmark;
 use crate::queries::{Purpose, Query};
 use crate::table::{Entry, NEIGHBOURS};
 use crate::{Distance, Key, Overlay};
@@ -43,12 +44,14 @@ pub(crate) struct Upkeep {
     next_round: Time,
     /// Absent contacts that came back. It is halved in each round.
     returns: u32,
+    pub bookmark: Bookmark,
 }
 
 impl Upkeep {
     pub fn new(now: Time, rng: &mut Rng) -> Self {
         // Peers that start together must not stay in step.
-        Self { standing: Standing::Joining, next_round: now + ROUND * rng.u32(1..=1000) / 1000, returns: 0 }
+        let next_round = now + ROUND * rng.u32(1..=1000) / 1000;
+        Self { standing: Standing::Joining, next_round, returns: 0, bookmark: Bookmark::default() }
     }
 
     pub fn next_due(&self) -> Time {
@@ -74,11 +77,16 @@ impl<V: Serialize> Overlay<V> {
         self.check(now, 1);
         // A peer that knows nobody has nothing else to spend its packets on.
         self.retry(now, if self.is_empty() { MAX_IN_FLIGHT / 2 } else { 1 });
+        self.turn_page(now);
     }
 
     /// A lookup of this peer's own key has ended.
     pub(crate) fn settle_in(&mut self, now: Time, answers: usize) {
+        let had_joined = self.upkeep.has_joined();
         self.upkeep.standing = if answers == 0 { Standing::Alone } else { Standing::Joined };
+        if self.upkeep.has_joined() && !had_joined && self.radius().is_none() && !self.address_book().is_empty() {
+            self.open_book(now);
+        }
         self.check(now, self.table.gaps().count().div_ceil(8));
         self.ask_for_addresses(now);
     }
@@ -126,6 +134,7 @@ impl<V: Serialize> Overlay<V> {
             None if query.purpose == Purpose::Meet => self.table.add_absent(query.to, &mut self.rng),
             None => {}
         }
+        self.try_book(now);
     }
 
     /// Asks those of `named` that the table wants to speak for themselves.
@@ -176,7 +185,7 @@ impl<V: Serialize> Overlay<V> {
 
     fn may_ask(&self, contact: Contact) -> bool {
         let open = self.queries.open();
-        open.iter().filter(|query| !matches!(query.purpose, Purpose::Lookup(_))).count() < MAX_IN_FLIGHT
+        open.iter().filter(|query| !matches!(query.purpose, Purpose::Lookup(_) | Purpose::Book)).count() < MAX_IN_FLIGHT
             && open.iter().all(|query| query.to != contact)
     }
 

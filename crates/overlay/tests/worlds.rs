@@ -176,3 +176,40 @@ fn a_peer_that_is_cut_off_says_so_and_still_remembers_everybody() {
     assert!(net.overlay(0).is_empty() && !net.overlay(0).is_joined());
     assert_eq!(net.overlay(0).contacts().len(), remembered);
 }
+
+#[test]
+fn peers_who_return_together_and_remember_only_each_other_find_the_world_by_their_address_books() {
+    for (friends, regulars, seconds) in [(2, 1, 60.0), (2, 12, 15.0), (3, 5, 30.0), (8, 5, 30.0), (24, 5, 60.0)] {
+        let mut net = Net::settled(250, 12);
+        let all: Vec<_> = net.peers.iter().map(|peer| peer.contact).collect();
+        (0..all.len() - regulars).for_each(|peer| _ = net.kill(peer));
+        // The regulars never met them.
+        for regular in all.len() - regulars..all.len() {
+            net.start(regular, all[all.len() - regulars..].to_vec());
+        }
+        for friend in 0..friends {
+            net.start(friend, all[..friends].to_vec());
+            let overlay = net.peers[friend].overlay.take().unwrap();
+            net.peers[friend].overlay = Some(overlay.with_address_book(all[friends..].to_vec()));
+        }
+        net.run(seconds);
+        let knows_more = |friend| net.overlay(friend).len() >= friends;
+        assert!((0..friends).all(knows_more), "{friends} friends, {regulars} regulars");
+    }
+}
+
+#[test]
+fn two_who_found_nobody_else_find_a_regular_who_comes_later_and_never_met_them() {
+    let mut net = Net::settled(12, 13);
+    let all: Vec<_> = net.peers.iter().map(|peer| peer.contact).collect();
+    (0..12).for_each(|peer| _ = net.kill(peer));
+    for friend in 0..2 {
+        net.start(friend, all[..2].to_vec());
+        let overlay = net.peers[friend].overlay.take().unwrap();
+        net.peers[friend].overlay = Some(overlay.with_address_book(all[2..].to_vec()));
+    }
+    net.run(120.0);
+    net.start(11, Vec::new());
+    net.run(90.0);
+    assert_eq!(net.overlay(11).len(), 2);
+}
