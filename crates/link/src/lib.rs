@@ -82,7 +82,7 @@ pub struct Links {
 impl Links {
     /// `rng` must differ from boot to boot.
     pub fn new(identity: &Identity, world: &World, rules: RulesId, mut rng: Rng, now: Time) -> Self {
-        let uplink = Uplink::new();
+        let uplink = Uplink::new(now);
         Self {
             me: identity.id(),
             boot: Boot(rng.u64(..)),

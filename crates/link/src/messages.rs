@@ -91,6 +91,10 @@ impl Links {
     }
 
     fn arrive(&mut self, now: Time, Arrival { from, path, is_first, echo, packets }: Arrival) {
+        if self.uplink.hear(now) {
+            self.probe_soon(now);
+            self.review_uplink(now);
+        }
         let is_stranger = self.table.find(from.id).is_none();
         let Some(slot) = self.link_within(MAX_CALLERS, now, &from) else { return };
         let link = &mut self.table[slot];

@@ -10,6 +10,9 @@
 //! | our own traffic          | All stay late, and a probe shows a line no faster than we are sending.           |
 //! | somebody else's upload   | All stay late, and a probe shows a line much faster than that.                   |
 //!
+//! A queue that outlasts a handshake shows in none of these ways, since no session opens. So a peer whose handshakes
+//! all come to nothing, though others are there, lowers its estimate blindly.
+//!
 //! Copies stop at the first sign of a queue, since that costs little. The game is held back only once a probe has shown the
 //! line to be slower, or has found no room in the router. `journal/uplink.md` has the measurements.
 
@@ -18,7 +21,7 @@ use std::time::Duration;
 
 use wire::{PeerId, Time};
 
-use crate::transport::{Meter, Pace};
+use crate::transport::{HANDSHAKE_TIMEOUT, Meter, Pace};
 
 /// Until the first reading.
 const ASSUMED_KBIT: u32 = 2_000;
@@ -64,6 +67,8 @@ pub struct Uplink {
     proven: (u32, Time),
     /// When the queue that we last waited for will have drained.
     drained_at: Time,
+    /// With when it began, or was last judged.
+    silence: (Silence, Time),
     /// How long packets have lately had to wait behind our own, in the router or for the scheduler, and behind others'.
     pub own_delay: Peak,
     pub foreign_delay: Peak,
@@ -105,8 +110,20 @@ enum Queue {
     Foreign,
 }
 
+/// The time since any session last brought something.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Silence {
+    /// It is short, or nothing suggests that we are its cause.
+    Harmless,
+    Loud,
+    /// It has cost us the estimate.
+    Cut,
+    /// It has lasted even at the lowest estimate.
+    Deep,
+}
+
 impl Uplink {
-    pub fn new() -> Self {
+    pub fn new(now: Time) -> Self {
         Self {
             cap_kbit: *KBIT.end(),
             kbit: ASSUMED_KBIT,
@@ -120,6 +137,7 @@ impl Uplink {
             share: *SHARE.end(),
             proven: (0, Time(0)),
             drained_at: Time(0),
+            silence: (Silence::Harmless, now),
             own_delay: Peak::default(),
             foreign_delay: Peak::default(),
         }
@@ -173,6 +191,10 @@ impl Uplink {
     pub fn pace(&self, now: Time) -> Pace {
         // An estimate that is 1% high would fill the router in the end.
         let kbit = self.kbit / 10 * 9;
+        if self.silence.0 == Silence::Deep {
+            // Or the router of the slowest line would take minutes to drain.
+            return Pace { kbit: kbit / 2, copying_kbit: 0 };
+        }
         match if self.is_clear(now) { Queue::None } else { self.queue } {
             Queue::Seen { .. } => Pace { kbit, copying_kbit: 0 },
             Queue::Ours => Pace { kbit: self.kbit / 4 * 3, copying_kbit: 0 },
@@ -229,6 +251,34 @@ impl Uplink {
             self.kbit = (self.kbit / 2).min(self.suspected_kbit.max(2 * KBIT.start())).max(*KBIT.start());
             (self.readings, self.suspected_kbit) = (vec![self.kbit], self.kbit);
         }
+    }
+
+    /// A session has brought something. Returns whether the estimate had been cut for want of that.
+    pub fn hear(&mut self, now: Time) -> bool {
+        matches!(std::mem::replace(&mut self.silence, (Silence::Harmless, now)).0, Silence::Cut | Silence::Deep)
+    }
+
+    /// If for two handshakes' time we send much, and others' handshakes reach us, but no session opens, then ours may be what
+    /// fills the line. The estimate becomes half of what we send, for as long as that could be too much. A peer whose
+    /// partners are simply away gets no stray datagrams, and keeps its pace. Returns whether the estimate has changed.
+    pub fn judge_silence(&mut self, now: Time, stray_at: Time, meter: &Meter) -> bool {
+        let (silence, since) = self.silence;
+        if now - since < HANDSHAKE_TIMEOUT {
+            return false;
+        }
+        let sent = meter.kbit_over(now, HANDSHAKE_TIMEOUT);
+        let (next, cuts) = match (silence, sent >= KBIT.start() / 4 * 3 && stray_at > since) {
+            (Silence::Harmless | Silence::Loud, false) => (Silence::Harmless, false),
+            (Silence::Cut | Silence::Deep, false) => (silence, false),
+            (Silence::Harmless, true) => (Silence::Loud, false),
+            (_, true) => (if self.kbit > *KBIT.start() { Silence::Cut } else { Silence::Deep }, true),
+        };
+        self.silence = (next, now);
+        if cuts {
+            self.kbit = (sent / 2).max(*KBIT.start()).min(self.kbit);
+            (self.readings, self.suspected_kbit) = (Vec::new(), self.kbit);
+        }
+        cuts
     }
 
     /// Takes the excess of one exchange, when so many partners can be asked. Returns whether there is a new queue

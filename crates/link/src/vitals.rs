@@ -95,6 +95,9 @@ impl Links {
             self.uplink.own_delay.note(now, wait);
             self.review_uplink(now);
         }
+        if self.uplink.judge_silence(now, self.transport.stray_at, &self.transport.meter) {
+            self.review_uplink(now);
+        }
         if now - self.line.reviewed >= REVIEW || self.line.round_trip_ms.is_none() {
             self.line.reviewed = now;
             self.measure_remoteness();

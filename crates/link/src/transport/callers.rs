@@ -60,6 +60,7 @@ impl Transport {
         if datagram.is_reset() || !self.credentials.knows(id) {
             return;
         }
+        self.stray_at = now;
         if self.callers.contains(&id) {
             return self.reply(now, source, id, &[]);
         }

@@ -110,6 +110,8 @@ pub struct Transport {
     pub endpoint: Box<dyn Endpoint>,
     pub arrivals: VecDeque<Arrival>,
     pub outgoing: Vec<(SocketAddr, Vec<u8>)>,
+    /// When a peer of this world last called, or answered a call that we had given up.
+    pub stray_at: Time,
 
     me: PeerId,
     credentials: Credentials,
@@ -150,6 +152,7 @@ impl Transport {
             usage: Usage::default(),
             arrivals: VecDeque::new(),
             outgoing: Vec::new(),
+            stray_at: Time(0),
             me: identity.id(),
             credentials,
             admission: world.admission,

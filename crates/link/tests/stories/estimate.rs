@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_link::{Class, Output};
+use driftmoor_link::{Class, Health, Output};
 
 use crate::net::{Net, ms, stand_in};
 
@@ -119,4 +119,29 @@ fn beside_somebody_elses_upload_copies_trickle_and_afterwards_they_flow() {
         let (links, share) = (&net.nodes[0].links, net.nodes[0].share(ms(5000)));
         assert!(!links.is_uplink_shared() && share > 0.45, "{queue}: {share}, {:?}", links.own_vitals());
     }
+}
+
+#[test]
+fn a_peer_whose_line_comes_back_slower_does_not_keep_it_full_with_handshakes() {
+    for (partners, kbit, buffer_kb) in [(24, 400, 256), (24, 250, 128), (40, 600, 512)] {
+        let mut net = Net::settled(partners + 1, kbit);
+        let set_line =
+            |net: &mut Net, kbit| (net.nodes[0].kbit, net.nodes[0].queue) = (kbit, ms(buffer_kb * 8000 / kbit));
+        (1..=partners).for_each(|n| net.cut(0, n));
+        set_line(&mut net, kbit);
+        net.run(ms(25_000));
+        net.cuts.clear();
+        net.run(ms(30_000));
+        let up = (1..=partners).filter(|&n| net.health(0, n) == Health::Up && net.health(n, 0) == Health::Up).count();
+        assert_eq!(up, partners, "at {kbit} kbit/s");
+    }
+}
+
+#[test]
+fn a_peer_whose_partners_are_all_away_keeps_its_estimate() {
+    let mut net = Net::settled(25, 1);
+    let before = estimate(&net);
+    (1..25).for_each(|n| net.kill(n));
+    net.run(ms(60_000));
+    assert_eq!(estimate(&net), before);
 }
