@@ -16,6 +16,8 @@ use crate::{ClientId, Peer};
 
 /// Beside the inviter. With half of all peers gone every 45 minutes, one of them is likely still there two hours later.
 const INVITE_CONTACTS: usize = 5;
+/// So many of them are online, even if peers that are away are likelier to be open.
+const INVITE_PRESENT: usize = 2;
 /// Each makes an invite some ninety letters longer.
 const INVITE_NAMES: usize = 2;
 
@@ -108,12 +110,16 @@ impl Peer {
         // A peer that does not know its reach may be open, or hidden and new. The more use it as their go-between,
         // the likelier it is open.
         let served = |peer| all.iter().filter(|other| other.via.is_some_and(|via| via.id == peer)).count();
-        let mut known: Vec<_> = all.iter().copied().enumerate().collect();
-        known.sort_by_cached_key(|(place, contact)| {
-            let (reach, is_absent) = (net.vitals(contact.id).reach, *place >= net.overlay.len());
+        let rank = |(place, contact): (usize, &Contact)| {
+            let (reach, is_absent) = (net.vitals(contact.id).reach, place >= net.overlay.len());
             let doubt = (reach != Reach::Open).then(|| Reverse(served(contact.id)));
-            (contact.via.is_some() || reach.is_hidden(), is_absent, doubt)
-        });
+            ((contact.via.is_some() || reach.is_hidden(), is_absent, doubt), *contact)
+        };
+        let mut known: Vec<_> = all.iter().enumerate().map(rank).collect();
+        known.sort_by_key(|(rank, _)| *rank);
+        // Those of whom nothing is known may all be hidden, so most places go to any that seem open, here or not.
+        let rest = known.get_mut(INVITE_PRESENT..).unwrap_or_default();
+        rest.sort_by_key(|((is_hidden, _, doubt), _)| (*is_hidden, *doubt == Some(Reverse(0))));
         let others = known.into_iter().map(|(_, contact)| contact).take(INVITE_CONTACTS);
         [net.me].into_iter().chain(others).collect()
     }

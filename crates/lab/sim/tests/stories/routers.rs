@@ -136,3 +136,27 @@ fn an_invite_that_was_made_while_the_open_peers_were_down_works_once_some_are_ba
     sim.gets_through(30, newcomer);
     sim.assert_promises_kept();
 }
+
+/// Swarm seed 2020270668.
+#[test]
+fn an_invite_names_open_peers_that_are_away_before_newcomers_who_may_be_hidden() {
+    let mut sim = Sim::story(&format!("{HOMES}\npeers.online = 24\nworld.cell_kb = 10"));
+    sim.run_for(secs(20));
+    let (open, inviter) =
+        (Vec::from_iter(sim.peers().filter(|peer| nat(&sim, *peer) == Nat::Open)), behind(&sim, Nat::Cone));
+    let (last, others) = open.split_last().unwrap();
+    others.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+    sim.run_for(secs(8));
+    // These have yet to find out what they are behind, and none of the open ones stays.
+    let invite = sim.invite(inviter);
+    let crowd: Vec<_> = (0..12).map(|_| sim.join_with(invite.clone())).collect();
+    sim.run_for(secs(3));
+    let invite = sim.invite(inviter);
+    for peer in crowd.into_iter().filter(|peer| nat(&sim, *peer) == Nat::Open).chain([*last]).collect::<Vec<_>>() {
+        sim.crash(peer, DiskFate::Kept);
+    }
+    others.iter().for_each(|peer| sim.restart(*peer));
+    let newcomer = sim.join_with(invite);
+    sim.gets_through(30, newcomer);
+    sim.assert_promises_kept();
+}
