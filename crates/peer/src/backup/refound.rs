@@ -211,6 +211,11 @@ impl NewWorld {
         self.cells.len()
     }
 
+    /// Each avatar's private state.
+    pub(super) fn carried(&self) -> Vec<Bytes> {
+        self.avatars.iter().map(|(&player, cell)| self.cells[cell].game.cell().private(player)).collect()
+    }
+
     pub fn audit(&self, cell: CellId) -> Option<protocol::Audit> {
         self.cells.get(&cell).map(State::audit)
     }

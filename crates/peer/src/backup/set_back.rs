@@ -93,9 +93,14 @@ pub(super) fn choose<'a>(
         }
         too_new = survey.too_new();
     }
-    // A cell's only copy is worth more than cells that have nothing to lose.
-    if drops_a_cell && !whole.refound(world, |_| true).has_forfeited {
-        return Ok((all, Vec::new()));
+    // A cell's only copy is not left out at the cost of what somebody carries, if emptying the others takes nothing.
+    if drops_a_cell {
+        let emptied = whole.refound(world, |_| true);
+        if !emptied.has_forfeited
+            && emptied.carried() != Survey::of(rules, world, used.iter().copied())?.refound(world, |_| true).carried()
+        {
+            return Ok((all, Vec::new()));
+        }
     }
     Ok((used, left_out))
 }
