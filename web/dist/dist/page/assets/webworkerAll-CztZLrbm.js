@@ -1,1 +1,0 @@
-import"./init-e2pocfZo.js";import"./init-HXGfru_u.js";
