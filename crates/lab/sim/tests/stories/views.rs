@@ -154,14 +154,18 @@ fn a_peek_shows_no_less_than_the_events_that_came_before_it() {
 
 #[test]
 fn a_mailbox_that_has_shown_a_letter_is_never_shown_without_it_even_after_a_restart() {
+    // One of them is asked before the player's own replica.
+    [0, 1, 2, 4].map(PeerNo).into_iter().for_each(read_beside);
+}
+
+fn read_beside(laggard: PeerNo) {
     let mut sim = world();
-    let laggard = PeerNo(1);
     let (to, peek) = (sim.id(PLAYER), || [Request::Peek { tag: 1, cell: None }]);
     let cut = sim.partition(&[laggard, PLAYER], Direction::Both);
     sim.run_for(secs(5));
     let letter = Letter { sent: 1, text: "hello".into(), home: None, festival: None };
     let action = Action::Letter { name: "Ada".into(), letter, nonce: None };
-    sim.tell(PeerNo(0), Request::Post { tag: 1, to, action }.encode());
+    sim.tell(sim.all_but(&[laggard, PLAYER])[0], Request::Post { tag: 1, to, action }.encode());
     sim.run_for(secs(5));
     sim.mend(cut);
     let cut = sim.partition(&[laggard], Direction::Both);
