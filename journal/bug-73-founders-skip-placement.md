@@ -4,7 +4,7 @@
 
 **Cause.** The custodian chose founders as a birth does, but without `has_room` and `withheld`.
 
-**Fix.** It applies both.
+**Fix.** It applies both. Its own coordinator, which no lookup of its finds, is a candidate too where one branch has most of the others.
 
 **Test.** `custodians::one_guests_peers_are_no_majority_of_a_successor`. The limit on homes has none, since simulated worlds relax it.
 

@@ -245,8 +245,9 @@ impl Custodian {
             self.wards.get_mut(&cell).and_then(|ward| ward.visit.as_mut()).filter(|it| it.near.is_empty())
         {
             let has_room = |peer| net.world.admission.has_room(peer, closest.iter().copied());
-            // A lookup never finds the peer that makes it.
-            let closest = Vec::from_iter(closest.iter().copied().chain(has_room(net.me).then_some(net.me)));
+            // A ward is better off without its custodian's coordinator, unless it needs that to outvote one branch.
+            let is_needed = net.is_outsider_to(closest) && has_room(net.me);
+            let closest = Vec::from_iter(closest.iter().copied().chain(is_needed.then_some(net.me)));
             let mut candidates = net.candidates(cell, &closest);
             candidates.retain(|it| closest.contains(&it.peer) || has_room(it.peer));
             visit.near = Spread::default().choose(candidates, overlay::CLOSEST);

@@ -43,6 +43,12 @@ impl Net {
         peers.into_iter().enumerate().map(candidate).collect()
     }
 
+    /// Whether most of these are in one branch, and this peer is outside it.
+    pub fn is_outsider_to(&self, peers: &[Contact]) -> bool {
+        let branches: Vec<_> = peers.iter().map(|peer| self.branches(peer.id)).collect();
+        minority::dominant(&branches).is_some_and(|branch| !self.branches(self.me.id).contains(&branch))
+    }
+
     /// If most of these are in one branch, in a world where a few can outvote it: the other peers outside it, however far.
     fn outsiders_beside(&self, peers: &[Contact]) -> Vec<Contact> {
         let branches = || peers.iter().map(|peer| self.branches(peer.id)).collect::<Vec<_>>();
