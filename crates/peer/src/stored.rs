@@ -2,11 +2,12 @@
 
 use game::Game;
 use group::records::{ROSTER, Stored, read_roster};
-use group::{Change, Payload, Roster};
+use group::{Payload, Roster};
 use wire::{Bytes, CellId, ChunkRef, Index, MemberId, PeerId, Planted, PlayerId, World};
 
-use crate::cell::{Applied, State, Whereabouts};
+use crate::cell::{Applied, Bond, State, Whereabouts};
 use crate::env::{PEER_SHELF, Record, Stamp};
+use crate::host::bond_key;
 use crate::{Key, Mark};
 
 /// A cell's group, as one replica last saw it committed. The one with the highest index is the truth.
@@ -72,8 +73,15 @@ pub fn mark(records: &[(Key, Bytes)], kept: Mark) -> Option<Mark> {
 /// Reads a record, if it is a [`group_key`]'s: whose replica this is, and its group.
 pub fn group(key: Key, value: &[u8]) -> Option<(MemberId, Group)> {
     let (me, roster) = roster(key, value)?;
-    let members = |voter| roster.members.iter().filter(|m| m.voter == voter).map(|m| (m.id, m.contact.id)).collect();
-    Some((me, Group { cell: CellId(key.shelf), index: roster.index, voters: members(true), learners: members(false) }))
+    Some((me, Group::of(CellId(key.shelf), &roster)))
+}
+
+impl Group {
+    fn of(cell: CellId, roster: &Roster) -> Self {
+        let members =
+            |voter| roster.members.iter().filter(|m| m.voter == voter).map(|m| (m.id, m.contact.id)).collect();
+        Self { cell, index: roster.index, voters: members(true), learners: members(false) }
+    }
 }
 
 pub(crate) fn roster(key: Key, value: &[u8]) -> Option<(MemberId, Roster)> {
@@ -86,13 +94,21 @@ pub fn set_aside(shelf: &[(Key, Bytes)]) -> Option<MemberId> {
     Some(wire::decode::<crate::host::Aside>(record).ok()?.replicas().last()?.me)
 }
 
-/// The learner whose promotion is in a replica's log, and is not known there to be committed.
-pub fn promotion(shelf: &[(Key, Bytes)]) -> Option<PeerId> {
+/// The group as it will be if all that is in a replica's log is committed.
+pub fn logged_group(shelf: &[(Key, Bytes)]) -> Option<Group> {
     let image = read(shelf)?.image;
-    image.entries.iter().skip(image.history().count()).find_map(|entry| match &entry.payload {
-        Payload::Change(change) if let Change::Promote(member) = **change => Some(image.roster.get(member)?.contact.id),
-        _ => None,
-    })
+    let pending = (image.checkpoint.index.0 + 1..).map(Index).zip(&image.entries).skip(image.history().count());
+    let roster = pending.fold(image.roster.clone(), |roster, (index, entry)| match &entry.payload {
+        Payload::Change(change) => roster.after(index, **change).unwrap_or(roster),
+        _ => roster,
+    });
+    Some(Group::of(CellId(shelf.first()?.0.shelf), &roster))
+}
+
+/// The custodian that holds a replica's promise, if it has given one.
+pub fn custodian(shelf: &[(Key, Bytes)]) -> Option<CellId> {
+    let (_, bond) = shelf.iter().find(|(key, _)| *key == bond_key(CellId(key.shelf)))?;
+    wire::decode::<Bond>(bond).ok().map(|bond| bond.custodian)
 }
 
 /// Whether a replica knows of two voters who have committed an entry by themselves.

@@ -9,7 +9,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use peer::Rare;
 use stage::{Overrides, Scenario};
-use swarm::{Failure, Findings, Waiver};
+use swarm::{Failure, Findings, Trial, Waiver};
 use wire::Planted;
 
 /// A swarm of this many runs must reach every rare path.
@@ -20,7 +20,7 @@ pub struct Swarm {
     /// How many worlds to draw
     #[arg(long, value_name = "N", required_unless_present = "replay")]
     runs: Option<u64>,
-    /// The first run's seed. The others follow it
+    /// The first run's seed. The others follow it. Small worlds begin at 1000000000, and those with thaws at 2000000000
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
     /// Do not stop at the first failure: list broken promises, panics, failed recoveries and waivers, and shrink none
@@ -39,7 +39,9 @@ impl Swarm {
     pub fn run(&self) -> anyhow::Result<bool> {
         if let Some(file) = &self.replay {
             let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
-            let failure = swarm::trial(&Scenario::parse(&text, Overrides::default())?, Planted::default()).failure;
+            let Trial { failure, waiver, .. } =
+                swarm::trial(&Scenario::parse(&text, Overrides::default())?, Planted::default());
+            waiver.cells.iter().for_each(|(cell, excuse)| println!("cell {cell} is excused: {excuse}"));
             println!("{}", failure.as_ref().map_or("passed".into(), ToString::to_string));
             return Ok(failure.is_none());
         }
@@ -75,9 +77,10 @@ impl Swarm {
             println!("{:28} {}", format!("{path:?}"), rare.get(&path).unwrap_or(&0));
         }
         if self.keep_going && !waivers.is_empty() {
-            println!("\nWaived, since a cell lost too many voters for good:");
+            println!("\nExcused:");
             for (seed, Waiver { cells, players }) in waivers {
-                println!("seed {seed}: {} cells, and {} players who depend on them", cells.len(), players.len());
+                let (why, players) = (BTreeSet::from_iter(cells.values()), players.len());
+                println!("seed {seed}: {} cells ({why:?}), and {players} players who depend on them", cells.len());
             }
         }
         let list = |heading: &str, is_of_kind: fn(&Failure) -> bool| {
@@ -94,7 +97,9 @@ impl Swarm {
         println!(
             "\n{runs} runs in {wall_s:.0} s: {broken} broke a promise, {panicked} panicked, {unrecovered} failed to recover."
         );
-        println!("In {}, a cell lost so many voters for good that its recovery was not demanded.", waivers.len());
+        let share = |count: usize| format!("{count} ({:.1}%)", 100.0 * count as f64 / (*runs).max(1) as f64);
+        println!("In {}, some cell was excused from recovering.", share(waivers.len()));
+        findings.excuses().into_iter().for_each(|(excuse, count)| println!("  In {}, {excuse}.", share(count)));
         if let Some((seed, failure)) = failures.first_key_value().filter(|_| !self.keep_going) {
             println!("\nTo run the first again: driftmoor-lab swarm --runs 1 --seed {seed}\nShrinking it...");
             let (scenario, failure) = swarm::shrink(&swarm::draw(*seed), failure, Planted::default());

@@ -50,6 +50,10 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     let (scenario, began) = (population.scenario(), Instant::now());
     ensure!(scenario.world.start == Start::Seeded, "a live run cannot found its world; run this scenario with `sim`");
     ensure!(
+        scenario.peers.turned_away == 0 && scenario.peers.invites != stage::scenario::Invites::Shared,
+        "a live run has no shared or void invites; run this scenario with `sim`"
+    );
+    ensure!(
         (options.machine as usize) < options.hosts.len(),
         "--machine counts from 0, so it must be below the number of --hosts"
     );

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Contact, Identity, Invite, Lineage, Permit, Rng, Secrets, Terms, World};
 
-use crate::scenario::{Nat, Shares};
+use crate::scenario::{Invites, Nat, Shares};
 use crate::{Addresses, Scenario, dice};
 
 /// The lab's name for a peer. Those online at the start come first, then newcomers in order of arrival.
@@ -17,6 +17,8 @@ pub struct PeerNo(pub u32);
 
 pub const FOUNDER: PeerNo = PeerNo(0);
 const GUESTS_EACH: u32 = 8;
+/// A chain of invites begins again at the founder after so many, well within what a lineage can hold.
+const CHAIN: u32 = wire::MAX_DEPTH as u32 / 2;
 
 impl PeerNo {
     pub fn index(self) -> usize {
@@ -100,6 +102,17 @@ impl Population {
         peer.0 < self.scenario.peers.always_on
     }
 
+    pub fn is_turned_away(&self, peer: PeerNo) -> bool {
+        let peers = &self.scenario.peers;
+        (peers.online..peers.online + peers.turned_away).contains(&peer.0)
+    }
+
+    /// The invite that the founder hands to everybody, if this peer is to come by one. It names no contacts yet.
+    pub fn shared_invite(&self, peer: PeerNo) -> Option<Invite> {
+        let shares = self.scenario.peers.invites == Invites::Shared && peer.0 > 1;
+        shares.then(|| self.written_invite((FOUNDER, &self.lineage(FOUNDER)), 0, CellId(0), Vec::new()))
+    }
+
     /// A generator for one purpose of one peer's.
     pub fn rng(&self, purpose: &str, peer: PeerNo) -> Rng {
         dice::rng(self.scenario.seed, purpose, &[peer.0.into()])
@@ -109,9 +122,15 @@ impl Population {
         identity(self.scenario.seed, peer)
     }
 
-    /// Who invited this peer, if it is there at the start of a seeded world. The founder invited eight, who share the next
-    /// 64 evenly, and so on. Each came by an invite of its own.
+    /// Who invited this peer, if it is there at the start of a seeded world. Where invites are spread, the founder invited
+    /// eight, who share the next 64 evenly, and so on.
     pub fn inviter(&self, peer: PeerNo) -> Option<PeerNo> {
+        let previous = peer.0.checked_sub(1)?;
+        match self.scenario.peers.invites {
+            Invites::Spread => {}
+            Invites::Chained if previous % CHAIN > 0 => return Some(PeerNo(previous)),
+            Invites::Chained | Invites::Shared => return Some(FOUNDER),
+        }
         let (mut first, mut size) = (0, 1);
         while peer.0 >= first + size + size * GUESTS_EACH {
             (first, size) = (first + size, size * GUESTS_EACH);
@@ -129,6 +148,9 @@ impl Population {
         let lineage = self.inviter(peer).map_or_else(
             || Lineage::of_founder(&self.world, id),
             |inviter| {
+                if let Some(Invite { code, permit: Some(permit), .. }) = self.shared_invite(peer) {
+                    return permit.stub.admit(&self.world, &lineage_of(inviter), code, id);
+                }
                 let (maker, invite) =
                     (lineage_of(inviter), Identity::from_secret(secret(&mut self.rng("invite", peer))));
                 maker.admit(&self.world, maker.grant(&self.identity(inviter), invite.id()), &invite, id)

@@ -12,6 +12,8 @@
 //!
 //! Those from [`THAWS`] on have them in a larger world, beside outages that are long enough for its cells to be thawed.
 //!
+//! In each of the three ranges, the seeds from [`HABITS`] on also draw what people do that is no fault.
+//!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
 use std::ops::RangeInclusive;
@@ -19,14 +21,18 @@ use std::time::Duration;
 
 use peer::genesis::{GROUP_SIZE, LARGE_CROWD};
 use stage::scenario::{
-    Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Mix, Nat, Offset, Pool, Session, Span, Start,
-    Week, Who,
+    Amount, CellChoice, Degradation, Direction, DiskFate, Event, Invites, Kind, Mix, Nat, Offset, Pool, Session, Span,
+    Start, Week, Who,
 };
 use stage::{PeerNo, Population, Scenario, dice};
 use wire::Rng;
 
 pub const SMALL_WORLDS: u64 = 1_000_000_000;
 pub const THAWS: u64 = 2_000_000_000;
+/// Counted from the start of a range.
+pub const HABITS: u64 = 1_000;
+/// A goodbye may take twenty seconds, while a group needs its vote.
+const LONGEST_GOODBYE: Duration = Duration::from_secs(22);
 const MAX_LOST: u32 = GROUP_SIZE as u32 / 2;
 /// One seed in so many may lose any number of peers for good.
 const UNSPARING_ONE_IN: u64 = 4;
@@ -91,6 +97,9 @@ pub fn draw(seed: u64) -> Scenario {
         Dice(dice::rng(seed, "swarm friends", &[])).shrink_to_friends(&mut scenario);
     } else if seed.is_multiple_of(LARGE_CROWD_ONE_IN) {
         Dice(dice::rng(seed, "swarm crowd", &[])).gather_large_crowd(&mut scenario);
+    }
+    if seed % SMALL_WORLDS >= HABITS {
+        Dice(dice::rng(seed, "swarm habits", &[])).add_habits(&mut scenario);
     }
     Dice(dice::rng(seed, "swarm routers", &[])).install_routers(&mut scenario);
     scenario.events.sort_by_key(|event| event.at);
@@ -221,6 +230,38 @@ impl Dice {
         scenario.events.push(Event { at: Span::secs(0), lasts: Some(lasts), every: None, until: None, kind });
     }
 
+    /// Invites that are shared, passed along or void, friends who lose their disks while they are away, and many who quit at once.
+    fn add_habits(&mut self, scenario: &mut Scenario) {
+        scenario.peers.invites = self.one_of(&[Invites::Spread, Invites::Spread, Invites::Shared, Invites::Chained]);
+        scenario.peers.turned_away = self.one_of(&[0, 0, 0, 0, 1, 3]);
+        let goes_back =
+            |event: &Event| matches!(event.kind, Kind::Crash { disk: DiskFate::Old | DiskFate::Corrupt, .. });
+        let (emptied, restored) = (self.one_of(&[0.0, 0.2, 0.5]), self.one_of(&[0.0, 0.5]));
+        if let Some(week) = &mut scenario.week {
+            (week.emptied, week.restored) =
+                (emptied, if scenario.events.iter().any(goes_back) { 0.0 } else { restored });
+        }
+        if self.0.u8(..3) == 0 {
+            self.quit_together(scenario);
+        }
+    }
+
+    /// Up to two thirds say goodbye within a second or two. Half of the time the faults wait until they have gone, since a
+    /// goodbye that meets a fault is excused for failing.
+    fn quit_together(&mut self, scenario: &mut Scenario) {
+        scenario.churn.grace = Span(LONGEST_GOODBYE);
+        let mut at = Span(Duration::from_millis(self.0.u64(..50_000)));
+        if self.0.bool() {
+            let calm = 2 * crate::blows::CALM + LONGEST_GOODBYE;
+            scenario.events.iter_mut().for_each(|event| event.at.0 += calm);
+            (scenario.duration.0, at) = (scenario.duration.0 + calm, Span(2 * crate::blows::CALM));
+        }
+        let who = Who { of: Pool::Peers, cell: None, amount: Amount::Share(self.one_of(&[0.35, 0.5, 0.65])) };
+        let kind = Kind::Logoff { who, over: self.span(1..=2_000), silent: Some(0.0) };
+        // As many come in their place, or the faults would have too few left to strike.
+        scenario.events.push(Event { at, lasts: Some(self.span(1_000..=30_000)), every: None, until: None, kind });
+    }
+
     /// Puts most peers behind a NAT, in every other world. A world needs an open peer to call the others through, so
     /// more are left open than a sparing run may take away, and so is a founder.
     fn install_routers(&mut self, scenario: &mut Scenario) {
@@ -340,6 +381,22 @@ mod tests {
         for name in ["upload", "stall"] {
             let worlds = (0..300).filter(|seed| draw(*seed).events.iter().any(|event| event.kind.name() == name));
             assert!((55..95).contains(&worlds.count()), "{name}");
+        }
+    }
+
+    #[test]
+    fn only_later_seeds_have_habits_and_each_habit_is_common() {
+        let habits: [fn(&Scenario) -> bool; 6] = [
+            |it| it.peers.invites == Invites::Shared,
+            |it| it.peers.invites == Invites::Chained,
+            |it| it.peers.turned_away > 0,
+            |it| it.week.as_ref().is_some_and(|week| week.emptied > 0.0),
+            |it| it.week.as_ref().is_some_and(|week| week.restored > 0.0),
+            |it| it.events.iter().any(|event| matches!(event.kind, Kind::Logoff { silent: Some(0.0), .. })),
+        ];
+        for habit in habits {
+            let count = |first| (first..first + 200).map(draw).filter(habit).count();
+            assert!(count(SMALL_WORLDS) == 0 && count(SMALL_WORLDS + HABITS) > 30);
         }
     }
 

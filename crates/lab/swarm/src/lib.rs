@@ -7,27 +7,28 @@
 //! Each run leaves out most kinds of fault, so that those it has come thick and fast: a mix of everything spends its
 //! time in a world too broken to do anything interesting.
 
+mod blows;
 mod draw;
 mod shrink;
 mod trial;
 mod waiver;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-pub use draw::{SMALL_WORLDS, THAWS, draw};
+pub use draw::{HABITS, SMALL_WORLDS, THAWS, draw};
 use peer::Rare;
 pub use shrink::shrink;
 pub use trial::{Failure, Trial, trial};
-pub use waiver::Waiver;
+pub use waiver::{Excuse, Waiver};
 use wire::Planted;
 
 /// What a swarm found.
 #[derive(Debug, Default)]
 pub struct Findings {
     pub runs: u64,
-    /// By seed, the runs in which a cell lost so many voters for good that its recovery is not promised.
+    /// By seed, the runs in which the faults left a cell in a state from which no recovery is promised.
     pub waivers: BTreeMap<u64, Waiver>,
     /// How many runs reached each path.
     pub rare: BTreeMap<Rare, u64>,
@@ -38,6 +39,14 @@ pub struct Findings {
 impl Findings {
     pub fn never_reached(&self) -> Vec<Rare> {
         Rare::ALL.into_iter().filter(|path| !self.rare.contains_key(path)).collect()
+    }
+
+    /// How many runs have a cell with each excuse.
+    pub fn excuses(&self) -> BTreeMap<Excuse, usize> {
+        let all = self.waivers.values().flat_map(|waiver| waiver.cells.values());
+        let runs =
+            |excuse| self.waivers.values().filter(|waiver| waiver.cells.values().any(|it| *it == excuse)).count();
+        BTreeSet::from_iter(all.copied()).into_iter().map(|excuse| (excuse, runs(excuse))).collect()
     }
 
     fn add(&mut self, seed: u64, trial: Trial) {

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::OnceLock;
 
 use stage::Scenario;
-use stage::scenario::{Amount, Network, Peers, Session, Span, Start};
+use stage::scenario::{Amount, Invites, Network, Peers, Session, Span, Start};
 use wire::Planted;
 
 use crate::{Failure, on_all_cores, trial};
@@ -56,6 +56,9 @@ fn simpler(scenario: &Scenario) -> Vec<Scenario> {
     events.clone().for_each(|n| offer(&|s| drop(s.events.remove(n))));
     offer(&|s| s.churn.median_session = Session::Endless);
     offer(&|s| s.world.start = Start::Seeded);
+    offer(&|s| s.peers.invites = Invites::Spread);
+    offer(&|s| s.peers.turned_away = 0);
+    offer(&|s| s.week.iter_mut().for_each(|week| (week.emptied, week.restored) = (0.0, 0.0)));
     events.clone().for_each(|n| offer(&|s| s.events[n].every = None));
     offer(&|s| s.duration = Span::secs((s.duration.0.as_secs() * 2 / 3).max(5)));
     offer(&|s| s.network = Network::default());

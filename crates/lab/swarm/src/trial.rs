@@ -16,6 +16,7 @@ use stage::scenario::Nat;
 use stage::{PeerNo, Scenario, judging};
 use wire::{CellId, Planted};
 
+use crate::blows::Blows;
 use crate::waiver::{Waiver, cells, serving};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -91,8 +92,9 @@ fn name_the_scenario_on_a_panic() {
 fn play(scenario: &Scenario, planted: Planted) -> Trial {
     let setup = judging::setup(scenario, "swarm", Mode::Sim, String::new());
     let mut sim = Sim::new(scenario, setup, Options { planted, ..Options::default() }).expect("nothing is recorded");
-    sim.play(|_| {});
-    let (waiver, recovered) = recover(&mut sim);
+    let mut blows = Blows::default();
+    blows.play(&mut sim);
+    let (waiver, recovered) = recover(&mut sim, &blows);
     sim.run_for(REST);
     let report = sim.finish().expect("nothing is recorded");
     let violation = report.violations().first().cloned().map(Failure::Violation);
@@ -107,8 +109,8 @@ fn was_reached(report: &Report, path: Rare) -> bool {
 }
 
 /// Demands that every group becomes whole and every player can act, but for those that the waiver names.
-fn recover(sim: &mut Sim) -> (Waiver, Result<(), String>) {
-    let running: Vec<_> = sim.peers().filter(|peer| sim.is_running(*peer)).collect();
+fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
+    let running: Vec<_> = welcome(sim).collect();
     let mut players: Vec<_> = sim.players().filter(|peer| sim.is_running(*peer)).collect();
     if let Some(&inviter) = running.iter().find(|peer| is_inside(sim, **peer)) {
         marooned(sim, &running).into_iter().for_each(|peer| sim.rejoin(peer, inviter));
@@ -119,16 +121,28 @@ fn recover(sim: &mut Sim) -> (Waiver, Result<(), String>) {
         }
         sim.run_for(SECOND);
     }
-    let waiver = Waiver::of(sim, &players);
+    let waiver = Waiver::of(sim, blows, &players);
     players.retain(|peer| !waiver.players.contains(peer));
-    let recovered = is_mended(sim, &waiver.cells, &players).and_then(|()| can_act(sim, &players));
+    let lost = Vec::from_iter(waiver.cells.keys().copied());
+    let recovered =
+        is_mended(sim, &lost, &players).and_then(|()| can_act(sim, &players)).and_then(|()| are_kept_out(sim));
     (waiver, recovered.map_err(|why| why + &routers(sim)))
+}
+
+/// The running peers, but for those that were turned away.
+fn welcome(sim: &Sim) -> impl Iterator<Item = PeerNo> {
+    sim.peers().filter(|peer| sim.is_running(*peer) && !sim.population().is_turned_away(*peer))
+}
+
+fn are_kept_out(sim: &Sim) -> Result<(), String> {
+    let intruder = sim.peers().find(|peer| sim.population().is_turned_away(*peer) && is_inside(sim, *peer));
+    intruder.map_or(Ok(()), |peer| Err(format!("{peer} was turned away, and yet plays or hosts")))
 }
 
 /// The first thing to know of a world behind routers that has not recovered: it cannot without an open peer.
 fn routers(sim: &Sim) -> String {
-    let running = sim.peers().filter(|peer| sim.is_running(*peer));
-    let (open, hidden): (Vec<_>, Vec<_>) = running.partition(|peer| sim.population().traits(*peer).nat == Nat::Open);
+    let (open, hidden): (Vec<_>, Vec<_>) =
+        welcome(sim).partition(|peer| sim.population().traits(*peer).nat == Nat::Open);
     match hidden.len() {
         0 => String::new(),
         hidden => format!(" ({hidden} running peers are behind a NAT, and these are open: {open:?})"),
@@ -172,9 +186,10 @@ fn is_mended(sim: &Sim, lost: &[CellId], running: &[PeerNo]) -> Result<(), Strin
 
 fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
     let (voters, serving) = (sim.voters(cell), serving(sim, cell).len());
-    let running = sim.peers().filter(|peer| sim.is_running(*peer)).count();
-    // Of two, one may vote alone.
-    let seats = GROUP_SIZE.min(if running == 2 { 1 } else { running });
+    let running = welcome(sim).count();
+    // Of two, one may vote alone, unless both are always on.
+    let has_player = welcome(sim).any(|peer| !sim.population().is_always_on(peer));
+    let seats = GROUP_SIZE.min(if running == 2 && has_player { 1 } else { running });
     if serving < voters.len() || serving < seats && !rightly_withholds_votes(sim, cell, seats) {
         return Err(format!("cell {cell} has only {serving} voters that run with its data, of {voters:?}"));
     }
@@ -184,7 +199,7 @@ fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
 /// Whether a group of five or more has a running replica for each of its `seats`, and a vote for any other running peer would
 /// end the minority of a branch.
 fn rightly_withholds_votes(sim: &Sim, cell: CellId, seats: usize) -> bool {
-    let (voters, running) = (sim.voters(cell), sim.peers().filter(|peer| sim.is_running(*peer)));
+    let (voters, running) = (sim.voters(cell), welcome(sim));
     let branches = |peer| sim.lineage(peer).map_or(Vec::new(), |lineage| lineage.branches().collect());
     let is_largest_minority = |branch: &wire::Branch| {
         let votes = voters.iter().filter(|voter| branches(**voter).contains(branch)).count();
@@ -199,9 +214,11 @@ fn rightly_withholds_votes(sim: &Sim, cell: CellId, seats: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use stage::Order;
     use stage::scenario::{Direction, DiskFate};
 
     use super::*;
+    use crate::Excuse;
 
     #[test]
     fn only_a_newcomer_whose_invite_leads_to_nobody_gets_another() {
@@ -221,17 +238,18 @@ mod tests {
         assert_eq!(marooned(&mut sim, &running), [unlucky]);
         sim.run_for(30 * SECOND);
         assert!(!sim.is_in_play(unlucky));
-        assert_eq!(recover(&mut sim), (Waiver::default(), Ok(())));
+        assert_eq!(recover(&mut sim, &Blows::default()), (Waiver::default(), Ok(())));
     }
 
-    fn world_with_a_lost_cell() -> (Sim, CellId) {
+    fn world_with_a_lost_cell() -> (Sim, Blows, CellId) {
         let mut sim = Sim::story("peers.online = 60\nworld.cells_per_peer = 0.1\nworld.cell_kb = 10\nplayers.zipf = 0");
         sim.run_for(10 * SECOND);
         let lost = CellId(3);
         let mut voters = sim.voters(lost);
         voters.sort_by_key(|voter| cells(&sim).filter(|cell| sim.voters(*cell).contains(voter)).count());
-        voters[..5].iter().for_each(|voter| sim.crash(*voter, DiskFate::Empty));
-        (sim, lost)
+        let mut blows = Blows::default();
+        voters[..5].iter().for_each(|&peer| blows.deal(&mut sim, Order::Crash { peer, disk: DiskFate::Empty }));
+        (sim, blows, lost)
     }
 
     fn players(sim: &Sim) -> impl Iterator<Item = PeerNo> {
@@ -244,7 +262,7 @@ mod tests {
 
     #[test]
     fn a_lost_cell_excuses_the_players_in_it_and_those_who_need_it_to_find_their_avatars() {
-        let (mut sim, lost) = world_with_a_lost_cell();
+        let (mut sim, blows, lost) = world_with_a_lost_cell();
         let mut excused: Vec<_> = players(&sim).filter(|peer| sim.cell_of(*peer) == Some(lost)).collect();
         let is_idle = |peer: &PeerNo| cells(&sim).all(|cell| !sim.voters(cell).contains(peer));
         let elsewhere: Vec<_> = players(&sim).filter(|peer| !excused.contains(peer)).filter(is_idle).collect();
@@ -260,16 +278,73 @@ mod tests {
         }
         excused.push(homeless);
         excused.sort();
-        assert_eq!(recover(&mut sim), (Waiver { cells: vec![lost], players: excused }, Ok(())));
+        assert_eq!(
+            recover(&mut sim, &blows),
+            (Waiver { cells: [(lost, Excuse::MajorityLost)].into(), players: excused }, Ok(()))
+        );
+    }
+
+    /// Twelve peers, and the voters of their only cell.
+    fn world_of_one_cell() -> (Sim, Blows, Vec<PeerNo>) {
+        let mut sim = Sim::story("world.cells_per_peer = 0.1\nworld.cell_kb = 10");
+        sim.run_for(15 * SECOND);
+        let voters = sim.voters(CellId(0));
+        (sim, Blows::default(), voters)
+    }
+
+    fn excuse(mut sim: Sim, blows: &Blows) -> Option<Excuse> {
+        sim.run_for(20 * SECOND);
+        Waiver::of(&mut sim, blows, &[]).cells.remove(&CellId(0))
+    }
+
+    #[test]
+    fn a_cell_is_excused_only_if_the_faults_took_all_that_it_lacks() {
+        for (by_faults, expected) in [(5, Some(Excuse::MajorityLost)), (4, None)] {
+            let (mut sim, mut blows, voters) = world_of_one_cell();
+            voters[..by_faults].iter().for_each(|&peer| blows.deal(&mut sim, Order::Vanish(peer)));
+            // As if by a bug of its own.
+            sim.crash(voters[4], DiskFate::Empty);
+            assert_eq!(excuse(sim, &blows), expected);
+        }
+    }
+
+    #[test]
+    fn a_bare_majority_is_excused_only_if_a_fault_rebooted_one_of_it() {
+        for (is_fault, expected) in [(true, Some(Excuse::Rebooted)), (false, None)] {
+            let (mut sim, mut blows, voters) = world_of_one_cell();
+            voters[..4].iter().for_each(|&peer| blows.deal(&mut sim, Order::Vanish(peer)));
+            let reboot = Order::Crash { peer: voters[4], disk: DiskFate::UnsyncedLost };
+            if is_fault {
+                blows.deal(&mut sim, reboot)
+            } else {
+                sim.obey(reboot)
+            }
+            sim.restart(voters[4]);
+            assert_eq!(excuse(sim, &blows), expected);
+        }
+    }
+
+    #[test]
+    fn goodbyes_that_keep_their_votes_are_excused_only_if_they_met_a_fault() {
+        for (meets_fault, expected) in [(true, Some(Excuse::MajorityLost)), (false, None)] {
+            let (mut sim, mut blows, voters) = world_of_one_cell();
+            if meets_fault {
+                blows.deal(&mut sim, Order::Pause(voters[8]));
+            }
+            voters[..5].iter().for_each(|&peer| blows.deal(&mut sim, Order::Terminate(peer)));
+            // As if they did not wait to hand anything on.
+            voters[..5].iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+            assert_eq!(excuse(sim, &blows), expected);
+        }
     }
 
     #[test]
     fn a_lost_cell_is_no_excuse_for_a_player_elsewhere_who_cannot_act() {
-        let (mut sim, lost) = world_with_a_lost_cell();
+        let (mut sim, blows, lost) = world_with_a_lost_cell();
         let elsewhere = players(&sim).find(|peer| sim.cell_of(*peer) != Some(lost)).unwrap();
         sim.partition(&[elsewhere], Direction::Both);
-        let (waiver, recovered) = recover(&mut sim);
-        assert_eq!(waiver.cells, [lost]);
+        let (waiver, recovered) = recover(&mut sim, &blows);
+        assert_eq!(waiver.cells, [(lost, Excuse::MajorityLost)].into());
         assert!(recovered.unwrap_err().starts_with(&format!("{elsewhere}'s last action")));
     }
 }

@@ -1,27 +1,57 @@
-//! What cannot be asked to recover: cells that have lost too many voters for good, and the players who depend on them.
+//! What cannot be asked to recover: cells that the faults have put beyond help, and the players who depend on them.
 //!
-//! All of it is read from the peers' disks, so a player is not excused by its own failure to find the way.
+//! A cell is judged by its group as it was when each fault struck ([`Blows`]), so it is not excused by a roster that its
+//! peers went on to make. All is read from the peers' disks, so a player is not excused by its own failure to find the way.
+
+use std::collections::BTreeMap;
+use std::fmt;
 
 use api::{Reply, Request, Role, Status};
 use peer::{genesis, stored};
 use sim::Sim;
 use stage::PeerNo;
+use stage::scenario::DiskFate;
 use wire::{CellId, MemberId};
+
+use crate::blows::Blows;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Excuse {
+    MajorityLost,
+    Rebooted,
+    AwaitsOwner,
+    AwaitsCustodian,
+}
+
+impl fmt::Display for Excuse {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::MajorityLost => "the faults took its majority for good",
+            Self::Rebooted => "the faults left a bare majority, and rebooted one of it",
+            Self::AwaitsOwner => "a disk went back in time, and no voter can confirm it",
+            Self::AwaitsCustodian => "its majority has promised to a custodian that is itself excused",
+        })
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Waiver {
     /// Those that are promised to stay frozen.
-    pub cells: Vec<CellId>,
+    pub cells: BTreeMap<CellId, Excuse>,
     /// Those whose every way to their avatar leads through such a cell, or ends in one.
     pub players: Vec<PeerNo>,
 }
 
 impl Waiver {
-    pub(crate) fn of(sim: &mut Sim, players: &[PeerNo]) -> Self {
-        let mut lost: Vec<_> = cells(sim).collect();
-        lost.retain(|cell| is_beyond_help(sim, *cell));
-        let players = if lost.is_empty() { Vec::new() } else { dependants(sim, &lost, players) };
-        Self { cells: lost, players }
+    pub(crate) fn of(sim: &mut Sim, blows: &Blows, players: &[PeerNo]) -> Self {
+        let born: Vec<_> = cells(sim).collect();
+        let mut cells: BTreeMap<_, _> =
+            born.iter().filter_map(|&cell| Some((cell, excuse(sim, blows, cell)?))).collect();
+        while let Some(&ward) = born.iter().find(|it| !cells.contains_key(it) && awaits_custodian(sim, **it, &cells)) {
+            cells.insert(ward, Excuse::AwaitsCustodian);
+        }
+        let lost = Vec::from_iter(cells.keys().copied());
+        Self { cells, players: if lost.is_empty() { Vec::new() } else { dependants(sim, &lost, players) } }
     }
 }
 
@@ -69,31 +99,54 @@ pub(crate) fn serving(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
     sim.voters(cell).into_iter().filter(|voter| sim.is_running(*voter)).filter(holds).collect()
 }
 
-/// Whether so many of its voters are gone for good that the rest are no majority, or a bare one that a reboot has left
-/// unconfirmed. Or whether it has too few voters to confirm a disk that went back in time, which then waits for its owner.
-fn is_beyond_help(sim: &mut Sim, cell: CellId) -> bool {
-    let (majority, serving) = (sim.voters(cell).len() / 2 + 1, serving(sim, cell));
-    // Two of two need nobody else, unless they had agreed on a third who has gone: then they may be two of three.
-    let lacks_third = |voter: &PeerNo| {
-        let third = stored::promotion(&sim.shelf(*voter, cell)).map(|third| sim.number(third));
-        third.is_some_and(|third| !sim.is_running(third) || sim.shelf(third, cell).is_empty())
+/// Each excuse needs both that the cell is in such a state now, and that a blow put it there.
+fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
+    let (voters, serving) = (sim.voters(cell), serving(sim, cell));
+    let majority = voters.len() / 2 + 1;
+    let losses = blows.losses(sim, cell, &serving);
+    if serving.len() < majority {
+        return losses.ever_left(|left, all| left <= all / 2).then_some(Excuse::MajorityLost);
+    }
+    // Two of two need nobody else, unless they had agreed on a third: then they may be two of three.
+    let counts_on_more = |voter: &PeerNo| {
+        stored::logged_group(&sim.shelf(*voter, cell)).is_some_and(|group| group.voters.len() > serving.len())
     };
-    let bare = serving.len() == majority && (majority < sim.voters(cell).len() || serving.iter().all(lacks_third));
-    serving.len() < majority
-        || bare && serving.iter().any(|voter| unconfirmed(sim, *voter, cell).is_some())
-        || serving.iter().any(|voter| awaits_owner(sim, *voter, cell))
-}
-
-/// Whether this very disk went back in time, says so, and has nobody to catch up from: it is the only voter, or one of a
-/// pair whose other may lack what the two of them committed with a third.
-fn awaits_owner(sim: &mut Sim, voter: PeerNo, cell: CellId) -> bool {
-    let voters = sim.voters(cell);
+    let is_bare = serving.len() == majority && (majority < voters.len() || serving.iter().all(counts_on_more));
+    // The other of a settled pair has all that the two of them committed.
     let has_no_witness = match voters.len() {
         1 => true,
         2 => voters.iter().all(|it| !stored::is_settled_pair(&sim.shelf(*it, cell))),
         _ => false,
     };
-    has_no_witness && sim.was_set_back(voter) && unconfirmed(sim, voter, cell).is_some_and(|it| it.restored.is_some())
+    // An emptied disk cannot confirm a rebooted one, nor catch up from one that is unconfirmed.
+    if let ([a, b], 2) = (&serving[..], voters.len()) {
+        let met = |voter, fate| losses.ever_left_with(voter, fate, |_, all| all == 2);
+        let is_stuck = |(a, b)| met(a, |disk| disk == DiskFate::Empty) && met(b, |disk| disk != DiskFate::Kept);
+        if [(*a, *b), (*b, *a)].into_iter().any(is_stuck)
+            && serving.iter().all(|it| unconfirmed(sim, *it, cell).is_some())
+        {
+            return Some(Excuse::AwaitsOwner);
+        }
+    }
+    serving.iter().find_map(|&voter| {
+        let status = (is_bare || has_no_witness).then(|| unconfirmed(sim, voter, cell))??;
+        let left_bare = |left, all| left < all && left <= all / 2 + 1;
+        let rebooted = |disk| disk != DiskFate::Kept;
+        if is_bare && losses.ever_left_with(voter, rebooted, left_bare) {
+            return Some(Excuse::Rebooted);
+        }
+        let set_back = |disk| matches!(disk, DiskFate::Old | DiskFate::Corrupt | DiskFate::Empty);
+        let is_alone = has_no_witness && status.restored.is_some();
+        (is_alone && losses.ever_left_with(voter, set_back, |_, all| all <= 2)).then_some(Excuse::AwaitsOwner)
+    })
+}
+
+/// Whether its majority needs voters that only an excused cell can release.
+fn awaits_custodian(sim: &Sim, cell: CellId, excused: &BTreeMap<CellId, Excuse>) -> bool {
+    let is_held =
+        |voter: &PeerNo| stored::custodian(&sim.shelf(*voter, cell)).is_some_and(|it| excused.contains_key(&it));
+    let (majority, serving) = (sim.voters(cell).len() / 2 + 1, serving(sim, cell));
+    serving.len() >= majority && serving.iter().filter(|voter| !is_held(voter)).count() < majority
 }
 
 /// The peer's status, if its replica of the cell is unconfirmed.

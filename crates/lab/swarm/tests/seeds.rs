@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use driftmoor_swarm::{SMALL_WORLDS, THAWS, swarm, trial};
+use driftmoor_swarm::{HABITS, SMALL_WORLDS, THAWS, swarm, trial};
 use peer::Rare;
 use stage::{Overrides, Scenario};
 use wire::Planted;
@@ -30,6 +30,15 @@ fn sixty_worlds_with_long_outages_keep_their_promises_and_many_thaw_a_cell() {
     let failures: Vec<_> = findings.failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(Rare::OF_THAWS.iter().all(|path| findings.rare.get(path) >= Some(&10)), "{:?}", findings.rare);
+}
+
+#[test]
+fn worlds_with_shared_and_void_invites_overlapping_goodbyes_and_lost_disks_keep_their_promises_and_recover() {
+    let seeds = (HABITS + 1..HABITS + 50).chain((HABITS..HABITS + 150).map(|seed| SMALL_WORLDS + seed));
+    let findings = swarm(seeds, Planted::default(), |_| ControlFlow::Continue(()));
+    let failures: Vec<_> = findings.failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(findings.waivers.len() <= 35, "recovery was waived in {:?}", findings.waivers);
 }
 
 #[test]

@@ -38,7 +38,8 @@ pub(crate) use self::orphans::{Aside, aside_key};
 use self::orphans::{ORPHANED, is_needed_at_once};
 pub(crate) use self::poll::FormerCells;
 use self::poll::{Objectors, Polling};
-use self::promises::{Promises, bond_key};
+use self::promises::Promises;
+pub(crate) use self::promises::bond_key;
 pub(crate) use self::replica::diverged_key;
 use self::replica::{Fate, Replica};
 #[cfg(test)]

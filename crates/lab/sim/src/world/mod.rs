@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use judge::{Judge, Machine, Report, Setup};
 use peer::Origin;
 use stage::scenario::{Nat, Start};
-use stage::{Director, FOUNDER, PeerNo, Population, Scenario, StartingWorld, judging};
+use stage::{Director, FOUNDER, Order, PeerNo, Population, Scenario, StartingWorld, judging};
 use wire::{CellId, Chain, Invite, Lineage, Planted, Time};
 
 use self::rendezvous::Rendezvous;
@@ -54,8 +54,6 @@ pub struct Sim {
     director: Director,
     judge: Judge,
     rendezvous: Option<Rendezvous>,
-    /// Those whose disks have been put back to an earlier time, or damaged.
-    set_back: Vec<PeerNo>,
     next_feed: Time,
     next_meter: Time,
     /// Cells whose coordinators have fallen silent since the last feed, and in which nobody probes.
@@ -83,7 +81,6 @@ impl Sim {
             director: Director::new(&population),
             judge: Judge::new(setup, options.record.as_deref())?,
             rendezvous: Rendezvous::new(&population),
-            set_back: Vec::new(),
             next_feed: Time(0) + FEED_EVERY,
             next_meter: Time(scenario.timed_from().0 % METER_EVERY.as_micros() as u64),
             unprobed: Vec::new(),
@@ -118,7 +115,17 @@ impl Sim {
         self.engine.now()
     }
 
+    /// Whether the director has more to come.
+    pub fn has_orders(&self) -> bool {
+        self.director.next_at() != Time::NEVER
+    }
+
     pub fn run_to(&mut self, end: Time) {
+        self.run_watched(end, |_, _| {});
+    }
+
+    /// Shows `watch` each of the director's orders, just before it is carried out.
+    pub fn run_watched(&mut self, end: Time, mut watch: impl FnMut(&Self, &Order)) {
         loop {
             let now = end.min(self.next_feed).min(self.next_meter).min(self.director.next_at());
             self.engine.run_to(now);
@@ -136,7 +143,10 @@ impl Sim {
                 self.rendezvous.iter_mut().for_each(|rendezvous| rendezvous.glance(&mut self.engine));
             }
             let groups = judging::JudgedGroups { judge: &self.judge, numbers: &self.engine.network.numbers };
-            self.director.advance(now, &groups).into_iter().for_each(|order| self.obey(order));
+            for order in self.director.advance(now, &groups) {
+                watch(self, &order);
+                self.obey(order);
+            }
             if now >= end {
                 return;
             }

@@ -39,7 +39,8 @@ enum Step {
 
 impl Rendezvous {
     pub fn new(population: &Population) -> Option<Self> {
-        let is_wanted = population.scenario().week.as_ref().is_some_and(|week| week.rendezvous);
+        let scenario = population.scenario();
+        let is_wanted = scenario.week.as_ref().map_or(scenario.network.rendezvous, |week| week.rendezvous);
         let rng = population.rng("rendezvous", PeerNo(0));
         is_wanted.then(|| Self { record: Vec::new(), searchers: BTreeMap::new(), rng })
     }

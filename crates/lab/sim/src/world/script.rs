@@ -265,9 +265,10 @@ impl Sim {
         (0..self.engine.len() as u32).map(PeerNo)
     }
 
-    /// The same, but for those that are always on.
+    /// The same, but for those that are always on or turned away.
     pub fn players(&self) -> impl Iterator<Item = PeerNo> + use<> {
-        self.peers().skip(self.population.scenario().peers.always_on as usize)
+        let population = self.population.clone();
+        self.peers().filter(move |peer| !population.is_always_on(*peer) && !population.is_turned_away(*peer))
     }
 
     pub fn id(&self, peer: PeerNo) -> PeerId {
@@ -302,11 +303,6 @@ impl Sim {
     }
 
     /// Whether the peer, since it last started, has shown its player a cell.
-    /// Whether its disk has ever been put back to an earlier time, damaged or emptied.
-    pub fn was_set_back(&self, peer: PeerNo) -> bool {
-        self.set_back.contains(&peer)
-    }
-
     pub fn is_in_play(&self, peer: PeerNo) -> bool {
         self.engine.host(peer).player.can_act()
     }

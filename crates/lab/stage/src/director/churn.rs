@@ -6,7 +6,7 @@ use wire::{Rng, Time};
 
 use super::roster::{Life, Process};
 use super::{Arrival, Director, GRACE, Order, Task};
-use crate::scenario::{Session, Start};
+use crate::scenario::{Invites, Session, Start};
 use crate::{PeerNo, dice};
 
 /// A peer that has been online this long has had time to join, and so has an invite to give.
@@ -29,6 +29,10 @@ impl Director {
                     self.plan(Time(0) + scenario.warmup.0 / 2 * peer.0 / scenario.peers.online, Task::Invite(peer));
                 }
             }
+        }
+        for n in 1..=scenario.peers.turned_away {
+            let peer = self.roster.enrol();
+            self.plan(Time(0) + scenario.warmup.0 / 2 * n / (scenario.peers.turned_away + 1), Task::Intrude(peer));
         }
     }
 
@@ -89,7 +93,10 @@ impl Director {
         let rng = &mut self.session_rng("inviter", peer);
         let running = |life: &Life| life.process == Process::Running;
         let joined = |life: &Life| running(life) && life.since_s + JOINED_AFTER_S <= self.now.0 as f64 / 1e6;
-        let inviter = (self.roster.draw(rng, joined))
+        let is_chained = arrival == Arrival::New && self.population.scenario().peers.invites == Invites::Chained;
+        let previous = || self.roster.members().iter().copied().filter(|it| running(&self.roster[*it])).max();
+        let inviter = (is_chained.then(previous).flatten())
+            .or_else(|| self.roster.draw(rng, joined))
             .or_else(|| self.roster.draw(rng, running))
             .or_else(|| self.roster.draw(rng, |_| true));
         self.roster[peer].process = Process::Running;
@@ -113,7 +120,8 @@ impl Director {
 
     fn leave(&mut self, peer: PeerNo, silent: f64) {
         let goodbye = !dice::chance(&mut self.session_rng("silent", peer), silent);
-        self.roster.remove(peer, Some(self.now + GRACE + self.population.scenario().churn.min_offline.0));
+        let churn = &self.population.scenario().churn;
+        self.roster.remove(peer, Some(self.now + churn.grace.0 + churn.min_offline.0));
         self.depart(peer, self.roster[peer].session, goodbye);
         self.leave_crowd(peer);
     }
@@ -140,7 +148,7 @@ impl Director {
             Process::Running if goodbye => {
                 life.process = Process::Leaving;
                 self.orders.push(Order::Terminate(peer));
-                self.plan(self.now + GRACE, Task::Vanish(peer));
+                self.plan(self.now + self.population.scenario().churn.grace.0, Task::Vanish(peer));
             }
             _ => {
                 life.process = Process::Leaving;

@@ -31,6 +31,8 @@ pub struct Director {
     /// Every crowd so far, and whether it still holds its players.
     crowds: Vec<Option<Crowd>>,
     latest_crowd: Option<CellId>,
+    /// Whether a friend has come back with an old disk.
+    has_restored: bool,
     orders: Vec<Order>,
 }
 
@@ -43,6 +45,8 @@ enum Task {
     Found,
     /// One of a founded world's first peers.
     Invite(PeerNo),
+    /// One who is turned away. It never joins the roster, so churn and events leave it alone.
+    Intrude(PeerNo),
     Arrive,
     /// Ordinary churn: somebody else arrives instead.
     EndSession {
@@ -93,6 +97,7 @@ impl Director {
             now: Time(0),
             crowds: Vec::new(),
             latest_crowd: None,
+            has_restored: false,
             orders: Vec::new(),
         };
         director.populate();
@@ -129,12 +134,13 @@ impl Director {
         match task {
             Task::Found => self.start(PeerNo(0), Arrival::Founder),
             Task::Invite(peer) => self.admit(peer, Arrival::New),
+            Task::Intrude(peer) => self.start(peer, Arrival::New),
             Task::Arrive => self.arrive(),
             Task::EndSession { peer, session } => self.end_session(peer, session),
             Task::Logoff { peer, silent } => self.log_off(peer, silent),
             Task::Depart { peer, session, goodbye } => self.depart(peer, session, goodbye),
             Task::Vanish(peer) => self.vanish(peer),
-            Task::Visit(peer, step) => self.visit(peer, step),
+            Task::Visit(peer, step) => self.visit(peer, step, groups),
             Task::Event { index, round } => self.begin(index, round, groups),
             Task::Reappear(peer) => self.start(peer, Arrival::Returning),
             Task::Restart(peer) => self.restart(peer),

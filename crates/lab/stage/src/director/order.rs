@@ -7,7 +7,7 @@ use wire::CellId;
 use crate::scenario::DiskFate;
 use crate::{Conditions, Cut, CutId, PeerNo};
 
-/// From SIGTERM to SIGKILL.
+/// From SIGTERM to SIGKILL, unless a scenario says otherwise.
 pub const GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -18,7 +18,7 @@ pub enum Order {
         arrival: Arrival,
         inviter: PeerNo,
     },
-    /// SIGTERM. [`Order::Vanish`] follows after [`GRACE`].
+    /// SIGTERM. [`Order::Vanish`] follows after the scenario's grace.
     Terminate(PeerNo),
     /// SIGKILL, if it still runs: it has left. Its disk is needed again only if [`Scenario::has_returns`].
     ///

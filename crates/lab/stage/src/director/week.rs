@@ -2,10 +2,10 @@
 //!
 //! All are online for the warm-up, then leave, and come back when the run settles so that every cell can be audited.
 
-use wire::Time;
+use wire::{CellId, Time};
 
 use super::roster::Process;
-use super::{Arrival, Director, Order, Task};
+use super::{Arrival, Director, Groups, Order, Task};
 use crate::scenario::DiskFate;
 use crate::{PeerNo, dice};
 
@@ -46,7 +46,7 @@ impl Director {
         }
     }
 
-    pub(super) fn visit(&mut self, friend: PeerNo, step: Step) {
+    pub(super) fn visit(&mut self, friend: PeerNo, step: Step, groups: &dyn Groups) {
         match step {
             Step::Go { goodbye } => {
                 self.roster.remove(friend, None);
@@ -56,11 +56,27 @@ impl Director {
             Step::Come { rebooted, moved } => {
                 self.vanish(friend);
                 if self.roster[friend].process == Process::Absent {
-                    self.orders.extend(rebooted.then_some(Order::Crash { peer: friend, disk: DiskFate::UnsyncedLost }));
+                    let disk = self.mishap(friend, groups).or(rebooted.then_some(DiskFate::UnsyncedLost));
+                    self.orders.extend(disk.map(|disk| Order::Crash { peer: friend, disk }));
                     self.orders.extend(moved.then_some(Order::Move(friend)));
                 }
                 self.admit(friend, Arrival::Returning);
             }
         }
+    }
+
+    /// What has befallen the disk of a friend while it was away and had no vote.
+    fn mishap(&mut self, friend: PeerNo, groups: &dyn Groups) -> Option<DiskFate> {
+        let scenario = self.population.scenario();
+        let week = scenario.week.as_ref().filter(|_| self.now < scenario.settles_at())?;
+        let rng = &mut dice::rng(self.seed(), "mishap", &[friend.0.into(), self.roster[friend].session.into()]);
+        let disk = match [week.emptied, week.restored].map(|share| rng.f64() < share) {
+            [_, true] if !self.has_restored => DiskFate::Old,
+            [true, _] => DiskFate::Empty,
+            _ => return None,
+        };
+        let votes = (0..scenario.cells()).any(|cell| groups.group(CellId(cell)).voters.contains(&friend));
+        self.has_restored |= !votes && disk == DiskFate::Old;
+        (!votes).then_some(disk)
     }
 }

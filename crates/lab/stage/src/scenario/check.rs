@@ -65,11 +65,12 @@ impl Scenario {
         within("churn.silent", [churn.silent], SHARE)?;
         within("churn.returning", [churn.returning], SHARE)?;
         within("peers.always_on", [f64::from(peers.always_on)], 0.0..=peers.online.into())?;
+        within("peers.turned_away", [f64::from(peers.turned_away)], 0.0..=1e4)?;
         if let Some(week) = &self.week {
             within("week.evenings", [f64::from(week.evenings)], 1.0..=1e4)?;
             within(
-                "week: plays, killed, rebooted, moved",
-                [week.plays, week.killed, week.rebooted, week.moved],
+                "week: plays, killed, rebooted, moved, emptied, restored",
+                [week.plays, week.killed, week.rebooted, week.moved, week.emptied, week.restored],
                 SHARE,
             )?;
             within("week.visit", [week.visit.1], SHARE)?;

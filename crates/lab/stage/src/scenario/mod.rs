@@ -75,11 +75,26 @@ pub struct Peers {
     pub online: u32,
     /// So many of them, the first, run with `--always-on`. They have no player, and never log off.
     pub always_on: u32,
+    /// So many more come with an invite that admits nobody, and keep running.
+    pub turned_away: u32,
+    pub invites: Invites,
     pub uplink_mbit: Shares<f64>,
     pub downlink_mbit: Shares<f64>,
     pub queue_ms: f64,
     pub fsync_ms: Shares<f64>,
     pub nat: Shares<Nat>,
+}
+
+/// Who is invited by whom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Invites {
+    /// Each has an invite of its own, from all sorts of peers.
+    Spread,
+    /// The founder invites a spare machine, peer 1, and then hands one invite to all others.
+    Shared,
+    /// Each is invited by the one who came before.
+    Chained,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +114,8 @@ pub struct Network {
     pub last_mile_ms: (f64, f64),
     pub jitter_ms: f64,
     pub loss: f64,
+    /// Whether the simulator has a DHT, as in a [`Week`].
+    pub rendezvous: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +134,8 @@ pub struct Churn {
     pub median_session: Session,
     pub shape: f64,
     pub silent: f64,
+    /// From SIGTERM to SIGKILL.
+    pub grace: Span,
     pub returning: f64,
     pub min_offline: Span,
 }
@@ -136,6 +155,10 @@ pub struct Week {
     pub killed: f64,
     pub rebooted: f64,
     pub moved: f64,
+    /// Of the visits of friends who have no vote, the shares that begin with an empty disk, and with an old one. Only one
+    /// disk in a run is old.
+    pub emptied: f64,
+    pub restored: f64,
     /// Whether each friend starts with the chunks of every cell, as a real peer has them after an evening in a small world.
     pub copies: bool,
     /// Whether the simulator has a DHT through which those who have moved find each other.
@@ -234,6 +257,7 @@ impl Scenario {
     /// Whether any peer may be restarted from a copy of its first disk, which must then be kept.
     pub fn needs_old_disks(&self) -> bool {
         self.events.iter().any(|event| matches!(event.kind, Kind::Crash { disk: DiskFate::Old, .. }))
+            || self.week.as_ref().is_some_and(|week| week.restored > 0.0)
     }
 
     /// Whether a peer that has left may come back, so that its disk must be kept.
@@ -289,6 +313,8 @@ impl Default for Peers {
         Self {
             online: 40_000,
             always_on: 0,
+            turned_away: 0,
+            invites: Invites::Spread,
             uplink_mbit: vec![(0.10, 3.0), (0.80, 10.0), (0.10, 17.0)],
             downlink_mbit: vec![(1.0, 50.0)],
             queue_ms: 200.0,
@@ -300,7 +326,13 @@ impl Default for Peers {
 
 impl Default for Network {
     fn default() -> Self {
-        Self { regions: vec![Region::default()], last_mile_ms: (3.0, 12.0), jitter_ms: 2.0, loss: 0.001 }
+        Self {
+            regions: vec![Region::default()],
+            last_mile_ms: (3.0, 12.0),
+            jitter_ms: 2.0,
+            loss: 0.001,
+            rendezvous: false,
+        }
     }
 }
 
@@ -316,6 +348,7 @@ impl Default for Churn {
             median_session: Session::Median(Duration::from_secs(45 * 60)),
             shape: 1.0,
             silent: 0.6,
+            grace: Span(crate::GRACE),
             returning: 0.0,
             min_offline: Span::secs(600),
         }
@@ -333,6 +366,8 @@ impl Default for Week {
             killed: 0.3,
             rebooted: 0.7,
             moved: 0.3,
+            emptied: 0.0,
+            restored: 0.0,
             copies: true,
             rendezvous: true,
         }

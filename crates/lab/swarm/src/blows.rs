@@ -1,0 +1,261 @@
+//! What the faults did to each group, as it was when they struck.
+//!
+//! A *blow* ends a peer's process or changes its disk. Just before each, every cell's voters are read from the disks. A vote
+//! is *lost* to a blow if its peer had it then, and never serves with it again. So a vote that is given to somebody who has
+//! already gone was lost to no blow, and neither was one that a goodbye should have handed on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use peer::stored::{self, Group};
+use sim::Sim;
+use stage::scenario::DiskFate;
+use stage::{Conditions, CutId, Order, PeerNo};
+use wire::{CellId, MemberId, PeerId, Time};
+
+/// Nobody can know at once that a peer has gone, so a vote that it is given within this long counts as one that it had.
+const UNNOTICED: Duration = Duration::from_millis(1500);
+/// How often the disks are read in that time.
+const GLANCE: Duration = Duration::from_secs(1);
+/// A goodbye has no excuse if nothing has gone wrong for this long, and nothing does until it is over.
+pub(crate) const CALM: Duration = Duration::from_secs(10);
+
+type Seat = (MemberId, PeerId);
+type Voters = Vec<Seat>;
+
+#[derive(Default)]
+pub(crate) struct Blows {
+    blows: Vec<Blow>,
+    /// The latest reading. A cell's entry outlasts the disks that it was read from.
+    groups: Rc<BTreeMap<CellId, Reading>>,
+    read_at: Option<Time>,
+    /// The faults that are in force, and each time at which one began or ended.
+    troubles: BTreeSet<Trouble>,
+    troubled_at: Vec<Time>,
+    /// When each peer was last started, unless it has run from the beginning.
+    started: BTreeMap<PeerNo, Time>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    Cut(CutId),
+    Paused(PeerNo),
+    Unsound(PeerNo),
+}
+
+struct Blow {
+    at: Time,
+    peer: PeerNo,
+    id: PeerId,
+    /// When it had last been started.
+    started: Option<Time>,
+    /// Otherwise only its disk was struck.
+    ends_process: bool,
+    disk: DiskFate,
+    goodbye: Option<Goodbye>,
+    groups: Rc<BTreeMap<CellId, Reading>>,
+    /// The groups in which it was about to get a vote.
+    joining: Vec<(CellId, Voters)>,
+}
+
+/// One that began with no fault in force.
+struct Goodbye {
+    /// The cells whose voters all ran.
+    sound: Vec<CellId>,
+    /// Who had been in play for a while, or always on.
+    others: Vec<PeerNo>,
+}
+
+/// One cell's group, on all disks.
+#[derive(Clone)]
+struct Reading {
+    committed: Group,
+    /// What each log would make of it, where that is more.
+    logged: Vec<(PeerId, Group)>,
+}
+
+impl Reading {
+    /// A change that a majority has written down is as good as committed.
+    fn voters(&self) -> &Voters {
+        let Self { committed, logged } = self;
+        let holds = |voter: &Seat, next: &Group| logged.iter().any(|(peer, it)| *peer == voter.1 && it == next);
+        let is_certain = |next: &&Group| {
+            committed.voters.iter().filter(|voter| holds(voter, next)).count() > committed.voters.len() / 2
+        };
+        &logged.iter().map(|(_, next)| next).find(is_certain).unwrap_or(committed).voters
+    }
+}
+
+impl Blows {
+    /// Runs the scenario to its end, and on to the last of any comings and goings that were put off beyond it.
+    pub fn play(&mut self, sim: &mut Sim) {
+        let end = sim.population().scenario().ends_at();
+        while sim.now() < end || sim.has_orders() {
+            let next = sim.now() + GLANCE;
+            sim.run_watched(if sim.now() < end { next.min(end) } else { next }, |sim, order| self.note(sim, order));
+            self.note_late_votes(sim);
+        }
+    }
+
+    #[cfg(test)]
+    pub fn deal(&mut self, sim: &mut Sim, order: Order) {
+        self.note(sim, &order);
+        sim.obey(order);
+    }
+
+    /// Takes an order that is about to be carried out.
+    fn note(&mut self, sim: &Sim, order: &Order) {
+        let (trouble, begins) = match *order {
+            Order::Terminate(peer) => return self.strike(sim, peer, DiskFate::Kept, true),
+            Order::Vanish(peer) => return self.strike(sim, peer, DiskFate::Kept, false),
+            Order::Crash { peer, disk } => return self.strike(sim, peer, disk, false),
+            Order::Start { peer, .. } => return self.started.extend([(peer, sim.now())]),
+            Order::Cut(ref cut) => (Trouble::Cut(cut.id), true),
+            Order::Mend(id) => (Trouble::Cut(id), false),
+            Order::Pause(peer) => (Trouble::Paused(peer), true),
+            Order::Resume(peer) => (Trouble::Paused(peer), false),
+            Order::Condition { peer, conditions } => {
+                (Trouble::Unsound(peer), conditions != Conditions::sound(&sim.population().traits(peer)))
+            }
+            Order::Move(_) | Order::Gather { .. } | Order::Began { .. } | Order::Dispersed(_) | Order::Settle => return,
+        };
+        _ = if begins { self.troubles.insert(trouble) } else { self.troubles.remove(&trouble) };
+        self.troubled_at.push(sim.now());
+    }
+
+    fn strike(&mut self, sim: &Sim, peer: PeerNo, disk: DiskFate, is_goodbye: bool) {
+        let (at, ends_process) = (sim.now(), sim.peer(peer).is_some());
+        if !ends_process && disk == DiskFate::Kept {
+            return;
+        }
+        self.read(sim);
+        let goodbye = (is_goodbye && self.troubles.is_empty()).then(|| self.goodbye(sim));
+        if !is_goodbye {
+            self.troubles.remove(&Trouble::Paused(peer));
+            self.troubled_at.push(at);
+        }
+        let (started, groups) = (self.started.get(&peer).copied(), self.groups.clone());
+        self.blows.push(Blow {
+            at,
+            peer,
+            id: sim.id(peer),
+            started,
+            ends_process,
+            disk,
+            goodbye,
+            groups,
+            joining: Vec::new(),
+        });
+        self.note_late_votes(sim);
+    }
+
+    fn goodbye(&self, sim: &Sim) -> Goodbye {
+        let is_settled = |peer: &PeerNo| self.started.get(peer).is_none_or(|since| *since + CALM <= sim.now());
+        let is_inside = |peer: &PeerNo| sim.is_in_play(*peer) || sim.population().is_always_on(*peer);
+        let runs = |(_, voter): &Seat| sim.is_running(sim.number(*voter)) && is_settled(&sim.number(*voter));
+        let sound = self.groups.iter().filter(|(_, reading)| reading.voters().iter().all(runs));
+        Goodbye {
+            sound: sound.map(|(cell, _)| *cell).collect(),
+            others: sim.peers().filter(|peer| sim.is_running(*peer)).filter(is_settled).filter(is_inside).collect(),
+        }
+    }
+
+    fn note_late_votes(&mut self, sim: &Sim) {
+        let recent = self.blows.partition_point(|blow| blow.at + UNNOTICED < sim.now());
+        if recent < self.blows.len() {
+            self.read(sim);
+        }
+        for blow in self.blows[recent..].iter_mut().filter(|blow| blow.ends_process) {
+            let votes = |voters: &Voters| voters.iter().any(|(_, peer)| *peer == blow.id);
+            for (&cell, now) in self.groups.iter() {
+                let had_vote = blow.groups.get(&cell).is_some_and(|then| votes(then.voters()));
+                let mut groups = [&now.committed].into_iter().chain(now.logged.iter().map(|(_, group)| group));
+                let is_news = !had_vote && blow.joining.iter().all(|(joined, _)| *joined != cell);
+                let joined = groups.find(|group| is_news && votes(&group.voters));
+                blow.joining.extend(joined.map(|group| (cell, group.voters.clone())));
+            }
+        }
+    }
+
+    fn read(&mut self, sim: &Sim) {
+        if self.read_at.replace(sim.now()) == Some(sim.now()) {
+            return;
+        }
+        let read = |cell| {
+            let shelves: Vec<_> = sim.peers().map(|peer| (sim.id(peer), sim.shelf(peer, cell))).collect();
+            let records = shelves.iter().flat_map(|(_, shelf)| shelf);
+            let written = records.filter_map(|(key, value)| stored::group(*key, value)).map(|(_, group)| group);
+            let known = self.groups.get(&cell).map(|reading| reading.committed.clone());
+            let committed = written.chain(known).max_by_key(|group| group.index)?;
+            let logged = shelves.iter().filter_map(|(peer, shelf)| Some((*peer, stored::logged_group(shelf)?)));
+            let logged = logged.filter(|(_, group)| group.index > committed.index).collect();
+            Some((cell, Reading { committed, logged }))
+        };
+        self.groups = Rc::new((0..sim.population().world().cells).map(CellId).filter_map(read).collect());
+    }
+
+    /// What this cell has lost for good, given the voters that serve it at the end.
+    pub fn losses(&self, sim: &Sim, cell: CellId, serving: &[PeerNo]) -> Losses<'_> {
+        let mut lost = Vec::new();
+        for blow in self.blows.iter().filter(|blow| blow.ends_process) {
+            let mut same_absence = self.blows.iter().filter(|it| (it.peer, it.started) == (blow.peer, blow.started));
+            let loses_disk = same_absence.any(Blow::takes_disk);
+            let is_last = self.started.get(&blow.peer).copied() == blow.started;
+            if (loses_disk || is_last) && !self.should_have_handed_on(sim, blow, cell) {
+                let seats = blow.rosters(cell).flatten().filter(|(_, peer)| *peer == blow.id);
+                let serves = |seat: &Seat| serving.contains(&blow.peer) && sim.seat(cell, blow.peer) == Some(seat.0);
+                lost.extend(seats.filter(|seat| !serves(seat)).map(|seat| (*seat, blow)));
+            }
+        }
+        Losses { cell, lost, blows: &self.blows }
+    }
+
+    /// Whether this was a goodbye that no fault disturbed, with somebody staying who could have taken its vote.
+    fn should_have_handed_on(&self, sim: &Sim, blow: &Blow, cell: CellId) -> bool {
+        let Some(goodbye) = &blow.goodbye else { return false };
+        let over = blow.at + sim.population().scenario().churn.grace.0;
+        let is_near = |at: Time| blow.at <= at + CALM && at <= over;
+        let stays = |other: &PeerNo| !self.blows.iter().any(|it| it.peer == *other && is_near(it.at));
+        goodbye.sound.contains(&cell)
+            && !self.troubled_at.iter().copied().any(is_near)
+            && goodbye.others.iter().any(stays)
+    }
+}
+
+impl Blow {
+    fn takes_disk(&self) -> bool {
+        matches!(self.disk, DiskFate::Empty | DiskFate::Old | DiskFate::Corrupt)
+    }
+
+    /// The cell's voters when it struck, before and after a change that was all but committed, and with its victim if that was about to be one of them.
+    fn rosters(&self, cell: CellId) -> impl Iterator<Item = &Voters> {
+        let joining = self.joining.iter().filter(move |(joined, _)| *joined == cell).map(|(_, voters)| voters);
+        self.groups.get(&cell).into_iter().flat_map(|it| [&it.committed.voters, it.voters()]).chain(joining)
+    }
+}
+
+pub(crate) struct Losses<'a> {
+    cell: CellId,
+    lost: Vec<(Seat, &'a Blow)>,
+    blows: &'a [Blow],
+}
+
+impl Losses<'_> {
+    /// Whether any of these losses left the group with so few of its voters: `is_few(left, all)`.
+    pub fn ever_left(&self, is_few: impl Fn(usize, usize) -> bool) -> bool {
+        self.lost.iter().any(|(_, blow)| self.left(blow, &is_few))
+    }
+
+    /// The same, if this voter's disk met such a fate. That may have been the last blow.
+    pub fn ever_left_with(&self, voter: PeerNo, fate: fn(DiskFate) -> bool, is_few: fn(usize, usize) -> bool) -> bool {
+        let had_vote = |blow: &Blow| blow.rosters(self.cell).flatten().any(|(_, peer)| *peer == blow.id);
+        let mut struck = self.blows.iter().filter(|blow| blow.peer == voter && fate(blow.disk) && had_vote(blow));
+        struck.any(|blow| self.left(blow, is_few) || self.ever_left(is_few))
+    }
+
+    fn left(&self, blow: &Blow, is_few: impl Fn(usize, usize) -> bool) -> bool {
+        let is_left = |seat: &&Seat| !self.lost.iter().any(|(lost, by)| lost == *seat && by.at <= blow.at);
+        blow.rosters(self.cell).any(|voters| is_few(voters.iter().filter(is_left).count(), voters.len()))
+    }
+}
