@@ -21,6 +21,7 @@ pub struct Options {
     /// Your name, in a new world. Without one, the page asks
     #[arg(long, default_value = "", hide_default_value = true)]
     name: String,
+    // Off, as `driftmoor new --sandbox` is, whose comment says why and when. What it saves was not measured.
     /// Make a new world a sandbox, in which gathering and travel are instant and free
     #[arg(long)]
     sandbox: bool,

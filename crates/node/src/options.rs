@@ -47,12 +47,19 @@ pub struct Options {
     /// What others see you as. It is fixed when your avatar is born
     #[arg(long)]
     pub name: Option<String>,
+    // Gains a small world that is always open: with one such peer all 1,764 simulated visits played, and without, 40%
+    // to 71%. Off, since of two peers this one votes alone, so the other cannot play if it does go. Turn it on for a
+    // machine that really stays on. See journal/votes.md.
     /// This machine stays on, and so keeps a small world open. It needs no player
     #[arg(long)]
     pub always_on: bool,
+    // Gains a bound on what is sent: a flood through 800kbit sent 717. Off, since the peer finds its line's rate by
+    // itself, and a limit makes it host less. Set it on a metered line. See journal/limits.md.
     /// The most to send, headers included, such as 2mbit or 800kbit (a second) [default: what the line allows]
     #[arg(long, value_name = "RATE")]
     pub max_upload: Option<Upload>,
+    // Gains a bound on the folder: under 16MB it took at most 12.7. Off, since a peer at its limit gives up seats and
+    // refuses long actions. Set it on a small disk. See journal/limits.md.
     /// The most that the data folder may take, such as 500MB or 2GB [default: what the world needs]
     #[arg(long, value_name = "SIZE")]
     pub max_disk: Option<Size>,
@@ -62,6 +69,9 @@ pub struct Options {
     /// A directory that outlives a reboot and is left out of backups, for a counter that shows an old backup up [default: one of this user's own]
     #[arg(long, value_name = "DIR", env = "DRIFTMOOR_STATE")]
     pub state: Option<PathBuf>,
+    // Gains a goodbye without signals, even when the parent is killed; that was not measured. Off, since a service has
+    // no input and would leave at once. Turn it on in a program that runs peers, as the launcher does. See
+    // journal/installing.md.
     /// Say goodbye when standard input ends, as it does when the program that started this one is gone
     #[arg(long)]
     #[serde(skip)]

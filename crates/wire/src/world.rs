@@ -24,6 +24,7 @@ pub struct World {
     pub admission: Admission,
     /// How many worlds came before this one, each made from the backups of the last.
     pub generation: u16,
+    // This and `thaws` are off unless the founder asks. `Command::New` in the node says what each gains, and when.
     /// It is for trying things out, so the game lets players act and travel without its usual costs.
     pub sandbox: bool,
     /// The voters of a frozen cell give promises to a custodian, so that it can go on though they never meet again. The

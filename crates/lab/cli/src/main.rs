@@ -37,6 +37,8 @@ enum Command {
         /// Keep every fact in DIR, for `check` [default: true for up to 1,000 peers]
         #[arg(long, value_name = "BOOL")]
         record: Option<bool>,
+        // Gains a check, not speed: it found all 1,674 cells of a world that grew and shrank. Off, since it takes a
+        // lookup for each cell. Turn it on after a change to placement or the overlay. See journal/durability.md.
         /// At the end, ask a peer to find each cell through the overlay, and report `lab.cells_not_found`
         #[arg(long)]
         seek: bool,

@@ -20,6 +20,9 @@ const LONGEST: u64 = 1 << 10;
 pub enum Command {
     /// Print your secret key. Whoever has it can play as you
     Export {
+        // Gains the key while this folder still votes; there is nothing to measure. Off, since playing on elsewhere
+        // would strand the world. Turn it on if this folder will run again, or its world is over. See
+        // journal/bug-29-moved-key.md.
         /// Even if a world waits for this folder's votes: to keep a copy of the key, or for a world that is founded from a backup
         #[arg(long)]
         anyway: bool,

@@ -50,12 +50,21 @@ enum Command<P: Play> {
         #[arg(long, value_name = "N", default_value_t = 200_000)]
         #[arg(value_parser = clap::value_parser!(u32).range(1..=MAX_CELLS))]
         cells: u32,
+        // Gains a quick start: twelve keys' work took 32 s on a busy core. Off, since that work and the limit on hosts
+        // at one address keep one machine from filling a group. Turn it on only if every peer is yours. See
+        // journal/strangers.md.
         /// For a world on one machine: keys cost no work, and any number of hosts may share an address
         #[arg(long)]
         local: bool,
+        // Gains any action at once, which saves time that was not measured. Off, since the costs are the game. Turn it
+        // on for tests and load. See "What the next reader found" in journal/changed-tests.md: it has no entry of its
+        // own.
         /// For trying things out: the game lets players act and travel without its usual costs
         #[arg(long, env = "DRIFTMOOR_SANDBOX")]
         sandbox: bool,
+        // Gains cells whose voters never meet again: in `scattered`, 100 of 3,000 stayed frozen without thaws, and none
+        // with them (journal/thaw.md). Off, since the wait for a custodian breaks the promise that a majority can go
+        // on. Turn it on where players come once and may not return. See journal/bug-21-waiting-for-a-custodian.md.
         /// For hundreds of strangers: a cell that has lost its majority also resumes once its voters have come back one at a
         /// time. In return, a bare majority that is back may have to wait for a second cell. It cannot be changed later
         #[arg(long)]
@@ -63,6 +72,10 @@ enum Command<P: Play> {
         /// Make it of the best copies in these backups or data folders, when their own world cannot go on
         #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "cells")]
         from: Vec<PathBuf>,
+        // Gains a spread over providers that have many address blocks. Spreading took `blackout` from 502 frozen cells
+        // of 3,000 to none, but what a table adds to address blocks was not measured. Off, since the founder must
+        // supply the data, and no real data has been tried. Give it for a large world on the internet. See
+        // journal/spread.md.
         /// Routing data, a prefix and its AS number on each line, by which groups are spread over providers [default: by address blocks]
         #[arg(long, value_name = "FILE")]
         providers: Option<PathBuf>,
@@ -93,9 +106,14 @@ enum Command<P: Play> {
     Doctor,
     /// After a reboot, give your word that this folder is no old copy, so that its cells need not wait for one more voter
     Vouch {
+        // Gains an end to the wait of a rebooted bare majority; the time saved was not measured. Off, since a wrong
+        // word can lose saved actions. Give it only if the folder was never restored or copied. See
+        // journal/restored-folders.md.
         /// Give the word. Without this, it only says what you would be promising
         #[arg(long)]
         not_a_copy: bool,
+        // Gains a way on from an old folder; there is nothing to measure. Off, since it gives up saved actions. Give it
+        // only when no later copy is left. See journal/restored-folders.md.
         /// It is an old copy, and no later one is left: go on from it, and lose all that was saved since
         #[arg(long, conflicts_with = "not_a_copy")]
         accept_loss: bool,

@@ -52,6 +52,8 @@ pub struct World {
     pub cell_kb_sigma: f64,
     pub view_kb: f64,
     pub start: Start,
+    // Off, as in a real world. Turn it on where voters come back one at a time: in `scattered`, 100 of 3,000 cells
+    // stayed frozen without thaws, and none with them. See journal/thaw.md.
     /// As `driftmoor new --thaws`.
     pub thaws: bool,
 }
@@ -114,6 +116,9 @@ pub struct Network {
     pub last_mile_ms: (f64, f64),
     pub jitter_ms: f64,
     pub loss: f64,
+    // Gains a way in when every known address is dead: in a week, 1 visit of 1,546 waited with it and 24 of 610 without
+    // (journal/votes.md). In large worlds that was not measured. Off, so that peers must find each other unaided. Turn
+    // it on where all open peers leave. See journal/bug-41-an-invite-that-names-nobody-to-call.md.
     /// Whether the simulator has a DHT, as in a [`Week`].
     pub rendezvous: bool,
 }
