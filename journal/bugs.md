@@ -273,8 +273,6 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
   1.02 s. A shorter queue at the new relay did not help it (1.03 s). The two stories that failed on that draw pass now only because a change to the game gave them another. One of them has since failed on one more draw, on the new network layer.
 - **A hidden peer passes for open until it has found out,** so an invite may name nobody who can be called. Invites now prefer those who serve as go-betweens, which mends swarm seed 5404.
   But such a peer can be chosen as a go-between too, and in a young world there may be none to go by. See `swarm.md`.
-- **A lying forwarder still has three ways to do harm,** which a review of the fix above found by reading. Its made-up senders share one allowance for deriving keys with all true ones. They can fill
-  the quarter of the table in which a forwarder has no limit. And each counts by itself as a hoarder of memory. All three should be charged to the forwarder.
 - **A mural of over 6 KB is still paced,** so on a full uplink a scene may come without it. `read` gets it, as PROTOCOL.md says. The audit paints none that long.
   A watcher that taps again while one is on its way may be sent it twice.
 - **A world that was short of processor time has been seen to recover only in the simulator** (`stories/homes.rs`). Before the network layer was rebuilt, 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer

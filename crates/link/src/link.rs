@@ -26,6 +26,10 @@ pub struct Link {
     pub rumour: Option<SocketAddr>,
     /// It is a partner while this is above zero.
     pub holds: u32,
+    /// The link began with its call, and not with ours.
+    pub is_caller: bool,
+    /// The layers above say that it belongs to the world.
+    pub is_admitted: bool,
     pub card: Option<Card>,
     pub twins: crate::twins::Twins,
 
@@ -61,6 +65,8 @@ impl Link {
             contact,
             rumour: None,
             holds: 0,
+            is_caller: false,
+            is_admitted: false,
             card: None,
             twins: Default::default(),
             watch: Watch::Calm,

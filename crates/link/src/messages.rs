@@ -98,6 +98,7 @@ impl Links {
         let is_stranger = self.table.find(from.id).is_none();
         let Some(slot) = self.link_within(MAX_CALLERS, now, &from) else { return };
         let link = &mut self.table[slot];
+        link.is_caller |= is_stranger;
         if let Some(leaver) = link.twins.leaver(now).filter(|&leaver| leaver != from.addr) {
             return self.transport.prefer(from.id, leaver);
         }

@@ -5,6 +5,9 @@
 //! two helpers saw the same address shows what kind of router hides us. A caller that knows us proves nothing, so in a
 //! world where everybody knows everybody the answer may stay unknown. There indirect probes find the way without it.
 //!
+//! Anybody who has seen an invite can call, so a helper must be a partner or have been admitted. A peer that knows no such
+//! one, as a newcomer does, asks those whom it has called itself.
+//!
 //! An open peer pays for one trial when it starts and one every [`AGAIN`]. A wrong verdict costs only time.
 
 use std::net::SocketAddr;
@@ -118,6 +121,11 @@ impl Links {
         Some(Contact { id: self.me, addr: self.outside.addr?, via: self.outside.via })
     }
 
+    /// Says whether a peer belongs to the world, so that its word on where we are counts.
+    pub fn set_admitted(&mut self, peer: PeerId, is_admitted: bool) {
+        self.table.find(peer).inspect(|&slot| self.table[slot].is_admitted = is_admitted);
+    }
+
     /// Names the partner through which strangers are to call.
     pub fn set_go_between(&mut self, now: Time, via: Option<GoBetween>) {
         self.move_to(now, self.outside.addr, via);
@@ -172,7 +180,10 @@ impl Links {
         let rank = |link: &Link| {
             (!outside.is_telling(link.contact.addr), Some(link.id()) == last, link.is_partner(), self.rng.u32(..))
         };
-        let Some(helper) = self.table.best(|link| link.is_at_hand(now), rank) else {
+        let is_known = |link: &Link| link.is_partner() || link.is_admitted;
+        let knows_any = self.table.iter().any(|(_, link)| is_known(link) && link.is_at_hand(now));
+        let is_fit = |link: &Link| link.is_at_hand(now) && (is_known(link) || !knows_any && !link.is_caller);
+        let Some(helper) = self.table.best(is_fit, rank) else {
             (self.outside.wake, self.outside.gap) =
                 (now + self.outside.gap.min(STEP), (2 * self.outside.gap).min(STEP));
             return;
@@ -231,7 +242,11 @@ impl Links {
                 self.say(now, slot, Trial::Seen { at: from.addr, caller: caller.map(|it| self.table[it].id()) });
                 caller.inspect(|&caller| self.say(now, caller, Trial::Call(Contact { via: None, ..from })));
             }
-            Trial::Call(asker) if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH) => {
+            Trial::Call(asker)
+                if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH)
+                    && self.transport.dial_for(now, from.id, &Contact { via: None, ..asker }) =>
+            {
+                let asker = Contact { via: None, ..asker };
                 let called = Trial::Called { by_stranger: self.table.find(asker.id).is_none() };
                 let packet = Frame::Trial(called).alone(Lane::Prompt);
                 self.transport.send(now, &asker, Path::Direct(asker.addr), Class::Lookup, packet, false);

@@ -1,16 +1,18 @@
 //! Answering those who dial us. Each handshake costs two signatures, a key exchange and a full datagram, and its caller
-//! can make keys for nothing. So callers pay from an account, and are answered only as the uplink allows.
+//! can make keys for nothing. So callers pay from an account, and are answered only as the uplink allows. So do those who
+//! ask us to dial somebody.
 
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use wire::{Map, Time};
+use wire::{Contact, Map, PeerId, Time};
 
 use super::connection::{Caller, Failure};
 use super::datagram::{Datagram, SessionId};
+use super::scheduler::time_to_send;
 use super::session::{Handshake, Session};
-use super::{MAX_SESSIONS, Path, Source, Transport, Turn};
+use super::{MAX_DATAGRAM, MAX_SESSIONS, Path, Source, Transport, Turn};
 use crate::Class;
 use crate::bucket::Bucket;
 
@@ -27,22 +29,57 @@ const MAX_TO_ANSWER: usize = MAX_SESSIONS - 256;
 /// Callers who wait for an answer: the largest planned crowd. Beyond a quarter of that, a caller must first prove its
 /// address, at the price of a round trip.
 const MAX_WAITING: usize = 1024;
+/// One address may have us dial twice a second, and thirty times at once: a peer that is cut off from its groups asks each of
+/// its partners about a few.
+const DIAL: Duration = Duration::from_millis(500);
+const DIAL_CREDIT: Duration = Duration::from_secs(15);
+/// A dial that nobody answers sends this much. All that are made for others may take one part in so many of the uplink, and
+/// however fast that is, a few hundred sessions.
+const DIAL_BYTES: usize = 4 * MAX_DATAGRAM;
+const DIAL_PARTS: u32 = 4;
+const LEAST_DIAL: Duration = Duration::from_millis(20);
 
-/// Who pays for a call. An address can be forged until it has been proven by a round trip, so the two have separate
+/// Who a call or a session is charged to: an address, for itself or for all the senders that it forwards. Keys cost too little.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Payer {
+    home: SocketAddr,
+    is_forwarder: bool,
+}
+
+impl Payer {
+    /// How many addresses it counts as.
+    fn homes(self) -> u32 {
+        if self.is_forwarder { FORWARDER_HOMES } else { 1 }
+    }
+}
+
+/// An address can be forged until it has been proven by a round trip, so the two have separate
 /// accounts. Otherwise anybody could use up another's.
 #[derive(Default)]
-pub struct Accounts(Map<(Path, bool), Bucket>);
+pub struct Accounts {
+    calls: Map<(Payer, bool), Bucket>,
+    dials: Map<Payer, Bucket>,
+    all_dials: Bucket,
+}
 
 impl Accounts {
-    fn admit(&mut self, now: Time, payer: Path, is_proven: bool, cost: Duration) -> bool {
-        if self.0.len() >= 2 * MAX_SESSIONS && !self.0.contains_key(&(payer, is_proven)) {
+    fn admit(&mut self, now: Time, payer: Payer, is_proven: bool) -> bool {
+        if self.calls.len() >= 2 * MAX_SESSIONS && !self.calls.contains_key(&(payer, is_proven)) {
             return is_proven;
         }
-        self.0.entry((payer, is_proven)).or_default().admit(now, cost, CREDIT)
+        self.calls.entry((payer, is_proven)).or_default().admit(now, HANDSHAKE / payer.homes(), CREDIT)
+    }
+
+    fn admit_dial(&mut self, now: Time, payer: Payer, kbit: u32) -> bool {
+        let cost = (time_to_send(DIAL_BYTES, kbit) * DIAL_PARTS).max(LEAST_DIAL);
+        self.all_dials.level(now) <= CREDIT
+            && self.dials.entry(payer).or_default().admit(now, DIAL, DIAL_CREDIT)
+            && self.all_dials.admit(now, cost, CREDIT)
     }
 
     pub fn forget_the_paid(&mut self, now: Time) {
-        self.0.retain(|_, debt| !debt.level(now).is_zero());
+        self.calls.retain(|_, debt| !debt.level(now).is_zero());
+        self.dials.retain(|_, debt| !debt.level(now).is_zero());
     }
 }
 
@@ -76,12 +113,9 @@ impl Transport {
         if self.callers.len() >= MAX_WAITING || self.sessions.len() + self.callers.len() >= MAX_TO_ANSWER {
             return;
         }
-        let (payer, is_forwarded) = (self.payer(call.source.path), call.source.claimed.is_some());
-        let homes = if is_forwarded { FORWARDER_HOMES } else { 1 };
-        let is_proven = is_forwarded || call.caller.is_proven();
-        let is_housemate = |session: &Session| session.is_open() && self.payer(session.path) == payer;
-        let has_room = self.sessions.values().filter(|it| is_housemate(it)).count() < MAX_PER_HOME * homes as usize;
-        let is_welcome = self.accounts.admit(now, payer, is_proven, HANDSHAKE / homes) && has_room;
+        let payer = self.payer(call.source.path);
+        let is_proven = payer.is_forwarder || call.caller.is_proven();
+        let is_welcome = self.accounts.admit(now, payer, is_proven) && self.has_room_for(payer);
         if is_welcome && (is_proven || self.callers.len() < MAX_WAITING / 4) {
             self.callers.insert(call.id);
             self.scheduler.push(now, Class::Lookup, Turn::Call(Box::new(call)), false);
@@ -90,11 +124,43 @@ impl Transport {
         }
     }
 
-    fn payer(&self, path: Path) -> Path {
+    pub(super) fn payer(&self, path: Path) -> Payer {
         match path {
-            Path::Direct(addr) => Path::Direct(self.admission.home(addr)),
-            Path::Via(_) => path,
+            Path::Direct(addr) => Payer { home: self.admission.home(addr), is_forwarder: false },
+            Path::Via(forwarder) => Payer { is_forwarder: true, ..self.payer_for(forwarder) },
         }
+    }
+
+    /// Those who have no session any more share one account.
+    fn payer_for(&self, peer: PeerId) -> Payer {
+        let session = self.peers.get(&peer).and_then(|sessions| sessions.last());
+        session.map_or(Payer { home: ([0; 4], 0).into(), is_forwarder: false }, |id| self.sessions[id].payer)
+    }
+
+    fn has_room_for(&self, payer: Payer) -> bool {
+        let sessions = self.sessions.values().filter(|session| session.is_open() && session.payer == payer);
+        sessions.count() < MAX_PER_HOME * payer.homes() as usize
+    }
+
+    /// A session that came through a forwarder, and has found a direct path, is charged to that address if it has room.
+    pub(super) fn transfer_charge(&mut self, id: SessionId) {
+        let Session { path: path @ Path::Direct(_), payer: Payer { is_forwarder: true, .. }, .. } = *self.session(id)
+        else {
+            return;
+        };
+        if self.has_room_for(self.payer(path)) {
+            self.session(id).payer = self.payer(path);
+        }
+    }
+
+    /// Dials somebody at another peer's request, unless that has asked too often. Returns whether there is a session.
+    pub fn dial_for(&mut self, now: Time, asker: PeerId, to: &Contact) -> bool {
+        self.peers.contains_key(&to.id)
+            || self.sessions.len() < MAX_TO_ANSWER
+                && self.scheduler.age(now, Class::Lookup) < CREDIT
+                && self.accounts.admit_dial(now, self.payer_for(asker), self.scheduler.pace.kbit)
+                && self.has_room_for(self.payer(Path::Direct(to.addr)))
+                && self.dial(now, to).is_some()
     }
 
     /// The call's turn has come.
@@ -111,7 +177,7 @@ impl Transport {
                     [Path::Direct(source.addr)].into_iter().chain(source.claimed.map(|_| source.path)).collect();
                 self.holes.extend(source.claimed.map(|peer| (peer, now)));
                 let how = Handshake { paths, is_hidden: true, introduced: None, last_sent: Vec::new() };
-                let mut session = Session::new(now, id, connection, source.addr, how);
+                let mut session = Session::new(now, id, connection, source.addr, how, self.payer(source.path));
                 session.peer = source.claimed;
                 self.sessions.insert(id, session);
                 self.serve(now, id, Class::Lookup);

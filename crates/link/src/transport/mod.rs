@@ -68,7 +68,7 @@ const MAX_SESSIONS: usize = 4096;
 const MAX_PER_PEER: usize = 3;
 /// The paths that one handshake tries.
 const MAX_PATHS: usize = 6;
-/// For all messages that have yet to leave or have partly arrived. Beyond it, whoever takes the most loses its session.
+/// For all messages that have yet to leave or have partly arrived. Beyond it, the payer that takes the most loses a session.
 const MAX_MEMORY: usize = 8 * crate::MAX_MESSAGE;
 
 /// The way that a datagram goes, or came.
@@ -217,7 +217,7 @@ impl Transport {
         let connection = self.endpoint.dial(now, id, self.credentials.first_connection_id(id), to.id)?;
         let paths = vec![Path::Direct(to.addr)];
         let how = Handshake { paths, is_hidden: to.via.is_some(), introduced: None, last_sent: Vec::new() };
-        let mut session = Session::new(now, id, connection, to.addr, how);
+        let mut session = Session::new(now, id, connection, to.addr, how, self.payer(Path::Direct(to.addr)));
         session.peer = Some(to.id);
         self.sessions.insert(id, session);
         self.peers.insert(to.id, smallvec![id]);
@@ -260,6 +260,7 @@ impl Transport {
             if session.is_open() && std::mem::replace(&mut session.path, path) != path {
                 session.unechoed = None;
                 session.quic.path_changed(now);
+                self.transfer_charge(id);
             }
         }
         self.hurry(now, peer);
@@ -462,7 +463,13 @@ impl Transport {
     }
 
     fn opened(&mut self, now: Time, id: SessionId, peer: PeerId, path: Path) {
-        self.session(id).open(now, peer, path);
+        let (payer, session) = (self.payer(path), self.session(id));
+        session.open(now, peer, path);
+        // Whoever named the address that we dialled may have lied.
+        if session.quic.is_dialler() {
+            session.payer = payer;
+        }
+        self.transfer_charge(id);
         self.usage.handshakes += 1;
         let mut others = self.peers.remove(&peer).unwrap_or_default();
         others.retain(|other| *other != id);
@@ -509,9 +516,10 @@ impl Transport {
 
     /// Makes room, if messages take too much memory. Call it when no session is in use.
     pub fn evict_hoarders(&mut self) {
-        while self.memory > MAX_MEMORY
-            && let Some(hoarder) = self.sessions.values().max_by_key(|session| session.memory())
-        {
+        while self.memory > MAX_MEMORY {
+            let mut hoards = Map::<_, usize>::default();
+            self.sessions.values().for_each(|session| *hoards.entry(session.payer).or_default() += session.memory());
+            let Some(hoarder) = self.sessions.values().max_by_key(|it| (hoards[&it.payer], it.memory())) else { break };
             self.forget(hoarder.id);
         }
     }

@@ -166,8 +166,8 @@ impl Transport {
         {
             return self.usage.dropped += 1;
         }
-        if let Some(Some(addr)) = probe.filter(|_| !self.peers.contains_key(&to)) {
-            self.dial(now, &Contact::new(to, addr));
+        if let Some(Some(addr)) = probe {
+            self.dial_for(now, from.id, &Contact::new(to, addr));
         }
         if let Some((receiver, _)) = self.direct_session(to) {
             self.usage.forwarded += datagram.len() as u64;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use wire::{Bytes, Malformed, Packet, PeerId, Time};
 
 use super::backoff::Backoff;
+use super::callers::Payer;
 use super::connection::Connection;
 use super::datagram::{Cipher, Header, Item, SessionId, Stamp};
 use super::scheduler::Scheduler;
@@ -42,6 +43,7 @@ pub struct Session {
     /// Where the peer was last seen, by us or by a forwarder.
     pub addr: SocketAddr,
     pub path: Path,
+    pub payer: Payer,
     /// When the handshake began, and after it, when the peer was last heard.
     pub heard: Time,
     /// This session's entry among the transport's timers.
@@ -131,13 +133,21 @@ pub struct Load {
 }
 
 impl Session {
-    pub fn new(now: Time, id: SessionId, quic: Box<dyn Connection>, addr: SocketAddr, how: Handshake) -> Box<Self> {
+    pub fn new(
+        now: Time,
+        id: SessionId,
+        quic: Box<dyn Connection>,
+        addr: SocketAddr,
+        how: Handshake,
+        payer: Payer,
+    ) -> Box<Self> {
         Box::new(Self {
             id,
             quic,
             peer: None,
             addr,
             path: how.paths[0],
+            payer,
             heard: now,
             timer: Time::NEVER,
             quic_due: Some(Class::Lookup),

@@ -94,7 +94,7 @@ fn callers_from_many_addresses_neither_overfill_the_table_nor_oust_a_friend_nor_
 
 #[test]
 fn senders_that_one_forwarder_makes_up_leave_room_for_another_forwarders() {
-    let ([mut victim, mut liar, mut honest], mut now) = ([5000, 5001, 5002].map(guarded), Time(0));
+    let ([mut victim, mut liar], mut honest, mut now) = ([5000, 5001].map(guarded), at([192, 0, 2, 1], 5002), Time(0));
     let mut is_let_in = |forwarder: &mut End, number: u16| {
         now += Duration::from_millis(10);
         assert!(deliver(now, forwarder, &mut victim).is_some());
@@ -118,6 +118,77 @@ fn senders_that_one_forwarder_makes_up_leave_room_for_another_forwarders() {
     let let_in = (0..MAX_SESSIONS as u16 / 3).filter(|&number| is_let_in(&mut liar, number)).count();
     assert!((1..MAX_SESSIONS / 4).contains(&let_in), "{let_in}");
     assert!(is_let_in(&mut honest, 4000));
+}
+
+/// A sender that the forwarder has made up calls, and sends a packet. With `is_direct` it ends the handshake from its own address.
+fn call_through(now: Time, forwarder: &mut End, caller: &mut End, victim: &mut End, is_direct: bool) -> bool {
+    deliver(now, forwarder, victim);
+    send(&mut caller.1, now, victim.0, &packet(Lane::Prompt, 1, 0));
+    exchange_through(now, forwarder, caller, victim);
+    if is_direct {
+        pass(now, caller, victim)
+    } else {
+        exchange_through(now, forwarder, caller, victim)
+    }
+    has_got_a_packet(victim)
+}
+
+fn exchange_through(now: Time, forwarder: &mut End, caller: &mut End, victim: &mut End) {
+    let Some((session, _)) = forwarder.1.direct_session(victim.0.id) else { return };
+    for (_, datagram) in flush(&mut caller.1, now) {
+        let item = Item::Forwarded { from: caller.0.id, addr: caller.0.addr, datagram: datagram.into() };
+        forwarder.1.queue_item(now, session, Class::Event, &item);
+    }
+    pass(now, forwarder, victim);
+    for (to, datagram) in flush(&mut victim.1, now) {
+        let hearer = if to == caller.0.addr { &mut caller.1 } else { &mut forwarder.1 };
+        hearer.receive(now, victim.0.addr, &datagram);
+    }
+}
+
+fn at(ip: [u8; 4], number: u16) -> End {
+    let mut end = guarded(number);
+    end.0.addr.set_ip(ip.into());
+    end
+}
+
+#[test]
+fn a_forwarder_gets_no_more_sessions_by_having_many_keys_or_by_taking_its_senders_direct() {
+    for (keys, is_direct) in [(4, false), (1, true)] {
+        let (mut victim, mut now) = (guarded(5000), Time(0));
+        let mut liars = Vec::from_iter((0..keys).map(|key| at([203, 0, 113, 7], 5001 + key)));
+        for number in 0..MAX_SESSIONS as u16 / 3 {
+            now += Duration::from_millis(10);
+            let (liar, caller) = (&mut liars[usize::from(number % keys)], &mut at([203, 0, 113, 7], number));
+            call_through(now, liar, caller, &mut victim, is_direct);
+        }
+        assert!((MAX_PER_HOME..MAX_SESSIONS / 4).contains(&victim.1.sessions()), "{}", victim.1.sessions());
+        let (honest, friend) = (&mut at([192, 0, 2, 1], 6000), &mut at([192, 0, 2, 2], 6001));
+        assert!(call_through(now, honest, friend, &mut victim, is_direct));
+    }
+}
+
+#[test]
+fn what_a_forwarders_senders_hoard_between_them_does_not_cost_a_friend_its_session() {
+    let ([mut victim, mut friend], mut liar, mut now) =
+        ([5000, 5001].map(guarded), at([203, 0, 113, 7], 5002), Time(0));
+    assert!(deliver(now, &mut friend, &mut victim).is_some());
+    let hoard = |victim: &mut End, peer: PeerId, len| {
+        let id = victim.1.peers[&peer][0];
+        victim.1.session(id).queue_message(Time(0), Class::Repair, packet(Lane::Bulk, 1, len), false);
+        victim.1.settle(Time(0), id);
+    };
+    let mut senders = Vec::new();
+    for number in 0..40 {
+        now += Duration::from_millis(10);
+        let caller = &mut at([198, 18, 0, number], number.into());
+        assert!(call_through(now, &mut liar, caller, &mut victim, false));
+        senders.push(caller.0.id);
+    }
+    hoard(&mut victim, friend.0.id, MAX_MESSAGE / 2);
+    senders.into_iter().for_each(|sender| hoard(&mut victim, sender, MAX_MESSAGE / 4));
+    victim.1.evict_hoarders();
+    assert!(victim.1.memory <= MAX_MEMORY && victim.1.peers.contains_key(&friend.0.id));
 }
 
 #[test]
