@@ -38,6 +38,8 @@ const POUR_AGAIN: Duration = Duration::from_millis(10);
 const MAX_CHILDREN: usize = 128;
 /// Batches that may overtake a paced snapshot.
 const MAX_EARLY: usize = 256;
+/// Of a relay's batches that have yet to be checked, alone or together: several seconds of the largest crowd's events.
+const MAX_UNCHECKED_BYTES: usize = 1 << 20;
 
 pub(super) struct Feed {
     pub cell: CellId,
@@ -326,6 +328,9 @@ impl Feed {
 
     /// Decodes a batch that comes from the coordinator, or that a coordinator signed.
     fn open(&self, net: &Net, from: PeerId, sealed: &Sealed) -> Option<Batch> {
+        if sealed.batch.len() > MAX_UNCHECKED_BYTES && !self.is_signer(from) {
+            return None;
+        }
         let batch: Batch = decode(&sealed.batch).ok().filter(|batch: &Batch| batch.after.0 < u64::MAX / 2)?;
         let signer = self.signers.iter().find(|(epoch, _)| *epoch == batch.epoch).map(|&(_, signer)| signer);
         let signed = |(signer, signature): (PeerId, _)| {
@@ -341,7 +346,8 @@ impl Feed {
         }
         let overdue = net.now >= self.tapped + TAP_AGAIN;
         let Some(batch) = self.open(net, from.id, &sealed) else {
-            if self.unvouched.len() < MAX_EARLY && sealed.signature.is_some() {
+            let bytes = self.unvouched.iter().map(|(_, kept)| kept.batch.len()).sum::<usize>() + sealed.batch.len();
+            if self.unvouched.len() < MAX_EARLY && bytes <= MAX_UNCHECKED_BYTES && sealed.signature.is_some() {
                 self.unvouched.push((from, sealed));
             }
             return;
@@ -422,5 +428,22 @@ impl Feed {
         self.hear(net, from.id);
         self.pour(net, false);
         self.take_early(net);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_cannot_make_its_child_keep_much_that_nobody_has_signed() {
+        for len in [60 << 10, link::MAX_MESSAGE - 100] {
+            let (mut net, relay) = (Net::of_a_lone_peer(), Contact::new(PeerId([7; 32]), ([10, 0, 0, 7], 7).into()));
+            let mut feed = Feed { parent: Some(relay), ..Feed::new(&net, CellId(0)) };
+            let sealed = Sealed { batch: vec![255; len].into(), signature: Some(net.identity.sign("anything", &[])) };
+            (0..MAX_EARLY).for_each(|_| feed.on_batch(&mut net, relay, sealed.clone(), None));
+            let kept: usize = feed.unvouched.iter().map(|(_, sealed)| sealed.batch.len()).sum();
+            assert!(kept <= 1 << 20, "it keeps {kept} bytes");
+        }
     }
 }

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use game::Game;
-use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Time};
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, PeerId, Time};
 
 use super::feed::{Feed, LEASE, seal};
 use super::mirror::Reach;
@@ -197,7 +197,9 @@ impl Feeds {
             FeedTalk::Snapshot { version, tick, view, proof } => {
                 feed.on_snapshot(self.game, net, from, (version, tick), &view, proof)
             }
-            FeedTalk::Attachment if feed.is_fed_by(from.id) => self.keep_attachment(cell, body),
+            FeedTalk::Attachment if feed.is_fed_by(from.id) && body.len() <= ChunkRef::MAX_LEN as usize => {
+                self.keep_attachment(cell, body)
+            }
             FeedTalk::Attachment => {}
         }
         self.pass_on_attachment(net, cell);
