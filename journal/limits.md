@@ -21,8 +21,8 @@ the log's slack, and a record counts four times, since a log grows to twice its 
 | spare chunks over half of what is free below 70% | erases them after 30 s, not an hour |
 | 70% | declines seats |
 | 80% | asks to be replaced in its heaviest cells, three at a time |
-| up to 88%, spare chunks included | offers what is left to the coordinators of its cells. They count it down, and refuse actions over 2 KB that a majority has no room for |
-| 95%, spare chunks included | ignores entries and images over 2 KB, refuses such actions, and hands over coordination |
+| up to 88%, spare chunks included | offers what is left to the coordinators of its cells. They count it down, and refuse *costly* actions that a majority has no room for: those over 2 KB, and all that write or paint |
+| 95%, spare chunks included | ignores entries with such actions and images over 2 KB, refuses such actions, and hands over coordination |
 
 Being replaced reuses the keeper's way with a group that has drifted: recruit a tenth voter, and then remove one. Ignoring
 a message is what a network does anyway, so neither step needed a new argument for safety.
@@ -63,6 +63,6 @@ These were judged by reasoning, not measured.
 
 - In a world of nine peers or fewer nobody can take a seat over. If a cell there needs the vote of a peer at its brim, it
   waits until the limit is raised. `status` and `doctor` name the limit.
-- Short entries are never refused, so a peer that nobody can replace reaches the wall in the end.
+- Entries that add to no chunk are never refused, so a peer that nobody can replace may reach the wall if its cells' states grow.
 - A folder that is over its limit at the start comes down only as its seats are taken over, and may first grow by 2 MB.
 - The folder is measured at the start. Files that somebody puts there later are not seen until the next.

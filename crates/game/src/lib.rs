@@ -42,6 +42,8 @@ use wire::{Blob, Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, Wo
 
 /// Peers take no copy of a cell that lists more. With full chunks that is a gigabyte.
 pub const MAX_CHUNKS: usize = 1 << 14;
+/// No longer action is sent to a cell, whose other players wait while it goes to every member.
+pub const MAX_ACTION: usize = 17 << 10;
 
 /// A game's rules. They hold no state of their own.
 pub trait Game: Send + Sync {
@@ -62,6 +64,11 @@ pub trait Game: Send + Sync {
 
     /// What can be told of an action without its cell. The platform drops one that is malformed.
     fn inspect(&self, action: &[u8]) -> Result<Intent, Malformed>;
+
+    /// Refuses an action that is too long for any cell, or if it `is_posted`, for any mailbox. It then reaches no log.
+    fn check_length(&self, _action: &[u8], _is_posted: bool) -> Result<(), Breach> {
+        Ok(())
+    }
 
     /// Brings what `player` alone sees up to date with one event, and says what that event means for the player.
     /// Whether it is a departure must not depend on `private`.
@@ -221,6 +228,8 @@ pub struct Intent {
     pub way: Option<Way>,
     /// At most how many bytes it adds towards a chunk. See [`Cell::room`].
     pub bulk: usize,
+    /// It may store a chunk of its own, of at most this length. However short, that takes a block of every host's disk.
+    pub stores: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -226,14 +226,14 @@ impl Group {
         self.node.is_leader() && self.node.has_entry(Tip { epoch: self.epoch(), index: self.applied() })
     }
 
-    /// Records the owner's state as of [`applied`](Self::applied), and frees all but `keep` entries before that. The
-    /// chunks must be on disk.
-    pub fn save_checkpoint(&mut self, state: Bytes, chunks: ChunkList, keep: u64) {
-        let index = self.applied();
+    /// Records the owner's state as of an entry that it has applied since the last checkpoint, and frees all but `keep`
+    /// entries before that. The chunks must be on disk.
+    pub fn save_checkpoint(&mut self, index: Index, state: Bytes, chunks: ChunkList, keep: u64) {
+        assert!((self.checkpoint().index..=self.applied()).contains(&index), "a checkpoint never goes back");
         let behind = self.needed_after().map_or(0, |needed| index.0.saturating_sub(needed.0));
         let keep = if behind <= MAX_KEPT { keep.max(behind) } else { keep };
         let log = self.node.store_mut();
-        log.set_checkpoint(state, chunks);
+        log.set_checkpoint(index, state, chunks);
         log.forget_through(Index(index.0.saturating_sub(keep)));
         self.outputs.push(Output::Put(records::CHECKPOINT, log.checkpoint.record()));
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..records::entry_slot(index.next())));

@@ -173,11 +173,11 @@ impl Log {
         }
     }
 
-    /// Puts a checkpoint at the applied entry.
-    pub fn set_checkpoint(&mut self, state: Bytes, chunks: ChunkList) {
+    /// Puts a checkpoint at an applied entry.
+    pub fn set_checkpoint(&mut self, at: Index, state: Bytes, chunks: ChunkList) {
         let (mut epoch, mut chain) = (self.checkpoint.epoch, self.checkpoint.chain);
         let mut openings = std::mem::take(&mut self.checkpoint.openings);
-        for index in (self.checkpoint.index.0 + 1..=self.applied.0).map(Index) {
+        for index in (self.checkpoint.index.0 + 1..=at.0).map(Index) {
             let before = epoch;
             (epoch, chain) = self.link(index).expect("the applied entries are in the log");
             openings.extend((epoch > before).then_some((index, chain)));
@@ -185,7 +185,7 @@ impl Log {
         let mut forgotten = std::mem::take(&mut self.checkpoint.forgotten);
         openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT)).for_each(|(_, chain)| forgotten.insert(chain));
         openings.shrink_to_fit();
-        self.checkpoint = Checkpoint { index: self.applied, epoch, chain, openings, forgotten, state, chunks };
+        self.checkpoint = Checkpoint { index: at, epoch, chain, openings, forgotten, state, chunks };
     }
 
     /// Puts `entry` at `index`, in place of everything from there on.

@@ -110,6 +110,11 @@ impl Message {
         }
     }
 
+    /// The entries that it would append.
+    pub fn entries(&self) -> &[Entry] {
+        if let Body::Append { entries, .. } = &self.body { entries } else { &[] }
+    }
+
     /// Whether it belongs to an election, and so should never wait behind entries.
     pub fn is_urgent(&self) -> bool {
         !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::Removed { .. })

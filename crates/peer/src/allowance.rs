@@ -17,11 +17,12 @@ const CREDIT: Duration = Duration::from_secs(3);
 /// As many as a peer can have connections. Those beyond it are served, since they cannot be told from the first.
 const MAX_DEBTORS: usize = 4096;
 
-/// What a petition carries may go into a log. An action may be as long as a client's request, and is judged there.
-/// So may a promise, which names all the chunks of a cell.
-const MAX_ACTION: usize = 257 << 10;
+/// What a petition carries may go into a log. A promise names all the chunks of a cell.
+const MAX_PROMISE: usize = 257 << 10;
 /// Several times a traveller with all that it can carry.
 const MAX_PETITION: usize = 16 << 10;
+/// What goes with an action: a signature, and the voters of the cell that it leads to.
+const MAX_WRAPPING: usize = 4 << 10;
 
 /// When each sender's debt will be paid.
 #[derive(Default)]
@@ -30,10 +31,9 @@ pub(crate) struct Allowances(Map<PeerId, Time>);
 impl Allowances {
     pub fn admit(&mut self, now: Time, from: PeerId, message: &Message, len: usize) -> bool {
         let longest = match message {
-            Message::Petition(
-                _,
-                Petition::Act { .. } | Petition::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..)),
-            ) => MAX_ACTION,
+            Message::Petition(_, Petition::Act { action, .. }) if action.len() > game::MAX_ACTION => return false,
+            Message::Petition(_, Petition::Act { .. } | Petition::Mail(..)) => game::MAX_ACTION + MAX_WRAPPING,
+            Message::Petition(_, Petition::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..))) => MAX_PROMISE,
             Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_PETITION,
             Message::Petition(..) | Message::Admission(_) => MAX_PETITION,
             _ => link::MAX_MESSAGE,

@@ -54,6 +54,13 @@ impl Peer {
                 self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Glimpse)
             }
             Request::Post { tag, to, action } => {
+                if let Err(breach) = env.game.check_length(&action, true) {
+                    return env.net.reply(client, Reply::Posted { tag, breach: Some(breach) });
+                }
+                if action.len() > game::MAX_ACTION {
+                    let message = format!("that was not posted: it has over {} bytes", game::MAX_ACTION);
+                    return env.net.reply(client, Reply::Error { tag: Some(tag), message });
+                }
                 let (cell, mail) =
                     (tree::home_of(&env.net.world, to), Mail::signed(&env.net.identity, &env.net.world, to, action));
                 self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Mail(Box::new(mail)))

@@ -246,7 +246,7 @@ impl Peer {
 
     pub fn handle(&mut self, now: Time, input: Input) {
         self.set_time(now);
-        let Env { net, disk, chunks, feeds, planted, .. } = &mut self.env;
+        let Env { net, disk, chunks, planted, .. } = &mut self.env;
         match input {
             Input::Packet { from, packet } => {
                 net.links.inject(now, from, packet);
@@ -255,11 +255,7 @@ impl Peer {
             Input::Written { seq } if !planted.has(Bug::SkipFsync) => disk.written(now, seq),
             Input::Written { .. } => {}
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
-            Input::ChunkRead(hash, contents) => {
-                for cell in chunks.on_read(net, hash, contents.as_ref()) {
-                    contents.clone().into_iter().for_each(|contents| feeds.on_attachment_read(net, cell, contents));
-                }
-            }
+            Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::ClientCame(client) => self.greet(client),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => self.player.forget(client),
@@ -386,11 +382,10 @@ impl Peer {
         self.gate.expire(net.now);
         self.gossip.tend(net);
         feeds.report_uplink(net, routes);
+        // Also on a disk that has stalled, which may be for want of the room that they take.
+        chunks.collect(net, self.host.room_for_spares(chunks), disk.durable_before(net.now));
         if condition == Condition::Sick {
             return;
-        }
-        if disk.is_idle() {
-            chunks.collect(net, self.host.room_for_spares(chunks));
         }
         // A burst, such as the elections after a start, leaves the queues far longer than they need to be.
         net.effects.shrink_to(QUEUE_ROOM);
@@ -481,6 +476,7 @@ impl Peer {
                 }
                 Signal::Copied(cell) => self.host.on_copied(env, cell),
                 Signal::ImageRead(cell, hash, contents) => self.host.on_image_read(env, cell, hash, contents),
+                Signal::ChunkRead(hash, contents) => env.on_chunk_read(hash, Some(contents)),
                 Signal::ChunkLost(hash) => self.host.on_chunk_lost(env, hash),
             }
         }

@@ -4,11 +4,14 @@ use game::{Arrival, Concern, Game, Intent, Saved};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World, decode, encode};
 
-use crate::limits::MAX_NAME;
-use crate::{Action, Avatar, Breach, Cell, Effects, Event, PenFriend, Satchel, Slot, View};
+use crate::decide::require;
+use crate::limits::{MAX_DATA, MAX_NAME};
+use crate::{Action, Avatar, Breach, Cell, Effects, Event, PATCH_BYTES, PenFriend, Satchel, Slot, View};
 
 /// The most that an inscription takes in a page beside its data: a name, and four numbers.
 const INSCRIPTION_OVERHEAD: usize = MAX_NAME + 32;
+/// Twice the longest action that carries no writing, mural or patch.
+const MAX_SHORT_ACTION: usize = 1 << 10;
 
 /// The game, for [`game`] to run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,11 +55,28 @@ impl Game for Driftmoor {
     fn inspect(&self, action: &[u8]) -> Result<Intent, Malformed> {
         let action: Action = decode(action)?;
         let bulk = match &action {
-            Action::Write { data } | Action::Build { inscription: data, .. } => data.0.len() + INSCRIPTION_OVERHEAD,
-            Action::Paint { .. } | Action::Settle { .. } => usize::MAX,
+            Action::Write { data } | Action::Build { inscription: data, .. } if !data.0.is_empty() => {
+                data.0.len() + INSCRIPTION_OVERHEAD
+            }
             _ => 0,
         };
-        Ok(Intent { signed: action.is_signed(), way: action.way(), bulk })
+        let stores = match &action {
+            Action::Paint { data } => Some(data.0.len()),
+            Action::Settle { .. } => Some(PATCH_BYTES),
+            _ => None,
+        };
+        Ok(Intent { signed: action.is_signed(), way: action.way(), bulk, stores })
+    }
+
+    fn check_length(&self, action: &[u8], is_posted: bool) -> Result<(), game::Breach> {
+        let fits = action.len() <= MAX_SHORT_ACTION
+            || !is_posted
+                && match decode(action) {
+                    Ok(Action::Write { data } | Action::Paint { data }) => data.0.len() <= MAX_DATA,
+                    Ok(Action::Settle { old, .. }) => old.0.len() <= PATCH_BYTES,
+                    _ => false,
+                };
+        Ok(require(fits, Breach::TooLong)?)
     }
 
     fn follow(&self, me: PlayerId, private: &mut Bytes, tick: Tick, event: &[u8]) -> Concern {

@@ -201,7 +201,7 @@ impl Game for Marbles {
         Ok(match decode(action)? {
             Action::Take(_) => Intent::default(),
             Action::Drop(_) => Intent { signed: true, ..Intent::default() },
-            Action::Write(text) => Intent { bulk: text.len() + 1, ..Intent::default() },
+            Action::Write(text) => Intent { stores: Some(text.len()), ..Intent::default() },
             Action::Go(side) => Intent { way: Some(Way::Across(side)), ..Intent::default() },
         })
     }

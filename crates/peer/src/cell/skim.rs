@@ -5,7 +5,7 @@
 //! when it is elected. Two things cannot wait so long: a crowd that forms, and a chunk that is sealed. A [`Skim`] looks
 //! through each entry for what might lead to either.
 
-use game::Game;
+use game::{Game, Intent};
 use wire::{Malformed, Tick};
 
 use super::{Command, Proposal, State};
@@ -30,8 +30,8 @@ impl Skim {
             match command {
                 Command::Login { .. } | Command::Register { .. } | Command::Arrive(..) => self.crowd += 1,
                 Command::Act { action, .. } => {
-                    let bulk = rules.inspect(&action).map_or(0, |intent| intent.bulk);
-                    self.room = self.room.and_then(|room| room.checked_sub(bulk));
+                    let Intent { bulk, stores, .. } = rules.inspect(&action).unwrap_or_default();
+                    self.room = self.room.and_then(|room| room.checked_sub(bulk)).filter(|_| stores.is_none());
                 }
                 _ => {}
             }

@@ -168,6 +168,11 @@ impl Coordinator {
         self.audience.candidates()
     }
 
+    /// The commands that have yet to be proposed.
+    pub fn queued(&self) -> impl Iterator<Item = &Command> {
+        self.queue.iter()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.audience.is_empty()
             && self.queue.is_empty()
@@ -180,6 +185,9 @@ impl Coordinator {
     pub fn on_petition(&mut self, desk: &mut Desk, from: Contact, petition: Petition) {
         let now = desk.env.net.now;
         match petition {
+            // Only a peer with altered code sends these.
+            Petition::Act { action, .. } if desk.env.game.check_length(&action, false).is_err() => {}
+            Petition::Mail(_, mail) if desk.env.game.check_length(&mail.action, true).is_err() => {}
             Petition::Act { login, key, action, is_astray, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
                 if let Some(way) = way.filter(|_| fresh && desk.state.passport(from.id).is_some())

@@ -25,7 +25,7 @@ const SHUN: Duration = Duration::from_millis(500);
 /// A holder that would take longer than this to begin a chunk sends its asker to the others.
 const BUSY: Duration = Duration::from_millis(500);
 const MAX_READS: usize = 64;
-/// Spare chunks are kept at least this long, which outlasts any write that still names them.
+/// Spare chunks are kept at least this long, for those who are copying a checkpoint that has just been replaced.
 const SPARE_AT_LEAST: Duration = Duration::from_secs(30);
 const SPARE_AT_MOST: Duration = Duration::from_secs(3600);
 const MAX_SPARE_BYTES: u64 = 128 << 20;
@@ -35,7 +35,12 @@ pub(crate) struct Chunks {
     known: PackedMap<Hash, Chunk>,
     /// Stored and unpinned since the given time, oldest first. One that has been pinned again is skipped.
     spare: VecDeque<(Time, Hash)>,
+    /// How many of the first of those were spare at the start, so that nothing on disk names them.
+    found_spare: usize,
+    /// The room that they take on disk.
     spare_bytes: u64,
+    /// The contents of those that are [`Presence::Held`].
+    held: Map<Hash, Blob>,
     stored_bytes: u64,
     readers: Map<Hash, Vec<Reader>>,
     /// The most endangered cell first.
@@ -56,9 +61,17 @@ struct Chunk {
     spared: u8,
 }
 
+impl Chunk {
+    fn room(&self) -> u64 {
+        Limits::on_disk(self.len.into())
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Presence {
     Absent,
+    /// Only in memory, and in the log that it came of.
+    Held,
     Storing,
     Stored,
 }
@@ -135,6 +148,7 @@ impl Chunks {
         for hash in unpinned.collect::<Vec<_>>() {
             self.set_aside(now, hash);
         }
+        self.found_spare = self.spare.len();
     }
 
     pub fn has(&self, hash: Hash) -> bool {
@@ -166,7 +180,8 @@ impl Chunks {
 
     /// The room on disk for those that are pinned, here yet or not, and for the spare ones. It looks at every chunk.
     pub fn footprint(&self) -> (u64, u64) {
-        self.known.values().fold((0, 0), |(pinned, spare), chunk| match Limits::on_disk(chunk.len.into()) {
+        self.known.values().fold((0, 0), |(pinned, spare), chunk| match chunk.room() {
+            _ if chunk.presence == Presence::Held => (pinned, spare),
             room if chunk.pins > 0 => (pinned + room, spare),
             _ if chunk.presence == Presence::Absent => (pinned, spare),
             room => (pinned, spare + room),
@@ -184,7 +199,7 @@ impl Chunks {
         for &ChunkRef { hash, len } in chunks {
             let chunk = self.known.get_or_insert(hash, Chunk { len, pins: 0, presence: Presence::Absent, spared: 0 });
             if chunk.pins == 0 && chunk.spared > 0 && chunk.presence == Presence::Stored {
-                self.spare_bytes = self.spare_bytes.saturating_sub(chunk.len.into());
+                self.spare_bytes = self.spare_bytes.saturating_sub(chunk.room());
             }
             chunk.pins = chunk.pins.saturating_add(1);
         }
@@ -204,25 +219,31 @@ impl Chunks {
 
     fn set_aside(&mut self, now: Time, hash: Hash) {
         let Some(chunk) = self.known.get_mut(&hash).filter(|chunk| chunk.pins == 0) else { return };
+        if self.held.remove(&hash).is_some() {
+            chunk.presence = Presence::Absent;
+        }
         match chunk.presence {
             Presence::Absent if chunk.spared == 0 => _ = self.known.remove(&hash),
             Presence::Stored if chunk.spared < u8::MAX => {
                 chunk.spared += 1;
-                self.spare_bytes += u64::from(chunk.len);
+                self.spare_bytes += chunk.room();
                 self.spare.push_back((now, hash));
             }
             _ => {}
         }
     }
 
-    /// Erases spare chunks that are too old, too many, or more than there is `room` for. No write may be under way.
-    pub fn collect(&mut self, net: &mut Net, room: Option<u64>) {
+    /// Erases spare chunks that are too old, too many, or more than there is `room` for. One that was unpinned since
+    /// `durable_before` stays, since the disk may still name it.
+    pub fn collect(&mut self, net: &mut Net, room: Option<u64>, durable_before: Time) {
         let most = room.map_or(MAX_SPARE_BYTES, |room| room.min(MAX_SPARE_BYTES));
         while let Some(&(since, hash)) = self.spare.front() {
-            if net.now - since < if self.spare_bytes > most { SPARE_AT_LEAST } else { SPARE_AT_MOST } {
+            let kept_for = if self.spare_bytes > most { SPARE_AT_LEAST } else { SPARE_AT_MOST };
+            if net.now - since < kept_for || self.found_spare == 0 && since >= durable_before {
                 return;
             }
             self.spare.pop_front();
+            self.found_spare = self.found_spare.saturating_sub(1);
             let Some(chunk) = self.known.get_mut(&hash) else { continue };
             chunk.spared -= 1;
             if chunk.pins == 0 && chunk.spared == 0 && chunk.presence != Presence::Storing {
@@ -236,7 +257,7 @@ impl Chunks {
         let Some(chunk) = self.known.get_mut(&hash) else { return };
         if std::mem::replace(&mut chunk.presence, Presence::Absent) == Presence::Stored {
             self.stored_bytes -= u64::from(chunk.len);
-            self.spare_bytes = self.spare_bytes.saturating_sub(if chunk.pins == 0 { chunk.len.into() } else { 0 });
+            self.spare_bytes = self.spare_bytes.saturating_sub(if chunk.pins == 0 { chunk.room() } else { 0 });
         }
         if chunk.pins == 0 && chunk.spared == 0 {
             self.known.remove(&hash);
@@ -245,9 +266,33 @@ impl Chunks {
 
     /// Stores a pinned chunk, unless it is there already.
     pub fn store(&mut self, net: &mut Net, name: ChunkRef, contents: Blob) {
-        if let Some(chunk) = self.known.get_mut(&name.hash).filter(|chunk| chunk.presence == Presence::Absent) {
+        let is_unwritten = |chunk: &&mut Chunk| matches!(chunk.presence, Presence::Absent | Presence::Held);
+        if let Some(chunk) = self.known.get_mut(&name.hash).filter(is_unwritten) {
             (chunk.presence, chunk.len) = (Presence::Storing, name.len);
+            self.held.remove(&name.hash);
             net.effects.push(Effect::StoreChunk(name, contents));
+        }
+    }
+
+    /// Keeps a pinned chunk in memory, where it can be read, until it is unpinned or [stored](Self::store_held) after all.
+    pub fn hold(&mut self, net: &mut Net, name: ChunkRef, contents: Blob) {
+        if self.copies.iter().any(|copy| copy.missing.contains(&name)) {
+            self.store(net, name, contents);
+        } else if let Some(chunk) = self.known.get_mut(&name.hash).filter(|chunk| chunk.presence == Presence::Absent) {
+            chunk.presence = Presence::Held;
+            self.held.insert(name.hash, contents);
+        }
+    }
+
+    pub fn is_held(&self, hash: Hash) -> bool {
+        self.held.contains_key(&hash)
+    }
+
+    pub fn store_held(&mut self, net: &mut Net, chunks: &[ChunkRef]) {
+        for chunk in chunks {
+            if let Some(contents) = self.held.get(&chunk.hash) {
+                self.store(net, contents.name(), contents.clone());
+            }
         }
     }
 
@@ -271,8 +316,10 @@ impl Chunks {
             return false;
         }
         let readers = self.readers.entry(hash).or_default();
-        if readers.is_empty() {
-            net.effects.push(Effect::ReadChunk(hash));
+        match self.held.get(&hash) {
+            _ if !readers.is_empty() => {}
+            Some(contents) => net.signals.push_back(Signal::ChunkRead(hash, contents.clone())),
+            None => net.effects.push(Effect::ReadChunk(hash)),
         }
         readers.push(reader);
         true
@@ -292,7 +339,7 @@ impl Chunks {
             self.lose(hash);
             net.signals.push_back(Signal::ChunkLost(hash));
         }
-        if let Some(found) = contents.filter(|_| !self.has(hash)) {
+        if let Some(found) = contents.filter(|_| !self.has(hash) && !self.is_held(hash)) {
             self.store(net, found.name(), found.clone());
         }
         let mut attachments = Vec::new();
@@ -323,6 +370,7 @@ impl Chunks {
 
     fn copy(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], source: Source, witness: Option<PeerId>) {
         let Source { mut holders, ahead } = source;
+        self.store_held(net, chunks);
         let earlier = self.copies.iter().position(|copy| copy.cell == cell).map(|at| self.copies.remove(at));
         let (mut missing, mut lacks) = earlier.map(|copy| (copy.missing, copy.lacks)).unwrap_or_default();
         lacks.retain(|(_, peer)| witness.is_some() && holders.iter().any(|holder| holder.id == *peer));

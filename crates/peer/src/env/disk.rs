@@ -104,10 +104,19 @@ pub(crate) struct Disk {
     edits: Vec<Edit>,
     /// Edits that are not worth an fsync of their own.
     casual: Vec<Edit>,
-    unfinished: VecDeque<(u64, Time)>,
+    unfinished: VecDeque<Write>,
+    /// All edits that were made before this time are durable.
+    durable_before: Time,
     waiters: VecDeque<(u64, Waiter)>,
     /// How long the last few writes took, the latest last.
     took: [Duration; 8],
+}
+
+struct Write {
+    seq: u64,
+    began: Time,
+    /// The same, unless the peer has since been paused.
+    timed_from: Time,
 }
 
 impl Disk {
@@ -120,6 +129,7 @@ impl Disk {
             edits,
             casual,
             unfinished: VecDeque::new(),
+            durable_before: Time(0),
             waiters: VecDeque::new(),
             took: Default::default(),
         }
@@ -161,18 +171,19 @@ impl Disk {
         self.hurry();
         self.stamp.counter.batch = self.stamp.counter.batch.saturating_add(1);
         self.edits.push(Edit::Put(Record::Stamp.key(), encode(&self.stamp)));
-        self.unfinished.push_back((self.next, now));
+        self.unfinished.push_back(Write { seq: self.next, began: now, timed_from: now });
         self.next += 1;
         let (mark, counter) = (self.stamp.mark(), self.next_run.is_none().then_some(self.stamp.counter));
         Some(Batch { seq: self.next - 1, edits: std::mem::take(&mut self.edits), mark, counter })
     }
 
     pub fn written(&mut self, now: Time, seq: u64) {
-        if let Some(&(_, since)) = self.unfinished.iter().find(|(unfinished, _)| *unfinished == seq) {
+        if let Some(write) = self.unfinished.iter().find(|write| write.seq == seq) {
             self.took.rotate_left(1);
-            self.took[self.took.len() - 1] = now - since;
+            self.took[self.took.len() - 1] = now - write.timed_from;
+            self.durable_before = write.began;
         }
-        while self.unfinished.pop_front_if(|(unfinished, _)| *unfinished <= seq).is_some() {}
+        while self.unfinished.pop_front_if(|write| write.seq <= seq).is_some() {}
     }
 
     /// What this disk would add to every action that we coordinate. One slow write, or a few, say nothing.
@@ -182,7 +193,7 @@ impl Disk {
 
     /// The last batch that is durable.
     pub fn durable(&self) -> u64 {
-        self.unfinished.front().map_or(self.next, |&(seq, _)| seq) - 1
+        self.unfinished.front().map_or(self.next, |write| write.seq) - 1
     }
 
     pub fn next_released(&mut self) -> Option<Waiter> {
@@ -194,13 +205,18 @@ impl Disk {
         self.edits.is_empty() && self.unfinished.is_empty()
     }
 
+    /// All edits that were made before this time are durable.
+    pub fn durable_before(&self, now: Time) -> Time {
+        if self.is_idle() { now } else { self.durable_before }
+    }
+
     /// When the disk will count as stalled, if nothing is finished before.
     pub fn stalls_at(&self) -> Time {
-        self.unfinished.front().map_or(Time::NEVER, |&(_, since)| since + STALL)
+        self.unfinished.front().map_or(Time::NEVER, |write| write.timed_from + STALL)
     }
 
     /// The peer was not running, so the time since says nothing about the disk.
     pub fn forgive(&mut self, now: Time) {
-        self.unfinished.iter_mut().for_each(|(_, since)| *since = now);
+        self.unfinished.iter_mut().for_each(|write| write.timed_from = now);
     }
 }

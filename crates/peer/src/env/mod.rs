@@ -35,7 +35,7 @@ pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{EXPELLED_COST, Net, Peers, Quest, Signal};
 pub(crate) use providers::Providers;
 pub(crate) use routes::Routes;
-use wire::{CellId, Planted, Secrets};
+use wire::{Blob, CellId, Hash, Planted, Secrets};
 
 use crate::message::Petition;
 
@@ -54,6 +54,12 @@ pub(crate) struct Env {
 }
 
 impl Env {
+    pub fn on_chunk_read(&mut self, hash: Hash, contents: Option<Blob>) {
+        for cell in self.chunks.on_read(&mut self.net, hash, contents.as_ref()) {
+            contents.iter().for_each(|contents| self.feeds.on_attachment_read(&mut self.net, cell, contents.clone()));
+        }
+    }
+
     /// Sends to whoever is thought to coordinate `cell`. If nobody is, it looks, and [`Signal::Routed`] will follow.
     pub fn petition(&mut self, cell: CellId, petition: Petition) -> bool {
         self.routes.petition(&mut self.net, cell, petition)

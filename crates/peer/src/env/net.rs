@@ -38,6 +38,8 @@ pub(crate) enum Signal {
     Routed(CellId),
     /// The chunks that were being fetched for the cell are on disk.
     Copied(CellId),
+    /// A chunk that is held in memory was asked for.
+    ChunkRead(Hash, Blob),
     ChunkLost(Hash),
     /// A part of this cell's deposited image has been read.
     ImageRead(CellId, Hash, Blob),

@@ -54,7 +54,7 @@ pub(super) struct Keeper {
     pub epoch: Epoch,
     pub recruiter: Recruiter,
     /// Members that have lately said that they are at their owners' limits.
-    pub strained: Strained,
+    strained: Strained,
     /// It is time to see whether somebody else should coordinate.
     compare: bool,
     handover_at: Time,

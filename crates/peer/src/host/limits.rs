@@ -2,8 +2,9 @@
 //!
 //! As its room fills, a peer first *declines* new seats. Then it *retires* from some: their coordinators add a tenth
 //! voter and only then remove this one, so no group is ever short for its sake. Where nobody can take its place it stays,
-//! and at the *brim* it takes no more bulk: it ignores long entries, as if they were lost, and refuses long actions. It
-//! tells its coordinators beforehand how much room is left, and they refuse what a majority would not take.
+//! and at the *brim* it takes no more bulk: it ignores entries with *costly* actions, as if they were lost, and refuses such
+//! actions. They are the long ones, and those of any length that add to a chunk or make one. It tells its fellow voters
+//! beforehand how much room is left, and whichever coordinates refuses what a majority would not take.
 //! Nothing that it has acknowledged is given up until the group has removed it.
 //!
 //! `journal/limits.md` says why. An uplink that stays nearly full counts as a limit, whether the owner set one or not.
@@ -11,13 +12,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use game::Game;
 use protocol::Limit;
-use wire::{CellId, ChunkRef, Time};
+use wire::{CellId, ChunkRef, Map, PeerId, Time};
 
 use super::Host;
 use super::replica::Replica;
-use super::strained::STRAINED_COST;
+use super::strained::{Credits, STRAINED_COST};
 use crate::Limits;
+use crate::cell::{Command, Proposal};
 use crate::env::{Chunks, Env, Net};
 use crate::message::{Message, OfferTalk, Petition};
 use crate::sizes::{CROWD, GROUP_SIZE};
@@ -48,6 +51,7 @@ const HAND_OVER_AGAIN: Duration = Duration::from_secs(10);
 pub(super) struct Allowance {
     limits: Limits,
     too_big: VecDeque<CellId>,
+    credits: Map<CellId, Credits>,
     strained_rounds: u32,
     hand_over_at: Time,
 }
@@ -59,6 +63,23 @@ fn records(replica: &Replica) -> u64 {
 
 fn weight(replica: &Replica) -> u64 {
     records(replica) + replica.chunks().iter().map(|chunk| Limits::on_disk(chunk.len.into())).sum::<u64>()
+}
+
+/// The room that a costly action takes on disk, and zero for any other.
+fn cost(game: &dyn Game, action: &[u8]) -> u64 {
+    let intent = game.inspect(action).unwrap_or_default();
+    let chunk = intent.stores.map_or(0, |len| Limits::on_disk(len as u64));
+    if chunk > 0 || intent.bulk > 0 || action.len() > BULK { LOG_COPIES * action.len() as u64 + chunk } else { 0 }
+}
+
+fn cost_of_entry(game: &dyn Game, entry: &group::Entry) -> u64 {
+    let group::Payload::Data(data) = &entry.payload else { return 0 };
+    let commands = wire::decode(data).map_or(Vec::new(), |proposal: Proposal| proposal.commands);
+    commands.iter().map(|command| cost_of_command(game, command)).sum()
+}
+
+fn cost_of_command(game: &dyn Game, command: &Command) -> u64 {
+    if let Command::Act { action, .. } = command { cost(game, action) } else { 0 }
 }
 
 impl Host {
@@ -96,20 +117,28 @@ impl Host {
         fits
     }
 
-    pub(super) fn has_no_room_for_message(&self, env: &Env, message: &group::Message) -> bool {
-        let Some(_) = self.allowance.limits.disk else { return false };
-        let chunks = message.image().map_or(0, |image| env.chunks.room_to_pin(&image.checkpoint.chunks.to_vec()));
-        let more = wire::encoded_len(message) as u64 + chunks;
-        more > BULK as u64 && self.is_brimful(&env.chunks, more)
+    pub(super) fn has_no_room_for_message(&self, env: &Env, cell: CellId, message: &group::Message) -> bool {
+        let is_outrun = self.replicas.get(&cell).is_some_and(|replica| replica.is_outrun());
+        if self.allowance.limits.disk.is_none() && !is_outrun {
+            return false;
+        }
+        if let Some(image) = message.image() {
+            let more = wire::encoded_len(message) as u64 + env.chunks.room_to_pin(&image.checkpoint.chunks.to_vec());
+            return more > BULK as u64 && self.is_brimful(&env.chunks, more);
+        }
+        let more = message.entries().iter().map(|entry| cost_of_entry(env.game, entry)).sum::<u64>();
+        more > 0 && (is_outrun || self.is_brimful(&env.chunks, more / LOG_COPIES))
     }
 
     /// If it is this peer that has none, somebody with more had better coordinate.
     pub(super) fn has_no_room_for_petition(&mut self, env: &mut Env, cell: CellId, petition: &Petition) -> bool {
         let Petition::Act { action, .. } = petition else { return false };
-        let bytes = wire::encoded_len(action);
-        let replica = (bytes > BULK).then(|| self.replicas.get_mut(&cell)).flatten();
-        let Some(Replica { keeper: Some(keeper), group, .. }) = replica.map(Box::as_mut) else { return false };
-        if !keeper.strained.take_room(env.net.now, group.roster(), bytes as u32) {
+        let bytes = cost(env.game, action).div_ceil(LOG_COPIES) as u32;
+        let Some(replica) = self.replicas.get(&cell).filter(|it| bytes > 0 && it.keeper.is_some()) else {
+            return false;
+        };
+        let credits = self.allowance.credits.get_mut(&cell);
+        if replica.is_outrun() || credits.is_some_and(|it| !it.take_room(&env.net, replica.group.roster(), bytes)) {
             return true;
         }
         let is_brimful = self.is_brimful(&env.chunks, 0);
@@ -119,11 +148,23 @@ impl Host {
         is_brimful
     }
 
+    /// The member has not counted what is still on its way to it.
+    pub(super) fn on_room(&mut self, env: &Env, cell: CellId, member: PeerId, bytes: u32) {
+        let Some(replica) = self.replicas.get(&cell) else { return };
+        let queued =
+            replica.coordinator().into_iter().flat_map(|it| it.queued()).map(|it| cost_of_command(env.game, it));
+        let unapplied = replica.group.entries().skip(replica.group.history().count());
+        let on_its_way: u64 = unapplied.map(|it| cost_of_entry(env.game, it)).chain(queued).sum();
+        let left = u64::from(bytes).saturating_sub(on_its_way / LOG_COPIES);
+        self.allowance.credits.entry(cell).or_default().hear(env.net.now, member, left as u32);
+    }
+
     /// Once in each round of chores.
     pub(super) fn mind_limits(&mut self, env: &mut Env) {
         let (vitals, rounds) = (env.net.links.own_vitals(), &mut self.allowance.strained_rounds);
         *rounds = if vitals.spare_kbit < vitals.uplink_kbit / STRAINED.0 { rounds.saturating_add(1) } else { 0 };
-        self.tell_room(env, |_| true);
+        self.allowance.credits.retain(|_, credits| !credits.have_lapsed(env.net.now));
+        self.tell_room(env, None);
         // Somebody else's upload is likely to end before a copy would have paid for itself.
         let too_busy = self.too_busy().filter(|_| !env.net.links.is_uplink_shared());
         for cell in self.too_heavy(&env.chunks).into_iter().chain(too_busy) {
@@ -135,15 +176,17 @@ impl Host {
         }
     }
 
-    /// Shares out the room that is left among the cells that have players, and tells the coordinators of those `wanted`.
-    pub(super) fn tell_room(&self, env: &mut Env, wanted: impl Fn(CellId) -> bool) {
+    /// Shares out the room that is left among the cells that have players, and tells their voters, or `only` one cell's.
+    pub(super) fn tell_room(&self, env: &mut Env, only: Option<CellId>) {
         let Some(offered) = self.share(OFFERED) else { return };
         let busy = || self.replicas.values().filter(|replica| replica.crowd() > 0);
         let free = offered.saturating_sub(self.needed(&env.chunks) + env.chunks.footprint().1);
         let bytes = free / LOG_COPIES / busy().count().max(1) as u64;
-        for replica in busy().filter(|replica| bytes < AMPLE && wanted(replica.cell)) {
-            let Some(coordinator) = replica.group.coordinator() else { continue };
-            env.net.send(&coordinator, Message::Offer(replica.cell, OfferTalk::Room { bytes: bytes as u32 }));
+        let is_told = |replica: &&Replica| only.map_or(replica.crowd() > 0, |cell| cell == replica.cell);
+        for replica in self.replicas.values().map(Box::as_ref).filter(|_| bytes < AMPLE).filter(is_told) {
+            for voter in replica.group.roster().voters() {
+                env.net.send(&voter.contact, Message::Offer(replica.cell, OfferTalk::Room { bytes: bytes as u32 }));
+            }
         }
     }
 

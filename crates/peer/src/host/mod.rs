@@ -16,6 +16,7 @@ mod poll;
 mod promises;
 mod recruiting;
 mod replica;
+mod sealed;
 mod seats;
 mod strained;
 mod votes;
@@ -261,7 +262,7 @@ impl Host {
         let member = message.addressee();
         let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
-            _ if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, &message) => return,
+            _ if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) => return,
             Some(replica) if replica.group.me() == member => {
                 // The group would turn it away, so nothing may be fetched for it.
                 if message.image().is_some() && !replica.group.may_listen_to(from.id, &message) {
@@ -302,10 +303,12 @@ impl Host {
             }
         }
         if let Some(replica) = self.touch(cell) {
-            let epoch = replica.group.coordinator().map(|_| replica.group.epoch());
+            // A new coordinator, or a cell's first player, must not be able to write before our room is known.
+            let reign = |replica: &Replica| (replica.group.epoch(), replica.group.coordinator().is_some());
+            let (before, may_be_entered) = (reign(replica), replica.crowd() == 0 && !message.entries().is_empty());
             replica.step(env, from, message);
-            if replica.group.coordinator().map(|_| replica.group.epoch()) != epoch {
-                self.tell_room(env, |it| it == cell);
+            if reign(replica) != before || may_be_entered {
+                self.tell_room(env, Some(cell));
             }
         }
     }
@@ -436,7 +439,10 @@ impl Host {
             }
             OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.roster().on_peer(from.id).is_none() => {}
             offer => {
-                replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, &replica.group, from, offer.clone()))
+                replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, &replica.group, from, offer.clone()));
+                if let OfferTalk::Room { bytes } = offer {
+                    self.on_room(env, cell, from.id, bytes);
+                }
             }
         }
     }

@@ -11,6 +11,7 @@ use super::consistency::{Consistency, Finding};
 use super::heir::Heir;
 use super::keeper::Keeper;
 use super::ousting::Ousting;
+use super::sealed::{Draft, Sealed};
 use crate::cell::{Applied, Clock, Digest, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
 use crate::env::{Env, Net, Peers, Source, Waiter};
@@ -24,6 +25,8 @@ const DOZE: Duration = Duration::from_secs(5);
 /// each entry's own record too.
 const MIN_LOG_BYTES: usize = 10 << 10;
 const ENTRY_OVERHEAD: usize = 64;
+/// A log that has grown this much more, while its checkpoint waits for chunks, is given no more bulk.
+const MAX_OVERDUE: usize = 8 << 20;
 /// Entries kept in memory from before the checkpoint, so that after an election nobody needs an image. A coordinator
 /// keeps more for a member that it knows to be behind.
 const ENTRIES_KEPT: u64 = 24;
@@ -82,8 +85,7 @@ struct Awake {
     log_bytes: usize,
     /// The crowd at which to measure our uplink again, since a coordinator may be about to be chosen by it.
     gauge_at: usize,
-    /// Pinned, and not in the checkpoint yet.
-    sealed: Vec<ChunkRef>,
+    sealed: Sealed,
     coordinator: Option<Coordinator>,
     heir: Heir,
 }
@@ -159,6 +161,11 @@ impl Replica {
         self.awake.as_ref().map_or_else(|| self.group.history().map(log_bytes).sum(), |awake| awake.log_bytes)
     }
 
+    /// Whether its checkpoint is long overdue, because the disk does not keep up with the chunks that it must list.
+    pub fn is_outrun(&self) -> bool {
+        self.awake.as_ref().is_some_and(|awake| awake.log_bytes > self.group.checkpoint().state.len() + MAX_OVERDUE)
+    }
+
     pub fn crowd(&self) -> usize {
         let skimmed = self.skimming.as_ref().map_or(0, |skimming| skimming.skim.crowd);
         self.awake.as_ref().map_or(skimmed, |awake| awake.state.game.present_count())
@@ -204,7 +211,7 @@ impl Replica {
 
     /// Replaces chunks that the disk has lost: the checkpoint's from other members, and later ones from the log.
     pub fn mend(&mut self, env: &mut Env) {
-        if self.awake.as_ref().is_some_and(|awake| !env.chunks.has_all(&awake.sealed)) {
+        if self.awake.as_ref().is_some_and(|awake| !env.chunks.has_all(&awake.sealed.chunks)) {
             let mut applied = Applied::default();
             State::replay(
                 env.game,
@@ -234,7 +241,7 @@ impl Replica {
 
     /// The checkpoint's chunks, and those sealed since. In a quiet cell the next checkpoint may be many minutes away.
     pub fn needed(&self) -> impl Iterator<Item = ChunkRef> {
-        self.chunks().into_iter().chain(self.awake.iter().flat_map(|awake| awake.sealed.iter().copied()))
+        self.chunks().into_iter().chain(self.awake.iter().flat_map(|awake| awake.sealed.chunks.iter().copied()))
     }
 
     /// The slow round that every replica gets, asleep or not.
@@ -340,11 +347,11 @@ impl Replica {
                 active,
                 log_bytes,
                 gauge_at,
-                sealed: Vec::new(),
+                sealed: Sealed::default(),
                 coordinator: None,
                 heir: Heir::default(),
             };
-            awake.store_sealed(env, &mut applied);
+            awake.sealed.take_from(env, &mut applied);
             self.awake = Some(Box::new(awake));
             self.compare(env, applied.digests);
         }
@@ -396,7 +403,7 @@ impl Replica {
 
     fn unload(&mut self, env: &mut Env) {
         self.skimming = None;
-        self.awake.take().inspect(|awake| env.chunks.unpin(env.net.now, &awake.sealed));
+        self.awake.take().inspect(|awake| env.chunks.unpin(env.net.now, &awake.sealed.chunks));
     }
 
     fn drop_keeper(&mut self, env: &mut Env) {
@@ -477,26 +484,27 @@ impl Replica {
             awake.active = now;
         }
         let idle = now >= awake.active + DOZE;
-        let long = awake.log_bytes >= most;
-        if (idle || long) && env.chunks.has_all(&awake.sealed) && env.net.condition() != Condition::Sick {
-            if awake.log_bytes > 0 {
-                let (state, chunks) = awake.state.checkpoint();
+        let long = awake.log_bytes >= most || awake.sealed.want_a_checkpoint(now);
+        if (idle || long) && env.net.condition() != Condition::Sick {
+            if awake.log_bytes > 0
+                && let Some((Draft { index, state, chunks, log_bytes }, sealed)) =
+                    awake.sealed.checkpoint(env, &mut awake.state, self.group.applied(), awake.log_bytes)
+            {
+                awake.log_bytes -= log_bytes;
                 // Checkpoints are taken at different places, but for the one at which the cell falls asleep.
-                let digest = idle.then(|| Digest::of(awake.state.proposals, &state, &chunks));
-                self.group.save_checkpoint(state, chunks, if idle { 0 } else { ENTRIES_KEPT });
-                awake.log_bytes = 0;
-                let sealed = std::mem::take(&mut awake.sealed);
+                let digest = (idle && awake.log_bytes == 0).then(|| Digest::of(awake.state.proposals, &state, &chunks));
+                self.group.save_checkpoint(index, state, chunks, if idle { 0 } else { ENTRIES_KEPT });
                 self.pin_checkpoint(env);
                 env.chunks.unpin(now, &sealed);
                 self.compare(env, digest);
             }
-            if idle {
+            if idle && self.log_bytes() == 0 {
                 self.unload(env);
             }
         }
         let wake = self.awake.as_ref().map_or(Time::NEVER, |awake| if idle { now + DOZE } else { awake.active + DOZE });
         let quiet = |awake: &mut Box<Awake>| {
-            !idle && awake.log_bytes < most && awake.sealed.is_empty() && awake.state.game.present_count() <= FEW
+            !idle && awake.log_bytes < most && awake.sealed.chunks.is_empty() && awake.state.game.present_count() <= FEW
         };
         if self.group.role() != Role::Coordinator
             && let Some(awake) = self.awake.take_if(quiet)
@@ -597,7 +605,7 @@ impl Replica {
             }
             (awake.index, awake.log_bytes) = (*index, awake.log_bytes + log_bytes(entry));
         }
-        awake.store_sealed(env, &mut applied);
+        awake.sealed.take_from(env, &mut applied);
         let digests = std::mem::take(&mut applied.digests);
         if awake.state.game.present_count() >= awake.gauge_at {
             awake.gauge_at = 4 * awake.state.game.present_count();
@@ -627,16 +635,6 @@ impl Replica {
         if former != self.pinned {
             env.chunks.pin(&self.chunks());
             env.chunks.unpin(env.net.now, &former.to_vec());
-        }
-    }
-}
-
-impl Awake {
-    fn store_sealed(&mut self, env: &mut Env, applied: &mut Applied) {
-        for (name, contents) in applied.sealed.drain(..) {
-            env.chunks.pin(&[name]);
-            env.chunks.store(&mut env.net, name, wire::Blob::Bytes(contents));
-            self.sealed.push(name);
         }
     }
 }

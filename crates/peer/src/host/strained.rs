@@ -1,13 +1,14 @@
-//! What a coordinator has heard from members that are near their owners' limits.
+//! What a voter has heard from members that are near their owners' limits.
 //!
 //! A long entry that most voters ignore is never committed, and nor is any after it. So each says how much more it will
 //! take, and the coordinator counts that down. A mere warning came too late: writers can fill a disk between two.
 
 use std::time::Duration;
 
-use group::Roster;
+use group::{Roster, Standing};
 use wire::{PeerId, Time};
 
+use crate::env::Net;
 use crate::message::OfferTalk;
 
 /// A member repeats itself every second for as long as it is so.
@@ -19,8 +20,12 @@ pub(super) const STRAINED_COST: u32 = u32::MAX / 2;
 pub(super) struct Strained {
     /// Who has asked to be replaced, and when. The latest is last.
     retiring: Vec<(PeerId, Time)>,
-    credits: Vec<Credit>,
+    credits: Credits,
 }
+
+/// How much more the members of one cell will take. Every voter keeps them, since it may be the next to coordinate.
+#[derive(Default)]
+pub(super) struct Credits(Vec<Credit>);
 
 struct Credit {
     member: PeerId,
@@ -35,10 +40,7 @@ impl Strained {
                 self.retiring.retain(|&(other, asked)| now < asked + HEEDED_FOR && other != member);
                 self.retiring.push((member, now));
             }
-            OfferTalk::Room { bytes } => {
-                self.credits.retain(|credit| now < credit.until && credit.member != member);
-                self.credits.push(Credit { member, bytes, until: now + HEEDED_FOR });
-            }
+            OfferTalk::Room { bytes } => self.credits.hear(now, member, bytes),
             _ => {}
         }
     }
@@ -48,20 +50,32 @@ impl Strained {
     }
 
     pub fn has(&self, now: Time, member: PeerId) -> bool {
-        self.retiring.iter().any(|&(it, asked)| it == member && now < asked + HEEDED_FOR) || self.lacks(now, member, 1)
+        self.retiring.iter().any(|&(it, asked)| it == member && now < asked + HEEDED_FOR)
+            || self.credits.lacks(now, member, 1)
+    }
+}
+
+impl Credits {
+    pub fn hear(&mut self, now: Time, member: PeerId, bytes: u32) {
+        self.0.retain(|credit| now < credit.until && credit.member != member);
+        self.0.push(Credit { member, bytes, until: now + HEEDED_FOR });
     }
 
-    /// Takes room for a long action, unless too few voters have that much.
-    pub fn take_room(&mut self, now: Time, roster: &Roster, bytes: u32) -> bool {
-        let fits =
-            roster.voters().filter(|voter| !self.lacks(now, voter.contact.id, bytes)).count() >= roster.majority();
+    pub fn have_lapsed(&self, now: Time) -> bool {
+        self.0.iter().all(|credit| now >= credit.until)
+    }
+
+    /// Takes room for a costly action, unless too few voters have that much. Silence means room only from one that is up.
+    pub fn take_room(&mut self, net: &Net, roster: &Roster, bytes: u32) -> bool {
+        let has_room = |voter: PeerId| !self.lacks(net.now, voter, bytes) && net.standing(voter) != Standing::Down;
+        let fits = roster.voters().filter(|voter| has_room(voter.contact.id)).count() >= roster.majority();
         if fits {
-            self.credits.iter_mut().for_each(|credit| credit.bytes = credit.bytes.saturating_sub(bytes));
+            self.0.iter_mut().for_each(|credit| credit.bytes = credit.bytes.saturating_sub(bytes));
         }
         fits
     }
 
     fn lacks(&self, now: Time, member: PeerId, bytes: u32) -> bool {
-        self.credits.iter().any(|credit| credit.member == member && now < credit.until && credit.bytes < bytes)
+        self.0.iter().any(|credit| credit.member == member && now < credit.until && credit.bytes < bytes)
     }
 }

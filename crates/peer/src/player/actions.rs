@@ -116,6 +116,14 @@ impl Actions {
             let message = format!("action {id} was not taken: an id must be below 2^53");
             return net.reply(client, Reply::Error { tag: None, message });
         }
+        let length = env.game.check_length(&asked.action, false);
+        if length.is_ok() && asked.action.len() > game::MAX_ACTION {
+            let message = format!("action {id} was not taken: it has over {} bytes", game::MAX_ACTION);
+            return net.reply(client, Reply::Error { tag: None, message });
+        }
+        if let Err(why) = length {
+            return net.reply(client, Reply::Outcome { id, outcome: Outcome::AgainstRules { why } });
+        }
         let key = self.ids.key_of(client, &asked);
         let has_a_past = asked.retry || self.ids.has_a_past(key);
         let refusal = |why| if has_a_past { Outcome::Unknown } else { Outcome::Refused { why } };

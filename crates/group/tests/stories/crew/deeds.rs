@@ -156,7 +156,7 @@ impl Crew {
     }
 
     pub fn checkpoint(&mut self, name: char, keep: u64) {
-        self.with_group(name, |group| group.save_checkpoint(Bytes::new(), Default::default(), keep));
+        self.with_group(name, |group| group.save_checkpoint(group.applied(), Bytes::new(), Default::default(), keep));
     }
 }
 

@@ -70,7 +70,12 @@ fn a_peer_that_nobody_can_replace_refuses_bulk_at_its_limit_but_nothing_else_and
     let (mut sim, peer) = (Sim::story("peers.online = 1\nworld.cells_per_peer = 1"), PeerNo(0));
     let room = sim.status(peer).chunk_bytes + 2 * MB;
     sim.limit(peer, disk(room));
-    let refusal = (0..100).map(|number| sim.act(peer, mural(number))).find(|outcome| !is_saved(*outcome));
+    // One that is painted over at once may never be written.
+    let paint = |number| {
+        sim.run_for(secs(1) / 20);
+        sim.act(peer, mural(number))
+    };
+    let refusal = (0..100).map(paint).find(|outcome| !is_saved(*outcome));
     assert_eq!(refusal, Some(Outcome::Refused { why: Refusal::Overloaded }));
     assert!(sim.status(peer).chunk_bytes < room);
     assert!(is_saved(sim.say(peer, "words still fit")));
