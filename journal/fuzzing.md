@@ -10,7 +10,7 @@ number that no honest peer would send. Random bytes never get there: they need t
 
     cargo xtask fuzz [TARGET...] [--runs N] [--seconds S]
 
-**Tapes.** A peer repeats exactly, so all that one was given in a small world of four, played to it alone, brings it to
+**Tapes.** A peer repeats exactly, so all that one was given in a small world of six, played to it alone, brings it to
 the same state, with every nonce and seal still good. The fuzzer damages such tapes. The world is run afresh for each
 campaign, so the seeds follow every change of format. The kept corpus does not: after such a change, fuzz again.
 
@@ -60,5 +60,5 @@ Measured on a busy machine, so only the ratios mean much.
 
 - What is inside a seal or a signed batch is only ever honest, since damage fails the check. The same frames and events are
   fuzzed bare.
-- The world of four has no crowd, so no seed has relays.
+- The world of six has no crowd, so no seed has relays. Their messages, and the few others that it never sends, begin as zeros behind a true head.
 - The answers of a router, to UPnP or NAT-PMP, and HTTP itself, are left to the crates that parse them.

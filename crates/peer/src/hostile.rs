@@ -87,6 +87,38 @@ fn message_in(head: &[u8]) -> Option<Message> {
     wire::decode(head.strip_prefix(&[0])?).ok()
 }
 
+/// The kinds of the message that these bytes begin with, such as `Message Seat` and `SeatTalk Wake`, and its length.
+pub fn kinds_of(bytes: &[u8]) -> Option<(Vec<String>, usize)> {
+    fn kind(of: &str, text: &str) -> String {
+        format!("{of} {}", text.split(|letter: char| !letter.is_alphanumeric()).next().unwrap_or_default())
+    }
+    fn of<T: std::fmt::Debug>(value: &T) -> String {
+        kind(std::any::type_name::<T>().rsplit("::").next().unwrap_or_default(), &format!("{value:?}"))
+    }
+    let (message, rest) = postcard::take_from_bytes::<Message>(bytes).ok()?;
+    let inner = match &message {
+        Message::Overlay(it) => vec![kind("Message<peer::Hint>", &format!("{it:?}"))],
+        Message::Group(_, it) => vec![kind("Body", format!("{it:?}").split_once("body: ")?.1)],
+        Message::Petition(_, it @ Petition::Word { word, .. }) => vec![of(it), of(word)],
+        Message::Petition(_, it @ Petition::Invites(_, request)) => vec![of(it), of(request)],
+        Message::Petition(_, it @ Petition::Thaw(_, talk)) => vec![of(it), of(talk)],
+        Message::Petition(_, it) => vec![of(it)],
+        Message::Answer(_, it) => vec![of(it)],
+        Message::Route(_, it) => vec![of(it)],
+        Message::Feed(_, it) => vec![of(it)],
+        Message::Seat(_, it) => vec![of(it)],
+        Message::Offer(_, it) => vec![of(it)],
+        Message::Chunk(_, it) => vec![of(it)],
+        Message::Compare(_, it) => vec![of(it)],
+        Message::Poll(_, it) => vec![of(it)],
+        Message::Deposit { talk, .. } => vec![of(&**talk)],
+        Message::Admission(it) => vec![of(it)],
+        Message::Copies(it) => vec![of(it)],
+        Message::Friends { .. } | Message::HostName(_) | Message::Providers(_) => Vec::new(),
+    };
+    Some(([vec![of(&message)], inner].concat(), bytes.len() - rest.len()))
+}
+
 /// Whether a packet lets its receiver into a cell, or shows it any of the contents.
 pub fn shows_a_cell(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Answer(..) | Message::Feed(..) | Message::Chunk(..)))
@@ -113,6 +145,11 @@ impl Peer {
     /// Gives this peer a bug that the others lack.
     pub fn plant(&mut self, planted: wire::Planted) {
         self.env.planted = planted;
+    }
+
+    /// Has a cell thawed that it votes in, though the cell is not frozen, and the world too small for that.
+    pub fn give_up_on(&mut self, cell: CellId) {
+        self.host.give_up_on(&mut self.env, cell);
     }
 
     /// What a liar would have to guess of this peer's open request.

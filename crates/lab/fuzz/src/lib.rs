@@ -11,9 +11,10 @@
 pub mod corpus;
 mod decoders;
 mod files;
+pub mod kinds;
 mod links;
 pub mod mutate;
-mod peers;
+pub mod peers;
 mod sessions;
 pub mod tape;
 
@@ -42,7 +43,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "stream", run: sessions::stream, seeds: sessions::streams, max_len: 1024 },
     Target { name: "link", run: links::run, seeds: links::seeds, max_len: 4096 },
     Target { name: "message", run: decoders::message, seeds: peers::messages, max_len: 2048 },
-    Target { name: "peer", run: peers::run, seeds: peers::seeds, max_len: 16 << 10 },
+    Target { name: "peer", run: peers::run, seeds: peers::seeds, max_len: peers::MAX_TAPE },
     Target { name: "json", run: decoders::json, seeds: decoders::jsons, max_len: 2048 },
     Target { name: "invite", run: decoders::invite, seeds: decoders::invites, max_len: 512 },
     Target { name: "config", run: decoders::config, seeds: decoders::configs, max_len: 256 },

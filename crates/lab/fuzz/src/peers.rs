@@ -8,20 +8,26 @@ use std::time::Duration;
 
 use api::Request;
 use peer::{Boot, ClientId, Effect, Guard, Input, Key, Origin, Peer, stored};
-use rules::{Action, Direction};
+use rules::{Action, Direction, Letter};
 use store::Records;
 use wire::{ActionId, Blob, Bytes, CellId, Contact, Data, Hash, Invite, Map, Packet, Planted, Time, World};
 
+use crate::kinds;
 use crate::tape::{self, CAST, Company, Core, IDENTITIES, NEXT, contact};
 
+/// The coordinator's of a whole thaw.
+pub const MAX_TAPE: usize = 64 << 10;
 const CLIENT: ClientId = ClientId(0);
 /// Long enough that a message can find a write under way.
 const DISK_TIME: Duration = Duration::from_millis(2);
-/// The order to say goodbye. Every other order is a request in JSON.
+/// The orders to say goodbye, and to have [`WARD`] thawed. Every other order is a request in JSON.
 const LEAVE: &[u8] = b"leave";
+const GIVE_UP: &[u8] = b"give up";
+/// It is born in the course of the story.
+const WARD: CellId = CellId(2);
 
 pub fn world() -> World {
-    World { admission: wire::Admission::Relaxed, sandbox: true, thaws: true, ..World::new([1; 32], 2, 2) }
+    World { admission: wire::Admission::Relaxed, sandbox: true, thaws: true, ..World::new([1; 32], 2, 3) }
         .founded_by(contact(0).id)
 }
 
@@ -38,6 +44,12 @@ pub fn invite() -> Invite {
         contacts: vec![contact(0)],
         names: Vec::new(),
     }
+}
+
+/// All whom [`invite`] admits.
+fn branch() -> wire::Branch {
+    let founder = wire::Lineage::of_founder(&world(), contact(0).id).expect("the first peer is the founder");
+    founder.branch_of(invite().permit.expect("it is a long invite").stub.grant.key)
 }
 
 #[derive(Clone, Default)]
@@ -134,8 +146,12 @@ impl Core for Home {
     }
 
     fn obey(&mut self, order: &[u8]) {
-        match serde_json::from_slice(order) {
-            Ok(request) => self.give(Input::Request(CLIENT, request)),
+        match serde_json::from_slice::<Request>(order) {
+            Ok(request) => self.give(Input::Request(CLIENT, request.encode())),
+            Err(_) if order == GIVE_UP => {
+                self.peer.give_up_on(WARD);
+                self.flush();
+            }
             Err(_) if order == LEAVE => self.give(Input::Leave),
             Err(_) => {}
         }
@@ -204,6 +220,54 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
         }
         company.run_for(6000);
     });
+    // They sail to an island that has yet to be born.
+    story.scene(&[0, 1, 2], |company| {
+        company.run_for(1400);
+        act(company, 1, Action::Sail { cell: WARD });
+        company.run_for(2000);
+        act(company, 1, Action::Paint { data: data.clone() });
+    });
+    // They write to each other, look about, and keep copies.
+    story.scene(&[0, 1, 2], |company| {
+        company.run_for(1400);
+        let letter = Letter { sent: 1, text: "hello".into(), home: None, festival: None };
+        let (friend, name) = (contact(1).id, String::from("Ada"));
+        let copy = Action::KeepCopy { friend, name: name.clone(), letter: letter.clone(), nonce: None };
+        for action in [copy, Action::Forget { friend }] {
+            ask(company, 2, &Request::Post { tag: 1, to: contact(2).id, action });
+        }
+        let action = Action::Letter { name, letter, nonce: None };
+        for peer in 0..2 {
+            ask(company, peer, &Request::Post { tag: 1, to: contact(2).id, action: action.clone() });
+            ask(company, peer, &Request::Peek { tag: 2, cell: Some(WARD) });
+            ask(company, peer, &Request::Snapshot { tag: 3, cell: WARD });
+            ask(company, peer, &Request::Changes { tag: 4 });
+            ask(company, peer, &Request::Copy { tag: 5, cell: WARD, have: Data::default() });
+        }
+    });
+    // They make invites.
+    story.scene(&[0, 1, 2], |company| {
+        company.run_for(1400);
+        for peer in 0..3 {
+            ask(company, peer, &Request::Invite { tag: 1, options: Default::default() });
+            ask(company, peer, &Request::Invitations { tag: 2, maker: contact(0).id });
+        }
+    });
+    // More join. All promise that island to its custodian, and take it back after a restart. Then they do so again, and it is thawed.
+    let (before, all) = (story.disks.clone(), Vec::from_iter(0..CAST));
+    story.scene(&all, |company| company.run_for(12_000));
+    for (promisers, millis) in [(&all[..], 1200), (&[], 3000), (&all, 14_000)] {
+        story.scene(&all, |company| {
+            company.run_for(2000);
+            // The first time, some have yet to find the custodian.
+            for _ in 0..2 {
+                promisers.iter().for_each(|&peer| company.order(peer, GIVE_UP));
+                company.run_for(200);
+            }
+            company.run_for(millis);
+        });
+    }
+    story.disks = before;
     // A fourth joins, and copies the cells.
     story.scene(&[0, 1, 2, 3], |company| company.run_for(6000));
     // One comes back with an old disk.
@@ -215,6 +279,15 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
         company.order(0, LEAVE);
         company.run_for(1600);
     });
+    // The founder expels one of its guests.
+    let before = story.disks.clone();
+    story.scene(&[0, 1, 2, 3], |company| {
+        company.run_for(2000);
+        let (maker, guest) = (contact(0).id, Some(contact(3).id));
+        ask(company, 0, &Request::Expel { tag: 1, maker, invite: branch(), guest });
+        company.run_for(2000);
+    });
+    story.disks = before;
     // Most are away.
     story.scene(&[1], |company| {
         company.run_for(4000);
@@ -242,8 +315,14 @@ pub fn run(input: &[u8]) {
     tape::play(&mut home, start % CAST, parts);
 }
 
+/// The tapes of the story, and one for each kind of message that it lacks.
 pub fn seeds() -> Vec<Vec<u8>> {
-    (0..).zip(&STORY.tapes).flat_map(|(start, steps)| tape::beginnings(start, steps, 16 << 10)).collect()
+    let told = story_seeds();
+    [kinds::the_rest(&told), told].concat()
+}
+
+pub fn story_seeds() -> Vec<Vec<u8>> {
+    (0..).zip(&STORY.tapes).flat_map(|(start, steps)| kinds::firsts(tape::beginnings(start, steps, MAX_TAPE))).collect()
 }
 
 pub fn packets() -> &'static [Packet] {

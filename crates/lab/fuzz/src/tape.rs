@@ -18,7 +18,8 @@ const BEAT: Duration = Duration::from_millis(20);
 const LONGEST: Duration = Duration::from_secs(40);
 const LANES: [Lane; 3] = [Lane::Probe, Lane::Prompt, Lane::Bulk];
 
-pub const CAST: usize = 4;
+/// Enough for a thaw: a custodian's coordinator, and five holders.
+pub const CAST: usize = 6;
 
 pub static IDENTITIES: LazyLock<[Identity; CAST]> =
     LazyLock::new(|| std::array::from_fn(|peer| Identity::from_secret([peer as u8 + 1; 32])));
@@ -31,6 +32,11 @@ pub fn parts(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     static FINDER: LazyLock<memmem::Finder> = LazyLock::new(|| memmem::Finder::new(NEXT));
     let ends = FINDER.find_iter(bytes).chain([bytes.len()]);
     ends.scan(0, |start, end| Some(&bytes[std::mem::replace(start, end + NEXT.len())..end]))
+}
+
+/// Whether a step from this source is an order, and no packet.
+pub fn is_order(source: u8) -> bool {
+    usize::from(source) / CAST % 4 == LANES.len()
 }
 
 /// What a tape can be played to.
@@ -99,7 +105,7 @@ impl<C: Core> Company<C> {
     }
 
     fn deliver(&mut self, from: usize, to: Contact, packet: Packet) -> Option<()> {
-        let to = (0..CAST).find(|&peer| contact(peer) == to)?;
+        let to = (0..CAST).find(|&peer| contact(peer).id == to.id)?;
         let (Blob::Bytes(body), false) = (&packet.body, self.estranged == Some([from.min(to), from.max(to)])) else {
             return None;
         };

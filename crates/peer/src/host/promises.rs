@@ -53,6 +53,8 @@ struct Inquiry {
     wanted_release: bool,
     /// A client wants to know, whether or not this peer hosts the cell.
     watched_until: Time,
+    /// Only in the lab: the cell counts as frozen, whoever is online.
+    is_given_up: bool,
 }
 
 struct Bound {
@@ -110,6 +112,19 @@ impl Host {
         self.promises.0.entry(cell).and_modify(|inquiry| inquiry.watched_until = now + EAGER);
     }
 
+    /// For the fuzzer, whose world is too small to have a thaw otherwise.
+    pub fn give_up_on(&mut self, env: &mut Env, cell: CellId) {
+        let Some((hint, &custodian)) = self.hint(&env.net, cell).zip(tree::custodians(&env.net.world, cell).first())
+        else {
+            return;
+        };
+        self.watch_thaw(env.net.now, cell);
+        self.promises.0.entry(cell).and_modify(|inquiry| inquiry.is_given_up = true);
+        for talk in [ThawTalk::Begin(hint), ThawTalk::Ask] {
+            env.petition(custodian, Petition::Thaw(cell, talk));
+        }
+    }
+
     /// The thaw of this cell, if one is under way and some voter has promised, and its custodian.
     pub fn progress(&self, now: Time, cell: CellId) -> Option<(CellId, &Progress)> {
         let reports = self.promises.0.get(&cell)?.reports.iter().filter(|(.., at)| now - *at < EAGER);
@@ -148,7 +163,7 @@ impl Host {
         inquiry.reports.push((custodian, report.clone(), now));
         let Some(group) = self.replicas.get_mut(&cell).map(|replica| &mut replica.group) else { return };
 
-        let would_promise = report.thaw.is_some() && inquiry.should_promise(env, cell, group);
+        let would_promise = report.thaw.is_some() && (inquiry.is_given_up || inquiry.should_promise(env, cell, group));
         match &mut inquiry.bound {
             Some(bound) if bound.bond.custodian != custodian => {}
             Some(bound) if let Some(to) = report.moved(group.me(), bound.bond.round) => {
@@ -233,7 +248,7 @@ impl Inquiry {
             return;
         }
         // Most often the group has only gone on without this member, and a lookup shows that.
-        let is_stranded = group.is_some_and(|group| !can_resume(&env.net, group));
+        let is_stranded = self.is_given_up || group.is_some_and(|group| !can_resume(&env.net, group));
         if is_stranded && now + PATIENCE / 2 >= self.since && !std::mem::replace(&mut self.has_looked, true) {
             env.net.look_up(Quest::Kin(cell));
         }
