@@ -381,7 +381,7 @@ impl Group {
     }
 
     pub(crate) fn envelope(&self, to: MemberId, epoch: Epoch, body: Body) -> Message {
-        let (lives, anchor) = (self.lives.clone(), self.anchor_for(&body));
+        let (lives, anchor) = (self.lives_now(), self.anchor_for(&body));
         Message { from: self.me, to, epoch, roster: self.roster().index, lives, anchor, body }
     }
 

@@ -63,6 +63,11 @@ impl Image {
         Tip { epoch, index: Index(self.checkpoint.index.0.saturating_add(self.entries.len() as u64)) }
     }
 
+    pub(crate) fn last_committed(&self) -> Tip {
+        let epoch = self.history().last().map_or(self.checkpoint.epoch, |entry| entry.epoch);
+        Tip { epoch, index: self.committed }
+    }
+
     /// Whether it holds this committed entry.
     pub(crate) fn has(&self, index: Index, epoch: Epoch) -> bool {
         let offset = index.0.checked_sub(self.checkpoint.index.0 + 1);

@@ -74,22 +74,36 @@ impl Era {
     }
 }
 
+/// How far a life is known to have got. It tells a lone voter what to make of a life that another of its disks has begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Stage {
+    Begun,
+    /// It knows that its disk is old, so it saves nothing alone but by giving up the promises.
+    Refuted,
+    Confirmed,
+}
+
 /// The latest known life of each member that has had more than one. Usually empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lives(Vec<(MemberId, Life)>);
+pub(crate) struct Lives(Vec<(MemberId, Life, Stage)>);
 
 impl Lives {
     fn of(&self, member: MemberId) -> Life {
-        self.0.iter().find(|(id, _)| *id == member).map_or(Life::default(), |&(_, life)| life)
+        self.0.iter().find(|(id, ..)| *id == member).map_or(Life::default(), |&(_, life, _)| life)
     }
 
-    fn set(&mut self, member: MemberId, life: Life) {
+    fn set(&mut self, member: MemberId, life: Life, stage: Stage) {
         self.forget(|id| id == member);
-        self.0.push((member, life));
+        self.0.push((member, life, stage));
+    }
+
+    fn advance(&mut self, member: MemberId, life: Life, stage: Stage) {
+        let known = self.0.iter_mut().filter(|known| (known.0, known.1) == (member, life));
+        known.for_each(|known| known.2 = known.2.max(stage));
     }
 
     pub fn forget(&mut self, gone: impl Fn(MemberId) -> bool) {
-        self.0.retain(|&(id, _)| !gone(id));
+        self.0.retain(|&(id, ..)| !gone(id));
     }
 }
 
@@ -162,7 +176,7 @@ impl Group {
         // What Raft has yet to say would go out under the new life.
         self.node.drop_unsent();
         self.track_role(now);
-        self.lives.set(self.me, self.lives.of(self.me).next(&mut self.rng));
+        self.begin_life();
         let since = self.adrift_since().unwrap_or(now);
         let confirmation = Confirmation {
             since,
@@ -174,6 +188,22 @@ impl Group {
             needs_poll: false,
         };
         self.phase = Phase::Unconfirmed(Box::new(confirmation));
+    }
+
+    fn begin_life(&mut self) {
+        self.lives.set(self.me, self.lives.of(self.me).next(&mut self.rng), Stage::Begun);
+    }
+
+    /// The lives that a message is to carry.
+    pub(crate) fn lives_now(&self) -> Lives {
+        let stage = match self.doubt() {
+            None => Stage::Confirmed,
+            Some(Doubt::Outdated) => Stage::Refuted,
+            Some(_) => Stage::Begun,
+        };
+        let mut lives = self.lives.clone();
+        lives.advance(self.me, self.lives.of(self.me), stage);
+        lives
     }
 
     /// Returns whether this member has use for it.
@@ -270,12 +300,14 @@ impl Group {
 
     /// Learns the lives that a message carries, and says whether it passed between the current lives of both ends.
     pub(crate) fn reconcile_lives(&mut self, now: Time, message: &Message) -> bool {
-        for &(member, life) in message.lives.0.iter().take(2 * Roster::MAX) {
+        for &(member, life, stage) in message.lives.0.iter().take(2 * Roster::MAX) {
             // We may be too far behind to know the sender, but its answer must still be on record.
             let relevant = member == message.from || self.roster().get(member).is_some();
             if relevant && life > self.lives.of(member) {
-                self.lives.set(member, life);
-                self.disown(now, member);
+                self.lives.set(member, life, stage);
+                if member == self.me { self.on_superseded(now, stage) } else { self.disown(member) }
+            } else if member != self.me {
+                self.lives.advance(member, life, stage);
             }
         }
         let current = |member| message.lives.of(member) == self.lives.of(member);
@@ -291,16 +323,26 @@ impl Group {
         false
     }
 
+    /// Another disk of ours has begun a later life. Among several voters that is cheap to take for the worst, since they
+    /// confirm us again. Nobody can confirm a lone voter, so it goes by what became of that life.
+    fn on_superseded(&mut self, now: Time, stage: Stage) {
+        let is_alone = self.rosters().iter().all(|roster| roster.has_only(self.me));
+        let doubt = match stage {
+            Stage::Refuted if is_alone => return self.begin_life(),
+            Stage::Begun if is_alone => Doubt::Copied,
+            _ => Doubt::Outdated,
+        };
+        let before = self.doubt();
+        self.unconfirm(now);
+        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+            confirmation.doubt = before.map_or(doubt, |before| before.max(doubt));
+            confirmation.wake = if before.is_none() { now + TWIN_TRUCE } else { now };
+        }
+    }
+
     /// Discards what the former life of `member` has said.
-    fn disown(&mut self, now: Time, member: MemberId) {
-        if member == self.me {
-            let superseded = !matches!(self.phase, Phase::Unconfirmed(_));
-            self.unconfirm(now);
-            if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-                confirmation.doubt = Doubt::Outdated;
-                confirmation.wake = if superseded { now + TWIN_TRUCE } else { now };
-            }
-        } else if self.node.is_leader() {
+    fn disown(&mut self, member: MemberId) {
+        if self.node.is_leader() {
             self.node.forget_progress(member);
         } else {
             self.step_down();
@@ -356,11 +398,13 @@ impl Group {
         let committed = self.committed();
         let better = image.tip() > self.tip() && image.has(committed.index, committed.epoch);
         let tip = self.tip();
-        let is_alone = self.rosters().iter().all(|it| it.depends_on(self.me) && it.voters().count() == 1);
+        let is_alone = self.rosters().iter().all(|roster| roster.has_only(self.me));
+        let lacks_committed = image.committed > committed.index && !self.node.has_entry(image.last_committed());
+        let is_old = lacks_committed && (is_alone || image.roster.has_needed(self.me));
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;
         // Once it has caught up, no poll could show that any more.
-        if is_alone && image.committed > tip.index {
+        if is_old {
             confirmation.doubt = Doubt::Outdated;
         }
         if !better {

@@ -86,6 +86,15 @@ impl Roster {
         self.unsettled && self.joined != Some(member)
     }
 
+    pub(crate) fn has_only(&self, voter: MemberId) -> bool {
+        self.voters().map(|it| it.id).eq([voter])
+    }
+
+    /// Whether nothing was committed without `member`, from the entry that made this roster on.
+    pub(crate) fn has_needed(&self, member: MemberId) -> bool {
+        self.depends_on(member) && (!self.unsettled || self.joined.is_some_and(|joined| joined != member))
+    }
+
     pub(crate) fn has_voters_of(&self, other: &Self) -> bool {
         self.voters().map(|voter| voter.id).eq(other.voters().map(|voter| voter.id))
     }

@@ -86,6 +86,13 @@ impl Disk {
         self.backup = self.contents.clone();
     }
 
+    /// The disk of a stopped peer and its backup change places.
+    pub fn swap_with_backup(&mut self, tell: Listener) {
+        std::mem::swap(&mut self.contents, &mut self.backup);
+        self.undo.clear();
+        tell(Change::Replaced, &self.contents);
+    }
+
     pub fn write(&mut self, batch: Batch) {
         self.work.batches.push(batch);
     }

@@ -78,6 +78,12 @@ impl Host {
         disk.crash(fate, rng, &mut |change, contents| shelves.note(now, change, contents, recorder));
     }
 
+    pub fn swap_disks(&mut self, now: Time, guard: peer::Guard) -> peer::Guard {
+        let Self { disk, shelves, recorder, .. } = self;
+        disk.swap_with_backup(&mut |change, contents| shelves.note(now, change, contents, recorder));
+        std::mem::replace(&mut disk.guard, guard)
+    }
+
     pub fn renumber(&mut self) {
         self.line.router.renumber();
     }

@@ -156,6 +156,13 @@ impl Sim {
         self.engine.with(peer, |host, _| host.disk.back_up());
     }
 
+    /// Swaps a stopped peer's disk for its backup, on a machine with this guard. Returns the guard of the other machine.
+    pub fn swap_disks(&mut self, peer: PeerNo, guard: Guard) -> Guard {
+        let mut left_behind = guard;
+        self.engine.with(peer, |host, context| left_behind = host.swap_disks(context.now, guard));
+        left_behind
+    }
+
     /// Flips a bit in one chunk, under a peer that may be running.
     pub fn damage(&mut self, peer: PeerNo, chunk: Hash) {
         self.engine.with(peer, |host, _| host.disk.contents.damage(chunk));

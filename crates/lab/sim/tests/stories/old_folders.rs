@@ -67,6 +67,36 @@ fn the_original_of_a_moved_folder_asks_its_friends_though_its_machine_has_not_re
     sim.assert_promises_kept();
 }
 
+/// The original has rebooted so often that its life is later than the copy's.
+#[test]
+fn the_original_of_a_folder_that_was_moved_before_it_voted_alone_waits_too() {
+    for says_goodbye in [true, false] {
+        let mut sim = world_of(2);
+        if says_goodbye {
+            sim.leave(ANN)
+        } else {
+            sim.crash(ANN, DiskFate::Kept)
+        }
+        move_folder(&mut sim, ANN);
+        until_every_group_has(&mut sim, 2);
+        sim.gets_through(20, ANN);
+        sim.leave(BO);
+        assert!(is_saved(sim.say(ANN, "alone, after the move")));
+        sim.leave(ANN);
+
+        start_the_original(&mut sim, ANN, Guard::default());
+        for _ in 0..3 {
+            sim.run_for(secs(2));
+            sim.crash(ANN, DiskFate::UnsyncedLost);
+            sim.restart(ANN);
+        }
+        sim.restart(BO);
+        sim.run_for(secs(30));
+        assert!(!coordinates(&mut sim, ANN), "after a goodbye: {says_goodbye}");
+        assert_eq!(sim.status(ANN).restored, Some(Restored::Outdated));
+    }
+}
+
 /// A player whose peer takes no seat.
 fn guest_of(sim: &mut Sim, inviter: PeerNo) -> PeerNo {
     let guest = sim.join(inviter);
@@ -215,6 +245,29 @@ fn a_lone_voter_with_an_old_or_empty_disk_takes_every_cell_back_from_a_friend_wi
         assert_eq!(vouch(&mut sim, ANN, true).len(), cells);
         sim.peers().for_each(|peer| sim.gets_through(20, peer));
         assert!(has_heard(&mut sim, BO, "in a new cell"));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_lone_voter_goes_on_after_an_old_or_empty_folder_has_been_started_under_its_key() {
+    for is_empty in [false, true] {
+        let mut sim = a_voter_and_a_learner();
+        sim.back_up(ANN);
+        play_in_a_new_cell(&mut sim);
+        sim.crash(ANN, DiskFate::Kept);
+        let desktop = sim.swap_disks(ANN, Guard::default());
+        sim.crash(ANN, if is_empty { DiskFate::Empty } else { DiskFate::Kept });
+        sim.restart(ANN);
+        sim.run_for(secs(20));
+        assert_eq!(sim.status(ANN).restored, Some(Restored::Outdated), "empty: {is_empty}");
+
+        sim.crash(ANN, DiskFate::Kept);
+        sim.swap_disks(ANN, desktop);
+        sim.restart(ANN);
+        sim.run_for(secs(15));
+        assert_eq!(sim.status(ANN).restored, None, "empty: {is_empty}");
+        sim.peers().for_each(|peer| sim.gets_through(20, peer));
         sim.assert_promises_kept();
     }
 }
