@@ -32,8 +32,10 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use group::records::Stored;
-use group::{Checkpoint, Entry, Group, Image};
+use group::{Chain, Checkpoint, Entry, Era, Group, Image};
 pub use patch::{Outline, Patch};
 pub use refound::{Losses, NewWorld};
 pub use salvage::Salvage;
@@ -57,6 +59,8 @@ pub struct Snapshot {
     entries: Vec<Entry>,
     /// How many of `entries` are known to be committed.
     committed: usize,
+    /// If it is redacted, how the log's epochs opened. Its own entries no longer hash to that.
+    openings: Option<Vec<(Index, Chain)>>,
 }
 
 impl Snapshot {
@@ -69,14 +73,21 @@ impl Snapshot {
             shelf.iter().all(|(key, _)| *key != crate::host::diverged_key(cell)).then_some(())?;
             let image = Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)))?.image;
             let (committed, Image { checkpoint, entries, .. }) = (image.history().count(), image);
-            Some(Self { cell, checkpoint, entries, committed })
+            Some(Self { cell, checkpoint, entries, committed, openings: None })
         })
     }
 
     /// What a running replica knows to be committed, for anybody to see. `None` if it cannot be read.
     pub(crate) fn of(cell: CellId, group: &Group) -> Option<Self> {
         let entries: Vec<_> = group.history().map(redact_entry).collect::<Option<_>>()?;
-        Some(Self { cell, checkpoint: redact_checkpoint(group.checkpoint())?, committed: entries.len(), entries })
+        let openings = Some(group.checkpoint().openings_with(&Vec::from_iter(group.history().cloned())));
+        Some(Self {
+            cell,
+            checkpoint: redact_checkpoint(group.checkpoint())?,
+            committed: entries.len(),
+            entries,
+            openings,
+        })
     }
 
     /// The chunks that must be kept with it. Its entries hold those that were stored later.
@@ -92,13 +103,28 @@ impl Snapshot {
     /// Whether it has all that `older` knew to be committed, and by Raft's rule all else that was. A second history begins with
     /// an election, so the two must agree on those.
     fn continues(&self, older: &Self) -> bool {
-        let [ours, theirs] = [self, older].map(|it| it.checkpoint.openings_with(&it.entries));
+        let openings = |it: &Self| it.openings.clone().unwrap_or_else(|| it.checkpoint.openings_with(&it.entries));
+        let [ours, theirs] = [self, older].map(openings);
         let sure = older.index(older.committed);
         let first = [&ours, &theirs].map(|all| all.first().map_or(sure, |&(index, _)| index));
         let shared = |&(index, _): &(Index, _)| (first[0].max(first[1])..=sure).contains(&index);
         (self.age().0, self.end()) >= (older.age().0, older.end())
             && self.end() >= sure
             && ours.into_iter().filter(shared).eq(theirs.into_iter().filter(shared))
+    }
+
+    /// Leaves out the copies of histories that were given up with `vouch --accept-loss`. They may well be the longer.
+    fn not_given_up<'a>(snapshots: impl IntoIterator<Item = &'a Self>) -> Vec<&'a Self> {
+        let mut all = Vec::from_iter(snapshots);
+        let mut newest = BTreeMap::<CellId, &Self>::new();
+        for &copy in &all {
+            let known = newest.entry(copy.cell).or_insert(copy);
+            if copy.is_newer_than(known) {
+                *known = copy;
+            }
+        }
+        all.retain(|it| Era::of(it.age().0) == Era::of(newest[&it.cell].age().0) || newest[&it.cell].continues(it));
+        all
     }
 
     /// The last entry that it has, committed or not.

@@ -41,7 +41,13 @@ impl Salvage {
         for (shelf, fragments) in shelves {
             let cell = CellId(shelf);
             if shelf != PEER_SHELF && !fragments.0.contains_key(&diverged_key(cell).slot) {
-                let snapshot = |(checkpoint, entries, committed)| Snapshot { cell, checkpoint, entries, committed };
+                let snapshot = |(checkpoint, entries, committed)| Snapshot {
+                    cell,
+                    checkpoint,
+                    entries,
+                    committed,
+                    openings: None,
+                };
                 salvage.snapshots.extend(fragments.log().map(snapshot));
                 salvage.reached.extend(fragments.reached().map(|last| (cell, last)));
             }

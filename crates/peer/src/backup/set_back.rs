@@ -62,6 +62,7 @@ pub(super) fn choose<'a>(
     world: World,
     all: Vec<&'a Snapshot>,
 ) -> Result<(Vec<&'a Snapshot>, Vec<&'a Snapshot>), UnreadableCell> {
+    let all = Snapshot::not_given_up(all);
     let whole = Survey::of(rules, world, all.iter().copied())?;
     let (mut used, mut left_out) = (all.clone(), Vec::new());
     let (mut too_new, mut drops_a_cell) = (whole.too_new(), false);
@@ -121,7 +122,7 @@ pub fn going_back(
         - &Survey::of_fitting(rules, world, old)?.outdated();
     let (old_used, _) = choose(rules, world, old.iter().collect())?;
     // Even what was set back is worth keeping, since it may fit a friend's copies.
-    for (old, new) in [(old_used, used), (old.iter().collect(), new.iter().collect())] {
+    for (old, new) in [(old_used, used), (Snapshot::not_given_up(old), new.iter().collect())] {
         let is_kept = |cell| newest(&new, cell).zip(newest(&old, cell)).is_some_and(|(new, old)| new.continues(old));
         back.extend(old.iter().map(|it| it.cell).filter(|&cell| !is_kept(cell)));
     }

@@ -49,7 +49,7 @@ impl Survey {
     ) -> Result<Self, UnreadableCell> {
         let (cells, older, stored, set_back) = Default::default();
         let mut survey = Self { rules, world, cells, older, stored, set_back };
-        let mut snapshots = Vec::from_iter(snapshots);
+        let mut snapshots = Snapshot::not_given_up(snapshots);
         snapshots.sort_by_key(|it| (it.cell, it.index(it.committed)));
         for copies in snapshots.chunk_by(|a, b| a.cell == b.cell) {
             survey.add(copies).ok_or(UnreadableCell(copies[0].cell))?;

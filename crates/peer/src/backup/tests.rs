@@ -46,7 +46,7 @@ impl History {
             state.children.extend(tree::children(&world, state.id()).map(|child| (CellId(child), Vec::new())));
             let (bytes, chunks) = state.checkpoint();
             let checkpoint = Image::first(group::Roster::of_voters(&[]), bytes, chunks).checkpoint;
-            let latest = Snapshot { cell: state.id(), checkpoint, entries: Vec::new(), committed: 0 };
+            let latest = Snapshot { cell: state.id(), checkpoint, entries: Vec::new(), committed: 0, openings: None };
             Log { state, epoch: Epoch(1), copies: vec![latest.clone()], latest }
         };
         let (players, cells) = ([1, 2, 3, 4].map(|it| Identity::from_secret([it; 32])), (0..CELLS).map(log).collect());
@@ -366,4 +366,20 @@ fn a_chunk_that_is_in_no_copy_is_reported_and_no_longer_named() {
     assert_eq!(new.losses.missing_chunks, [(CellId(0), 1)].into());
     let founder = Contact::new(history.players[0].id(), NOWHERE);
     assert_eq!(new.records(founder, &mut wire::Secrets::from_seed(&[])).1, [page].into());
+}
+
+#[test]
+fn a_history_that_was_given_up_loses_to_a_shorter_one_of_a_later_era() {
+    let history = History::new(1, true).play(STEPS);
+    let copies = &history.cells[0].copies;
+    let (mut kept, given_up) = (copies[copies.len() / 2].clone(), history.cells[0].latest.clone());
+    kept.entries.push(Entry { epoch: Epoch(7_000_000), payload: group::Payload::Data(Bytes::new()) });
+    kept.committed = kept.entries.len();
+    let version = |copies: &[&Snapshot]| {
+        let survey = Survey::of(&Driftmoor, history.world, copies.iter().copied()).unwrap();
+        survey.states().map(|state| state.version).max()
+    };
+    assert!(version(&[&given_up]) > version(&[&kept]));
+    assert_eq!(version(&[&given_up, &kept]), version(&[&kept]));
+    assert_eq!(version(&[&kept, &given_up]), version(&[&kept]));
 }
