@@ -239,6 +239,11 @@ impl Links {
         self.uplink.is_shared()
     }
 
+    /// Gives the next `bytes` of views most of the uplink, however much else waits.
+    pub fn hurry_views(&mut self, bytes: usize) {
+        self.transport.scheduler.hurry_views(bytes);
+    }
+
     /// The bytes of this class that wait only for the uplink.
     pub fn backlog(&self, class: Class) -> usize {
         self.transport.scheduler.backlog(class)

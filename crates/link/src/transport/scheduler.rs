@@ -23,8 +23,10 @@ const LIMITS_MS: [u64; LANES] = [25, 20, 15, 10, 6, 6, 6];
 const BATCH: Duration = Duration::from_millis(4);
 /// However busy the game is, each lane below it gets one datagram in so many. Otherwise nobody could join a crowd.
 const TRICKLE: u32 = 12;
-/// Views get more: one of them may be the image for the peer that is to relieve us of that game.
+/// Views get more, since somebody waits for each.
 const VIEW_TRICKLE: u32 = 2;
+/// The image for a peer that is to relieve us of that game leaves the game only one datagram in so many.
+const LEFT_BY_RELIEF: u32 = 4;
 /// Copies make way for a burst of other traffic for no longer than this.
 const LONGEST_DEBT: Duration = Duration::from_secs(1);
 
@@ -42,6 +44,8 @@ pub struct Scheduler<T> {
     budget: Bucket,
     /// Until then only votes leave.
     draining_until: Time,
+    /// How many of the next turns in the views' lane are for such an image.
+    hurried: usize,
     lanes: [Lane<T>; LANES],
 }
 
@@ -56,7 +60,7 @@ struct Lane<T> {
 impl<T> Scheduler<T> {
     pub fn new(pace: Pace) -> Self {
         let lanes = std::array::from_fn(|_| Lane { turns: VecDeque::new(), bytes: 0, since: Time(0) });
-        Self { pace, router: Bucket::default(), budget: Bucket::default(), draining_until: Time(0), lanes }
+        Self { pace, router: Bucket::default(), budget: Bucket::default(), draining_until: Time(0), hurried: 0, lanes }
     }
 
     /// The front is for one that is in the middle of a message, or that holds up something more urgent.
@@ -69,6 +73,10 @@ impl<T> Scheduler<T> {
             Some(&(since, _)) if in_front => lane.turns.push_front((since, turn)),
             _ => lane.turns.push_back((now, turn)),
         }
+    }
+
+    pub fn hurry_views(&mut self, bytes: usize) {
+        self.hurried = bytes.div_ceil(MTU.into());
     }
 
     pub fn turns(&self, class: Class) -> usize {
@@ -93,6 +101,7 @@ impl<T> Scheduler<T> {
         let class = starved.or_else(|| waiting.clone().find(|&class| self.opens_at(class, Duration::ZERO) <= now))?;
         let lane = &mut self.lanes[class as usize];
         lane.since = now;
+        self.hurried = self.hurried.saturating_sub(usize::from(class == Class::View));
         Some((class, lane.turns.pop_front()?.1))
     }
 
@@ -122,6 +131,7 @@ impl<T> Scheduler<T> {
         let kbit = match class {
             Class::Vote | Class::Commit | Class::Event => 0,
             Class::Lookup => self.pace.kbit / TRICKLE,
+            Class::View if self.hurried > 0 => self.pace.kbit - self.pace.kbit / LEFT_BY_RELIEF,
             Class::View => self.pace.kbit / VIEW_TRICKLE,
             // It comes on top of the game's traffic, so it must stay well within a share that has been cut.
             Class::Rescue | Class::Repair => (self.pace.kbit / TRICKLE).min(self.pace.copying_kbit / 2),

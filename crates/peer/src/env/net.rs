@@ -114,7 +114,11 @@ impl Net {
 
     /// A crowd's image is a megabyte. It takes only what the players leave over, unless they wait for its receiver to take over.
     pub fn send_image(&mut self, to: &Contact, message: Message, is_awaited: bool) {
-        let is_copy = !is_awaited && wire::encoded_len(&message) > LONGEST_FOR_GROUP;
+        let len = wire::encoded_len(&message);
+        if is_awaited && len > LONGEST_FOR_GROUP {
+            self.links.hurry_views(len);
+        }
+        let is_copy = !is_awaited && len > LONGEST_FOR_GROUP;
         self.send_as(if is_copy { Class::Rescue } else { Class::Commit }, to, message, Blob::default());
     }
 
