@@ -343,7 +343,8 @@ fn a_player_is_not_led_from_one_history_into_the_other() {
         if has_looked {
             sim.ask(bystander, |tag| Request::Look { tag });
         }
-        hosts.iter().for_each(|host| sim.crash(*host, DiskFate::Old));
+        // Whole disks, since folders that are known to be copies would not confirm each other.
+        hosts.iter().for_each(|host| sim.crash_leaving(*host, DiskFate::Old, |_| peer::Guard::default()));
         hosts.iter().for_each(|host| sim.restart(*host));
         sim.run_for(seconds(30));
 
