@@ -328,7 +328,8 @@ impl Peer {
     fn exit_at(&self) -> Time {
         let Env { net, disk, .. } = &self.env;
         let Some(goodbye) = net.goodbye.as_ref().filter(|_| self.course == Course::Leaving) else { return Time::NEVER };
-        goodbye.ends_at(net.now, self.host.is_needed() || !disk.is_idle(), || self.host.is_handing_on(net))
+        let to_stay = || self.host.is_handing_on(net, goodbye.overlaps);
+        goodbye.ends_at(net.now, self.host.is_needed() || !disk.is_idle(), to_stay)
     }
 
     fn set_time(&mut self, now: Time) {

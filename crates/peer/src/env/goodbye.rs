@@ -2,7 +2,8 @@
 //!
 //! Alone, it needs only to hand over, and those who stay do the rest. But peers that quit together may be a group's
 //! majority, and have to vote each other out one by one, or even find and fill new seats. So a goodbye that overlaps another
-//! lasts for as long as that takes, within a bound.
+//! lasts for as long as that takes, within a bound. So does one that would leave a cell without its majority: to hand on the
+//! only vote takes some seven round trips.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use wire::{PeerId, Time};
 const SHORTEST: Duration = Duration::from_millis(150);
 /// A goodbye must be over in two seconds, and the shell needs a little of that.
 const USUAL: Duration = Duration::from_millis(1600);
-/// One that overlaps another has twenty.
+/// One that is still needed has twenty.
 const LONGEST: Duration = Duration::from_secs(19);
 
 pub(crate) struct Goodbye {
@@ -27,11 +28,11 @@ impl Goodbye {
         Self { since: now, overlaps: !earlier.is_empty(), earlier }
     }
 
-    /// It `has_business` with its disk or its groups, and one of those may still be `handing_on` its vote.
-    pub fn ends_at(&self, now: Time, has_business: bool, handing_on: impl Fn() -> bool) -> Time {
+    /// It `has_business` with its disk or its groups, and one of those may need it `to_stay`.
+    pub fn ends_at(&self, now: Time, has_business: bool, to_stay: impl Fn() -> bool) -> Time {
         match has_business {
             false => self.since + SHORTEST,
-            true if self.overlaps && now >= self.since + USUAL && handing_on() => self.since + LONGEST,
+            true if now >= self.since + USUAL && to_stay() => self.since + LONGEST,
             true => self.since + USUAL,
         }
     }

@@ -48,6 +48,8 @@ const SETTLE_IN: Duration = Duration::from_secs(3);
 const EMPTY_HANDOVER_GAP: Duration = Duration::from_millis(250);
 /// Among voters that are kept waiting this long, a handover would fail, and gain nothing if it did not.
 const TOO_LATE_TO_HAND_OVER: Duration = Duration::from_millis(300);
+/// A round trip that takes most of a handover's time.
+const FAR: Duration = Duration::from_millis(400);
 
 pub(super) struct Keeper {
     cell: CellId,
@@ -211,6 +213,11 @@ impl Keeper {
 
     /// Hands the cell to a voter who is staying. If there is none, it has to make one first.
     fn retire(&mut self, net: &mut Net, group: &mut Group, tick: Tick, crowd: usize) -> Time {
+        // The handover would run out before the new voter's first answer came, and take its vote back.
+        let is_far = |voter: &Member| net.links.rtt(voter.contact.id) > Some(FAR);
+        if group.roster().unsettled && group.roster().voters().any(is_far) {
+            return Time::NEVER;
+        }
         self.hand_over(net, group, crowd, |_| true);
         if group.is_handing_over() || net.goodbye.is_none() && group.roster().voters().count() > 1 {
             return Time::NEVER;

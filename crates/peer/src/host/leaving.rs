@@ -15,6 +15,11 @@ pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item 
     group.roster().members.iter().filter(stays)
 }
 
+/// Whether those are no majority.
+fn would_stop(net: &Net, group: &Group) -> bool {
+    stayers(net, group).filter(|stayer| stayer.voter).count() < group.roster().majority()
+}
+
 /// The peers that could be recruited, as far as this one knows.
 fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
     net.overlay.closest(net.key(cell), GROUP_SIZE).into_iter().filter(|it| net.standing(it.id) == Standing::Up)
@@ -31,11 +36,16 @@ impl Host {
         self.partners(net, net.me.id).into_iter().map(|it| it.id).filter(|&it| net.is_leaving(it)).collect()
     }
 
-    /// Whether a group that can still change counts on our vote, and somebody is there to have it.
-    pub fn is_handing_on(&self, net: &Net) -> bool {
+    /// Whether a group that can still change counts on our vote, and somebody is there to have it. Unless the goodbye
+    /// `overlaps` another, only a group counts that would stop, and only a member.
+    pub fn is_handing_on(&self, net: &Net, overlaps: bool) -> bool {
         self.voting().any(|Replica { cell, group, .. }| {
+            let has_heir = stayers(net, group).next().is_some();
             group.has_majority_up(&Peers { net, crowd: 0 })
-                && (stayers(net, group).next().is_some() || neighbours(net, *cell).next().is_some())
+                && match overlaps {
+                    true => has_heir || neighbours(net, *cell).next().is_some(),
+                    false => has_heir && would_stop(net, group),
+                }
         })
     }
 
@@ -55,10 +65,7 @@ impl Host {
 
     /// The word on the cells that will wait for this peer or another that has left, if there are any.
     pub fn kept_votes(&self, net: &Net) -> Option<Note> {
-        let waits = |it: &&Replica| {
-            let (roster, voters) = (it.group.roster(), stayers(net, &it.group).filter(|stayer| stayer.voter));
-            roster.members.len() > 1 && voters.count() < roster.majority()
-        };
+        let waits = |it: &&Replica| it.group.roster().members.len() > 1 && would_stop(net, &it.group);
         let mut cells = self.voting().filter(waits).map(|replica| replica.cell);
         Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })
     }

@@ -127,6 +127,45 @@ fn goodbyes_that_leave_nobody_behind_are_soon_over() {
 }
 
 #[test]
+fn the_only_voter_stays_until_a_far_friend_has_its_votes() {
+    for delay_ms in [100, 200, 400] {
+        let mut sim = world(1, 2, 1);
+        sim.peers().for_each(|peer| sim.condition(peer, |line| line.delay = Duration::from_millis(delay_ms)));
+        sim.run_for(secs(10));
+        assert!(cells(&sim).all(|cell| sim.voters(cell) == [SPARE]));
+        say_goodbye(&mut sim, &[SPARE], Duration::ZERO);
+        assert_no_cell_is_frozen(&mut sim);
+        sim.gets_through(10, ADA);
+    }
+}
+
+#[test]
+fn a_backup_from_just_after_a_goodbye_may_be_replaced_by_a_later_one() {
+    let mut sim = world(1, 3, 0);
+    let back_up = |sim: &mut Sim, asker| {
+        let copy = |cell| match sim.ask(asker, |tag| api::Request::Snapshot { tag, cell }) {
+            api::Reply::Read { data, .. } => wire::decode::<peer::backup::Snapshot>(&data.0).unwrap(),
+            other => panic!("no snapshot: {other:?}"),
+        };
+        (0..9).map(CellId).map(copy).collect::<Vec<_>>()
+    };
+    // Its vote goes, and then the second goodbye brings an election in the same stretch of the log.
+    let cell = sim.cell_of(ADA).unwrap();
+    sim.leave(BEN);
+    sim.restart(BEN);
+    sim.run_for(secs(3));
+    let coordinator = sim.coordinator(cell).unwrap();
+    let asker = sim.all_but(&[coordinator])[0];
+    sim.leave(coordinator);
+    let old = back_up(&mut sim, asker);
+    sim.run_for(secs(120));
+    (0..300).for_each(|_| _ = sim.say(asker, "enough for a checkpoint, sooner or later"));
+    let new = back_up(&mut sim, asker);
+    let back = peer::backup::going_back(&rules::Driftmoor, *sim.population().world(), &old, &new).unwrap();
+    assert_eq!(back, [].into());
+}
+
+#[test]
 fn a_cell_resumes_with_a_bare_majority_whenever_the_rest_went() {
     for (peers, gap_ms) in [3, 5].into_iter().flat_map(|peers| (0..12).map(move |step| (peers, step * 150))) {
         eprintln!("{peers} peers, {gap_ms} ms apart");
