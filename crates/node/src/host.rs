@@ -5,7 +5,7 @@
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use client::{Address, URL_FILE};
@@ -142,7 +142,6 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         planted: Planted::default(),
     };
     let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
-    peer.set_wall_clock(clock.at(now), SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()));
     peer.set_host_name(profile.discovery.host_name.clone());
     providers.inspect(|table| peer.set_providers(table));
     if options.always_on {

@@ -21,7 +21,7 @@ pub struct Boot {
     /// The player's name, should their avatar not exist yet.
     pub name: String,
     pub origin: Origin,
-    /// The wall clock, since 1970. It tells cells how long this peer was away, and only the game's pace depends on it.
+    /// The wall clock, since 1970. It tells cells how long this peer was away. See also [`set_wall_clock`](crate::Peer::set_wall_clock).
     pub date: Duration,
     /// Must differ from every other start of every peer, and be known to nobody else.
     pub entropy: u128,

@@ -117,6 +117,7 @@ impl Peer {
             booted: now,
             has_returned: !contacts(Record::Contacts).is_empty(),
             booted_on: date,
+            wall_clock: (now, date),
             lineages: Lineages::load(&world, me.id, record(Record::Lineage), record(Record::Expulsions)),
             me,
             links: Links::new(&identity, &world, game.id(), rng.fork(), now),
@@ -202,9 +203,10 @@ impl Peer {
         Ok(peer)
     }
 
-    /// Only for telling people when a friend was last seen.
-    pub fn set_wall_clock(&mut self, now: Time, unix_seconds: u64) {
-        self.friends.set_wall_clock(now, unix_seconds);
+    /// The time since 1970. The shell tells it at every turn, since that clock may be set at any moment.
+    pub fn set_wall_clock(&mut self, now: Time, date: Duration) {
+        self.env.net.wall_clock = (now, date);
+        self.friends.set_wall_clock(now, date.as_secs());
     }
 
     /// Before the first input: this peer means to stay for good, and has no player until a client asks for one.

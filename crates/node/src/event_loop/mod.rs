@@ -6,7 +6,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use os::{Stop, StopRequests};
@@ -58,6 +58,7 @@ impl EventLoop {
     fn turn(&mut self, mail: &mut Vec<Mail>, effects: &mut Vec<Effect>) -> Option<Duration> {
         // Input comes before timers, or a peer that wakes from a pause would give up on those who have answered.
         let now = self.clock.now();
+        self.peer.set_wall_clock(self.clock.at(now), UNIX_EPOCH.elapsed().unwrap_or_default());
         let flooded = self.receive(now) == MAX_TURN;
         mail.drain(..).for_each(|mail| self.open(now, mail));
         self.peer.flush(self.clock.at(now), effects);

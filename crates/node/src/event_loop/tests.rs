@@ -108,3 +108,18 @@ fn a_laptop_that_wakes_marks_its_view_stale_and_dials_afresh_in_its_first_turn_a
     assert!(span <= NAP, "it would sleep for {span:?}");
     run_until_current(&mut [&mut founder, &mut laptop]);
 }
+
+#[test]
+fn a_peer_that_started_before_its_clock_was_set_turns_away_an_expired_invite() {
+    // They all start in 1970.
+    let mut founder = Machine::boot(1, Origin::Found, Clock::start());
+    run_until_current(&mut [&mut founder]);
+    let terms = wire::Terms { expires: Some(24 * 3600), ..Default::default() };
+    let invited = Origin::Invited(founder.event_loop.peer.invite(terms).unwrap());
+    let (mut guest, start) = (Machine::boot(2, invited, Clock::start()), Instant::now());
+    while guest.event_loop.peer.admission() != (protocol::Admission::Rejected { why: protocol::Rejection::Expired }) {
+        assert!(start.elapsed() < PATIENCE, "{}", guest.event_loop.peer.admission());
+        std::thread::sleep(Duration::from_millis(1));
+        _ = (founder.turn(), guest.turn());
+    }
+}

@@ -85,6 +85,7 @@ impl Net {
             booted: now,
             has_returned: false,
             booted_on,
+            wall_clock: (now, booted_on),
             lineages,
             me,
             identity,

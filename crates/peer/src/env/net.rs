@@ -63,8 +63,10 @@ pub(crate) struct Net {
     pub booted: Time,
     /// An earlier run has left its contacts, so the size of the world is known from the start.
     pub has_returned: bool,
-    /// The wall clock then, since 1970.
+    /// The wall clock then, since 1970. It names this run.
     pub booted_on: Duration,
+    /// When the wall clock was last read, and what it said.
+    pub wall_clock: (Time, Duration),
     pub me: Contact,
     pub identity: Identity,
     pub world: World,
@@ -145,9 +147,9 @@ impl Net {
         self.lineages.of(peer)
     }
 
-    /// The wall clock, since 1970. No promise rests on it.
+    /// The wall clock, since 1970. Of the promises, only an invite's expiry rests on it.
     pub fn date(&self) -> Duration {
-        self.booted_on + (self.now - self.booted)
+        self.wall_clock.1 + (self.now - self.wall_clock.0)
     }
 
     /// For a message that can be spared: the transport need not repeat it if it is lost.
