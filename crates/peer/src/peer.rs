@@ -383,7 +383,7 @@ impl Peer {
         net.links.set_handicap(disk.handicap());
         self.go_betweens.tend(net);
         self.gate.expire(net.now);
-        self.gossip.tend(net);
+        self.gossip.tend(net, disk);
         feeds.report_uplink(net, routes);
         // Also on a disk that has stalled, which may be for want of the room that they take.
         chunks.collect(net, self.host.room_for_spares(chunks), disk.durable_before(net.now));

@@ -4,11 +4,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::{Branch, Chain, Hash, Identity, Lineage, PeerId, Signature, World, encode};
+use wire::{Branch, Chain, Hash, Identity, Lineage, Map, PeerId, Signature, World, encode, encoded_len};
 
 const PURPOSE: &str = "driftmoor expulsion";
 /// Every peer keeps them all. Beyond this, the branch that has signed the most loses one.
 const MAX_EXPULSIONS: usize = 1024;
+/// In bytes. One with a long lineage counts for as many as it fills.
+const SHARE: usize = 1000;
 
 /// As it is sent and stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,15 +28,16 @@ pub(crate) struct Expulsion {
 type Target = (Branch, Option<PeerId>);
 
 /// Names an expulsion by whom it expels, so that two of the same peer are one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct ExpulsionId([u8; 16]);
 
 struct Verified {
     id: ExpulsionId,
     maker: Lineage,
-    invite: PeerId,
-    by: PeerId,
-    signature: Signature,
+    /// The branches that its signer is in, from the founder down.
+    signer: Vec<Branch>,
+    weight: usize,
+    signed: Expulsion,
 }
 
 #[derive(Default)]
@@ -52,21 +55,14 @@ impl Expulsion {
 
     fn verify(&self, world: &World) -> Option<(Target, Verified)> {
         let Self { invite, guest, by, signature, .. } = *self;
-        let maker = self.maker.verify(world).filter(|maker| maker.passes_through(by))?;
+        let maker = self.maker.verify(world)?;
         let target = (maker.branch_of(invite), guest);
         let id = ExpulsionId(*Hash::of(&encode(&target)).0.first_chunk()?);
-        by.signed(PURPOSE, &encode(&target), &signature)
-            .then_some((target, Verified { id, maker, invite, by, signature }))
-    }
-}
-
-impl Verified {
-    /// The signer's lineage, from the founder down.
-    fn signers_branches(&self) -> Vec<Branch> {
-        let signer = self.maker.ancestry().filter(|lineage| lineage.peer() == self.by).last();
-        let mut branches: Vec<_> = signer.into_iter().flat_map(Lineage::branches).collect();
-        branches.reverse();
-        branches
+        let signer = maker.ancestry().filter(|lineage| lineage.peer() == by).last()?;
+        let mut signer: Vec<_> = signer.branches().collect();
+        signer.reverse();
+        let verified = Verified { id, maker, signer, weight: encoded_len(self).max(SHARE), signed: self.clone() };
+        by.signed(PURPOSE, &encode(&target), &signature).then_some((target, verified))
     }
 }
 
@@ -78,7 +74,7 @@ impl Expulsions {
     }
 
     pub fn expeller_of_guest(&self, branch: Branch, guest: PeerId) -> Option<PeerId> {
-        self.all.get(&(branch, None)).or(self.all.get(&(branch, Some(guest)))).map(|it| it.by)
+        self.all.get(&(branch, None)).or(self.all.get(&(branch, Some(guest)))).map(|it| it.signed.by)
     }
 
     /// Whether anybody who came by this invite has been expelled. It admits no more then, since that peer has its code.
@@ -97,15 +93,14 @@ impl Expulsions {
         ids
     }
 
+    /// Those of the branches that have signed least come first, so that a flood holds up only itself.
+    pub fn in_turn(&self) -> impl Iterator<Item = (ExpulsionId, &Expulsion)> {
+        self.ranked().into_iter().map(|target| &self.all[&target]).map(|it| (it.id, &it.signed))
+    }
+
     /// `known` is in order.
     pub fn except(&self, known: &[ExpulsionId]) -> impl Iterator<Item = Expulsion> {
-        self.all.iter().filter(|(_, it)| known.binary_search(&it.id).is_err()).map(|(&(_, guest), it)| Expulsion {
-            maker: it.maker.chain(),
-            invite: it.invite,
-            guest,
-            by: it.by,
-            signature: it.signature,
-        })
+        self.in_turn().filter(|(id, _)| known.binary_search(id).is_err()).map(|(_, it)| it.clone())
     }
 
     /// Returns those that are new. It stops at a forgery, so a sender's signatures are checked in vain only once.
@@ -121,27 +116,27 @@ impl Expulsions {
         };
         let moot: Vec<_> = self.all.iter().filter(|(target, it)| is_moot(target, it)).map(|(it, _)| *it).collect();
         moot.iter().for_each(|target| _ = self.all.remove(target));
-        while self.all.len() > MAX_EXPULSIONS {
-            self.drop_one();
+        while self.all.values().map(|it| it.weight).sum::<usize>() > MAX_EXPULSIONS * SHARE {
+            self.ranked().pop().inspect(|target| _ = self.all.remove(target));
         }
         self.digest = self.digest.map(|_| Hash::of(&encode(&self.ids())));
         self.except(&before).collect()
     }
 
-    /// Goes down the tree of signers, always into the part that has signed the most. So a peer that signs without end, with
-    /// any number of keys, pushes out only its own.
-    fn drop_one(&mut self) {
-        let mut suspects: Vec<_> = self.all.iter().map(|(target, it)| (it.signers_branches(), *target)).collect();
-        for depth in 0.. {
-            let mut counts = BTreeMap::<Option<Branch>, usize>::new();
-            suspects.iter().for_each(|(path, _)| *counts.entry(path.get(depth).copied()).or_default() += 1);
-            let heaviest = counts.into_iter().max_by_key(|&(_, count)| count).and_then(|(branch, _)| branch);
-            suspects.retain(|(path, _)| path.get(depth).copied() == heaviest);
-            if heaviest.is_none() {
-                break;
-            }
+    /// By how much has been signed in each branch that the signer is in, from the founder down, and then by the signer.
+    /// The last is the one to drop. So a peer that signs without end, with any number of keys, pushes out only its own.
+    fn ranked(&self) -> Vec<Target> {
+        let (mut of_branch, mut of_signer) = (Map::<Branch, usize>::default(), Map::<_, usize>::default());
+        for it in self.all.values() {
+            it.signer.iter().for_each(|branch| *of_branch.entry(*branch).or_default() += it.weight);
+            *of_signer.entry(it.signed.by).or_default() += it.weight;
         }
-        suspects.last().inspect(|(_, target)| _ = self.all.remove(target));
+        let mut targets: Vec<_> = self.all.keys().copied().collect();
+        targets.sort_by_cached_key(|target| {
+            let Verified { signer, signed, .. } = &self.all[target];
+            Vec::from_iter(signer.iter().map(|branch| of_branch[branch]).chain([of_signer[&signed.by]]))
+        });
+        targets
     }
 }
 
@@ -220,5 +215,26 @@ mod tests {
         assert!([&[6][..], &[1, 7]].iter().all(|peers| set.expeller(&family.line(peers)).is_some()));
         set.merge(&family.0, &[family.expel(1, &[1, 2])]);
         assert_eq!(set.ids().len(), 3);
+    }
+
+    #[test]
+    fn a_guest_of_a_shared_invite_does_not_push_out_what_a_fellow_guest_signed() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let guests = Vec::from_iter(10..30);
+        set.merge(&family.0, &Vec::from_iter(guests.iter().map(|&guest| family.expel(1, &[1, guest]))));
+        let (spammer, key) = (family.line(&[2]), identity(2));
+        let spam = (0..2 * MAX_EXPULSIONS as u32).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
+        set.merge(&family.0, &Vec::from_iter(spam));
+        assert!(guests.iter().all(|&guest| set.expeller(&family.line(&[1, guest])).is_some()));
+    }
+
+    #[test]
+    fn long_lineages_take_no_more_room_and_are_passed_on_last() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let (spammer, key) = (family.line(&Vec::from_iter(1..60)), identity(59));
+        let spam = (0..100).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
+        set.merge(&family.0, &Vec::from_iter(spam.chain([family.expel(1, &[1, 70])])));
+        let kept = Vec::from_iter(set.except(&[]));
+        assert!(encoded_len(&kept) < 1 << 20 && kept[0].by == identity(1).id());
     }
 }

@@ -1,0 +1,93 @@
+//! The news of an expulsion, against peers that would hold it up or drown it.
+
+use api::{Reply, Request};
+use driftmoor_sim::{Sim, Verdict};
+use stage::{FOUNDER, PeerNo};
+use wire::{Blob, CellId, Hash, Identity, Lane, Lineage, MAX_DEPTH, Packet, PeerId};
+
+use crate::telling::{Telling, secs};
+
+/// `Frame::Message`, and `Message::Admission`.
+const ADMISSION_TALK: (u8, u8) = (0, 15);
+
+fn expel(sim: &mut Sim, by: PeerNo, guest: PeerNo) -> Lineage {
+    let lineage = sim.lineage(guest).unwrap();
+    let (maker, invite, guest) = (lineage.inviter().unwrap().peer(), lineage.branch().unwrap(), Some(lineage.peer()));
+    assert!(matches!(sim.ask(by, |tag| Request::Expel { tag, maker, invite, guest }), Reply::Invitations { .. }));
+    lineage
+}
+
+fn knows(sim: &Sim, peer: PeerNo, expelled: &Lineage) -> bool {
+    sim.peer(peer).is_some_and(|peer| peer.knows_of_expulsion(expelled))
+}
+
+#[test]
+fn an_expelled_peer_cannot_keep_the_news_from_a_friend_who_was_offline() {
+    for seed in 1..=3 {
+        let mut sim = Sim::story(&format!("seed = {seed}\npeers.online = 14"));
+        let (rogue, friend) = (PeerNo(13), PeerNo(5));
+        sim.leave(friend);
+        let expelled = expel(&mut sim, FOUNDER, rogue);
+        sim.run_for(secs(20));
+        sim.intercept(move |_, from, _, packet| {
+            if from == rogue && peer::hostile::tells_of_expulsions(&packet.head) {
+                Verdict::Drop
+            } else {
+                Verdict::Pass
+            }
+        });
+
+        sim.restart(friend);
+        let (began, digest) = (sim.now(), wire::encode(&(ADMISSION_TALK, 2u8, Some(Hash([1; 32])))));
+        while !knows(&sim, friend, &expelled) {
+            assert!(sim.now() - began < secs(10), "the friend has not heard");
+            sim.inject(rogue, friend, Packet { lane: Lane::Prompt, head: digest.clone(), body: Blob::default() });
+            sim.run_for(secs(201) / 1000);
+        }
+    }
+}
+
+/// One peer's expulsions of nobody. A full set drops its highest, so in this order each is news.
+fn spam(sim: &Sim, spammer: PeerNo, depth: usize, count: u32) -> Vec<Packet> {
+    let (me, key) = (sim.population().identity(spammer), Identity::from_secret([1; 32]));
+    // It invites itself over and over, which costs no work.
+    let mut maker = sim.lineage(spammer).unwrap();
+    while maker.depth() < depth {
+        maker = maker.admit(sim.population().world(), maker.grant(&me, key.id()), &key, me.id()).unwrap();
+    }
+    let mut invites: Vec<_> = (0..count).map(|number| PeerId(Hash::of(&number.to_le_bytes()).0)).collect();
+    invites.sort_by_key(|&invite| std::cmp::Reverse(maker.branch_of(invite)));
+    let sign = |&invite: &PeerId| {
+        let signature = me.sign("driftmoor expulsion", &wire::encode(&(maker.branch_of(invite), None::<PeerId>)));
+        (maker.chain(), invite, None::<PeerId>, me.id(), signature)
+    };
+    let as_news = |invites: &[PeerId]| {
+        let head = wire::encode(&(ADMISSION_TALK, 4u8, Vec::from_iter(invites.iter().map(sign)), true));
+        Packet { lane: Lane::Bulk, head, body: Blob::default() }
+    };
+    invites.chunks(count as usize / 200).map(as_news).collect()
+}
+
+#[test]
+fn a_flood_of_expulsions_fills_no_uplink_or_disk_and_holds_up_no_true_one() {
+    for (depth, count) in [(MAX_DEPTH, 200), (0, 1400)] {
+        let mut sim = Sim::story("peers.online = 10\nworld.cells_per_peer = 1");
+        let (spammer, rogue) = (PeerNo(9), PeerNo(8));
+        let others = sim.all_but(&[spammer, rogue]);
+        let sent = |sim: &Sim| others.iter().map(|&it| sim.peer(it).unwrap().usage().bytes_sent).sum::<u64>();
+        let (began, before, mut expelled) = (sim.now(), sent(&sim), None);
+        for (number, packet) in spam(&sim, spammer, depth, count).into_iter().enumerate() {
+            sim.inject(spammer, PeerNo(3), packet);
+            sim.run_for(secs(1) / 10);
+            if number == 120 {
+                expelled = Some(expel(&mut sim, FOUNDER, rogue));
+            }
+        }
+        let kbit = (sent(&sim) - before) * 8 / (sim.now() - began).as_millis() as u64 / others.len() as u64;
+        let records = sim.shelf(PeerNo(3), CellId(u32::MAX));
+        let largest = records.iter().map(|(_, value)| value.len()).max().unwrap();
+        println!("each peer sends {kbit} kbit/s, and the largest record has {largest} bytes");
+        assert!(kbit < 500 && largest < 1 << 20);
+        assert!(others.iter().all(|peer| knows(&sim, *peer, expelled.as_ref().unwrap())));
+    }
+}
