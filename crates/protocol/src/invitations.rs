@@ -43,6 +43,8 @@ pub struct Guest {
     /// Of its own choosing, so two may have the same.
     pub name: Option<String>,
     pub expelled_by: Option<PeerId>,
+    /// Whether its key now plays under another invite. Null if this peer has not met it lately.
+    pub has_moved: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS, thiserror::Error)]

@@ -1,12 +1,12 @@
 //! `driftmoor invite`, `invites`, `withdraw` and `expel`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join_all;
+use anyhow::{Result, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
 use protocol::{Guest, Invitation, InviteOptions, Rejection};
 use wire::{Invite, PeerId};
 
@@ -99,32 +99,65 @@ impl Command {
             }
             Self::Withdraw { invite, top } => {
                 let tree = below(top).await?;
-                let (invitation, _) = tree.find(&invite, false)?;
+                let (invitation, _) = tree.find(&invite, false)?[0];
                 client.withdraw(invitation).await?;
                 Ok(format!("Invite {:.8} admits nobody more. Those who came by it stay.", invitation.id.0))
             }
-            Self::Expel { who, yes, top } => {
-                let tree = below(top).await?;
-                let (invitation, guest) = tree.find(&who, true)?;
-                ensure!(invitation.is_below_you, "only whoever invited them can expel them, or somebody above");
-                let first = invitation.guests.iter().filter(|it| guest.is_none_or(|guest| guest == it.peer));
-                let gone = tree.with_all_below(first.collect());
-                let names =
-                    if gone.is_empty() { "nobody so far".into() } else { list(gone.iter().map(|it| named(it))) };
-                let mut sheet = Sheet::default();
-                if yes {
-                    client.expel(invitation, guest).await?;
-                    sheet.line(&format!("Expelled: {names}. Invite {:.8} is closed.", invitation.id.0));
-                    sheet.line("Keep this peer online for a minute, so that the others hear of it.");
-                } else {
-                    sheet.line(&format!("This would expel {names}, and close invite {:.8}.", invitation.id.0));
-                    sheet.line("It cannot be undone, though anybody can invite them anew. To do it, add --yes.");
-                }
-                tree.gap().inspect(|gap| sheet.line(gap));
-                Ok(sheet.0)
-            }
+            Self::Expel { who, yes, top } => expel(client, &below(top).await?, &who, yes).await,
         }
     }
+}
+
+async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<String> {
+    let mut targets = tree.find(who, true)?;
+    targets.retain(|(invite, _)| invite.is_below_you);
+    ensure!(!targets.is_empty(), "only whoever invited them can expel them, or somebody above");
+    let places = tree.places_below(&targets);
+    let (mut gone, mut staying) = (Vec::new(), Vec::new());
+    let stayers = stayers(client, &places).await?;
+    for (_, guest) in &places {
+        let names = if stayers.contains(&guest.peer) { &mut staying } else { &mut gone };
+        names.extend(Some(named(guest)).filter(|name| !names.contains(name)));
+    }
+    let gone = if gone.is_empty() { "nobody so far".into() } else { list(gone) };
+    let invites = list(targets.iter().map(|(invite, _)| format!("{:.8}", invite.id.0)));
+    let mut sheet = Sheet::default();
+    if yes {
+        let asked = join_all(targets.iter().map(|&(invite, guest)| client.expel(invite, guest))).await;
+        asked.into_iter().try_for_each(|done| done.map(drop))?;
+        if let Some(guest) = targets[0].1.filter(|guest| stayers.contains(guest)) {
+            bail!(
+                "invite {invites} is closed, but player {guest:.8} also came by one that is not below you, and plays on \
+                 if it uses that. See `driftmoor invites --all`"
+            );
+        }
+        sheet.line(&format!("Expelled: {gone}. Invite {invites} is closed."));
+        sheet.line("Keep this peer online for a minute, so that the others hear of it.");
+    } else {
+        sheet.line(&format!("This would expel {gone}, and close invite {invites}."));
+        sheet.line("It cannot be undone, though anybody can invite them anew. To do it, add --yes.");
+    }
+    if !staying.is_empty() {
+        sheet.line(&format!("Not expelled, having also come by another invite: {}.", list(staying)));
+    }
+    tree.gap().inspect(|gap| sheet.line(gap));
+    Ok(sheet.0)
+}
+
+/// Those who can play on when they have lost these places.
+async fn stayers(client: &Client, places: &[(&Invitation, &Guest)]) -> Result<Vec<PeerId>> {
+    let said = |has_moved| places.iter().filter(move |(_, it)| it.has_moved == has_moved).map(|(_, it)| it.peer);
+    let mut stayers: Vec<_> = said(Some(true)).filter(|peer| !said(Some(false)).any(|it| it == *peer)).collect();
+    if said(None).next().is_some()
+        && let Some(founder) = client.status().await?.lineage.first()
+    {
+        for invite in Tree::below(client, founder.peer).await?.invites.values().flatten() {
+            let is_lost = |peer| places.iter().any(|(it, guest)| (it.id, guest.peer) == (invite.id, peer));
+            let kept = invite.guests.iter().filter(|it| it.expelled_by.is_none() && !is_lost(it.peer));
+            stayers.extend(kept.map(|it| it.peer).filter(|peer| said(None).any(|it| it == *peer)));
+        }
+    }
+    Ok(stayers)
 }
 
 /// The invites of one player, and of everybody below.
@@ -159,8 +192,8 @@ impl Tree {
         self.invites.get(&maker).map_or(&[], Vec::as_slice)
     }
 
-    /// The one invite that `words` mean, or `with_players`, the one guest.
-    fn find(&self, words: &str, with_players: bool) -> Result<(&Invitation, Option<PeerId>)> {
+    /// The one invite that `words` mean, or `with_players`, the one guest with each invite that it came by.
+    fn find(&self, words: &str, with_players: bool) -> Result<Vec<(&Invitation, Option<PeerId>)>> {
         let code = words.parse::<Invite>().ok().map(|invite| invite.code.id());
         let begins = |hex: String| words.len() >= 4 && hex.starts_with(words);
         let mut found = Vec::new();
@@ -173,24 +206,32 @@ impl Tree {
             let is_pasted = code.is_some() && invite.code == code;
             found.extend(((is_it || is_pasted) && found.len() == before).then_some((invite, None)));
         }
-        if found.len() > 1 {
-            let ids = found.iter().map(|(invite, guest)| guest.map_or(invite.id.0, |guest| wire::Hash(guest.0)));
-            bail!("that could mean any of {}. Use one of those", list(ids.map(|id| format!("{id:.8}"))));
+        let ids = found.iter().map(|(invite, guest)| guest.map_or(invite.id.0, |guest| wire::Hash(guest.0)));
+        let ids = BTreeSet::from_iter(ids);
+        if ids.len() > 1 {
+            bail!("that could mean any of {}. Use one of those", list(ids.iter().map(|id| format!("{id:.8}"))));
         }
         let advice = self.gap().unwrap_or("See `driftmoor invites`.");
-        found.pop().with_context(|| format!("there is no such invite or player below you. {advice}"))
+        ensure!(!found.is_empty(), "there is no such invite or player below you. {advice}");
+        Ok(found)
     }
 
-    fn with_all_below<'a>(&'a self, mut guests: Vec<&'a Guest>) -> Vec<&'a Guest> {
+    /// The guests that these name and all whom they invited, each with the invite that it came by.
+    fn places_below<'a>(&'a self, targets: &[(&'a Invitation, Option<PeerId>)]) -> Vec<(&'a Invitation, &'a Guest)> {
+        let of = |invite: &'a Invitation| invite.guests.iter().map(move |guest| (invite, guest));
+        let named =
+            |&(invite, who): &(_, Option<_>)| of(invite).filter(move |it| who.is_none_or(|who| who == it.1.peer));
+        let mut places: Vec<_> = targets.iter().flat_map(named).collect();
         let mut next = 0;
-        while let Some(maker) = guests.get(next).map(|guest| guest.peer) {
-            for guest in self.of(maker).iter().flat_map(|it| &it.guests) {
-                guests.extend(Some(guest).filter(|guest| guests.iter().all(|other| other.peer != guest.peer)));
+        while let Some(maker) = places.get(next).map(|(_, guest)| guest.peer) {
+            for (invite, guest) in self.of(maker).iter().filter(|invite| invite.is_below_you).flat_map(of) {
+                let is_new = places.iter().all(|(it, other)| (it.id, other.peer) != (invite.id, guest.peer));
+                places.extend(is_new.then_some((invite, guest)));
             }
             next += 1;
         }
-        guests.retain(|guest| guest.expelled_by.is_none());
-        guests
+        places.retain(|(_, guest)| guest.expelled_by.is_none());
+        places
     }
 
     /// A key that has been invited twice is `drawn` with its invites only once.

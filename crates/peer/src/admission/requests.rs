@@ -203,9 +203,13 @@ impl Peer {
                 (Task::Withdraw(..), _) => {}
                 (_, recorded) => {
                     // An only guest goes with its whole invite, and so with any key that it has yet to bring.
-                    let guest = guest.filter(|_| recorded.is_none() || invite.guests.len() > 1);
-                    let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, &invite.maker, invite.key, guest));
+                    let whom = guest.filter(|_| recorded.is_none() || invite.guests.len() > 1);
+                    let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, &invite.maker, invite.key, whom));
                     self.on_expulsions(me, &[expulsion], true);
+                    if let Some((Err(message), (client, tag))) = guest.map(|it| self.follow(it)).zip(request.asker) {
+                        self.env.disk.wait(Waiter::Reply(client, Box::new(Reply::Error { tag: Some(tag), message })));
+                        return false;
+                    }
                 }
             }
         }
@@ -215,6 +219,24 @@ impl Peer {
             self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
         }
         false
+    }
+
+    /// Expels a guest from the invite that it has moved to, if it has.
+    fn follow(&mut self, guest: PeerId) -> Result<(), String> {
+        let net = &self.env.net;
+        let Some(shown) = net.lineages.of(guest).filter(|_| net.lineages.is_admitted(guest)) else { return Ok(()) };
+        match shown.inviter().zip(shown.invite_key()) {
+            Some((maker, key)) if maker.passes_through(net.me.id) => {
+                let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, maker, key, Some(guest)));
+                self.on_expulsions(me, &[expulsion], true);
+                Ok(())
+            }
+            _ => Err(format!(
+                "player {guest:.8} has lost its place below you, with all whom it invited from there. But it plays on \
+                 by an invite that is not below you. Ask that invite's maker, player {:.8}, or somebody above",
+                shown.inviter().unwrap_or(shown).peer()
+            )),
+        }
     }
 
     /// A long invite, whose permit is in no cell yet. `None` if this peer cannot invite.
@@ -253,7 +275,8 @@ fn describe(env: &Env, friends: &Friends, id: Branch, Found { maker, guests, rec
     let guest = |peer| {
         let came_as = recorded.and_then(|it| it.guests.iter().find(|(guest, _)| *guest == peer)).map(|it| it.1.clone());
         let name = friends.get(peer).name.or(came_as).filter(|name| !name.is_empty());
-        Guest { peer, name, expelled_by: above.or(expulsions.expeller_of_guest(id, peer)) }
+        let has_moved = net.lineages.of(peer).map(|it| it.branch() != Some(id) && net.lineages.is_admitted(peer));
+        Guest { peer, name, expelled_by: above.or(expulsions.expeller_of_guest(id, peer)), has_moved }
     };
     let Terms { uses, expires, label } = recorded.map(|it| it.stub.terms.clone()).unwrap_or_default();
     let closed = (above.is_some() || expulsions.closes(id)).then_some(protocol::Rejection::Expelled);
