@@ -1,6 +1,6 @@
 /** Both pages find their peer at their own origin, and their secrets in the address that the peer printed. */
 
-import { Client, Sight } from "@driftmoor/client";
+import { Client, openProven, Sight } from "@driftmoor/client";
 
 // Taken out of the address bar, where a screenshot would show them, and kept for reloads and for the other page.
 const given = new URLSearchParams(location.hash.slice(1));
@@ -20,5 +20,5 @@ export function connect(): Client {
   // Unless the player has been told that the island was set back, and to reload.
   const seen = () => (sight.waiting === "set_back" ? [] : sight.positions());
   addEventListener("pagehide", () => sessionStorage.setItem(`seen ${token}`, JSON.stringify(seen())));
-  return new Client({ sight, open: () => new WebSocket(`ws://${location.host}/api?token=${token}`) });
+  return new Client({ sight, open: () => openProven(`ws://${location.host}/api?token=${token}`) });
 }

@@ -1,6 +1,7 @@
 /** A peer that says only what a test tells it to, for what real ones will not do on cue. It serves the built page. */
 
 import { execFileSync } from "node:child_process";
+import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import type { Server } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -37,6 +38,7 @@ export class Puppet {
   readonly waiting: Status["waiting"] = [];
   private readonly sight = new Sight();
   private readonly sockets: WebSocketServer;
+  private readonly proven = new WeakSet<object>();
 
   /** What is seen from afar, by cell. Under null is the mailbox. */
   readonly afar = new Map<number | null, Partial<Scene>>();
@@ -62,7 +64,11 @@ export class Puppet {
       mural: "",
       last_action: 0,
     };
-    this.sockets = new WebSocketServer({ server }).on("connection", (socket) => {
+    this.sockets = new WebSocketServer({ server }).on("connection", async (socket) => {
+      const proof = createHmac("sha256", "any").update(`peer ${socket.protocol} 0`).digest("hex");
+      socket.send(JSON.stringify({ challenge: "0", proof }));
+      await new Promise((resolve) => socket.once("message", resolve));
+      this.proven.add(socket);
       socket.send(
         JSON.stringify({ type: "hello", api: API_VERSION, player: ME, world: { ...WORLD, sandbox } } satisfies Reply),
       );
@@ -111,7 +117,7 @@ export class Puppet {
   }
 
   say(reply: Reply): void {
-    this.sockets.clients.forEach((socket) => socket.send(JSON.stringify(reply)));
+    this.sockets.clients.forEach((socket) => this.proven.has(socket) && socket.send(JSON.stringify(reply)));
   }
 
   commit(events: Event[], { tick = this.scene.tick, action = null as number | null } = {}): void {

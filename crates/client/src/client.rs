@@ -46,10 +46,10 @@ impl<D: Dialect> Client<D> {
     }
 
     pub async fn at(address: Address) -> Result<Self, Error> {
-        Self::start(Target::Fixed(address)).await
+        Self::start(Target::Fixed(address, None)).await
     }
 
-    async fn start(target: Target) -> Result<Self, Error> {
+    async fn start(mut target: Target) -> Result<Self, Error> {
         let connection = target.open::<D>().await?;
         let (player, world) = (connection.player, connection.world);
         let (commands, inbox) = mpsc::channel(QUEUE);

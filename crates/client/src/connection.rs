@@ -8,10 +8,11 @@ use protocol::{API_VERSION, Dialect, Reply, ReplyIn, RequestIn, WorldInfo};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::http::StatusCode;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_tungstenite::tungstenite::{self, ClientRequestBuilder, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 use wire::PlayerId;
 
+use crate::proof::{self, CHALLENGE, Challenges, Side};
 use crate::{Address, Error};
 
 /// The library clears this much before every read, and most replies are a few hundred bytes.
@@ -34,16 +35,24 @@ pub struct Replies<D>(SplitStream<Socket>, PhantomData<D>);
 impl<D: Dialect> Connection<D> {
     /// Has no time limit of its own: a paused peer accepts the connection and says nothing.
     pub async fn open(address: &Address) -> Result<Self, Error> {
+        Self::reopen(address, &mut None).await
+    }
+
+    /// `port` is where the peer said that it listens, when it was first met at this address.
+    pub(crate) async fn reopen(address: &Address, port: &mut Option<u16>) -> Result<Self, Error> {
         let stream = TcpStream::connect(address.http).await.map_err(Error::NotRunning)?;
         stream.set_nodelay(true).map_err(lost)?;
         let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
-        let socket = match client_async_with_config(address.to_string(), stream, Some(config)).await {
+        let (url, challenge) = (format!("ws://{}/api", address.http), format!("{CHALLENGE}{}", proof::draw()));
+        let request = ClientRequestBuilder::new(url.parse().map_err(lost)?).with_sub_protocol(&challenge);
+        let mut socket = match client_async_with_config(request, stream, Some(config)).await {
             Ok((socket, _)) => socket,
             Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => {
                 return Err(Error::BadToken);
             }
             Err(error) => return Err(lost(error)),
         };
+        exchange_proofs(&mut socket, &address.token, &challenge, port).await?;
         let (sink, stream) = socket.split();
         let mut replies = Replies::<D>(stream, PhantomData);
         match replies.recv().await? {
@@ -73,6 +82,19 @@ impl<D: Dialect> Replies<D> {
             }
         }
     }
+}
+
+async fn exchange_proofs(socket: &mut Socket, token: &str, client: &str, port: &mut Option<u16>) -> Result<(), Error> {
+    let first = socket.next().await.ok_or_else(|| lost("the peer closed it"))?.map_err(lost)?;
+    let first: serde_json::Value = serde_json::from_slice(&first.into_data()).map_err(|_| Error::BadToken)?;
+    let (peer, proof) = first["challenge"].as_str().zip(first["proof"].as_str()).ok_or(Error::BadToken)?;
+    let challenges = Challenges { client, peer };
+    let said = challenges.peers_port().filter(|_| challenges.is_proven(token, Side::Peer, proof));
+    if said.is_none_or(|said| said != *port.get_or_insert(said)) {
+        return Err(Error::BadToken);
+    }
+    let answer = serde_json::json!({ "proof": challenges.prove(token, Side::Client) });
+    socket.send(Message::text(answer.to_string())).await.map_err(lost)
 }
 
 fn lost(why: impl ToString) -> Error {

@@ -18,6 +18,7 @@
 mod address;
 mod client;
 mod connection;
+pub mod proof;
 mod session;
 mod sight;
 
@@ -37,7 +38,7 @@ pub enum Error {
     #[error("the peer is not running ({0}). Start it with `driftmoor run`")]
     NotRunning(std::io::Error),
     #[error(
-        "the peer at this address refuses the token, so it is another folder's. Start this one with `driftmoor run`"
+        "whatever listens at this address does not have the token, so it is not this folder's peer. Start that with `driftmoor run`"
     )]
     BadToken,
     #[error("the peer speaks version {0} of the client API, and this program {ours}. Use the same release", ours = protocol::API_VERSION)]

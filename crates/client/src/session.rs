@@ -23,16 +23,17 @@ const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 pub enum Target {
     /// Read afresh at each attempt, since the peer may come back on another port.
     Folder(PathBuf),
-    Fixed(Address),
+    /// With the peer's own port, once it has said it. A tunnel's may differ.
+    Fixed(Address, Option<u16>),
 }
 
 impl Target {
-    pub async fn open<D: Dialect>(&self) -> Result<Connection<D>, Error> {
-        let address = match self {
-            Self::Folder(folder) => Address::in_folder(folder)?,
-            Self::Fixed(address) => address.clone(),
+    pub async fn open<D: Dialect>(&mut self) -> Result<Connection<D>, Error> {
+        let (address, port) = match self {
+            Self::Folder(folder) => (Address::in_folder(folder)?, &mut None),
+            Self::Fixed(address, port) => (address.clone(), port),
         };
-        timeout(HELLO_WITHIN, Connection::open(&address)).await.map_err(|_| Error::TimedOut)?
+        timeout(HELLO_WITHIN, Connection::reopen(&address, port)).await.map_err(|_| Error::TimedOut)?
     }
 }
 

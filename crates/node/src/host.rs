@@ -85,8 +85,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     if is_founding {
         profile.world = profile.world.founded_by(identity.id());
     }
-    // The same after a restart, so that an open page can reconnect.
-    let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", &identity.secret())));
+    // The same after a restart, so that an open page can reconnect. It opens no other world in which the key plays.
+    let secret = [identity.secret(), profile.world.id().0];
+    let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", secret.as_flattened())));
     let address = Address { http, token };
 
     let (mail, mailbox) = mail::mailbox();
@@ -164,7 +165,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     tokio::spawn(async move {
         // Whoever gets an answer may take it that the folder holds a world.
         let _ = has_world.wait_for(|has_world| *has_world).await;
-        http::serve(app, listener, address.token, mail).await
+        http::serve(app, listener, address, mail).await
     });
     let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log };
     let ended = tokio::select! {

@@ -18,7 +18,7 @@ mod windows;
 
 use std::fs::File;
 use std::io;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -197,6 +197,13 @@ impl StopRequests {
     pub async fn next(&mut self) -> Stop {
         self.0.next().await
     }
+}
+
+/// Whether the far end of a TCP connection over loopback is known to belong to another user, and not to the system.
+///
+/// Only Linux says. Elsewhere, other users cannot read the address that [`open_in_browser`] gives to the default browser.
+pub fn is_another_users(far_end: SocketAddr, own_end: SocketAddr) -> bool {
+    system::is_another_users(far_end, own_end)
 }
 
 /// Opens a page in the program that `BROWSER` names, or else in the user's default browser.

@@ -13,6 +13,7 @@ export * from "./homestead";
 export * from "./island";
 export * from "./labour";
 export * from "./logbook";
+export { openProven } from "./proof";
 export * from "./satchel";
 export * from "./shore";
 export { Sight } from "./sight";

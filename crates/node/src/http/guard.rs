@@ -1,13 +1,14 @@
 //! Keeping out other users of this machine, and other pages in the player's browser.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
+use axum::extract::ws::{Message, WebSocket};
 use axum::http::uri::Authority;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use client::proof::{CHALLENGE, Challenges, Side};
 
 type Verdict = Result<Response, (StatusCode, &'static str)>;
 
@@ -23,13 +24,25 @@ pub async fn same_origin(request: Request, next: Next) -> Verdict {
 }
 
 /// The token is in the query because a browser cannot give a WebSocket any header.
-pub async fn token(State(token): State<Arc<str>>, request: Request, next: Next) -> Verdict {
-    let given = request.uri().query().unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("token="));
+pub fn has_token(uri: &Uri, token: &str) -> bool {
+    let given = uri.query().unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("token="));
     // Comparing hashes takes the same time however much of the token is right.
-    if given.map(|given| blake3::hash(given.as_bytes())) != Some(blake3::hash(token.as_bytes())) {
-        return Err((StatusCode::UNAUTHORIZED, "Use the address in api.url, in the peer's data folder.\n"));
-    }
-    Ok(next.run(request).await)
+    given.map(|given| blake3::hash(given.as_bytes())) == Some(blake3::hash(token.as_bytes()))
+}
+
+/// The subprotocol of a caller that wants this peer to prove itself first.
+pub fn challenge(headers: &HeaderMap) -> Option<String> {
+    let asked = headers.get(header::SEC_WEBSOCKET_PROTOCOL)?.to_str().ok()?;
+    asked.starts_with(CHALLENGE).then(|| asked.to_owned())
+}
+
+/// `Some` if the caller has the token too.
+pub async fn exchange_proofs(socket: &mut WebSocket, token: &str, client: &str, port: u16) -> Option<()> {
+    let challenges = Challenges { client, peer: &format!("{port}-{}", client::proof::draw()) };
+    let proof = serde_json::json!({ "challenge": challenges.peer, "proof": challenges.prove(token, Side::Peer) });
+    socket.send(Message::text(proof.to_string())).await.ok()?;
+    let answer: serde_json::Value = serde_json::from_str(socket.recv().await?.ok()?.to_text().ok()?).ok()?;
+    challenges.is_proven(token, Side::Client, answer["proof"].as_str()?).then_some(())
 }
 
 fn is_loopback(host: &str) -> bool {

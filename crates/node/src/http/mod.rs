@@ -3,6 +3,7 @@
 mod clients;
 pub mod guard;
 mod health;
+pub mod listener;
 pub mod page;
 mod socket;
 
@@ -10,25 +11,26 @@ use std::sync::Arc;
 
 use axum::http::Uri;
 use axum::routing::get;
-use axum::serve::ListenerExt;
-use axum::{Router, middleware};
+use axum::{Extension, Router, middleware};
+use client::Address;
 use clients::Clients;
+use listener::{Caller, Listener};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
 use crate::App;
 use crate::mail::Mail;
 
-pub async fn serve(app: App, listener: TcpListener, token: String, mail: mpsc::Sender<Mail>) {
+pub async fn serve(app: App, listener: TcpListener, Address { http, token }: Address, mail: mpsc::Sender<Mail>) {
     let router = Router::new()
-        .route("/api", get(socket::upgrade).layer(middleware::from_fn_with_state(token.into(), guard::token)))
+        .route("/api", get(socket::upgrade).layer(Extension(Arc::<str>::from(token))))
         .route("/healthz", get(health::healthz))
         .route("/metrics", get(health::metrics))
         .fallback(async move |uri: Uri| page::respond(app, uri.path()))
         .layer(middleware::from_fn(guard::same_origin))
         .with_state(Arc::new(Clients::new(app, mail)));
-    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
-    if let Err(error) = axum::serve(listener, router).await {
+    let service = router.into_make_service_with_connect_info::<Caller>();
+    if let Err(error) = axum::serve(Listener::new(listener, http), service).await {
         tracing::error!(%error, "the client API has stopped; restart this peer to play again");
     }
 }

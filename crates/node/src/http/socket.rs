@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::Extension;
+use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::http::StatusCode;
-use axum::response::Response;
+use axum::extract::{ConnectInfo, State};
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use protocol::Reply;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::clients::{Clients, Visit};
+use super::guard;
+use super::listener::Caller;
 use crate::Json;
 use crate::mail::Queued;
 
@@ -20,17 +24,44 @@ const MAX_REQUEST: usize = 256 << 10;
 /// The library clears this much before every read, and most requests are under a hundred bytes.
 const READ_BUFFER: usize = 4 << 10;
 
-pub async fn upgrade(State(clients): State<Arc<Clients>>, upgrade: WebSocketUpgrade) -> Result<Response, StatusCode> {
-    let (visit, replies) = clients.admit().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    let upgrade = upgrade.max_message_size(MAX_REQUEST).max_frame_size(MAX_REQUEST).read_buffer_size(READ_BUFFER);
-    Ok(upgrade.on_upgrade(async move |socket| {
-        let (sink, stream) = socket.split();
-        tokio::select! {
-            _ = write(sink, replies) => {}
-            () = read(stream, &visit, clients.app.json) => {}
-            () = visit.outbox.overflowed() => tracing::warn!("disconnected a client that did not read its replies"),
+pub async fn upgrade(
+    State(clients): State<Arc<Clients>>,
+    Extension(token): Extension<Arc<str>>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    (uri, headers): (Uri, HeaderMap),
+    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+) -> Response {
+    let challenge = guard::challenge(&headers);
+    if challenge.is_none() && !guard::has_token(&uri, &token) {
+        return (StatusCode::UNAUTHORIZED, "Use the address in api.url, in the peer's data folder.\n").into_response();
+    }
+    let upgrade = match upgrade {
+        Ok(upgrade) => upgrade.max_message_size(MAX_REQUEST).max_frame_size(MAX_REQUEST).read_buffer_size(READ_BUFFER),
+        Err(rejection) => return rejection.into_response(),
+    };
+    let Some(challenge) = challenge else {
+        caller.trust();
+        let Some(admitted) = clients.admit().await else { return StatusCode::SERVICE_UNAVAILABLE.into_response() };
+        return upgrade.on_upgrade(move |socket| talk(socket, admitted, clients.app.json));
+    };
+    upgrade.protocols([challenge.clone()]).on_upgrade(async move |mut socket| {
+        if guard::exchange_proofs(&mut socket, &token, &challenge, caller.called.port()).await.is_none() {
+            return;
         }
-    }))
+        caller.trust();
+        if let Some(admitted) = clients.admit().await {
+            talk(socket, admitted, clients.app.json).await
+        }
+    })
+}
+
+async fn talk(socket: WebSocket, (visit, replies): (Visit, UnboundedReceiver<Queued>), json: Json) {
+    let (sink, stream) = socket.split();
+    tokio::select! {
+        _ = write(sink, replies) => {}
+        () = read(stream, &visit, json) => {}
+        () = visit.outbox.overflowed() => tracing::warn!("disconnected a client that did not read its replies"),
+    }
 }
 
 async fn read(mut stream: SplitStream<WebSocket>, visit: &Visit, json: Json) {

@@ -2,7 +2,7 @@
 //!
 //! A browser is given an address on its command line, where other users of the machine can read it. So that address
 //! holds no token, but a *ticket* that can be traded for it once. A ticket is a file in the launcher's private folder,
-//! which lets a second start of the program issue one for the first.
+//! which lets a second start of the program issue one for the first. Where the system can tell, no other user may trade one.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -26,6 +26,10 @@ impl Access {
             }
         }
         Ok(Self { token: secret(), own: own.to_owned() })
+    }
+
+    pub fn has_issued(&self, ticket: &str) -> bool {
+        ticket_file(&self.own, ticket).exists()
     }
 
     pub fn redeem(&self, ticket: &str) -> Option<&str> {

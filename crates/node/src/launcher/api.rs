@@ -7,7 +7,7 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Path, Request, State};
+use axum::extract::{ConnectInfo, Path, Request, State};
 use axum::http::{StatusCode, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -20,6 +20,7 @@ use super::folders::{Number, Settings};
 use super::peers::Output;
 use super::worlds::{Listing, NewWorld};
 use super::{Launcher, PAGE};
+use crate::http::listener::Caller;
 use crate::http::{guard, page};
 
 type Shared = State<Arc<Launcher>>;
@@ -57,15 +58,29 @@ pub fn router(launcher: Arc<Launcher>) -> Router {
         .with_state(launcher)
 }
 
-async fn require_token(State(launcher): Shared, request: Request, next: Next) -> Result<Response, StatusCode> {
+async fn require_token(
+    State(launcher): Shared,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    request: Request,
+    next: Next,
+) -> Result<Response, StatusCode> {
     let token = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok()?.strip_prefix("Bearer "));
     if !token.is_some_and(|token| launcher.access.admits(token)) {
         return Err(StatusCode::UNAUTHORIZED);
     }
+    caller.trust();
     Ok(next.run(request).await)
 }
 
-async fn redeem(State(launcher): Shared, Json(ticket): Json<String>) -> Result<Json<String>, StatusCode> {
+async fn redeem(
+    State(launcher): Shared,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    Json(ticket): Json<String>,
+) -> Result<Json<String>, StatusCode> {
+    // Finding the user takes a while, so it is not done for a guess.
+    if !launcher.access.has_issued(&ticket) || caller.is_another_user() {
+        return Err(StatusCode::UNAUTHORIZED);
+    }
     launcher.access.redeem(&ticket).map(|token| Json(token.into())).ok_or(StatusCode::UNAUTHORIZED)
 }
 

@@ -29,6 +29,7 @@ use self::access::Access;
 use self::folders::Folders;
 use self::peers::Peers;
 use crate::cli::print;
+use crate::http::listener::{Caller, Listener};
 use crate::{App, sockets};
 
 /// The page that a game must have in order to have a launcher.
@@ -83,8 +84,8 @@ pub async fn run(app: App, dir: &Path, options: Options) -> Result<()> {
     print("Leave this running while you play. Quit on the page, or close this window, to hand over and leave.");
 
     let (close, closed) = oneshot::channel::<()>();
-    let server =
-        axum::serve(listener, api::router(launcher.clone())).with_graceful_shutdown(async { _ = closed.await });
+    let service = api::router(launcher.clone()).into_make_service_with_connect_info::<Caller>();
+    let server = axum::serve(Listener::new(listener, addr), service).with_graceful_shutdown(async { _ = closed.await });
     let server = tokio::spawn(server.into_future());
     tokio::select! { () = launcher.quit.notified() => {}, _ = stop_requests.next() => {} }
     drop(close);

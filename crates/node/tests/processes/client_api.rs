@@ -10,7 +10,8 @@ use rules::Action;
 use rustix::process::{Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::handshake::server;
+use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
 use wire::ActionId;
 
 use crate::Connection;
@@ -206,4 +207,92 @@ async fn a_client_gives_up_a_connection_that_has_gone_silent_without_ending() {
     silence.send(()).await.unwrap();
     drop(silence.reserve().await);
     crate::world::save(&client, rules::Action::Say { text: "through".into() }).await;
+}
+
+#[tokio::test]
+async fn whoever_holds_the_port_of_an_absent_peer_learns_no_token_and_is_not_believed() {
+    let mut world = World::of(1).await;
+    let address = Address::in_folder(&world.folder(0)).unwrap();
+    let (mut real, _) =
+        tokio_tungstenite::client_async(address.to_string(), TcpStream::connect(address.http).await.unwrap())
+            .await
+            .unwrap();
+    let hello = real.next().await.unwrap().unwrap();
+    world.kill(&[0]).await;
+
+    let (squatter, token) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), address.token);
+    let address = Address { http: squatter.local_addr().unwrap(), token: token.clone() };
+    let forged = Message::text(format!(r#"{{"challenge":"00","proof":"{}"}}"#, "0".repeat(64)));
+    for greeting in [hello, forged] {
+        let squat = async {
+            let mut heard = String::new();
+            let agree = |request: &server::Request, mut response: server::Response| {
+                heard = format!("{request:?}");
+                let name = "sec-websocket-protocol";
+                request.headers().get(name).inspect(|it| _ = response.headers_mut().insert(name, (*it).clone()));
+                Ok(response)
+            };
+            let stream = squatter.accept().await.unwrap().0;
+            let mut socket = tokio_tungstenite::accept_hdr_async(stream, agree).await.unwrap();
+            socket.send(greeting).await.unwrap();
+            (heard, socket.next().await.and_then(Result::ok))
+        };
+        let ((heard, more), is_believed) = tokio::join!(squat, async { Connection::open(&address).await.is_ok() });
+        assert!(!heard.contains(&token) && more.is_none() && !is_believed, "{heard} {more:?}");
+    }
+}
+
+#[tokio::test]
+async fn whoever_takes_the_old_port_of_a_peer_that_has_moved_cannot_pass_the_proofs_along() {
+    let mut world = World::of(1).await;
+    let address = Address::in_folder(&world.folder(0)).unwrap();
+    let old_port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let http = old_port.local_addr().unwrap();
+    let pass_along = async |to| {
+        let (mut client, mut peer) = (old_port.accept().await.unwrap().0, TcpStream::connect(to).await.unwrap());
+        let _ = tokio::io::copy_bidirectional(&mut client, &mut peer).await;
+    };
+    let _client = tokio::select! {
+        client = crate::Client::at(Address { http, ..address.clone() }) => client.unwrap(),
+        () = pass_along(address.http) => panic!("a tunnel is refused"),
+    };
+    world.kill(&[0]).await;
+    world.start(0, &["run", "--http", "127.0.0.1:0"]);
+    world.client(0).status().await.unwrap();
+    let moved = Address::in_folder(&world.folder(0)).unwrap().http;
+    for _ in 0..3 {
+        within("the client to hang up", pass_along(moved)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_caller_that_cannot_answer_the_peers_challenge_gets_no_hello() {
+    let world = World::of(1).await;
+    let http = Address::in_folder(&world.folder(0)).unwrap().http;
+    let request =
+        ClientRequestBuilder::new(format!("ws://{http}/api").parse().unwrap()).with_sub_protocol("challenge-0");
+    let (mut socket, _) =
+        tokio_tungstenite::client_async(request, TcpStream::connect(http).await.unwrap()).await.unwrap();
+    let peers_own_proof = socket.next().await.unwrap().unwrap();
+    socket.send(peers_own_proof).await.unwrap();
+    assert!(!matches!(within("the end", socket.next()).await, Some(Ok(Message::Text(_)))));
+}
+
+#[tokio::test]
+async fn idle_connections_are_closed_and_keep_no_player_out() {
+    let world = World::of(1).await;
+    let address = Address::in_folder(&world.folder(0)).unwrap();
+    let mut early = Connection::open(&address).await.unwrap();
+    let mut idle = Vec::new();
+    for _ in 0..150 {
+        idle.push(TcpStream::connect(address.http).await.unwrap());
+    }
+    let mut late = Connection::open(&address).await.unwrap();
+    for stream in &mut idle[..80] {
+        assert_eq!(within("the oldest to be closed", stream.read(&mut [0])).await.unwrap_or(0), 0);
+    }
+    for connection in [&mut early, &mut late] {
+        connection.requests.send(&Request::Status { tag: 1 }).await.unwrap();
+        within("a status", connection.replies.recv()).await.unwrap();
+    }
 }

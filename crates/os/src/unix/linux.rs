@@ -1,6 +1,6 @@
 use std::fs::File;
 use std::io;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -51,6 +51,27 @@ fn gateway_in(routes: &str) -> Option<Ipv4Addr> {
         }
         _ => None,
     })
+}
+
+pub fn is_another_users(far_end: SocketAddr, own_end: SocketAddr) -> bool {
+    // An IPv6 socket's mapped address ends in the same way.
+    let written = |addr| match addr {
+        SocketAddr::V4(addr) => format!("{:08X}:{:04X}", u32::from_ne_bytes(addr.ip().octets()), addr.port()),
+        SocketAddr::V6(addr) => format!(":{:04X}", addr.port()),
+    };
+    let (far_end, own_end, me) = (written(far_end), written(own_end), rustix::process::geteuid().as_raw());
+    let owner_in = |table| {
+        let owner = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+            [_, from, to, _, _, _, _, owner, ..] if from.ends_with(&far_end) && to.ends_with(&own_end) => {
+                owner.parse().ok()
+            }
+            _ => None,
+        };
+        std::fs::read_to_string(table).ok()?.lines().find_map(owner)
+    };
+    // A table that changes while it is read may skip a line.
+    let owner: Option<u32> = ["/proc/net/tcp", "/proc/net/tcp6"].repeat(3).into_iter().find_map(owner_in);
+    owner.is_some_and(|owner| owner != me && owner != 0)
 }
 
 pub fn open_in_browser(url: &str) -> io::Result<()> {

@@ -1,7 +1,7 @@
-use std::io;
+use std::io::{self, Write};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 pub fn sync_tree(dir: &Path) -> io::Result<()> {
@@ -40,6 +40,14 @@ pub fn default_gateway() -> Option<Ipv4Addr> {
     String::from_utf8_lossy(&route).lines().find_map(|line| line.trim().strip_prefix("gateway:")?.trim().parse().ok())
 }
 
+pub fn is_another_users(_: std::net::SocketAddr, _: std::net::SocketAddr) -> bool {
+    false
+}
+
+/// Every user can read the arguments of `open`, so the address goes through a pipe.
 pub fn open_in_browser(url: &str) -> io::Result<()> {
-    crate::start(Command::new("/usr/bin/open").arg(url))
+    let mut command = Command::new("/usr/bin/osascript");
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    child.stdin.take().map_or(Ok(()), |mut script| writeln!(script, "open location {url:?}"))?;
+    std::thread::Builder::new().spawn(move || child.wait()).map(drop)
 }

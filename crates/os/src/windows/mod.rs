@@ -99,6 +99,10 @@ fn change_console(stream: STD_HANDLE, change: fn(u32) -> u32) {
     }
 }
 
+pub fn is_another_users(_: std::net::SocketAddr, _: std::net::SocketAddr) -> bool {
+    false
+}
+
 pub fn open_in_browser(url: &str) -> io::Result<()> {
     let (verb, url) = (wide("open"), wide(url));
     // SAFETY: both strings end in a zero.
