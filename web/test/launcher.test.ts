@@ -128,6 +128,14 @@ class Machine {
     return { player: client.hello?.player, chat: view.chat.map((line) => line.text) };
   }
 
+  /** Asks what the page would. */
+  async post(path: string, body: unknown) {
+    const token = await this.page.evaluate(() => localStorage.getItem("launcher token"));
+    const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
+    const url = new URL(`/api/${path}`, this.page.url());
+    return JSON.parse(await (await fetch(url, { method: "POST", headers, body: JSON.stringify(body) })).text());
+  }
+
   async screenshot(name: string): Promise<void> {
     if (process.env.SCREENS) await this.page.screenshot({ path: join(process.env.SCREENS, `launcher-${name}.png`) });
   }
@@ -302,6 +310,38 @@ test("a second start opens the first one's page, by an address that is good only
     await page.getByText(shown).waitFor();
   }
 });
+
+test("a pasted key is played with, though the world has been joined with another", async () => {
+  const [ada, bo] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  const invite = await ada.invite("Skyhaven");
+  const settings = { title: "", "max-upload": "", "max-disk": "", advertise: "", "always-on": false };
+  const joins = (machine: Machine, key: string | null) =>
+    machine.post("worlds", { origin: { invite }, name: "Bo", key, settings });
+  const keyOf = async (machine: Machine, world: number) =>
+    (await machine.post(`worlds/${world}/ask`, "key-for-successor")).out;
+  await joins(bo, null);
+  await bo.say("from the old machine");
+  await bo.post("worlds/1/leave", null);
+
+  const [key, moved] = [await keyOf(bo, 1), await new Machine(3).start()];
+  expect([await joins(moved, null), await joins(moved, key), await joins(moved, key)]).toEqual([1, 2, 2]);
+  expect(await keyOf(moved, 2)).toBe(key);
+});
+
+// Only root can act as another user, and only Linux says whose a connection is.
+test.runIf(process.platform === "linux" && process.getuid?.() === 0)(
+  "another user who has read the ticket gets nothing for it, and does not use it up",
+  async () => {
+    const [, address] = await new Machine(1).doubleClick();
+    const { host, hash } = new URL(address);
+    const ticket = JSON.stringify(hash.replace("#ticket=", ""));
+    const headers = `Host: ${host}\r\nContent-Type: application/json\r\nContent-Length: ${ticket.length}`;
+    const script = 'exec 3<>"/dev/tcp/${0/://}"; printf %s "$1" >&3; cat <&3';
+    const words = ["--norc", "-c", script, host, `POST /api/token HTTP/1.0\r\n${headers}\r\n\r\n${ticket}`];
+    const redeem = (uid: number) => execFileSync("bash", words, { uid, cwd: "/", encoding: "utf8" }).split(" ")[1];
+    expect([redeem(65533), redeem(0)]).toEqual(["401", "200"]);
+  },
+);
 
 test("a page of another origin can neither drive it nor frame it, even with its token", async () => {
   const ada = await (await new Machine(1).start()).found("Skyhaven");

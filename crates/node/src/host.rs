@@ -2,6 +2,7 @@
 //!
 //! All that can be refused is checked before the folder is given a world, so a start that is refused leaves no world behind.
 
+use std::convert::Infallible;
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -12,7 +13,9 @@ use client::{Address, URL_FILE};
 use peer::{Boot, Input, Origin, Peer};
 use store::{CounterFile, Disk, Folder, Marks, Outside, Profile};
 use tokio::sync::{mpsc, oneshot, watch};
-use wire::{Admission, Contact, Hash, Identity, Invite, Map, PeerId, Planted, ProviderTable, RulesId, World};
+use wire::{
+    Admission, Branch, Contact, Hash, Identity, Invite, Lineage, Map, PeerId, Planted, ProviderTable, RulesId, World,
+};
 
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
@@ -73,8 +76,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     profile.discovery.lan = options.lan.map_or(profile.discovery.lan, |lan| lan == Switch::On);
     profile.name = options.name.unwrap_or(profile.name);
     (profile.listen, profile.http) = (udp.addr, http);
-    let invited_by = profile.invite.iter().flat_map(|invite| &invite.contacts).map(|contact| contact.addr);
-    let invited_by: Vec<_> = invited_by.collect();
+    let new_invite = if let Start::Join(invite) = &start { Some(Invite::clone(invite)) } else { None };
+    let invited_by = new_invite.as_ref().or(profile.invite.as_ref()).map_or(&[][..], |invite| &invite.contacts);
+    let invited_by: Vec<_> = invited_by.iter().map(|contact| contact.addr).collect();
     let addr = advertised(&profile).await.unwrap_or_else(|| udp.reachable_at(&invited_by));
     let admission = profile.world.admission;
     let identity = identity.unwrap_or_else(|| admission.find_identity(random));
@@ -143,6 +147,18 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         planted: Planted::default(),
     };
     let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
+    // What the profile becomes if this peer applies with the new invite.
+    let mut readmitted = None;
+    if let Some(invite) = new_invite.filter(|new| profile.invite.as_ref().is_none_or(|old| old.code != new.code)) {
+        let is_member = peer.admission() == protocol::Admission::Admitted;
+        is_member.then(|| peer.keep_in_reserve(&invite, &profile.name));
+        let with_it = Profile { invite: Some(invite), ..profile.clone() };
+        if is_member {
+            readmitted = Some((peer.lineage().and_then(Lineage::branch), with_it));
+        } else {
+            once_there_is_room(|| folder.save_profile(&with_it))?;
+        }
+    }
     peer.set_host_name(profile.discovery.host_name.clone());
     providers.inspect(|table| peer.set_providers(table));
     if options.always_on {
@@ -162,6 +178,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), mail.clone());
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, max_upload_kbit, &mail);
+    let noting = save_once_readmitted(&folder, readmitted, mail.clone());
     tokio::spawn(async move {
         // Whoever gets an answer may take it that the folder holds a world.
         let _ = has_world.wait_for(|has_world| *has_world).await;
@@ -171,6 +188,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let ended = tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),
+        Some(never) = noting => match never {},
     };
     // The disk's threads may still be writing, so the folder stays locked until the process is gone.
     std::mem::forget(folder);
@@ -262,7 +280,11 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
         (Start::Join(invite), Some(profile)) if profile.world != invite.world => {
             bail!("{shown} belongs to another world than this invite. Choose another --dir to join it")
         }
-        (Start::Join(invite), Some(profile)) => Profile { invite: Some(Invite::clone(invite)), ..profile },
+        (Start::Join(invite), Some(profile)) => {
+            // A member takes only the addresses. An invite that it never used would stay open when it was expelled.
+            let kept = profile.invite.map(|old| old.with_addresses_of(invite));
+            return Ok((Profile { invite: kept, ..profile }, Origin::Invited(Invite::clone(invite))));
+        }
         (Start::Join(invite), None) => fresh(invite.world, Some(Invite::clone(invite))),
     };
     let origin = profile.invite.clone().map_or(Origin::Return, Origin::Invited);
@@ -320,6 +342,23 @@ async fn tell_of_admission(mail: mpsc::Sender<Mail>) -> Option<()> {
             _ if std::mem::replace(&mut told, admission) == admission => {}
             protocol::Admission::Admitted | protocol::Admission::Applying { .. } => tracing::info!("{admission}"),
             _ => tracing::error!("{admission}"),
+        }
+    }
+}
+
+/// A peer that loses its log applies with the invite in its profile, so that must be the one that it last came by.
+async fn save_once_readmitted(
+    folder: &Folder,
+    readmitted: Option<(Option<Branch>, Profile)>,
+    mail: mpsc::Sender<Mail>,
+) -> Option<Infallible> {
+    let (before, profile) = readmitted?;
+    loop {
+        tokio::time::sleep(ADMISSION_GLANCE).await;
+        let (asker, branch) = oneshot::channel();
+        mail.send(Mail::Branch(asker)).await.ok()?;
+        if branch.await.ok()? != before && folder.save_profile(&profile).is_ok() {
+            return None;
         }
     }
 }

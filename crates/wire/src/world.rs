@@ -101,6 +101,15 @@ pub struct Invite {
 }
 
 impl Invite {
+    /// The same invite, which reaches the world as a newer one does.
+    pub fn with_addresses_of(self, newer: &Self) -> Self {
+        // The first contact names the maker.
+        let maker = self.contacts.first().map(|old| newer.contacts.iter().find(|it| it.id == old.id).unwrap_or(old));
+        let contacts =
+            maker.into_iter().chain(newer.contacts.iter().filter(|it| Some(*it) != maker)).copied().collect();
+        Self { contacts, cell: newer.cell, names: newer.names.clone(), ..self }
+    }
+
     /// Whose home cell has the permit, or is to get it.
     pub fn maker(&self) -> Option<PeerId> {
         self.permit.as_ref().map(|permit| permit.maker.peer()).or(self.contacts.first().map(|inviter| inviter.id))

@@ -91,6 +91,9 @@ impl EventLoop {
             }
             Mail::Outlook(asker) => return asker.send(self.peer.outlook()).unwrap_or(()),
             Mail::Admission(asker) => return asker.send(self.peer.admission()).unwrap_or(()),
+            Mail::Branch(asker) => {
+                return asker.send(self.peer.lineage().and_then(wire::Lineage::branch)).unwrap_or(());
+            }
             Mail::Reach(asker) => return asker.send(self.peer.reach()).unwrap_or(()),
             Mail::Counters(asker) => return asker.send(self.peer.usage()).unwrap_or(()),
         };

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize};
 use store::{Folder, Profile};
 use toml::{Table, Value};
-use wire::{RulesId, World};
+use wire::{PeerId, RulesId, World};
 
 use crate::options::{CONFIG_FILE, Options};
 
@@ -53,9 +53,16 @@ impl Folders {
         self.path(number).join(store::PROFILE_FILE).exists()
     }
 
-    pub fn find(&self, world: World, rules: RulesId) -> Option<Number> {
+    /// The first that holds this world, and this player's key if one is named.
+    pub fn find(&self, world: World, rules: RulesId, player: Option<PeerId>) -> Option<Number> {
         let holds = |profile: Option<Profile>| profile.is_some_and(|profile| profile.world == world);
-        self.list().into_iter().find(|number| store::read_profile(&self.path(*number), rules).is_ok_and(holds))
+        let mut found =
+            self.list().into_iter().filter(|it| store::read_profile(&self.path(*it), rules).is_ok_and(holds));
+        found.find(|number| player.is_none() || self.player(*number) == player)
+    }
+
+    pub fn player(&self, number: Number) -> Option<PeerId> {
+        Some(store::read_identity(&self.path(number)).ok()??.id())
     }
 
     /// The first under whose name there is nothing at all.

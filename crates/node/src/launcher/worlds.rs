@@ -91,7 +91,7 @@ impl Launcher {
             .or((life == Life::Failed).then(|| self.peers.last_words(number)));
         let about = profile.ok().flatten().map(|profile| About {
             world: format!("{:.8}", profile.world.id()),
-            is_founder: profile.invite.is_none(),
+            is_founder: self.folders.player(number).is_some_and(|player| profile.world.is_founder(player)),
             port: profile.listen.port(),
         });
         let hosting =
@@ -119,7 +119,8 @@ impl Launcher {
         })
     }
 
-    /// Founds or joins. An invite to a world that the player is in already leads back to the same folder and avatar.
+    /// Founds or joins. An invite to a world that the player is in already leads back to the same folder and avatar,
+    /// unless it comes with another key.
     pub async fn add(&self, new: NewWorld) -> Result<Number> {
         let (_turn, rules) = (self.turn.lock().await, self.app.game.id());
         let mut identity = new.key.as_deref().map(key::parse).transpose()?;
@@ -131,14 +132,15 @@ impl Launcher {
                 let invite = pasted.split_whitespace().last().context("paste the invite that your friend sent")?;
                 // Other users of the machine can read a command's arguments, but not its environment.
                 command.arg("join").env("DRIFTMOOR_INVITE", invite);
-                if let Some(number) = self.folders.find(invite.parse::<Invite>()?.world, rules) {
+                let player = identity.as_ref().map(Identity::id);
+                if let Some(number) = self.folders.find(invite.parse::<Invite>()?.world, rules, player) {
                     self.peers.stop(number).await;
                     return self.peers.start(number, &self.folders.path(number), &mut command).await.map(|()| number);
                 }
             }
             Origin::Backup => {
                 command.args(["new", "--from"]).arg(self.upload());
-                let old = self.folders.find(Source::open(&self.upload(), rules)?.world, rules);
+                let old = self.folders.find(Source::open(&self.upload(), rules)?.world, rules, None);
                 identity = identity.or(old.and_then(|old| store::read_identity(&self.folders.path(old)).ok()?));
             }
         }

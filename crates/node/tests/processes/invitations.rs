@@ -123,3 +123,76 @@ async fn the_doctor_makes_no_invite_and_advises_a_newcomer_who_reaches_nobody() 
     let ran = world.cli(1, &["doctor"]).await;
     assert!(ran.out.contains("Reach"), "{ran:?}");
 }
+
+async fn wait_until_expelled(world: &World, peer: usize) {
+    let is_out = |status: &api::Status| matches!(status.admission, Admission::Expelled { .. });
+    eventually("it knows that it is out", async || world.client(peer).status().await.ok().filter(is_out)).await;
+}
+
+#[tokio::test]
+async fn an_invite_that_a_member_joined_with_for_its_addresses_does_not_undo_its_expulsion() {
+    let mut world = World::of(2).await;
+    let spare = invite(&world, 0, &[]).await;
+    world.stop(1, Signal::TERM).await;
+    world.start(1, &["join", &spare]);
+    save(world.client(1), Action::Say { text: "back".into() }).await;
+    assert_eq!(world.cli(0, &["expel", "P1", "--yes"]).await.code, 0);
+    wait_until_expelled(&world, 1).await;
+
+    world.stop(1, Signal::TERM).await;
+    world.start(1, &["run"]);
+    let verdict = eventually("a verdict", async || {
+        Some(world.client(1).status().await.ok()?.admission).filter(|it| !matches!(it, Admission::Applying { .. }))
+    });
+    assert_eq!(verdict.await, Admission::Expelled { by: world.client(0).player() });
+}
+
+#[tokio::test]
+async fn a_new_invite_admits_a_player_who_has_yet_to_hear_of_its_expulsion() {
+    let mut world = World::of(2).await;
+    world.stop(1, Signal::TERM).await;
+    assert_eq!(world.cli(0, &["expel", "P1", "--yes"]).await.code, 0);
+    let pardon = invite(&world, 0, &[]).await;
+    world.start(1, &["join", &pardon]);
+    save(world.client(1), Action::Say { text: "sorry".into() }).await;
+    let code = pardon.parse::<wire::Invite>().unwrap().code;
+    let kept = || store::read_profile(&world.folder(1), rules::id()).ok()??.invite;
+    eventually("the folder to keep that invite", async || kept().filter(|invite| invite.code == code)).await;
+}
+
+/// Returns the peer that has the key in a new folder.
+async fn move_key(world: &mut World, peer: usize, to: usize, invite: &str) -> usize {
+    world.stop(peer, Signal::TERM).await;
+    let key = store::read_identity(&world.folder(peer)).unwrap().unwrap();
+    store::Folder::lock(&world.folder(to)).unwrap().save_identity(&key).unwrap();
+    world.add(&["join", invite]).await
+}
+
+#[tokio::test]
+async fn a_key_that_came_by_two_invites_is_expelled_from_both_or_said_to_play_on() {
+    let mut world = World::of(3).await;
+    let guest = world.join(2).await;
+    let (own, founders) = (invite(&world, 1, &[]).await, invite(&world, 0, &[]).await);
+    let moved_below_itself = move_key(&mut world, 1, 4, &own).await;
+    let moved_away = move_key(&mut world, guest, 5, &founders).await;
+    let key = |peer| world.client(peer).player().to_string();
+
+    assert_fails(world.cli(2, &["expel", &key(moved_away), "--yes"]).await, 1, "plays on");
+    save(world.client(moved_away), Action::Say { text: "still here".into() }).await;
+    for peer in [moved_below_itself, moved_away] {
+        let ran = world.cli(0, &["expel", &key(peer), "--yes"]).await;
+        assert_eq!(ran.code, 0, "{ran:?}");
+        wait_until_expelled(&world, peer).await;
+    }
+}
+
+#[tokio::test]
+async fn a_founder_who_joins_with_a_friends_invite_may_still_be_alone() {
+    let mut world = World::of(2).await;
+    let friends = invite(&world, 1, &[]).await;
+    world.stop(1, Signal::TERM).await;
+    world.stop(0, Signal::TERM).await;
+    world.start(0, &["join", &friends]);
+    save(world.client(0), Action::Say { text: "alone".into() }).await;
+    assert!(store::read_profile(&world.folder(0), rules::id()).unwrap().unwrap().invite.is_none());
+}

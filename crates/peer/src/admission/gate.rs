@@ -25,6 +25,8 @@ pub(crate) struct Gate {
     held: Vec<(Time, Contact, Box<Message>)>,
     /// Those who asked for our lineage before we had one.
     askers: Vec<Contact>,
+    /// With a new invite, in case this peer turns out to have been expelled while it was away.
+    pub reserve: Option<Box<super::Applicant>>,
 }
 
 impl Gate {

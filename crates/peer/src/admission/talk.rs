@@ -1,8 +1,9 @@
 //! Passes news of admissions and expulsions to the parts of the peer that it concerns.
 
 use protocol::{Admission, Friend, Rejection};
-use wire::{Blob, Chain, Contact, Lineage, encode};
+use wire::{Blob, Chain, Contact, Hash, Invite, Lineage, encode};
 
+use super::Applicant;
 use crate::Peer;
 use crate::env::{Expulsion, Record};
 use crate::message::AdmissionTalk;
@@ -16,7 +17,8 @@ impl Peer {
                 let Some(lineage) = chain.verify(&net.world).filter(|it| it.peer() == from.id) else { return };
                 let is_news = net.lineages.of(from.id) != Some(&lineage);
                 net.lineages.note(lineage);
-                self.gossip.on_digest(net, from, digest);
+                self.on_digest(from, digest);
+                let net = &mut self.env.net;
                 match net.lineages.is_admitted(from.id) {
                     true if net.links.state(from.id).1 == link::Condition::Leaving => {}
                     true => net.overlay.heard(net.now, from),
@@ -29,15 +31,29 @@ impl Peer {
                     }
                 }
             }
-            AdmissionTalk::Digest(digest) => self.gossip.on_digest(net, from, digest),
+            AdmissionTalk::Digest(digest) => self.on_digest(from, digest),
             AdmissionTalk::Have { ids, answer } => self.gossip.on_have(net, from, &ids, answer),
             AdmissionTalk::Expulsions { expulsions, is_news } => self.on_expulsions(from, &expulsions, is_news),
         }
     }
 
+    fn on_digest(&mut self, from: Contact, digest: Option<Hash>) {
+        let net = &mut self.env.net;
+        // No earlier expulsion is left to hear of, and the invite is no pardon for a later one.
+        self.gate.reserve.take_if(|_| net.lineages.is_admitted(from.id) && digest == net.lineages.expulsions.digest());
+        self.gossip.on_digest(net, from, digest);
+    }
+
+    /// For a member who has just been given a new invite: it applies if the first peers that it meets say that it is out.
+    pub fn keep_in_reserve(&mut self, invite: &Invite, name: &str) {
+        self.gate.reserve = Applicant::new(&self.env.net, invite, name).map(Box::new);
+    }
+
     pub(crate) fn on_expulsions(&mut self, from: Contact, expulsions: &[Expulsion], is_news: bool) {
         if self.gossip.learn(&mut self.env, from, expulsions, is_news) {
             self.host.stir_all(false);
+            let is_out = !self.env.net.lineages.is_admitted(self.env.net.me.id);
+            self.applicant = self.gate.reserve.take_if(|_| is_out).or(self.applicant.take());
             self.mind_own_standing();
         }
     }
@@ -102,7 +118,6 @@ impl Peer {
         friends
     }
 
-    /// For the lab.
     pub fn lineage(&self) -> Option<&wire::Lineage> {
         self.env.net.lineages.own.as_ref()
     }
