@@ -15,3 +15,6 @@ that stopped naming it is durable, however stalled later writes are. Most murals
 **Tests.** `costs::short_murals_keep_within_the_disk_limits_of_most_hosts_or_of_one` and `a_peer_that_starts_with_a_full_disk_erases_its_spare_chunks`.
 
 **Cost.** A cell whose hosts are full refuses short writings and murals too. Chat and all else go on.
+
+**Left.** A limited host in a group whose majority has room falls behind during a flood. With 16 KB murals on loopback it touched the wall a few times a minute, each time
+for under half a second where we looked. Its limit held, and nobody waited.

@@ -10,6 +10,9 @@
 drops what an altered peer sends all the same. Whatever a game says, the platform carries no action of over 17 KB (`game::MAX_ACTION`). In Driftmoor only a
 writing, a mural or a patch may have over 1 KB.
 
-**Test.** `costs::an_action_that_is_too_long_for_any_cell_is_answered_at_once_and_reaches_no_log`.
+Long actions that are allowed, but exceed their player's share of the uplink, were dropped in silence and so ended `unknown`. The coordinator now says `NotYet` of each
+such copy, and one whose turn never comes is refused `overloaded`.
 
-**Cost.** A name that is padded with a kilobyte of spaces is now too long. Such an answer comes even while the cell is frozen, and uses up no id.
+**Tests.** `costs::an_action_that_is_too_long_for_any_cell_is_answered_at_once_and_reaches_no_log` and `long_writings_whose_turn_never_comes_are_refused_and_not_left_unknown`.
+
+**Cost.** A name that is padded with a kilobyte of spaces is now too long. Such an answer comes even while the cell is frozen, and uses up no id. There is one more kind of message.

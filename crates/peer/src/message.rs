@@ -459,6 +459,8 @@ pub(crate) enum Answer {
     },
     /// One member's committed log, as a snapshot.
     Copy(Tag, Box<Patch>),
+    /// This copy of a long action was not proposed, since its player has had its share of the uplink. A later one may be.
+    NotYet(RequestKey),
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.

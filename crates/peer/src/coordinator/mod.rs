@@ -336,7 +336,7 @@ impl Coordinator {
         }
         let members = desk.group.roster().members.len() - 1;
         if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
-            return;
+            return net.answer(&player, cell, Answer::NotYet(key));
         }
         self.undecided.entry(badge).or_default().push(key);
         self.submit(net.now, Command::Act { badge, key, action, signature });

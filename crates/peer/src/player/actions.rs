@@ -60,6 +60,7 @@ struct Open {
     /// The last two cells that it was sent to, the latest first. Only they can answer it.
     put_to: [Option<CellId>; 2],
     doubted: bool,
+    was_put_off: bool,
     /// Copies that this request sent, and that may have been proposed.
     at_large: u32,
     /// An earlier request may have sent copies too. Nobody knows how many, nor which copy a refusal is for.
@@ -154,6 +155,7 @@ impl Actions {
                     patience: SEND_AGAIN,
                     put_to: [None; 2],
                     doubted: false,
+                    was_put_off: false,
                     at_large: 0,
                     has_a_past,
                 };
@@ -221,6 +223,12 @@ impl Actions {
         }
     }
 
+    /// One copy has come to nothing, but the next may have its turn.
+    pub fn on_put_off(&mut self, key: RequestKey) {
+        let Some(open) = self.open.get_mut(&key) else { return };
+        (open.at_large, open.was_put_off, open.doubted) = (open.at_large.saturating_sub(1), true, true);
+    }
+
     /// There is a new coordinator, or a new cell, that has seen none of them.
     pub fn send_afresh(&mut self) {
         self.open.values_mut().for_each(|open| open.sent = None);
@@ -232,7 +240,8 @@ impl Actions {
         let now = env.net.now;
         let hopeless = way == Err(Refusal::PlayingElsewhere);
         while let Some((&key, open)) = self.open.iter().find(|(_, open)| now >= open.deadline() || hopeless) {
-            let refused = Outcome::Refused { why: way.err().unwrap_or(Refusal::NoMajority) };
+            let otherwise = if open.was_put_off { Refusal::Overloaded } else { Refusal::NoMajority };
+            let refused = Outcome::Refused { why: way.err().unwrap_or(otherwise) };
             self.conclude(&mut env.net, key, if open.can_be_refused() { refused } else { Outcome::Unknown });
         }
 

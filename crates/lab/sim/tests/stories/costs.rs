@@ -212,3 +212,16 @@ fn nor_for_those_of_a_newcomer_to_a_cell_that_slept_on_full_hosts() {
         assert_eq!(sim.outcome(full[0], writing), Some(OVERLOADED));
     }
 }
+
+#[test]
+fn long_writings_whose_turn_never_comes_are_refused_and_not_left_unknown() {
+    let (mut sim, _, others) = island(9);
+    sim.run_for(secs(20));
+    let writing = |number| Action::Write { data: Data(vec![number; 16_000].into()) };
+    let ids = Vec::from_iter((0..25).map(|number| sim.send(others[0], writing(number))));
+    sim.run_for(secs(11));
+    let mut outcomes = Vec::from_iter(ids.into_iter().filter_map(|id| sim.outcome(others[0], id)));
+    outcomes.retain(|outcome| !is_saved(*outcome));
+    assert!((1..25).contains(&outcomes.len()) && outcomes.iter().all(|it| *it == OVERLOADED), "{outcomes:?}");
+    sim.assert_promises_kept();
+}
