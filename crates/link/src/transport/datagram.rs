@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, PeerId, Time};
 
 use super::connection::{Connection, TAG};
+use super::halves::Half;
 use crate::Class;
 
 const HAS_ECHO: u8 = 1;
@@ -158,6 +159,16 @@ pub enum Item {
     /// Confirms an indirect probe: whatever else is wrong, the prober can send and hear. It names the probe's receiver if
     /// the forwarder has a session with that peer.
     Witness(Option<PeerId>),
+    /// Of items that would make a datagram too long. See [`Halves`](super::halves::Halves).
+    Half(Half),
+}
+
+impl Item {
+    /// As many as can be read.
+    pub fn decode_all(mut rest: &[u8]) -> Vec<Self> {
+        let next = || postcard::take_from_bytes(rest).ok().map(|(item, after)| (rest = after, item).1);
+        std::iter::from_fn(next).collect()
+    }
 }
 
 /// Protects one session's items. The connection has a key for each direction, and the serial is the nonce.
@@ -199,9 +210,8 @@ impl Cipher {
         let bit = 1u128.checked_shl(highest - serial).filter(|bit| recent & bit == 0)?;
         buffer.clear();
         buffer.extend_from_slice(encrypted);
-        let mut rest = keys.decrypt(serial, datagram.header_bytes, buffer)?;
+        let encoded = keys.decrypt(serial, datagram.header_bytes, buffer)?;
         self.accepted = (highest, recent | bit);
-        let next = || postcard::take_from_bytes(rest).ok().map(|(item, after)| (rest = after, item).1);
-        Some(std::iter::from_fn(next).collect())
+        Some(Item::decode_all(encoded))
     }
 }

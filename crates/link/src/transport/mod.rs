@@ -19,6 +19,7 @@ mod backoff;
 mod callers;
 pub mod connection;
 mod datagram;
+mod halves;
 mod handshake;
 pub mod hostile;
 mod meter;
@@ -403,12 +404,15 @@ impl Transport {
         if items.is_none() && !is_heard && was_open {
             return Ok((None, Vec::new()));
         }
-        let mut others = Vec::new();
-        for item in items.into_iter().flatten() {
+        let (mut items, mut others) = (items.unwrap_or_default(), Vec::new());
+        if let Some(Item::Half(half)) = items.pop_if(|item| matches!(item, Item::Half(_))) {
+            items.extend(session.halves.join(half));
+        }
+        for item in items {
             let (lane, head) = match item {
                 Item::Packet(head) => (Lane::Probe, head),
                 Item::Copy { class, number, head } if session.takes_copy(class, number) => (class.lane(), head),
-                Item::Copy { .. } | Item::Witness(None) => continue,
+                Item::Copy { .. } | Item::Witness(None) | Item::Half(_) => continue,
                 Item::Forward { .. } | Item::Forwarded { .. } | Item::Witness(_) => {
                     others.push(item);
                     continue;

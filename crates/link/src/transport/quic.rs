@@ -12,8 +12,8 @@ use wire::Time;
 use super::datagram::SessionId;
 use crate::Class;
 
-/// With our header, and another round it for a forwarder, this still fits PPPoE and most tunnels. On a narrower path QUIC
-/// notices the black hole and falls back to 1,200.
+/// With our header, this still fits PPPoE and most tunnels. On a narrower path QUIC notices the black hole and falls
+/// back to 1,200. What is wrapped for a forwarder goes in [halves](super::halves).
 pub const MTU: u16 = 1290;
 /// A slow round trip on one continent. The first packet of a dial is sent again after three of these.
 pub const INITIAL_RTT: Duration = Duration::from_millis(100);

@@ -100,12 +100,8 @@ impl Transport {
                 }
             }
         } else {
-            let fit_together = load.items.len() + load.quic.len() + datagram::OVERHEAD <= quic::MTU.into();
-            let (items, quic) = (&load.items[..], &load.quic[..]);
-            let loads = if fit_together { [(items, quic), (&[], &[])] } else { [(&[][..], quic), (items, &[])] };
-            for (items, quic) in loads.into_iter().filter(|(items, quic)| items.len() + quic.len() > 0) {
-                parcels.push(Parcel { path, to, probe: None, datagram: session.datagram(now, true, items, quic) });
-            }
+            let datagrams = session.datagrams(now, &load.items, &load.quic);
+            parcels.extend(datagrams.into_iter().map(|datagram| Parcel { path, to, probe: None, datagram }));
         }
         let class = if let Path::Via(_) = path { class.max(session.class_in_flight(now)) } else { class };
         self.settle(now, id);
@@ -137,8 +133,9 @@ impl Transport {
         let item = Item::Forward { to, class, probe, datagram: datagram.into() };
         let session = self.session(id);
         if session.is_open() {
-            let datagram = session.datagram(now, true, &wire::encode(&item), &[]);
-            self.emit(now, Some(class), addr, datagram);
+            for datagram in session.datagrams(now, &wire::encode(&item), &[]) {
+                self.emit(now, Some(class), addr, datagram);
+            }
         } else {
             self.queue_item(now, id, class, &item);
         }

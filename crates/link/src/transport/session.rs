@@ -8,12 +8,14 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use smallvec::{SmallVec, smallvec};
 use wire::{Bytes, Malformed, Packet, PeerId, Time};
 
 use super::backoff::Backoff;
 use super::callers::Payer;
 use super::connection::Connection;
-use super::datagram::{Cipher, Header, Item, SessionId, Stamp};
+use super::datagram::{Cipher, Header, Item, OVERHEAD, SessionId, Stamp};
+use super::halves::{Halves, LONGEST_ITEMS};
 use super::scheduler::Scheduler;
 use super::stream::{self, Reader};
 use super::{Path, Turn};
@@ -52,6 +54,7 @@ pub struct Session {
     pub quic_due: Option<Class>,
     /// The stamp of the last datagram that came by `path`, and when it did.
     pub unechoed: Option<(Stamp, Time)>,
+    pub halves: Halves,
     /// By class, then by age.
     outbox: VecDeque<Outgoing>,
     lanes: [Lane; LANES],
@@ -153,6 +156,7 @@ impl Session {
             quic_due: Some(Class::Lookup),
             stage: Stage::Handshake(Box::new(how)),
             unechoed: None,
+            halves: Halves::default(),
             outbox: VecDeque::new(),
             lanes: Default::default(),
             counted: 0,
@@ -344,6 +348,21 @@ impl Session {
             Stage::Open(cipher) if !items.is_empty() => header.write(Some((cipher, &*self.quic, items)), quic),
             _ => header.write(None, quic),
         }
+    }
+
+    /// Makes the datagrams for these of an open session: one, if that is not too long.
+    pub fn datagrams(&mut self, now: Time, items: &[u8], quic: &[u8]) -> SmallVec<[Vec<u8>; 2]> {
+        let mut datagrams = smallvec![];
+        let fit_together = items.len() <= LONGEST_ITEMS && items.len() + quic.len() + OVERHEAD <= self.quic.mtu();
+        if !quic.is_empty() {
+            datagrams.push(self.datagram(now, true, if fit_together { items } else { &[] }, quic));
+        }
+        if items.len() > LONGEST_ITEMS {
+            datagrams.extend(self.halves.split(items).map(|half| self.datagram(now, true, &half, &[])));
+        } else if !items.is_empty() && (quic.is_empty() || !fit_together) {
+            datagrams.push(self.datagram(now, true, items, &[]));
+        }
+        datagrams
     }
 
     pub fn takes_copy(&mut self, class: Class, number: u32) -> bool {

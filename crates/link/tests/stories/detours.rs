@@ -35,6 +35,25 @@ fn a_cut_pair_talks_through_a_third_peer_until_the_cut_heals() {
 }
 
 #[test]
+fn a_pair_meets_and_copies_through_a_forwarder_though_a_path_drops_long_packets() {
+    // Of 1,280 bytes, IPv6 takes 20 more than IPv4.
+    for (narrow, mtu) in [(0, 1280), (1, 1280), (2, 1280), (0, 1260), (2, 1260)] {
+        let mut net = Net::strangers(3, narrow as u64);
+        net.nodes[narrow].mtu = mtu;
+        net.cut(0, 1);
+        net.form(vec![0, 1, 2]);
+        net.run(ms(10_000));
+        assert!(can_talk(&mut net, 0, 1), "{narrow} takes {mtu}");
+
+        net.forget();
+        net.send(0, 1, Class::Repair, "a chunk", Blob::Bytes(vec![7; 100_000].into()));
+        net.send(0, 2, Class::Repair, "a chunk", Blob::Bytes(vec![7; 100_000].into()));
+        net.run(ms(20_000));
+        assert_eq!([net.inbox(1).len(), net.inbox(2).len()], [1, 1], "{narrow} takes {mtu}");
+    }
+}
+
+#[test]
 fn a_pair_that_is_cut_one_way_takes_a_detour_too() {
     let mut net = Net::settled(5, 2);
     net.cuts.insert((0, 1));

@@ -29,6 +29,8 @@ pub struct Node {
     pub downlink_wait: Duration,
     /// The share of its packets that are lost, either way.
     pub loss: f64,
+    /// Longer packets are dropped without a word, either way.
+    pub mtu: usize,
     /// What somebody else in the house is uploading.
     pub other_kbit: u64,
     pub log: Vec<(Time, Output)>,
@@ -269,7 +271,8 @@ impl Net {
         assert!(datagram.len() <= MAX_DATAGRAM);
         let Some(leaves) = self.enter_router(from, datagram.len() + HEADERS) else { return };
         let Some(to) = self.nodes.iter().position(|node| node.contact.addr == addr) else { return };
-        if self.gets_through(from, to) {
+        let fits = datagram.len() + HEADERS <= self.nodes[from].mtu.min(self.nodes[to].mtu);
+        if fits && self.gets_through(from, to) {
             let jitter = self.jitter.mul_f64(-(1.0 - self.rng.f64()).ln());
             let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
             let arrives = leaves.max(sender.stalled_until) + self.distance(from, to) + jitter + receiver.downlink_wait;
@@ -326,6 +329,7 @@ impl Node {
             queue: ms(200),
             downlink_wait: ms(0),
             loss: 0.001,
+            mtu: 1500,
             other_kbit: 0,
             log: Vec::new(),
             sent: Vec::new(),
