@@ -53,7 +53,7 @@ impl WayIn {
             }
             Self::Public => format!("Friends can reach you: {addr} is a public address. {CHECK}"),
             Self::Router(_) if addr.ip().is_loopback() => {
-                "Friends cannot reach you: this machine has no route to the internet. Connect it, and restart.".into()
+                "Friends cannot reach you: this machine has no route to the internet. Connect it first.".into()
             }
             Self::Router(Some(Ok(outside))) => {
                 format!("Friends can reach you: your router now forwards {outside} to this peer. {CHECK}")

@@ -31,6 +31,7 @@ use crate::{App, discovery, http, port_mapping, random};
 /// Time for a first dial to fail.
 const LONELY_AFTER: Duration = Duration::from_secs(4);
 const ADMISSION_GLANCE: Duration = Duration::from_secs(3);
+const NETWORK_GLANCE: Duration = Duration::from_secs(2);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
@@ -79,7 +80,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let new_invite = if let Start::Join(invite) = &start { Some(Invite::clone(invite)) } else { None };
     let invited_by = new_invite.as_ref().or(profile.invite.as_ref()).map_or(&[][..], |invite| &invite.contacts);
     let invited_by: Vec<_> = invited_by.iter().map(|contact| contact.addr).collect();
-    let addr = advertised(&profile).await.unwrap_or_else(|| udp.reachable_at(&invited_by));
+    let advertised = advertised(&profile).await;
+    let addr = advertised.or_else(|| sockets::reachable_at(udp.addr, &invited_by));
+    let addr = addr.unwrap_or((Ipv4Addr::LOCALHOST, udp.addr.port()).into());
     let admission = profile.world.admission;
     let identity = identity.unwrap_or_else(|| admission.find_identity(random));
     if !admission.admits(identity.id()) {
@@ -174,6 +177,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     greet(app.name, dir, &identity, &profile.world, addr, &address);
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
+    if advertised.is_none() {
+        tokio::spawn(follow_the_network(udp.addr, addr, invited_by.clone(), mail.clone()));
+    }
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
     open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), mail.clone());
     tokio::spawn(tell_of_admission(mail.clone()));
@@ -359,6 +365,23 @@ async fn save_once_readmitted(
         mail.send(Mail::Branch(asker)).await.ok()?;
         if branch.await.ok()? != before && folder.save_profile(&profile).is_ok() {
             return None;
+        }
+    }
+}
+
+/// Other peers say where they see this one. But one that is alone has nobody to tell it that its network has come, or changed.
+async fn follow_the_network(
+    listen: SocketAddr,
+    mut addr: SocketAddr,
+    invited_by: Vec<SocketAddr>,
+    mail: mpsc::Sender<Mail>,
+) -> Option<()> {
+    loop {
+        tokio::time::sleep(NETWORK_GLANCE).await;
+        if let Some(new) = sockets::reachable_at(listen, &invited_by).filter(|new| *new != addr) {
+            tracing::info!("this machine's address is now {new}");
+            addr = new;
+            mail.send(Mail::Input(Input::Listening(new))).await.ok()?;
         }
     }
 }

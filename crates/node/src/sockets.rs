@@ -52,17 +52,15 @@ impl Udp {
             tracing::debug!(%to, %error, "could not send a datagram");
         }
     }
+}
 
-    /// The socket's own address or, if it listens on all, the one from which this machine would reach the first of
-    /// `others` that it can, or else the internet. IPv4 comes first, since more homes have it.
-    pub fn reachable_at(&self, others: &[SocketAddr]) -> SocketAddr {
-        // These addresses are reserved for examples, and find the default routes.
-        let internet =
-            [SocketAddr::from(([192, 0, 2, 1], 9)), SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1], 9))];
-        let all = || others.iter().chain(&internet);
-        let found = all().filter(|to| to.is_ipv4()).chain(all()).find_map(|towards| source(self.addr, *towards));
-        found.unwrap_or((Ipv4Addr::LOCALHOST, self.addr.port()).into())
-    }
+/// The socket's own address or, if it listens on all, the one from which this machine would reach the first of
+/// `others` that it can, or else the internet. IPv4 comes first, since more homes have it.
+pub fn reachable_at(listen: SocketAddr, others: &[SocketAddr]) -> Option<SocketAddr> {
+    // These addresses are reserved for examples, and find the default routes.
+    let internet = [SocketAddr::from(([192, 0, 2, 1], 9)), SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1], 9))];
+    let all = || others.iter().chain(&internet);
+    all().filter(|to| to.is_ipv4()).chain(all()).find_map(|towards| source(listen, *towards))
 }
 
 /// Any address and port, in both families if the machine has IPv6.

@@ -98,6 +98,8 @@ pub enum Input {
     ClientCame(ClientId),
     Request(ClientId, protocol::Request),
     ClientLeft(ClientId),
+    /// The machine has another address than [`Boot::addr`], or than it last had.
+    Listening(SocketAddr),
     /// The router now forwards this address to us, or none.
     Mapped(Option<SocketAddr>),
     /// Peers of this world may be at these addresses. See [`Outlook`](crate::Outlook).

@@ -261,6 +261,10 @@ impl Peer {
             Input::ClientCame(client) => self.greet(client),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => self.player.forget(client),
+            Input::Listening(addr) => {
+                self.listening = addr;
+                net.links.listen_at(now, self.mapped.unwrap_or(addr));
+            }
             Input::Mapped(outside) => {
                 if std::mem::replace(&mut self.mapped, outside) != outside {
                     net.links.listen_at(now, outside.unwrap_or(self.listening));

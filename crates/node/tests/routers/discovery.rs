@@ -30,6 +30,22 @@ fn friends_in_one_house_find_each_other_when_both_have_new_addresses() {
 }
 
 #[test]
+fn a_lone_peer_that_started_before_its_network_invites_to_the_address_that_it_has_now() {
+    let Some(mut net) = Internet::new() else { return };
+    let founder = net.settle(Line::Open, &["new"]);
+    net.kill(founder);
+    net.houses[founder].machine.run("ip addr flush dev wan; ip route flush default");
+    net.start(founder, &["run"]);
+    until(&net, founder, "to start without a network", |it| it.addr.ip().is_loopback());
+    for address in ["203.0.113.101", "203.0.113.102"] {
+        net.renumber(founder, address);
+        until(&net, founder, "to notice its network", |it| it.addr.ip().to_string() == address);
+    }
+    net.join(Line::PortRestricted, founder);
+    talk(&net, &mut Vec::new());
+}
+
+#[test]
 fn a_guests_host_name_is_remembered_and_looked_up_until_it_leads_somewhere_and_goes_into_invites() {
     let Some(mut net) = Internet::new() else { return };
     net.set_hosts("203.0.113.2 ada.example");
