@@ -7,6 +7,7 @@
 | `providers::after_an_hour_of_churn_…` | The churn ended before the outage. | It goes on through the outage and the repair, and ends just before the audit. |
 | `guests::` | 40 s to settle, since cells are born all the while. | 30 s again. Cells that are born meanwhile are exempt from that, but not from the rule that the guest never has a majority. |
 | `weeks::` | Every friend began with every chunk. | The three stories that once ran without them do so again, as well as with them. |
+| The swarm's whole group | It tried one more vote at a time, and took any folder for a replica. | It tries every set of further voters, and counts only replicas that fill a seat of the latest roster. |
 
 All passed at the first try.
 

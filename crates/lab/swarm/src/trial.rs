@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use api::Outcome;
 use judge::{Mode, Report, Violation};
-use peer::Rare;
 use peer::genesis::GROUP_SIZE;
+use peer::{Rare, stored};
 use rules::Action;
 use sim::{Options, Sim};
 use stage::scenario::Nat;
@@ -196,20 +196,42 @@ fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
     Ok(())
 }
 
-/// Whether a group of five or more has a running replica for each of its `seats`, and a vote for any other running peer would
-/// end the minority of a branch.
+/// Whether a group of five or more has a running member with a replica for each of its `seats`, and votes for any other
+/// running peers, one or several, would end the minority of a branch.
 fn rightly_withholds_votes(sim: &Sim, cell: CellId, seats: usize) -> bool {
-    let (voters, running) = (sim.voters(cell), welcome(sim));
-    let branches = |peer| sim.lineage(peer).map_or(Vec::new(), |lineage| lineage.branches().collect());
-    let is_largest_minority = |branch: &wire::Branch| {
-        let votes = voters.iter().filter(|voter| branches(**voter).contains(branch)).count();
-        2 * votes + 1 == voters.len()
-    };
-    let (with_copy, others): (Vec<_>, Vec<_>) = running.partition(|peer| !sim.shelf(*peer, cell).is_empty());
-    let mut without_vote = with_copy.iter().chain(&others).filter(|peer| !voters.contains(peer));
-    voters.len() >= 5
-        && with_copy.len() >= seats
-        && without_vote.all(|peer| branches(*peer).iter().any(is_largest_minority))
+    let branches = |peer: &PeerNo| sim.lineage(*peer).map_or(Vec::new(), |lineage| lineage.branches().collect());
+    let voters = sim.voters(cell);
+    let others: Vec<_> = welcome(sim).filter(|peer| !voters.contains(peer)).map(|peer| branches(&peer)).collect();
+    let voters: Vec<_> = voters.iter().map(branches).collect();
+    voters.len() >= 5 && seated(sim, cell) >= seats && !could_grow(&voters, &others, seats)
+}
+
+/// How many running peers have a replica that fills a seat of the latest roster. A folder from an earlier seat does not.
+fn seated(sim: &Sim, cell: CellId) -> usize {
+    let replica = |peer| sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value));
+    let latest = sim.peers().filter_map(replica).map(|(_, group)| group).max_by_key(|group| group.index);
+    let seats = latest.map_or(Vec::new(), |group| [group.voters, group.learners].concat());
+    welcome(sim).filter(|peer| replica(*peer).is_some_and(|(me, _)| seats.contains(&(me, sim.id(*peer))))).count()
+}
+
+/// Whether some of the `others` could vote too, up to `seats` in all, and leave every branch a minority that is one now.
+/// Each peer is given as its branches.
+fn could_grow<B: PartialEq>(voters: &[Vec<B>], others: &[Vec<B>], seats: usize) -> bool {
+    let votes = |branch: &B, peers: &[&Vec<B>]| peers.iter().filter(|peer| peer.contains(branch)).count();
+    let voters = Vec::from_iter(voters);
+    let mut choices = vec![(voters.clone(), others)];
+    while let Some((chosen, rest)) = choices.pop() {
+        for (at, other) in rest.iter().enumerate().filter(|_| chosen.len() < seats) {
+            let more = [&chosen[..], &[other]].concat();
+            let minorities = more.iter().copied().flatten().filter(|it| 2 * votes(it, &voters) < voters.len());
+            let largest = minorities.map(|it| votes(it, &more)).max().unwrap_or(0);
+            if 2 * largest < more.len() {
+                return true;
+            }
+            choices.extend((2 * largest < seats).then_some((more, &rest[at + 1..])));
+        }
+    }
+    false
 }
 
 #[cfg(test)]
@@ -239,6 +261,24 @@ mod tests {
         sim.run_for(30 * SECOND);
         assert!(!sim.is_in_play(unlucky));
         assert_eq!(recover(&mut sim, &Blows::default()), (Waiver::default(), Ok(())));
+    }
+
+    #[test]
+    fn votes_are_not_rightly_withheld_from_two_who_could_have_them_together() {
+        let peers = |names: &str| Vec::from_iter(names.split(' ').map(|name| name.replace('.', "").into_bytes()));
+        let could_grow = |voters, others, seats| could_grow(&peers(voters), &peers(others), seats);
+        assert!(could_grow("a b c", "a b", 9) && could_grow(". x x g g", "g g x", 9));
+        assert!(!could_grow(". x x g g", "g g g", 9) && !could_grow(". x x g g", "g x", 6));
+    }
+
+    #[test]
+    fn a_folder_from_an_earlier_seat_is_no_replica() {
+        let (mut sim, _, voters) = world_of_one_cell();
+        sim.crash(voters[0], DiskFate::Kept);
+        sim.run_for(20 * SECOND);
+        sim.restart(voters[0]);
+        let folders = welcome(&sim).filter(|peer| !sim.shelf(*peer, CellId(0)).is_empty()).count();
+        assert_eq!((folders, seated(&sim, CellId(0))), (10, 9));
     }
 
     fn world_with_a_lost_cell() -> (Sim, Blows, CellId) {
