@@ -68,6 +68,11 @@ impl Image {
         Tip { epoch, index: self.committed }
     }
 
+    /// Its last entry's epoch and index.
+    pub fn end(&self) -> (Epoch, Index) {
+        (self.tip().epoch, self.tip().index)
+    }
+
     /// Whether it holds this committed entry.
     pub(crate) fn has(&self, index: Index, epoch: Epoch) -> bool {
         let offset = index.0.checked_sub(self.checkpoint.index.0 + 1);

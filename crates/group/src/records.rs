@@ -56,6 +56,11 @@ impl Stored {
         Self { me, roster_written: image.roster.index, image, pledges }
     }
 
+    /// What was known against its disk, unless it had been confirmed.
+    pub fn doubt(&self) -> Option<Doubt> {
+        if let Repute::Unconfirmed(doubt) = self.pledges.repute { Some(doubt) } else { None }
+    }
+
     /// `None` unless the slots, given in order, hold one whole replica.
     pub fn read<'a>(slots: impl IntoIterator<Item = (u64, &'a Bytes)>) -> Option<Self> {
         let mut slots = slots.into_iter().filter(|(slot, _)| !SPARE.contains(slot));

@@ -2,8 +2,8 @@
 
 use game::Game;
 use group::records::{ROSTER, Stored, read_roster};
-use group::{Payload, Roster};
-use wire::{Bytes, CellId, ChunkRef, Index, MemberId, PeerId, Planted, PlayerId, World};
+use group::{Doubt, Payload, Roster};
+use wire::{Bytes, CellId, ChunkRef, Epoch, Index, MemberId, PeerId, Planted, PlayerId, World};
 
 use crate::cell::{Applied, Bond, State, Whereabouts};
 use crate::env::{PEER_SHELF, Record, Stamp};
@@ -124,6 +124,23 @@ pub fn chunks(shelf: &[(Key, Bytes)]) -> Option<Vec<ChunkRef>> {
 /// A replica's contents, as far as it knows its log to be committed, and how far that is.
 pub fn audit(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, protocol::Audit)> {
     replay(rules, world, shelf).map(|(committed, state)| (committed, state.audit()))
+}
+
+/// The same, as they will be if all that is in its log is committed. Of two logs, the greater end wins an election.
+pub fn logged_audit(
+    rules: &'static dyn Game,
+    world: &World,
+    shelf: &[(Key, Bytes)],
+) -> Option<((Epoch, Index), protocol::Audit)> {
+    let image = read(shelf)?.image;
+    let (entries, applied) = (image.entries.iter(), &mut Applied::default());
+    let state = State::replay(rules, world, Planted::default(), &image.checkpoint, entries, applied)?;
+    Some((image.end(), state.audit()))
+}
+
+/// Whether a replica is known to be old, or was made anew for a lost seat, and has yet to be confirmed.
+pub fn is_outdated(shelf: &[(Key, Bytes)]) -> bool {
+    read(shelf).is_some_and(|stored| stored.doubt() == Some(Doubt::Outdated))
 }
 
 /// Where a replica would send a player who looks for their avatar, and how far it knows its log to be committed. That

@@ -95,6 +95,15 @@ impl Groups for JudgedGroups<'_> {
     }
 }
 
+/// What a replica of one of Driftmoor's cells holds with all of its log, and where that ends.
+pub fn logged_audit(
+    world: &wire::World,
+    shelf: &[(peer::Key, wire::Bytes)],
+) -> Option<((wire::Epoch, wire::Index), api::Audit)> {
+    let (end, audit) = peer::stored::logged_audit(&rules::Driftmoor, world, shelf)?;
+    Some((end, api::Driftmoor::audit(audit).ok()?))
+}
+
 /// What a replica of one of Driftmoor's cells holds, and how far its log is known to be committed.
 pub fn audit(world: &wire::World, shelf: &[(peer::Key, wire::Bytes)]) -> Option<(wire::Index, api::Audit)> {
     let (index, audit) = peer::stored::audit(&rules::Driftmoor, world, shelf)?;

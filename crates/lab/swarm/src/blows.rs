@@ -195,6 +195,10 @@ impl Blows {
         self.groups = Rc::new((0..sim.population().world().cells).map(CellId).filter_map(read).collect());
     }
 
+    pub fn took_disk_of(&self, peer: PeerNo) -> bool {
+        self.blows.iter().any(|blow| blow.peer == peer && blow.takes_disk())
+    }
+
     /// What this cell has lost for good, given the voters that serve it at the end.
     pub fn losses(&self, sim: &Sim, cell: CellId, serving: &[PeerNo]) -> Losses<'_> {
         let mut lost = Vec::new();

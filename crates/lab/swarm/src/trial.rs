@@ -112,8 +112,14 @@ fn was_reached(report: &Report, path: Rare) -> bool {
 fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
     let running: Vec<_> = welcome(sim).collect();
     let mut players: Vec<_> = sim.players().filter(|peer| sim.is_running(*peer)).collect();
-    if let Some(&inviter) = running.iter().find(|peer| is_inside(sim, **peer)) {
-        marooned(sim, &running).into_iter().for_each(|peer| sim.rejoin(peer, inviter));
+    // It lost its disk while nobody was there to invite it again.
+    let is_uninvited =
+        |peer: &PeerNo| blows.took_disk_of(*peer) && sim.lineage(*peer).is_none() && !sim.has_invite(*peer);
+    let mut outsiders: Vec<_> = running.iter().copied().filter(is_uninvited).collect();
+    if let Some(&inviter) = running.iter().find(|peer| is_inside(sim, **peer) && !outsiders.contains(peer)) {
+        outsiders.retain(|peer| is_inside(sim, *peer));
+        outsiders.extend(marooned(sim, &running));
+        outsiders.into_iter().for_each(|peer| sim.rejoin(peer, inviter));
     }
     for _ in 0..RECOVERY_S {
         if is_mended(sim, &[], &players).is_ok() {

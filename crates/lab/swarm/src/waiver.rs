@@ -103,19 +103,30 @@ pub(crate) fn serving(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
 fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     let (voters, serving) = (sim.voters(cell), serving(sim, cell));
     let majority = voters.len() / 2 + 1;
-    let losses = blows.losses(sim, cell, &serving);
-    if serving.len() < majority {
-        return losses.ever_left(|left, all| left <= all / 2).then_some(Excuse::MajorityLost);
+    // A seat that was lost with its disk and filled again counts for nothing until the others confirm it. One other can.
+    let is_refilled = |voter: &PeerNo| blows.took_disk_of(*voter) && stored::is_outdated(&sim.shelf(*voter, cell));
+    let intact: Vec<_> = serving.iter().copied().filter(|voter| !is_refilled(voter)).collect();
+    if intact.len() < majority && (voters.len() > 2 || serving.len() < majority) {
+        let is_lost = blows.losses(sim, cell, &intact).ever_left(|left, all| left <= all / 2);
+        if is_lost || serving.len() < majority {
+            return is_lost.then_some(Excuse::MajorityLost);
+        }
     }
+    let losses = blows.losses(sim, cell, &serving);
     // Two of two need nobody else, unless they had agreed on a third: then they may be two of three.
     let counts_on_more = |voter: &PeerNo| {
         stored::logged_group(&sim.shelf(*voter, cell)).is_some_and(|group| group.voters.len() > serving.len())
     };
     let is_bare = serving.len() == majority && (majority < voters.len() || serving.iter().all(counts_on_more));
-    // The other of a settled pair has all that the two of them committed.
+    // The other of a settled pair has all that the two of them committed, unless it has agreed to give up its vote.
+    let may_be_alone = |voter: &PeerNo| {
+        let logged = |peer: &PeerNo| stored::logged_group(&sim.shelf(*peer, cell));
+        let is_left_alone = |group: stored::Group| matches!(group.voters[..], [(_, last)] if last == sim.id(*voter));
+        is_refilled(voter) && voters.iter().all(|it| logged(it).is_some_and(is_left_alone))
+    };
     let has_no_witness = match voters.len() {
         1 => true,
-        2 => voters.iter().all(|it| !stored::is_settled_pair(&sim.shelf(*it, cell))),
+        2 => voters.iter().all(|it| !stored::is_settled_pair(&sim.shelf(*it, cell))) || voters.iter().any(may_be_alone),
         _ => false,
     };
     // An emptied disk cannot confirm a rebooted one, nor catch up from one that is unconfirmed.

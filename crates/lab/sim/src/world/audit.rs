@@ -3,6 +3,7 @@
 use judge::Happening;
 use peer::stored;
 use rayon::prelude::*;
+use stage::judging;
 use wire::CellId;
 
 use super::Sim;
@@ -16,9 +17,10 @@ impl Sim {
         let world = *self.population.world();
         let cells: Vec<_> = (0..world.cells).map(CellId).collect();
         for cells in cells.chunks(BATCH) {
-            let groups: Vec<_> = cells.iter().map(|cell| (*cell, self.disks_of(*cell))).collect();
-            let audits = groups.par_iter().with_min_len(256).flat_map_iter(|(cell, disks)| match disks {
-                Some(disks) => audit(&world, *cell, disks),
+            let is_led = |cell| self.judge.coordinator(cell).is_some_and(|it| self.is_running(self.number(it)));
+            let groups: Vec<_> = cells.iter().map(|cell| (*cell, is_led(*cell), self.disks_of(*cell))).collect();
+            let audits = groups.par_iter().with_min_len(256).flat_map_iter(|(cell, is_led, disks)| match disks {
+                Some(disks) => audit(&world, *cell, *is_led, disks),
                 None => Vec::new(),
             });
             for finding in audits.collect::<Vec<_>>() {
@@ -37,10 +39,18 @@ impl Sim {
 }
 
 /// The replica that has got furthest speaks for the cell. Each page that it names must be on some voter's disk.
-fn audit(world: &wire::World, cell: CellId, disks: &[&Contents]) -> Vec<Happening> {
-    let shelf = stored::group_key(cell).shelf;
-    let replicas = disks.iter().filter_map(|disk| stage::judging::audit(world, &disk.shelf(shelf)));
-    let Some((_, audit)) = replicas.max_by_key(|(index, _)| *index) else { return vec![Happening::AuditFailed(cell)] };
+///
+/// Without a coordinator no disk may say that the last entries are committed, so the best log counts whole.
+fn audit(world: &wire::World, cell: CellId, is_led: bool, disks: &[&Contents]) -> Vec<Happening> {
+    let shelves = || disks.iter().map(|disk| disk.shelf(stored::group_key(cell).shelf));
+    let best = if is_led {
+        let replicas = shelves().filter_map(|shelf| judging::audit(world, &shelf));
+        replicas.max_by_key(|(index, _)| *index).map(|(_, audit)| audit)
+    } else {
+        let replicas = shelves().filter_map(|shelf| judging::logged_audit(world, &shelf));
+        replicas.max_by_key(|(end, _)| *end).map(|(_, audit)| audit)
+    };
+    let Some(audit) = best else { return vec![Happening::AuditFailed(cell)] };
     let pages = audit.ledger.pages.iter().chain(&audit.ledger.mural).chain(&audit.ledger.terrain);
     let lost = pages.filter(|page| !disks.iter().any(|disk| disk.has_intact(page.hash)));
     let mut findings: Vec<_> = lost.map(|page| Happening::PageRead { cell, hash: page.hash, intact: false }).collect();

@@ -296,6 +296,11 @@ impl Sim {
         invites.into_iter().flatten().flat_map(|invite| invite.contacts).map(|it| self.number(it.id)).collect()
     }
 
+    /// Whether it has ever been started with one.
+    pub fn has_invite(&self, peer: PeerNo) -> bool {
+        self.engine.host(peer).invite.is_some()
+    }
+
     /// `None` unless it has a process.
     pub fn peer(&self, peer: PeerNo) -> Option<&peer::Peer> {
         self.engine.host(peer).peer()
