@@ -128,6 +128,10 @@ impl Group {
         }
     }
 
+    pub(crate) fn may_have_to_undo(&self) -> bool {
+        self.reign().is_some_and(|it| it.spacing.undo.is_some()) && !self.is_borne_out()
+    }
+
     /// Whether a majority of the voters has acknowledged the change that made them so.
     fn is_borne_out(&self) -> bool {
         self.majority_has_acknowledged(self.roster(), self.roster().index)

@@ -167,7 +167,10 @@ impl Group {
                 self.on_removed(from, seconded)
             }
             Body::Removed { .. } => {}
-            Body::Confirm { .. } => self.tell(from, self.vouch()),
+            Body::Confirm { .. } => {
+                self.tell(from, self.vouch());
+                self.ask_caller(&message);
+            }
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
             Body::Reclaim => self.on_reclaim(from),
             Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
@@ -399,7 +402,8 @@ impl Group {
     /// old disk. So the replica is given up only on the word of two. One that we do not know to have had a seat has no word.
     pub(crate) fn on_removed(&mut self, teller: MemberId, seconded: bool) {
         if self.roster().get(teller).is_none() {
-            return;
+            // But it is no coordinator of ours either.
+            return self.on_disclaimer(teller, self.epoch());
         }
         if seconded || self.dismissed_by.replace(teller).is_some_and(|first| first != teller) {
             self.outputs.push(Output::Removed);

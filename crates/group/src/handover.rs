@@ -42,9 +42,18 @@ impl Group {
         if reign.resigns_at.is_some() {
             return;
         }
-        reign.resigns_at = Some(now + PATIENCE);
+        (reign.resigns_at, reign.untold) = (Some(now + PATIENCE), Some(successor));
         self.node.set_successor(Some(successor));
         self.stop_batching();
+        self.tell_of_handover();
+    }
+
+    /// Not while a change may yet have to be undone: a successor that stood in vain would depose the only one who can do
+    /// that. Of two voters, the successor is all that the group needs.
+    pub(crate) fn tell_of_handover(&mut self) {
+        let must_wait = self.may_have_to_undo() && self.roster().voters().count() > 2;
+        let Phase::Coordinating(reign) = &mut self.phase else { return };
+        let Some(successor) = reign.untold.take_if(|_| !must_wait) else { return };
         let order = Body::HandOver { successor, last: self.tip().index, committed: self.committed() };
         let voters: Vec<_> = self.roster().voters().map(|voter| voter.id).filter(|&id| id != self.me).collect();
         voters.into_iter().for_each(|voter| self.tell_at_once(voter, order.clone()));

@@ -39,6 +39,8 @@ pub(crate) struct Reign {
     pub epoch: Epoch,
     /// Set once it is handing over.
     pub resigns_at: Option<Time>,
+    /// The successor, until the voters have been told of it.
+    pub untold: Option<MemberId>,
     since: Time,
     /// The commit index, while entries wait behind it, and since when.
     waiting: Option<(u64, Time)>,
@@ -60,8 +62,8 @@ struct Debt {
 
 impl Reign {
     pub fn new(now: Time, epoch: Epoch) -> Self {
-        let (spacing, thrift, debts, vacant) = Default::default();
-        Self { wake: now, spacing, thrift, since: now, waiting: None, epoch, resigns_at: None, debts, vacant }
+        let (spacing, thrift, resigns_at, untold, debts, vacant) = Default::default();
+        Self { wake: now, spacing, thrift, since: now, waiting: None, epoch, resigns_at, untold, debts, vacant }
     }
 
     /// Since when entries have waited without any being committed.
@@ -118,6 +120,7 @@ impl Group {
 
     pub(crate) fn mind_members(&mut self, now: Time, peers: &impl Liveness) {
         let roll_call_ends = self.resume_change(now, peers);
+        self.tell_of_handover();
         let in_reach = self.has_majority_up(peers);
         let (last, committed) = (self.node.last_index().0, self.node.commit_index().0);
         let is_stalled = self.reign().and_then(|reign| reign.waiting).is_some_and(|(_, since)| now - since >= STALLED);

@@ -266,10 +266,11 @@ impl Group {
     }
 
     /// Somebody knows of an entry beyond this log, so a mark counts for nothing. Returns whether that shows the disk to
-    /// be old. If not, the others may have committed it by themselves.
+    /// be old. If not, the others may have committed it by themselves, and only this replica has to hear from them.
     pub fn on_later_entry(&mut self, now: Time) -> bool {
-        let is_needed = |roster: &Roster| roster.depends_on(self.me) && !roster.unsettled;
-        let is_old = !self.awaits_poll || self.rosters().iter().all(is_needed);
+        let is_needed = |roster: &Roster| roster.depends_on(self.me) && !(roster.unsettled && self.awaits_poll);
+        let is_old = self.rosters().iter().all(is_needed);
+        self.doubt_disk(Doubt::Outdated);
         self.discount_mark(now);
         is_old
     }
@@ -360,8 +361,9 @@ impl Group {
         if let Some((holder, _)) = confirmation.fetching.take_if(|(_, until)| now >= *until) {
             confirmation.answers.retain(|answer| answer.member != holder);
         }
-        // A learner confirms nothing, but may hold all that is left of what an old disk lacks.
-        let asks_learners = confirmation.doubt > Doubt::Unproven && rosters.iter().any(|it| it.depends_on(me));
+        // A learner confirms nothing, but may hold all that is left of what an old disk lacks, or of a lone voter's last write.
+        let may_lack = |it: &Roster| confirmation.doubt > Doubt::Unproven || it.voters().count() == 1;
+        let asks_learners = rosters.iter().any(|it| it.depends_on(me) && may_lack(it));
         let members = rosters.iter().flat_map(|roster| &roster.members);
         let mut unanswered: Vec<_> = members.filter(|it| it.voter || asks_learners).copied().collect();
         let still_counts = |answer: &Answer| answer.is_witness && now - answer.at < ANSWER_LASTS;
@@ -380,7 +382,7 @@ impl Group {
 
     /// Every voter that we know of may have left since, so whoever calls with a later roster is asked too.
     pub(crate) fn ask_caller(&mut self, message: &Message) {
-        if message.roster > self.roster().index {
+        if self.doubt().is_some() && message.roster > self.roster().index {
             self.tell(message.from, self.confirm());
         }
     }

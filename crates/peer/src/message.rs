@@ -638,4 +638,6 @@ pub(crate) enum Known {
     Formerly(Index),
     /// Its player has been shown this version.
     Seen(Version),
+    /// Its replica's log ends here, and may not be committed so far.
+    Logged(Index),
 }

@@ -63,6 +63,29 @@ fn outage(names: &'static str, start: fn(&mut Crew, &str)) -> impl Fn(&mut Crew)
 }
 
 #[test]
+fn a_removed_member_does_not_go_on_following_a_coordinator_that_it_never_knew_as_a_member() {
+    let mut crew = Crew::of("ABC");
+    crew.hold(|letter| letter.to == 'C');
+    let admit = crew.invite('D', seat('D'));
+    crew.change('A', admit);
+    crew.change('A', Change::Promote(seat('D')));
+    crew.run_for(Duration::from_secs(1));
+    crew.hand_over('A', 'D');
+    crew.coordinator_among("D");
+    crew.release();
+    crew.hold(|letter| letter.from == 'C');
+    crew.propose('D', "an entry that C cannot place");
+    crew.until("C follows D", |crew| crew.group('C').coordinator().is_some_and(|it| name(it.id) == 'D'));
+    crew.hold(|letter| letter.from == 'C' || letter.to == 'C');
+    crew.change('D', Change::Remove(seat('C')));
+    crew.run_for(Duration::from_secs(1));
+    crew.release();
+    crew.hold(|letter| letter.to == 'C' && letter.from != 'D');
+    crew.with_group('C', Group::hail);
+    crew.until("C knows better", |crew| crew.group_of('C').is_none_or(|it| it.coordinator().is_none()));
+}
+
+#[test]
 fn a_replacement_outlives_its_coordinator_at_every_step() {
     for voters in ["ABC", "ABCD", "ABCDE"] {
         interrupt_each_step(voters, outage("A", Crew::restart));

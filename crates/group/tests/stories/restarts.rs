@@ -270,6 +270,26 @@ fn a_disk_so_old_that_it_knows_no_other_member_is_confirmed_by_their_successors(
 }
 
 #[test]
+fn a_disk_that_knows_no_other_member_is_confirmed_by_successors_who_have_rebooted() {
+    let mut crew = Crew::of("ABC");
+    let yesterday = crew.backup('C');
+    for recruit in ['D', 'E'] {
+        let admit = crew.invite(recruit, seat(recruit));
+        crew.change('A', admit);
+        crew.change('A', Change::Promote(seat(recruit)));
+    }
+    crew.rest();
+    crew.hand_over('A', 'D');
+    crew.coordinator_among("D");
+    ['A', 'B'].into_iter().for_each(|leaver| crew.change('D', Change::Remove(seat(leaver))));
+    crew.rest();
+    crew.crash("ABCDE");
+    restore_a_known_copy(&mut crew, 'C', yesterday);
+    crew.reboot("DE");
+    crew.assert_agreed("CDE");
+}
+
+#[test]
 fn a_shedding_that_was_under_way_at_a_power_cut_does_not_make_it_wait_for_two_more() {
     let mut crew = Crew::of("ABCDEFGHI");
     crew.hold(|letter| letter.to == 'A');
@@ -436,6 +456,25 @@ fn two_old_disks_that_wait_for_each_other_go_on_once_one_owner_accepts_the_loss(
     crew.run_for(A_WHILE);
     assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss)));
     crew.assert_agreed("ABC");
+}
+
+#[test]
+fn a_later_entry_does_not_show_a_disk_to_be_old_if_a_logged_third_voter_could_have_committed_it() {
+    for is_third_logged in [false, true] {
+        let mut crew = Crew::of("ABC");
+        crew.change('A', Change::Demote(seat('C')));
+        crew.rest();
+        if is_third_logged {
+            crew.hold(|letter| letter.to == 'A');
+            crew.log('A', Change::Promote(seat('C')));
+            crew.run_for(Duration::from_millis(100));
+        }
+        crew.crash("ABC");
+        crew.reboot("B");
+        let now = crew.now;
+        assert_eq!(crew.with_group('B', |group| group.on_later_entry(now)), !is_third_logged);
+        assert_eq!(crew.group('B').doubt(), Some(Doubt::Outdated));
+    }
 }
 
 /// A lone voter would open before [`restore_a_known_copy`] could cast its doubt.

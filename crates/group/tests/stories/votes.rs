@@ -70,6 +70,21 @@ fn a_demotion_that_a_restored_majority_cannot_do_without_is_undone() {
 }
 
 #[test]
+fn a_coordinator_does_not_hand_over_while_it_may_have_to_undo_a_change() {
+    let mut crew = Crew::of("ABCDE");
+    crew.crash("E");
+    crew.hold(|letter| letter.to == 'D');
+    crew.log('A', Change::Demote(seat('C')));
+    crew.until("C has no vote", |crew| crew.voters('A') == "ABDE");
+    crew.hand_over('A', 'B');
+    crew.run_for(Duration::from_millis(100));
+    crew.crash("D");
+    crew.release();
+    crew.run_for(A_WHILE);
+    crew.assert_agreed("ABC");
+}
+
+#[test]
 fn a_voter_that_inherits_its_own_demotion_undoes_it_if_it_is_needed() {
     let mut crew = Crew::of("ABC");
     crew.hold(|letter| letter.to != 'C');

@@ -152,16 +152,24 @@ impl Host {
             };
             Some((cell, known))
         };
-        cells.iter().filter_map(known).take(MAX_CELLS).collect()
+        let mut known: Vec<_> = cells.iter().filter_map(known).collect();
+        let logged = |&(cell, last): &(CellId, Index)| {
+            let ours = self.replicas.get(&cell)?.group.last_index();
+            (ours > last).then_some((cell, Known::Logged(ours)))
+        };
+        known.extend(cells.iter().filter_map(logged));
+        known.truncate(MAX_CELLS);
+        known
     }
 
     pub fn on_poll_answer(&mut self, env: &mut Env, from: PeerId, nonce: u64, known: &[(CellId, Known)]) {
+        let has_more = known.iter().take(MAX_CELLS).any(|&(cell, known)| self.has_yet_to_fetch(cell, from, known));
         let Polling::Open(poll) = &mut self.polling else { return };
         if poll.nonce != nonce || poll.answered.contains(&from) {
             return;
         }
         let now = env.net.now;
-        poll.answered.push(from);
+        poll.answered.extend((!has_more).then_some(from));
         let is_complete = env.net.overlay.contacts().iter().all(|contact| poll.answered.contains(&contact.id));
         for &(cell, known) in known.iter().take(MAX_CELLS) {
             if !self.is_behind(env, cell, known) {
@@ -197,12 +205,23 @@ impl Host {
         }
     }
 
+    /// A lone voter's last write may be damaged, and look as if it had never been finished. A learner that has it is asked
+    /// again, which gives the replica time to take its log.
+    fn has_yet_to_fetch(&self, cell: CellId, from: PeerId, known: Known) -> bool {
+        self.replicas.get(&cell).map(|it| &it.group).is_some_and(|group| {
+            let is_alone = group.doubt() == Some(Doubt::Unproven) && group.roster().voters().count() == 1;
+            let is_longer = matches!(known, Known::Logged(last) if last > group.last_index());
+            is_alone && is_longer && group.roster().on_peer(from).is_some()
+        })
+    }
+
     fn is_behind(&self, env: &Env, cell: CellId, known: Known) -> bool {
         let Some(group) = self.replicas.get(&cell).map(|it| &it.group).filter(|it| it.needs_poll()) else {
             return false;
         };
         match known {
             Known::Hosted(applied) | Known::Formerly(applied) => applied > group.last_index(),
+            Known::Logged(_) => false,
             Known::Seen(version) => State::replay(
                 env.game,
                 &env.net.world,

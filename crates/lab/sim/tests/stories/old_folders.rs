@@ -1,5 +1,6 @@
 //! One or two voters, of whom one has lost its disk or has an old one, and a friend who knows better.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use api::{Outcome, Reply, Request, Restored, Role};
@@ -213,6 +214,31 @@ fn a_voter_and_a_learner() -> Sim {
     sim.run_for(secs(10));
     until_every_group_has(&mut sim, 1);
     sim
+}
+
+#[test]
+fn a_lone_voter_whose_last_write_was_lost_in_a_power_cut_takes_it_from_a_friend_without_a_vote() {
+    let mut sim = a_voter_and_a_learner();
+    let elsewhere = (0..25).map(CellId).find(|cell| Some(*cell) != sim.cell_of(ANN)).expect("there are many");
+    sim.within(20, "Bo has sailed", |sim| is_saved(sim.act(BO, Action::Sail { cell: elsewhere })));
+    sim.run_for(secs(10));
+    // Bo gets the entry, and never hears that it is committed.
+    let has_passed = AtomicBool::new(false);
+    sim.intercept(move |_, _, _, packet| {
+        let has_words = packet.head.windows(10).any(|bytes| bytes == b"last words");
+        if has_passed.fetch_or(has_words, Ordering::Relaxed) { Verdict::Drop } else { Verdict::Pass }
+    });
+    sim.back_up(ANN);
+    assert!(is_saved(sim.say(ANN, "the last words")));
+    sim.crash_leaving(ANN, DiskFate::Old, |_| Guard::default());
+    sim.run_for(secs(1) / 5);
+    sim.crash(BO, DiskFate::UnsyncedLost);
+
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    [BO, ANN].into_iter().for_each(|peer| sim.restart(peer));
+    sim.gets_through(20, ANN);
+    assert!(has_heard(&mut sim, ANN, "the last words"));
+    sim.assert_promises_kept();
 }
 
 /// Bo has a cell born, and leaves chunks and a line in it.
