@@ -151,7 +151,10 @@ pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
     };
     let mut ready: Vec<_> = group.roster().members.iter().filter(is_ready).collect();
     let electorate = electorate(net, group);
-    let withheld = electorate.withheld(&ready);
+    // Who is withheld depends on who is counted, so one who would get no vote anyway counts even while it lags.
+    let bystanders = electorate.bystanders();
+    let counted = group.roster().members.iter().filter(|it| ready.contains(it) || bystanders.contains(it));
+    let withheld = electorate.withheld(&Vec::from_iter(counted));
     ready.retain(|learner| !withheld.contains(learner) && net.lineage(learner.contact.id).is_some());
     if ready.is_empty() && !withheld.is_empty() {
         return electorate.demotion(&withheld);

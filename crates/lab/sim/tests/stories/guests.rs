@@ -2,6 +2,7 @@
 
 use api::{InviteOptions, Reply, Request};
 use driftmoor_sim::Sim;
+use peer::stored;
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::{CellId, Invite};
@@ -247,5 +248,39 @@ fn a_chain_of_invites_leaves_every_group_able_to_spare_any_two() {
         sim.run_for(secs(30));
         keeps_voters(&mut sim, 10, 5);
         plays_on_without(sim, [FOUNDER, PeerNo(1)]);
+    }
+}
+
+#[test]
+fn nobody_loses_a_vote_because_a_member_who_would_get_none_lags() {
+    for seed in 1..=4 {
+        // Two chains of invites, whose founder has gone.
+        let mut sim = crate::small_worlds::founded(seed, 1);
+        for length in [4, 5] {
+            (0..length).fold(FOUNDER, |inviter, _| {
+                let guest = sim.join(inviter);
+                sim.gets_through(10, guest);
+                guest
+            });
+        }
+        sim.leave(FOUNDER);
+        let group = |sim: &mut Sim| {
+            let coordinator = sim.coordinator(CellId(0)).expect("there is one");
+            stored::logged_group(&sim.shelf(coordinator, CellId(0))).expect("it has a replica")
+        };
+        sim.run_for(secs(30));
+        let before = group(&mut sim);
+        for (_, learner) in &before.learners {
+            let learner = sim.number(*learner);
+            sim.condition(learner, |it| it.fsync = secs(1) / 2);
+            for _ in 0..3 {
+                sim.say(PeerNo(1), "is everybody keeping up?");
+                sim.run_for(secs(1));
+            }
+            sim.condition(learner, |_| {});
+            sim.run_for(secs(1));
+        }
+        assert!(!before.learners.is_empty());
+        assert_eq!(group(&mut sim), before);
     }
 }

@@ -1,8 +1,8 @@
 //! Power cuts: many cells that lose their majority at once, and groups that they leave with no voter to spare.
 
 use driftmoor_sim::Sim;
-use stage::PeerNo;
 use stage::scenario::DiskFate;
+use stage::{Order, PeerNo};
 use wire::CellId;
 
 use crate::telling::{Telling, secs};
@@ -85,4 +85,32 @@ fn a_group_of_four_sheds_a_dead_voter_and_so_outlasts_a_reboot() {
     back.iter().filter(|peer| !peers[7..].contains(peer)).for_each(|peer| sim.restart(*peer));
     back.iter().for_each(|player| sim.gets_through(20, *player));
     sim.assert_promises_kept();
+}
+
+/// The last to leave have every vote, and the first remember nobody who still has a seat.
+#[test]
+fn a_world_that_has_drained_mends_without_a_fresh_invite_in_whatever_order_its_peers_return() {
+    for (seed, staying, apart_s) in [(1, 0, 0), (2, 2, 1)] {
+        let mut sim =
+            Sim::story(&format!("seed = {seed}\npeers.online = 48\nworld.cells_per_peer = 0.25\nworld.cell_kb = 10"));
+        let (mut rng, mut peers) = (wire::Rng::with_seed(seed), Vec::from_iter(sim.peers()));
+        sim.run_for(secs(10));
+        rng.shuffle(&mut peers);
+        for peer in &peers[..48 - staying] {
+            sim.obey(Order::Terminate(*peer));
+            sim.run_for(secs(3));
+            sim.obey(Order::Vanish(*peer));
+        }
+        sim.run_for(secs(60));
+        rng.shuffle(&mut peers);
+        for &peer in &peers {
+            if !sim.is_running(peer) {
+                sim.restart(peer);
+            }
+            sim.run_for(secs(apart_s));
+        }
+        sim.within(60, "every group is whole", |sim| (0..12).all(|cell| sim.voters(CellId(cell)).len() == 9));
+        peers.iter().for_each(|player| sim.gets_through(60, *player));
+        sim.assert_promises_kept();
+    }
 }
