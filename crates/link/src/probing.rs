@@ -39,6 +39,8 @@ pub struct Probing {
     spread: Duration,
     /// The last burst may have overflowed the router, so a longer one than the next need not be tried.
     was_lost: bool,
+    /// When a burst last lost so much that the router must have been full.
+    pub overflowed_at: Time,
     /// The last burst was in the router between these times, so what left then says nothing of other queues.
     blind: (Time, Time),
 }
@@ -62,6 +64,7 @@ impl Probing {
             burst: None,
             spread: Duration::ZERO,
             was_lost: false,
+            overflowed_at: Time(0),
             blind: (Time(0), Time(0)),
         }
     }
@@ -155,6 +158,9 @@ impl Links {
         let rate = |packets: u32, span| kbit(u64::from(packets) * bytes_each as u64 + other_bytes as u64, span);
         let aimed = rate(packets, self.burst_time());
         self.probing.wake = now + SOON;
+        if arrived.is_none_or(|arrived| arrived < packets * 3 / 4) {
+            self.probing.overflowed_at = now;
+        }
         let arrived = arrived.filter(|&arrived| arrived > 0);
         let was_lost = std::mem::replace(&mut self.probing.was_lost, arrived.is_none());
         let Some(arrived) = arrived else {

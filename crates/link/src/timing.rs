@@ -7,8 +7,12 @@ use wire::Time;
 use crate::transport::{Echo, Stamp};
 
 /// The least delays are those of the last one or two such spans. They stand still while our own uplink has a queue, or a
-/// long upload would come to look like distance.
+/// long upload would come to look like distance. Only a [`Plateau`] lifts them then.
 const FLOOR_SPAN: Duration = Duration::from_secs(60);
+/// A delay that stays level for this long is a longer route. It outlasts the longest gap between two bandwidth probes.
+const PLATEAU_SPAN: Duration = Duration::from_secs(90);
+/// Level is within this of the least, and twice the noise. An upload that makes us late swings its queue by more.
+const LEVEL: Duration = Duration::from_millis(8);
 /// No sample counts as longer than twice the mean and this. One answer from a peer that was paused must not make us
 /// patient with it for minutes.
 const MAX_SURPRISE: Duration = Duration::from_millis(200);
@@ -26,6 +30,7 @@ pub struct Timing {
     /// Of this span, and of the last.
     floors: [Floor; 2],
     floor_since: Time,
+    plateau: Option<Plateau>,
     samples: u8,
     is_trusted: bool,
 }
@@ -34,6 +39,15 @@ pub struct Timing {
 struct Floor {
     round_trip: Duration,
     outward: Stamp,
+}
+
+/// An unbroken run of samples that were all late on the way out.
+#[derive(Clone, Copy, Debug)]
+struct Plateau {
+    since: Time,
+    least: Floor,
+    samples: u16,
+    level: u16,
 }
 
 impl Floor {
@@ -50,7 +64,7 @@ impl Timing {
         let seen = Floor { round_trip: echo.round_trip, outward: echo.outward };
         let Some(mean) = self.mean else {
             let (mean, deviation) = (Some(seen.round_trip), seen.round_trip / 8);
-            *self = Self { mean, deviation, floors: [seen; 2], floor_since: now, samples: 1, is_trusted: false };
+            *self = Self { mean, deviation, floors: [seen; 2], floor_since: now, samples: 1, ..Self::default() };
             return None;
         };
         let is_undisturbed = clear_since.is_some_and(|since| since <= self.floor_since);
@@ -70,6 +84,29 @@ impl Timing {
         self.samples = self.samples.saturating_add(1);
         // Two clocks drift apart, but one way cannot have taken longer than both.
         self.is_trusted.then(|| seen.outward.since(floor.outward).min(both_ways))
+    }
+
+    /// Takes the same exchange again, if it `is_late`, and lifts the floor once that is plainly no queue. An upload either
+    /// backs off again and again, or keeps the router full, as it was at `overflowed_at`. A longer route does neither.
+    pub fn mind_route(&mut self, now: Time, echo: Echo, is_late: bool, noise: Duration, overflowed_at: Time) {
+        let seen = Floor { round_trip: echo.round_trip, outward: echo.outward };
+        self.plateau.take_if(|plateau| !is_late || plateau.since < overflowed_at);
+        if !is_late {
+            return;
+        }
+        let plateau = self.plateau.get_or_insert(Plateau { since: now, least: seen, samples: 0, level: 0 });
+        let band = LEVEL + 2 * noise;
+        if plateau.least.outward.since(seen.outward) > band {
+            plateau.level = 0;
+        }
+        plateau.least = plateau.least.min(seen);
+        plateau.samples = plateau.samples.saturating_add(1);
+        plateau.level = plateau.level.saturating_add((seen.outward.since(plateau.least.outward) <= band).into());
+        if let Some(Plateau { least, samples, level, .. }) = self.plateau.take_if(|it| now - it.since >= PLATEAU_SPAN)
+            && level > (samples / 2).max(SETTLED.into())
+        {
+            (self.floors, self.floor_since) = ([least; 2], now);
+        }
     }
 
     pub fn mean(&self) -> Option<Duration> {

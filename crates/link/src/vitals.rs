@@ -68,6 +68,7 @@ impl Links {
             return None;
         }
         let is_late = self.uplink.is_late(excess);
+        self.table[slot].timing.mind_route(now, echo, is_late, self.uplink.noise(), self.probing.overflowed_at);
         let can_witness = |slot: &Slot| self.table[*slot].is_at_hand(now) && self.table[*slot].timing.is_trusted();
         let witnesses: Vec<_> =
             self.liveness.partners.iter().copied().filter(|slot| is_late && can_witness(slot)).collect();

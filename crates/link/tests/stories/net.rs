@@ -38,7 +38,8 @@ pub struct Node {
     pub sent: Vec<(Time, usize, Duration)>,
     identity: Identity,
     place: (f64, f64),
-    last_mile: f64,
+    /// In milliseconds, each way.
+    pub last_mile: f64,
     router_free: Time,
     router_fed: Time,
     is_running: bool,

@@ -202,3 +202,28 @@ fn a_copy_through_a_thin_forwarder_is_not_sent_many_times_over() {
     let sent: usize = net.nodes[0].sent.iter().map(|(_, bytes, _)| bytes).sum();
     assert!(sent < 2 << 20, "{sent}");
 }
+
+#[test]
+fn a_longer_route_is_not_taken_for_somebody_elses_upload_for_good() {
+    for (longer_ms, count, loss) in [(30.0, 3, 0.0), (30.0, 2, 0.0), (120.0, 9, 0.0), (60.0, 20, 0.02)] {
+        let mut net = with_uplink(10_000, count);
+        net.nodes[0].last_mile += longer_ms;
+        net.nodes[0].loss = loss;
+        net.run(ms(10_000));
+        assert!(net.nodes[0].links.is_uplink_shared(), "{longer_ms} ms among {count}");
+        net.run(ms(150_000));
+        assert!(!net.nodes[0].links.is_uplink_shared(), "{longer_ms} ms among {count}");
+        assert!(!net.nodes[0].links.own_vitals().is_strained(), "{longer_ms} ms among {count}");
+    }
+}
+
+#[test]
+fn an_upload_of_many_minutes_is_not_taken_for_a_longer_route() {
+    let mut net = with_uplink(10_000, 9);
+    net.nodes[0].other_kbit = 10_500;
+    net.run(ms(60_000));
+    for round in 0..30 {
+        net.run(ms(10_000));
+        assert!(net.nodes[0].links.is_uplink_shared(), "round {round}");
+    }
+}

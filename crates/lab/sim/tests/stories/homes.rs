@@ -65,6 +65,20 @@ fn a_coordinator_whose_household_fills_the_line_hands_over_and_plays_on() {
 }
 
 #[test]
+fn an_upload_that_lasts_five_minutes_does_not_come_to_pass_for_distance() {
+    for queue_ms in [200, 1000] {
+        let (mut sim, shared) = gathering(12, &format!("peers.queue_ms = {queue_ms}"));
+        sim.condition(shared, |line| line.upload = true);
+        sim.run_for(secs(280));
+        let is_noticed = |_: &u32| {
+            sim.run_for(secs(1));
+            sim.status(shared).uplink.is_shared
+        };
+        assert!((0..20).filter(is_noticed).count() >= 15, "with a queue of {queue_ms} ms");
+    }
+}
+
+#[test]
 fn a_crowd_whose_nine_hosts_fall_to_one_megabit_plays_again_within_fifteen_seconds() {
     let (mut sim, _) = gathering(200, "peers.queue_ms = 500\npeers.uplink_mbit = [[1, 10]]");
     let hosts = sim.voters(SQUARE);
