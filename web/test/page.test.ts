@@ -57,6 +57,7 @@ test("a stale island says who must come online, until they have", async () => {
   peer.waiting.push({
     cells: [6],
     stops_play: true,
+    cause: "voters",
     needed: 1,
     absent: [friend("<b>Bo", 600), friend(null, 3e5)],
     thaw: null,

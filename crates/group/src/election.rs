@@ -173,6 +173,9 @@ impl Group {
             let up = |member: &&Member| member.id != self.me && peers.standing(member.contact.id) != Standing::Down;
             for member in self.roster().members.iter().filter(up).map(|member| member.id).collect::<Vec<_>>() {
                 self.tell(member, Body::Hail { committed: self.committed() });
+                if self.is_suspended {
+                    self.tell(member, Body::Suspended);
+                }
             }
         } else if !self.node.is_all_written() {
             // A sole voter wins at once, and Raft insists that a winner's log is on disk.

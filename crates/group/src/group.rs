@@ -6,6 +6,7 @@ use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Ti
 
 use crate::election::Candidacy;
 use crate::history::{Anchor, Relation};
+use crate::lack::Excuses;
 use crate::log::Tip;
 use crate::message::Body;
 use crate::node::Node;
@@ -46,6 +47,7 @@ pub struct Group {
     pub(crate) vacated: u32,
     /// And for each whose member was unconfirmed when it last asked anything.
     pub(crate) unconfirmed: u32,
+    pub(crate) excuses: Excuses,
     /// If this member has halted, when it next asks whether it has been removed.
     pub(crate) halted: Option<Time>,
     /// It has promised a custodian to take no part.
@@ -83,6 +85,7 @@ impl Group {
             dismissed_by: None,
             vacated: 0,
             unconfirmed: 0,
+            excuses: Excuses::default(),
             halted: None,
             is_suspended: false,
             awaits_poll: false,
@@ -147,6 +150,7 @@ impl Group {
             return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
         }
         self.note_repute(&message);
+        self.note_excuse(now, &message);
         self.note_summons(now, &message);
         if self.is_suspended && !message.body.is_for_the_suspended() {
             return;
@@ -166,7 +170,7 @@ impl Group {
             {
                 self.on_removed(from, seconded)
             }
-            Body::Removed { .. } => {}
+            Body::Removed { .. } | Body::Suspended => {}
             Body::Confirm { .. } => {
                 self.tell(from, self.vouch());
                 self.ask_caller(&message);

@@ -5,7 +5,7 @@ use wire::{Epoch, Index, MemberId};
 
 use crate::history::Anchor;
 use crate::log::{NUMBER_LIMIT, Tip, epochs_rise};
-use crate::restart::Lives;
+use crate::restart::{DiskClaim, Lives};
 use crate::{Entry, Image};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,8 +77,7 @@ pub(crate) enum Body {
 
     // The restart rule.
     Confirm {
-        /// By its owner's word, the sender counts itself.
-        has_word: bool,
+        disk: DiskClaim,
     },
     Vouch {
         tip: Tip,
@@ -90,6 +89,9 @@ pub(crate) enum Body {
     Fetched(Box<Image>),
     /// This peer may have lost its replica. Answered by `Fetched`, if the group cannot go on without it.
     Reclaim,
+
+    /// The sender has promised a custodian to take no part. It is only for telling people whom the group lacks.
+    Suspended,
 }
 
 impl Message {

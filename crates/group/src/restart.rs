@@ -140,6 +140,16 @@ pub enum OwnersWord {
     AcceptLoss,
 }
 
+/// What an unconfirmed member says of its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DiskClaim {
+    Unproven,
+    /// By it, the member counts itself.
+    OwnersWord,
+    /// It is no witness.
+    Doubted,
+}
+
 /// What some answers come to.
 enum Weight {
     Short,
@@ -224,8 +234,17 @@ impl Group {
         matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.word.is_some())
     }
 
+    /// `None` once the member is confirmed.
+    pub(crate) fn disk_claim(&self) -> Option<DiskClaim> {
+        self.doubt().map(|doubt| match doubt {
+            _ if self.has_owners_word() => DiskClaim::OwnersWord,
+            Doubt::Unproven => DiskClaim::Unproven,
+            Doubt::Copied | Doubt::Outdated => DiskClaim::Doubted,
+        })
+    }
+
     fn confirm(&self) -> Body {
-        Body::Confirm { has_word: self.has_owners_word() }
+        Body::Confirm { disk: self.disk_claim().unwrap_or(DiskClaim::Unproven) }
     }
 
     pub(crate) fn vouch(&self) -> Body {

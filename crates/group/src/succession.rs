@@ -12,6 +12,7 @@ use wire::{Contact, Epoch, Hash, Index, MemberId, PeerId, Time, encode};
 
 use crate::log::{NUMBER_LIMIT, Tip};
 use crate::message::Body;
+use crate::restart::DiskClaim;
 use crate::{Entry, Group, Image, Message, Payload, Roster};
 
 /// Longer than the pause between two campaigns.
@@ -96,7 +97,7 @@ impl Group {
 
     pub(crate) fn note_repute(&mut self, message: &Message) {
         let is_unconfirmed = match message.body {
-            Body::Confirm { has_word } => !has_word,
+            Body::Confirm { disk } => disk != DiskClaim::OwnersWord,
             Body::Hail { .. } | Body::Canvass { .. } | Body::Heartbeat { .. } => false,
             _ => return,
         };

@@ -136,6 +136,10 @@ impl Peer {
         (self.env.net.links.own_vitals().reach, self.env.net.me.addr)
     }
 
+    pub fn is_leaving(&self) -> bool {
+        self.env.net.goodbye.is_some()
+    }
+
     pub fn status(&self) -> Status {
         let net = &self.env.net;
         let (partners, usage) = (self.host.partners(net, net.me.id), net.links.usage());
@@ -188,6 +192,7 @@ impl Peer {
             feeding: self.env.feeds.children() as u32,
             alarms,
             waiting: self.waiting(),
+            unsettled: self.is_unsettled(),
         }
     }
 }

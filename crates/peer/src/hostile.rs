@@ -129,6 +129,10 @@ pub fn poll_in(head: &[u8]) -> Option<u64> {
     if let Message::Poll(nonce, PollTalk::Ask(_)) = message_in(head)? { Some(nonce) } else { None }
 }
 
+pub fn is_of_a_group(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Group(..)))
+}
+
 pub fn is_a_lineage(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Admission(AdmissionTalk::Lineage(..))))
 }

@@ -18,6 +18,7 @@ use crate::cell::{
     TransferNumber, Whereabouts,
 };
 use crate::env::{Expulsion, ExpulsionId};
+use crate::waiting::Stall;
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
 pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
@@ -91,6 +92,7 @@ impl Message {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou => {
                     Needs::Nothing
                 }
+                RouteTalk::Stalled(_) => Needs::Seat,
                 RouteTalk::Peek | RouteTalk::Afar(_) => Needs::Admission,
             },
             Self::Feed(_, talk) => match talk {
@@ -495,6 +497,8 @@ pub(crate) enum RouteTalk {
     WhereAreYou,
     /// To any member: show me what a stranger may see of your last committed state.
     Afar(Tag),
+    /// Follows `Here` if the asker has doubts, and the cell saves nothing.
+    Stalled(Box<Stall>),
 }
 
 /// Between friends who keep copies of a small world.

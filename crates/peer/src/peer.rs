@@ -641,6 +641,9 @@ impl Peer {
             }
             Message::Route(_, RouteTalk::Here(_)) => {}
             Message::Route(cell, RouteTalk::NotHere) => env.routes.on_not_here(&mut env.net, cell, from.id),
+            Message::Route(cell, RouteTalk::Stalled(stall)) => {
+                env.routes.on_stalled(env.net.now, cell, from.id, *stall)
+            }
             Message::Route(invited_to, RouteTalk::WhereAreYou) => {
                 let cell = self.player.cell().unwrap_or(invited_to);
                 env.net.answer(&from, cell, Answer::Beside(env.routes.hint(cell).cloned().unwrap_or_default()));

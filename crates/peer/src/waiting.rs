@@ -1,79 +1,131 @@
-//! For whom cells wait, as far as this peer knows.
+//! Why the player cannot act, and why cells save nothing, as far as this peer knows.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
-use protocol::{Thaw, Waiting};
-use wire::{CellId, PeerId};
+use protocol::{Cause, Thaw, Waiting};
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Index, PeerId};
 
 use crate::Peer;
 use crate::cell::{Progress, tree};
 use crate::friends::is_online;
+use crate::player::Hold;
 
 /// A person can act on no more. The player's own comes first.
 const MAX_TOLD: usize = 8;
+/// A stall that lasts this long is reported whatever its cause: longer than an election or a poll, and within the ten
+/// seconds that are promised.
+pub(crate) const OVERDUE: Duration = Duration::from_secs(8);
 
-/// A group that has no coordinator, and whether this peer's own vote counts in it just now.
-pub(crate) struct Stalled {
-    pub cell: CellId,
-    pub voters: Vec<PeerId>,
-    pub is_confirmed: bool,
-    /// For longer than an election takes, so that a majority that is online is evidently not enough.
-    pub is_overdue: bool,
+/// Why one cell saves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stall {
+    /// The index of the roster that this goes by.
+    pub roster: Index,
+    pub cause: Cause,
+    pub needed: u32,
+    pub absent: Vec<PeerId>,
+}
+
+impl Stall {
+    fn of(cause: Cause) -> Self {
+        Self { roster: Index(0), cause, needed: 0, absent: Vec::new() }
+    }
+
+    /// Of two accounts of a cell, the greater is the better informed.
+    pub fn weight(&self) -> impl Ord + use<> {
+        (self.roster, self.cause != Cause::FormerVoters, self.cause != Cause::Unknown)
+    }
 }
 
 impl Peer {
     /// Cells that wait for the same peers are told of together.
     pub(crate) fn waiting(&self) -> Vec<Waiting> {
-        let (net, own) = (&self.env.net, self.awaited_by_player());
-        let own_cell = own.as_ref().map(|own| own.cell);
-        let hosted = self.host.stalled(net).filter(|stalled| Some(stalled.cell) != own_cell);
+        let (net, own) = (&self.env.net, self.stall_of_player());
+        let own_cell = own.as_ref().map(|(cell, _)| *cell);
+        let hosted =
+            self.host.stalls(net).filter(|(cell, stall)| Some(*cell) != own_cell && !self.has_gone_on(*cell, stall));
         let mut all = Vec::<Waiting>::new();
-        for Stalled { cell, voters, is_confirmed, is_overdue } in own.into_iter().chain(hosted) {
-            let (online, absent): (Vec<_>, Vec<_>) = voters.iter().partition(|&&voter| is_online(net, voter));
-            let counted = online.iter().filter(|&&voter| is_confirmed || voter != net.me.id).count();
-            let lacking = (voters.len() / 2 + 1).saturating_sub(counted);
-            let needed = lacking.max(is_overdue.into()).min(absent.len()) as u32;
-            let (needed, absent, thaw) = match self.host.progress(net.now, cell) {
+        for (cell, Stall { cause, needed, absent, .. }) in own.into_iter().chain(hosted) {
+            let (cause, needed, absent, thaw) = match self.host.progress(net.now, cell) {
                 Some((custodian, Progress { promised, awaited, needed })) => {
-                    (*needed, awaited.clone(), Some(Thaw { custodian, promised: promised.len() as u32 }))
+                    let cause = if *needed > 0 { Cause::Voters } else { Cause::Promised };
+                    (cause, *needed, awaited.clone(), Some(Thaw { custodian, promised: promised.len() as u32 }))
                 }
-                None => (needed, absent, None),
+                None => (cause, needed, absent, None),
             };
             let mut absent: Vec<_> = absent.into_iter().map(|peer| self.friends.get(peer)).collect();
             absent.sort_by_key(|friend| (Reverse(friend.last_seen), friend.peer));
-            match all.iter().position(|told| told.needed == needed && told.absent == absent && told.thaw == thaw) {
+            let is_alike = |it: &Waiting| (it.cause, it.needed, &it.absent, it.thaw) == (cause, needed, &absent, thaw);
+            match all.iter().position(is_alike) {
                 Some(at) => all[at].cells.push(cell),
-                None if needed == 0 || all.len() == MAX_TOLD => {}
+                None if all.len() == MAX_TOLD => {}
                 None => {
-                    all.push(Waiting { cells: vec![cell], stops_play: Some(cell) == own_cell, needed, absent, thaw })
+                    let stops_play = Some(cell) == own_cell;
+                    all.push(Waiting { cells: vec![cell], stops_play, cause, needed, absent, thaw })
                 }
             }
         }
         all
     }
 
-    /// Has the custodians asked about the cell that the player waits for, which this peer need not host.
-    pub(crate) fn watch_awaited(&mut self) {
-        self.awaited_by_player().inspect(|awaited| self.host.watch_thaw(self.env.net.now, awaited.cell));
+    /// Whether something may turn out to be stalled within [`OVERDUE`].
+    pub(crate) fn is_unsettled(&self) -> bool {
+        self.player.hold(&self.env).is_some() || self.host.is_any_adrift()
     }
 
-    /// The cell that the player cannot get into, or else the ancestor that would have to give birth to it.
-    fn awaited_by_player(&self) -> Option<Stalled> {
+    /// Has the custodians asked about the cell that the player waits for, which this peer need not host.
+    pub(crate) fn watch_awaited(&mut self) {
+        self.stall_of_player().inspect(|(cell, _)| self.host.watch_thaw(self.env.net.now, *cell));
+    }
+
+    /// Whether the cell is known to have a later roster and a coordinator, so that only our replica is left behind.
+    fn has_gone_on(&self, cell: CellId, stall: &Stall) -> bool {
+        let hint = self.env.routes.hint(cell).filter(|hint| hint.roster > stall.roster);
+        hint.and_then(|hint| hint.coordinator).is_some_and(|it| is_online(&self.env.net, it.id))
+    }
+
+    fn stall_of_player(&self) -> Option<(CellId, Stall)> {
+        let Hold { cell, barred, is_unanswered, is_overdue, ways, remembered } = self.player.hold(&self.env)?;
+        if let Some(cause) = barred {
+            return Some((cell, Stall::of(cause)));
+        }
+        let own = is_unanswered.then(|| self.stall_on_the_way_to(cell, remembered)).flatten();
+        if !is_overdue || own.as_ref().is_some_and(|(_, stall)| stall.cause != Cause::Unknown) {
+            return own;
+        }
+        let other = ways.into_iter().find_map(|way| self.stall_on_the_way_to(way, &[]));
+        other.or(own).or(Some((cell, Stall::of(Cause::Unknown))))
+    }
+
+    /// That of the cell, or else of the ancestor that would have to give birth to it.
+    fn stall_on_the_way_to(&self, awaited: CellId, remembered: &[PeerId]) -> Option<(CellId, Stall)> {
         let (net, routes) = (&self.env.net, &self.env.routes);
-        let (awaited, remembered) = self.player.awaited(&self.env)?;
-        std::iter::successors(Some(awaited), |&cell| tree::parent(cell)).find_map(|cell| {
-            let (own, told) = (self.host.hint(net, cell), routes.hint(cell).filter(|hint| !hint.voters.is_empty()));
-            let voters = match (own, told) {
-                (Some(own), told) if told.is_none_or(|told| told.roster <= own.roster) => {
-                    return Some(self.host.stalled(net).find(|stalled| stalled.cell == cell));
-                }
-                (_, Some(told)) => told.voters.iter().map(|voter| voter.id).collect(),
+        for cell in std::iter::successors(Some(awaited), |&cell| tree::parent(cell)) {
+            let (own, hint) = (self.host.hint(net, cell), routes.hint(cell).filter(|hint| !hint.voters.is_empty()));
+            let latest = own.iter().chain(hint).map(|hint| hint.roster).max();
+            let accounts = routes.stall(net.now, cell).cloned().into_iter().chain(self.host.stall(net, cell));
+            let best = accounts.filter(|it| Some(it.roster) >= latest).max_by_key(Stall::weight);
+            let stall = match hint {
+                _ if best.is_some() || own.is_some_and(|own| Some(own.roster) == latest) => best,
+                Some(hint) if hint.coordinator.is_some_and(|it| is_online(net, it.id)) && !hint.is_stranded() => None,
+                Some(hint) => self.guess(hint.voters.iter().map(|voter| voter.id).collect()),
                 // We have no replica, so if we were among them we have given up that seat.
-                (_, None) => {
-                    remembered.filter(|_| cell == awaited)?.iter().copied().filter(|&it| it != net.me.id).collect()
+                None if cell == awaited && !remembered.is_empty() => {
+                    self.guess(remembered.iter().copied().filter(|&it| it != net.me.id).collect())
                 }
+                None => continue,
             };
-            Some(Some(Stalled { cell, voters, is_confirmed: true, is_overdue: false }))
-        })?
+            return Some(cell).zip(stall);
+        }
+        None
+    }
+
+    /// No member has said what the cell lacks. Its votes may since have gone to any one of those that it is known to have had.
+    fn guess(&self, voters: Vec<PeerId>) -> Option<Stall> {
+        let absent: Vec<_> = voters.iter().copied().filter(|&voter| !is_online(&self.env.net, voter)).collect();
+        let stall = Stall { needed: absent.len() as u32, absent, ..Stall::of(Cause::FormerVoters) };
+        (stall.needed > 0 && 2 * stall.absent.len() >= voters.len()).then_some(stall)
     }
 }

@@ -18,7 +18,9 @@ use game::Breach;
 pub use invitations::{Admission, Guest, Invitation, InviteOptions, Rejection};
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
-pub use status::{Alarm, Dominated, Friend, Hosted, Limit, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting};
+pub use status::{
+    Alarm, Cause, Dominated, Friend, Hosted, Limit, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting,
+};
 use ts_rs::TS;
 use wire::{ActionId, Branch, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
 

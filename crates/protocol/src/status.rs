@@ -51,8 +51,10 @@ pub struct Status {
     pub feeding: u32,
     /// All since this peer started, oldest first, and then the cells that lack a chunk just now. In a sound world there are none.
     pub alarms: Vec<Alarm>,
-    /// For whom the player's cell waits, and those that this peer hosts.
+    /// Why the player cannot act, and why cells that this peer hosts save nothing. In a sound world it is empty.
     pub waiting: Vec<Waiting>,
+    /// The player is not in play, or a cell has no coordinator. Within ten seconds that is over, or `waiting` tells of it.
+    pub unsettled: bool,
     /// The branches that have a majority in cells that this peer hosts, the one with most cells first.
     pub dominated: Vec<Dominated>,
 }
@@ -66,18 +68,41 @@ pub struct Dominated {
     pub cells: Vec<CellId>,
 }
 
-/// Cells that save nothing until more of their voters are online, as far as this peer knows who those are.
+/// Cells that save nothing, or nothing of the player's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Waiting {
     pub cells: Vec<CellId>,
     /// One of them is the cell that the player is in, or must get into.
     pub stops_play: bool,
-    /// So many of `absent` must come, any of them.
+    pub cause: Cause,
+    /// Any so many of `absent` will do, unless their machines have rebooted. If it is zero, not even all are known to.
     pub needed: u32,
     /// The last to have been seen comes first.
     pub absent: Vec<Friend>,
     /// If so, those who are needed may each come at a time of their own. Otherwise they must be online together.
     pub thaw: Option<Thaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// Too few voters are online.
+    Voters,
+    /// The same, but this peer cannot tell who the voters are by now. So it asks for all who were, and fewer may do.
+    FormerVoters,
+    /// Too few can show that their data folders are no old copies, so it takes an owner's word.
+    Unconfirmed,
+    /// Voters have promised a custodian to take no part.
+    Promised,
+    /// A voter's disk takes no writes.
+    Disk,
+    /// Most voters have lost their replicas.
+    Lost,
+    NotAdmitted,
+    PlayingElsewhere,
+    TwoHistories,
+    /// None that this peer knows of. It only sees that nothing is saved.
+    Unknown,
 }
 
 /// A custodian is collecting promises from a frozen cell's voters, in order to give the cell a new group.

@@ -4,6 +4,7 @@ import type { Hosted, PeerId, Status, Waiting } from "@driftmoor/client";
 import { times } from "../art/pen";
 import { islandName } from "../game/names";
 import { portrait } from "../ui/pictures";
+import { causes } from "../ui/status";
 import { Figures, health, Tile, type Tone } from "./parts";
 import { SAMPLES, type Watch } from "./watch";
 
@@ -77,8 +78,9 @@ function repair({ cell, role, voters, voters_up, learners }: Hosted): [Tone, str
   if (down) return ["warn", `Cell ${cell}: ${down} of ${voters.length} voters away`];
 }
 
-function waitsFor(watch: Watch, { cells, needed, absent, thaw }: Waiting): string {
+function waitsFor(watch: Watch, { cells, cause, needed, absent, thaw }: Waiting): string {
   const subject = cells.length === 1 ? `Cell ${cells[0]} waits` : `Cells ${cells.join(", ")} wait`;
+  if (needed === 0) return `${subject}: ${causes[cause] ?? cause.replaceAll("_", " ")}`;
   const names = absent.map(({ peer, name }) => name ?? watch.nameOf(peer)).join(", ");
   const how = thaw
     ? `, together or not. Cell ${thaw.custodian} has ${thaw.promised} ${thaw.promised === 1 ? "promise" : "promises"}`

@@ -1,6 +1,6 @@
 /** The peer's account of itself, which the page asks for now and then, and what it says of absent friends. */
 
-import type { Client, Friend, Status } from "@driftmoor/client";
+import type { Cause, Client, Friend, Status } from "@driftmoor/client";
 import { useEffect, useState } from "preact/hooks";
 
 const ASK_EVERY_MS = 2000;
@@ -19,17 +19,28 @@ export function useStatus(client: Client | null): Status | undefined {
   return status;
 }
 
-/** Who must come online before the player can play, if that is what is wrong. */
+/** The causes that no friend's coming is known to mend. Those that bar the player have notices of their own. */
+export const causes: Partial<Record<Cause, string>> = {
+  unconfirmed: "too few hosts can show that their folders are no old copies",
+  promised: "its hosts have promised to wait for a thaw",
+  disk: "a host's disk is full or stalled",
+  lost: "most of its hosts have lost their copies",
+  unknown: "the reason is unknown",
+};
+
+/** Who must come online before the player can play, or else what is wrong. */
 export function awaited(status: Status | undefined): string | undefined {
   const waiting = status?.waiting.find(({ stops_play }) => stops_play);
   if (!waiting) return;
-  const { needed, absent, thaw } = waiting;
+  const { cause, needed, absent, thaw } = waiting;
+  if (needed === 0) return causes[cause] && `The island saves nothing: ${causes[cause]}. See \`driftmoor doctor\`.`;
   const friends = new Intl.ListFormat("en-GB", { type: needed === 1 ? "disjunction" : "conjunction" }).format(
     absent.map(describe),
   );
   if (needed === 1) return `Play starts by itself when ${friends} comes online.`;
   const online = thaw ? "have each been online, together or not" : "are online together";
-  return `Play starts by itself when ${needed < absent.length ? `${needed} of ` : ""}${friends} ${online}.`;
+  const fewer = cause === "former_voters" ? " Fewer may do." : "";
+  return `Play starts by itself when ${needed < absent.length ? `${needed} of ` : ""}${friends} ${online}.${fewer}`;
 }
 
 function describe({ peer, name, last_seen }: Friend): string {

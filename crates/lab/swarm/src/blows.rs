@@ -89,12 +89,13 @@ impl Reading {
 
 impl Blows {
     /// Runs the scenario to its end, and on to the last of any comings and goings that were put off beyond it.
-    pub fn play(&mut self, sim: &mut Sim) {
+    pub fn play(&mut self, sim: &mut Sim, mut glance: impl FnMut(&mut Sim)) {
         let end = sim.population().scenario().ends_at();
         while sim.now() < end || sim.has_orders() {
             let next = sim.now() + GLANCE;
             sim.run_watched(if sim.now() < end { next.min(end) } else { next }, |sim, order| self.note(sim, order));
             self.note_late_votes(sim);
+            glance(sim);
         }
     }
 

@@ -11,6 +11,7 @@ mod blows;
 mod draw;
 mod shrink;
 mod trial;
+mod truth;
 mod waiver;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ pub use draw::{HABITS, SMALL_WORLDS, THAWS, draw};
 use peer::Rare;
 pub use shrink::shrink;
 pub use trial::{Failure, Trial, trial};
+pub use truth::follow_advice;
 pub use waiver::{Excuse, Waiver};
 use wire::Planted;
 

@@ -17,6 +17,7 @@ use stage::{PeerNo, Scenario, judging};
 use wire::{CellId, Planted};
 
 use crate::blows::Blows;
+use crate::truth::{self, Watch};
 use crate::waiver::{Waiver, cells, serving};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -32,6 +33,8 @@ pub enum Failure {
     /// The first of them.
     Violation(Violation),
     NoRecovery(String),
+    /// A peer's `status` said what is not so, or kept quiet.
+    Untruth(String),
     Panic(String),
 }
 
@@ -41,6 +44,7 @@ impl Failure {
         match self {
             Self::Violation(violation) => violation.kind.to_string(),
             Self::NoRecovery(_) => "no_recovery".into(),
+            Self::Untruth(_) => "untruth".into(),
             Self::Panic(_) => "panic".into(),
         }
     }
@@ -50,7 +54,7 @@ impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Violation(violation) => violation.fmt(f),
-            Self::NoRecovery(why) | Self::Panic(why) => write!(f, "{}: {why}", self.name()),
+            Self::NoRecovery(why) | Self::Untruth(why) | Self::Panic(why) => write!(f, "{}: {why}", self.name()),
         }
     }
 }
@@ -93,12 +97,15 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     let setup = judging::setup(scenario, "swarm", Mode::Sim, String::new());
     let mut sim = Sim::new(scenario, setup, Options { planted, ..Options::default() }).expect("nothing is recorded");
     let mut blows = Blows::default();
-    blows.play(&mut sim);
+    let mut watch = Watch::default();
+    blows.play(&mut sim, |sim| watch.glance(sim));
     let (waiver, recovered) = recover(&mut sim, &blows);
     sim.run_for(REST);
+    let sound: Vec<_> = welcome(&sim).filter(|_| waiver.cells.is_empty() && recovered.is_ok()).collect();
+    let untruth = watch.lie.or(truth::finds_nothing(&mut sim, &sound).err()).map(Failure::Untruth);
     let report = sim.finish().expect("nothing is recorded");
     let violation = report.violations().first().cloned().map(Failure::Violation);
-    let failure = violation.or(recovered.err().map(Failure::NoRecovery));
+    let failure = violation.or(recovered.err().map(Failure::NoRecovery)).or(untruth);
     let paths = Rare::ALL.into_iter().chain(Rare::OF_THAWS);
     Trial { failure, waiver, rare: paths.filter(|path| was_reached(&report, *path)).collect() }
 }

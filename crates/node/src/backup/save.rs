@@ -108,7 +108,8 @@ async fn waiting_cells(client: &Client) -> Result<BTreeSet<CellId>> {
     let look = async || {
         let status = client.status().await?;
         let frozen = status.hosted.iter().filter(|hosted| hosted.lacks_majority()).map(|hosted| hosted.cell);
-        Ok(BTreeSet::from_iter(status.waiting.into_iter().flat_map(|waiting| waiting.cells).chain(frozen)))
+        let deserted = status.waiting.into_iter().filter(|waiting| waiting.needed > 0);
+        Ok(BTreeSet::from_iter(deserted.flat_map(|waiting| waiting.cells).chain(frozen)))
     };
     let first: Result<_> = look().await;
     if first?.is_empty() {

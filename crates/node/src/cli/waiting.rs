@@ -1,8 +1,8 @@
-//! For whom cells wait, in words.
+//! Why cells wait, and for whom, in words.
 
 use std::time::SystemTime;
 
-use protocol::{Friend, Status, Thaw, Waiting};
+use protocol::{Cause, Friend, Status, Thaw, Waiting};
 
 use super::text::{list, wrap};
 
@@ -20,26 +20,65 @@ pub fn sentences(status: &Status) -> impl Iterator<Item = String> {
     status.waiting.iter().take(MAX_SENTENCES).map(move |waiting| sentence(waiting, now))
 }
 
-fn sentence(Waiting { cells, stops_play, needed, absent, thaw }: &Waiting, now: u64) -> String {
+fn sentence(waiting: &Waiting, now: u64) -> String {
+    let Waiting { cells, stops_play, cause, needed, absent, thaw } = waiting;
     let more = (cells.len() > MAX_CELLS_LISTED).then(|| format!("and {} more", cells.len() - MAX_CELLS_LISTED));
-    let subject = match &cells[..] {
-        _ if *stops_play => "Play starts by itself".into(),
-        [cell] => format!("Cell {cell} resumes"),
-        _ => format!("Cells {} resume", list(cells.iter().take(MAX_CELLS_LISTED).map(|it| it.to_string()).chain(more))),
+    let listed = list(cells.iter().take(MAX_CELLS_LISTED).map(|it| it.to_string()).chain(more));
+    let (resumes, has_stopped) = match cells.len() {
+        _ if *stops_play => ("Play starts by itself".into(), "Play has stopped".into()),
+        1 => (format!("Cell {listed} resumes"), format!("Cell {listed} saves nothing")),
+        _ => (format!("Cells {listed} resume"), format!("Cells {listed} save nothing")),
     };
-    let mut friends: Vec<_> = absent.iter().map(|friend| describe(friend, now)).collect();
-    let (last, all) = (friends.pop().unwrap_or_default(), *needed as usize == absent.len());
-    let online = if thaw.is_some() { "have each been online, together or not" } else { "are online together" };
-    let sentence = match needed {
-        _ if friends.is_empty() => format!("{subject} when {last} comes online."),
-        _ if all => format!("{subject} when {} and {last} {online}.", list(friends)),
-        1 => format!("{subject} when {} or {last} comes online.", list(friends)),
-        _ => format!("{subject} when {needed} of {} and {last} {online}.", list(friends)),
+    let friends: Vec<_> = absent.iter().map(|friend| describe(friend, now)).collect();
+    let sentence = match (explain(*cause), friends.is_empty()) {
+        (Some(why), true) => format!("{has_stopped}: {why}"),
+        (Some(why), false) => format!("{has_stopped}: {why} Not online: {}.", list(friends)),
+        (None, _) => format!("{resumes} when {}.", awaited(friends, *needed as usize, thaw.is_some())),
     };
     match thaw {
         Some(Thaw { custodian, promised }) => format!("{sentence} Cell {custodian} holds the promises of {promised}."),
+        None if *cause == Cause::FormerVoters && *needed > 1 => {
+            format!("{sentence} Fewer may do: this peer cannot tell who left last.")
+        }
         None => sentence,
     }
+}
+
+fn awaited(mut friends: Vec<String>, needed: usize, may_take_turns: bool) -> String {
+    let (all, last) = (needed == friends.len(), friends.pop().unwrap_or_default());
+    let online = if may_take_turns { "have each been online, together or not" } else { "are online together" };
+    match needed {
+        _ if friends.is_empty() => format!("{last} comes online"),
+        _ if all => format!("{} and {last} {online}", list(friends)),
+        1 => format!("{} or {last} comes online", list(friends)),
+        _ => format!("{needed} of {} and {last} {online}", list(friends)),
+    }
+}
+
+/// `None` if it only takes friends to come.
+fn explain(cause: Cause) -> Option<&'static str> {
+    Some(match cause {
+        Cause::Voters | Cause::FormerVoters => return None,
+        Cause::Unconfirmed => {
+            "too few voters can show that their folders are no old copies. On their machines, `driftmoor status` says \
+             what to do."
+        }
+        Cause::Promised => {
+            "voters have promised to wait for a thaw, and need the custodian's answer. Keep them online."
+        }
+        Cause::Disk => "a voter's disk is full or stalled. On its machine, `driftmoor doctor` says what to do.",
+        Cause::Lost => {
+            "most voters have lost their copies. Ask all your friends to come online. If that does not help, found the \
+             world anew with `driftmoor new --from`."
+        }
+        Cause::NotAdmitted => "this player has no place in the world. Run `driftmoor join` with a new invite.",
+        Cause::PlayingElsewhere => "this key has logged in elsewhere. Restart this peer to play here.",
+        Cause::TwoHistories => "the island's history has forked. Restart this peer to play on.",
+        Cause::Unknown => {
+            "the reason is unknown. Ask your friends to come online and to run `driftmoor doctor`. If that finds \
+             nothing, restart this peer and report a bug."
+        }
+    })
 }
 
 fn describe(Friend { peer, name, last_seen }: &Friend, now: u64) -> String {
@@ -65,7 +104,14 @@ mod tests {
         let absent = [friend(Some("Bo"), Some(999_000)), friend(Some("Cy"), Some(700_000)), friend(None, None)];
         let say = |needed, of: usize, stops_play| {
             sentence(
-                &Waiting { cells: vec![CellId(4)], stops_play, needed, absent: absent[..of].into(), thaw: None },
+                &Waiting {
+                    cells: vec![CellId(4)],
+                    stops_play,
+                    cause: Cause::Voters,
+                    needed,
+                    absent: absent[..of].into(),
+                    thaw: None,
+                },
                 1_000_000,
             )
         };
@@ -80,7 +126,14 @@ mod tests {
         let thaw = Some(Thaw { custodian: CellId(0), promised: 4 });
         assert_eq!(
             sentence(
-                &Waiting { cells: vec![CellId(4)], stops_play: false, needed: 2, absent: absent[..2].into(), thaw },
+                &Waiting {
+                    cells: vec![CellId(4)],
+                    stops_play: false,
+                    cause: Cause::Voters,
+                    needed: 2,
+                    absent: absent[..2].into(),
+                    thaw
+                },
                 1_000_000
             ),
             format!(

@@ -107,3 +107,18 @@ async fn a_newcomer_is_told_the_name_of_a_voter_whom_it_has_never_met() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn the_doctor_finds_nothing_when_the_only_guest_has_said_goodbye() {
+    let mut world = World::of(2).await;
+    world.settled(0).await;
+    world.stop(1, Signal::TERM).await;
+    eventually("the guest to be missed", async || {
+        let status = world.client(0).status().await.ok()?;
+        (status.partners == status.partners_down && status.waiting.is_empty()).then_some(())
+    })
+    .await;
+    save(world.client(0), Action::Say { text: "alone again".into() }).await;
+    let ran = world.cli(0, &["doctor"]).await;
+    assert!(ran.code == 0 && !ran.out.contains("firewall"), "{ran:?}");
+}

@@ -19,6 +19,7 @@ use super::witnesses::{self, Testimony, Witnesses};
 use super::{Net, Quest, Signal};
 use crate::cell::tree;
 use crate::message::{Hint, Message, Petition, RouteTalk, SeatTalk, Word};
+use crate::waiting::Stall;
 
 /// Between rounds of asking, at first. An election takes about this long.
 const ROUND: Duration = Duration::from_millis(300);
@@ -39,6 +40,8 @@ const VOUCHED_FOR: Duration = Duration::from_secs(300);
 const RENEW_IN_CROWD: Duration = Duration::from_secs(20);
 /// Asked to second a witness. The quicker will do.
 const SECONDS_ASKED: usize = 2;
+/// A search asks every voter again within this long.
+const STALL_LASTS: Duration = Duration::from_secs(7);
 const MAX_ROUTES: usize = 256;
 
 #[derive(Default)]
@@ -64,6 +67,8 @@ struct Route {
     /// When a lookup last ended without a trace of the cell.
     missed: Option<Time>,
     search: Option<Search>,
+    /// Why it saves nothing, by the word of a member, and until when that holds. It is only for telling people.
+    stall: Option<Box<(Stall, Time)>>,
 }
 
 struct Search {
@@ -93,6 +98,18 @@ impl Routes {
 
     pub fn coordinator(&self, cell: CellId) -> Option<Contact> {
         self.hint(cell)?.coordinator
+    }
+
+    pub fn stall(&self, now: Time, cell: CellId) -> Option<&Stall> {
+        self.routes.get(&cell)?.stall.as_deref().filter(|(_, until)| now < *until).map(|(stall, _)| stall)
+    }
+
+    pub fn on_stalled(&mut self, now: Time, cell: CellId, teller: PeerId, stall: Stall) {
+        let is_sound = stall.needed as usize <= stall.absent.len() && stall.absent.len() <= group::Roster::MAX;
+        let is_better = self.stall(now, cell).is_none_or(|known| known.weight() <= stall.weight());
+        if let Some(route) = self.routes.get_mut(&cell).filter(|it| is_sound && is_better && it.hint.names(teller)) {
+            route.stall = Some(Box::new((stall, now + STALL_LASTS)));
+        }
     }
 
     pub fn stand_among(&mut self, company: Option<Company>) {
@@ -345,6 +362,7 @@ impl Routes {
         }
 
         let confirmed = vouched && firsthand && known.epoch == hint.epoch;
+        route.stall.take_if(|_| confirmed);
         if confirmed && route.search.as_ref().is_some_and(|search| search.needed) {
             route.trusted_until = net.now + TRUST;
         }

@@ -18,15 +18,15 @@ mod recruiting;
 mod replica;
 mod sealed;
 mod seats;
+mod stalls;
 mod strained;
 mod votes;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
-use std::time::Duration;
 
 use group::records::Stored;
-use group::{Doubt, Group, Image, OwnersWord, Role, Roster, Standing};
+use group::{Doubt, Group, Image, OwnersWord, Roster, Standing};
 use link::{Class, Condition};
 use overlay::LookupId;
 use protocol::Trouble;
@@ -47,16 +47,13 @@ use self::replica::{Fate, Replica};
 pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, Instance, State, tree};
-use crate::env::{Env, Net, Peers, Quest, Reader, Source, Waiter};
+use crate::env::{Env, Net, Quest, Reader, Source, Waiter};
 use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
 use crate::sizes::{ENDANGERED, GROUP_SIZE};
-use crate::waiting::Stalled;
 use crate::{Key, Unreadable};
 
 /// Every replica is looked in on once in this many rounds of chores.
 const ROUNDS_A_TOUR: usize = 10;
-/// Longer than any election takes in a group that has the voters for it.
-const OVERDUE: Duration = Duration::from_secs(5);
 /// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
 const COPYING_WEIGHT: u32 = 5;
 /// A group in danger goes where it will be copied soonest, however many seats are there.
@@ -209,19 +206,6 @@ impl Host {
         (self.replicas.values().map(|replica| replica.status(env)).collect(), self.seats.copying().collect())
     }
 
-    /// The groups that cannot commit, as far as this member can tell.
-    pub fn stalled(&self, net: &Net) -> impl Iterator<Item = Stalled> {
-        self.replicas.values().filter_map(|replica| {
-            let (group, adrift) = (&replica.group, replica.group.adrift_since());
-            (adrift.is_some() || !group.has_majority_up(&Peers { net, crowd: 0 })).then(|| Stalled {
-                cell: replica.cell,
-                voters: group.roster().voters().map(|voter| voter.contact.id).collect(),
-                is_confirmed: group.role() != Role::Unconfirmed,
-                is_overdue: adrift.is_some_and(|since| net.now - since >= OVERDUE),
-            })
-        })
-    }
-
     /// The other members of all groups that include `with`.
     pub fn partners(&self, net: &Net, with: PeerId) -> Vec<Contact> {
         let shared = self.replicas.values().filter(|replica| replica.group.roster().on_peer(with).is_some());
@@ -361,6 +345,9 @@ impl Host {
             hint.coordinator.filter(|_| doubt).inspect(|&coordinator| env.net.check(coordinator));
         }
         env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
+        if doubt {
+            self.explain_stall(&mut env.net, from, cell);
+        }
     }
 
     pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId, afar: Option<protocol::Tag>) {
@@ -506,6 +493,7 @@ impl Host {
             |_| true,
             |replica| {
                 if hail {
+                    replica.pulse.is_in_touch = false;
                     replica.group.hail()
                 }
             },
@@ -635,6 +623,7 @@ impl Host {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             replica.dirty = false;
             let fate = replica.drive(env, &mut self.outputs);
+            replica.take_pulse(env.net.now);
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
                 _ if replica.group.needs_poll() => self.polling.want(),

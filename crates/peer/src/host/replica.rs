@@ -12,6 +12,7 @@ use super::heir::Heir;
 use super::keeper::Keeper;
 use super::ousting::Ousting;
 use super::sealed::{Draft, Sealed};
+use super::stalls::Pulse;
 use crate::cell::{Applied, Clock, Digest, Skim, State};
 use crate::coordinator::{Coordinator, Desk};
 use crate::env::{Env, Net, Peers, Source, Waiter};
@@ -56,6 +57,7 @@ pub(super) struct Replica {
     loaded: Option<Time>,
     /// When it last applied an entry, took an image or was loaded.
     pub changed: Time,
+    pub pulse: Pulse,
     /// At most one of these two. With neither, the cell sleeps.
     awake: Option<Box<Awake>>,
     skimming: Option<Box<Skimming>>,
@@ -112,6 +114,7 @@ impl Replica {
             clock,
             loaded: Some(now),
             changed: now,
+            pulse: Pulse::default(),
             awake: None,
             skimming: None,
             keeper: None,
@@ -207,6 +210,7 @@ impl Replica {
         }
         self.hail_at = self.hail_at.max(env.net.now + HAIL_EVERY);
         self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
+        self.pulse.is_in_touch |= self.group.coordinator().is_some();
     }
 
     /// Replaces chunks that the disk has lost: the checkpoint's from other members, and later ones from the log.

@@ -16,6 +16,7 @@ use crate::ClientId;
 use crate::cell::{RECORDED_ACTIONS, RequestKey, SIGNED_ACTION, signed_form};
 use crate::env::{Env, Net};
 use crate::message::Petition;
+use crate::waiting::OVERDUE as LONG;
 
 /// Long enough to sit out a failover and a slow crossing.
 const DEADLINE: Duration = Duration::from_secs(10);
@@ -42,6 +43,10 @@ pub(crate) struct Asked {
 pub(super) struct Actions {
     open: BTreeMap<RequestKey, Open>,
     pub ids: Ids,
+    /// Since when there has been a way to send them.
+    way_since: Option<Time>,
+    /// From when to when every one has come to nothing all the same.
+    failing: Option<(Time, Time)>,
 }
 
 struct Open {
@@ -87,7 +92,22 @@ impl Open {
 
 impl Actions {
     pub fn new(seed: [u8; 8]) -> Self {
-        Self { open: BTreeMap::new(), ids: Ids::new(seed) }
+        Self { open: BTreeMap::new(), ids: Ids::new(seed), way_since: None, failing: None }
+    }
+
+    /// Whether a cell that seems to be well has long taken none of them.
+    pub fn have_long_failed(&self, now: Time) -> bool {
+        self.failing.is_some_and(|(first, last)| last - first >= LONG && now - last < DEADLINE)
+    }
+
+    fn note_outcome(&mut self, now: Time, open: &Open, outcome: Outcome) {
+        let is_lost = outcome == Outcome::Unknown && now >= open.deadline();
+        if matches!(outcome, Outcome::Saved { .. } | Outcome::AgainstRules { .. }) {
+            self.failing = None;
+        } else if (is_lost || outcome == Outcome::Refused { why: Refusal::Overloaded }) && open.way.is_none() {
+            let earlier = self.failing.filter(|&(_, last)| now - last < DEADLINE).map(|(first, _)| first);
+            self.failing = self.way_since.map(|since| (earlier.unwrap_or(open.taken).max(since), now));
+        }
     }
 
     pub fn is_crossing(&self) -> bool {
@@ -168,6 +188,7 @@ impl Actions {
 
     fn conclude(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {
         let Some(open) = self.open.remove(&key) else { return };
+        self.note_outcome(net.now, &open, outcome);
         if open.can_be_refused() {
             self.ids.came_to_nothing(key);
         }
@@ -238,6 +259,8 @@ impl Actions {
     /// be called again, and whether anything was sent.
     pub fn tend(&mut self, env: &mut Env, way: Result<(CellId, u32), Refusal>) -> (Time, bool) {
         let now = env.net.now;
+        self.way_since = way.ok().map(|_| self.way_since.unwrap_or(now));
+        self.failing = self.failing.filter(|_| way.is_ok());
         let hopeless = way == Err(Refusal::PlayingElsewhere);
         while let Some((&key, open)) = self.open.iter().find(|(_, open)| now >= open.deadline() || hopeless) {
             let otherwise = if open.was_put_off { Refusal::Overloaded } else { Refusal::NoMajority };

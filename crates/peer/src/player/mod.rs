@@ -4,6 +4,7 @@
 //! its *welcome* is sent only once it has been committed. The player knocks whenever it is unsure of anything.
 
 mod actions;
+mod hold;
 mod ids;
 mod memory;
 mod proof;
@@ -15,10 +16,11 @@ mod visit;
 use std::time::Duration;
 
 use protocol::{Admission, Position, Refusal, Scene, Staleness, Tag, Trouble, Wait};
-use wire::{ActionId, Bug, CellId, Contact, Index, Invite, PeerId, Time, encode};
+use wire::{ActionId, Bug, CellId, Contact, Index, Invite, Time, encode};
 
 use self::actions::Actions;
 pub(crate) use self::actions::Asked;
+pub(crate) use self::hold::Hold;
 pub(crate) use self::memory::LastSeen;
 use self::proof::Proof;
 use self::seen::Seen;
@@ -74,6 +76,8 @@ pub(crate) struct Player {
     proof: Proof,
     knock: Option<Knock>,
     spoke: Time,
+    /// When the player is last known to have been able to act, or else began to try.
+    able_at: Time,
     actions: Actions,
     viewers: Viewers,
     pub wake: Time,
@@ -120,6 +124,7 @@ impl Player {
             proof: Proof::new(now),
             knock: Some(Knock { at: now, unanswered: 0 }),
             spoke: now,
+            able_at: now,
             actions: Actions::new(nonce),
             viewers: Viewers::default(),
             wake: now,
@@ -222,6 +227,9 @@ impl Player {
 
     /// Knocks anew, so that the welcome is later than anything saved so far.
     fn ask(&mut self, now: Time) -> u32 {
+        if !self.is_wanted {
+            self.able_at = now;
+        }
         (self.is_wanted, self.asked, self.asked_at) = (true, self.asked + 1, now);
         // The count leads to the avatar's home, so an impatient client must not keep it from rising.
         let is_lost = matches!(self.place, Place::Seeking { .. });
@@ -357,24 +365,6 @@ impl Player {
         }
     }
 
-    /// The cell that keeps the player from playing, if one does, and its voters when it was last seen.
-    pub fn awaited(&self, env: &Env) -> Option<(CellId, Option<&[PeerId]>)> {
-        match self.admission {
-            Admission::Admitted => {}
-            Admission::Applying { cell } => return Some((cell, None)),
-            Admission::Rejected { .. } | Admission::Expelled { .. } => return None,
-        }
-        let is_unanswered = self.knock.as_ref().is_some_and(|knock| knock.unanswered > 1);
-        let is_stuck = match &self.place {
-            Place::Seeking { landed, .. } => !landed && !self.logged_in || is_unanswered,
-            Place::In(visit) => visit.stale.is_some() || is_unanswered,
-            Place::Out(..) => false,
-        };
-        let cell = self.cell().unwrap_or(self.home(env));
-        let last = self.last_seen.as_ref().map(|last| &last.scene).filter(|scene| scene.cell == cell);
-        (self.is_wanted && is_stuck).then(|| (cell, last.map(|scene| &scene.voters[..])))
-    }
-
     /// Playing on would show the clients one history as if it followed from the other.
     fn stop_at_fork(&mut self, env: &mut Env, cell: CellId, other: Contact) {
         env.raise(cell, Trouble::Forked, Some(other.id));
@@ -433,6 +423,9 @@ impl Player {
                 self.proof.lapse();
             }
             visit.stale = (lapsed || visit.stale.is_some()).then_some(lapse);
+            if visit.stale.is_none() {
+                self.able_at = visit.moved;
+            }
             let unsure =
                 silence >= SILENCE || visit.stale.is_some() || visit.fresh < self.asked || visit.is_out_of_sight();
             wake = [visit.heard + SILENCE, visit.moved + STALE, proven + STALE, proven + UNPROVEN]

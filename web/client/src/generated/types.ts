@@ -73,6 +73,8 @@ export type BuildingId = number;
 
 export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, surfaces: Array<SurfaceInfo>, };
 
+export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown";
+
 /**
  * A cell's place in the world's grid, counted row by row.
  */
@@ -688,9 +690,13 @@ feeding: number,
  */
 alarms: Array<Alarm>,
 /**
- * For whom the player's cell waits, and those that this peer hosts.
+ * Why the player cannot act, and why cells that this peer hosts save nothing. In a sound world it is empty.
  */
 waiting: Array<Waiting>,
+/**
+ * The player is not in play, or a cell has no coordinator. Within ten seconds that is over, or `waiting` tells of it.
+ */
+unsettled: boolean,
 /**
  * The branches that have a majority in cells that this peer hosts, the one with most cells first.
  */
@@ -788,15 +794,15 @@ festival: Festival | null, };
 export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories" | "set_back" | { "not_admitted": { admission: Admission, } };
 
 /**
- * Cells that save nothing until more of their voters are online, as far as this peer knows who those are.
+ * Cells that save nothing, or nothing of the player's.
  */
 export type Waiting = { cells: Array<CellId>,
 /**
  * One of them is the cell that the player is in, or must get into.
  */
-stops_play: boolean,
+stops_play: boolean, cause: Cause,
 /**
- * So many of `absent` must come, any of them.
+ * Any so many of `absent` will do, unless their machines have rebooted. If it is zero, not even all are known to.
  */
 needed: number,
 /**

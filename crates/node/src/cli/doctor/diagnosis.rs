@@ -85,11 +85,12 @@ pub fn disk(storage: &Storage) -> Vec<Finding> {
     [Finding::about("Disk", disk)].into_iter().chain(key).collect()
 }
 
-/// A log that was set aside. Others have made up for it only if the player has been found again.
-pub fn damage(folder: &Path, is_in_play: bool) -> Finding {
+/// A log that was set aside. Others have made up for it only if the peer has a cell again, and nothing waits.
+pub fn damage(folder: &Path, status: Option<&Status>) -> Finding {
+    let has_recovered = |it: &Status| has_a_cell(it) && it.waiting.is_empty() && it.restored.is_none();
     let [log, chunks] = [store::DAMAGED_LOG_FILE, store::DAMAGED_DIR].map(|name| folder.join(name));
     let (folder, log, chunks) = (folder.display(), log.display(), chunks.display());
-    let said = if is_in_play {
+    let said = if status.is_some_and(has_recovered) {
         let words = "It once damaged the log, and the world has gone on with what other peers had. Check the disk";
         (Notable, format!("{words}. If nothing is missing, delete {log}, and {chunks} if there is one."))
     } else {
@@ -102,6 +103,10 @@ pub fn damage(folder: &Path, is_in_play: bool) -> Finding {
         (Problem, words)
     };
     Finding::about("Disk", said)
+}
+
+fn has_a_cell(status: &Status) -> bool {
+    status.cell.is_some() || !status.hosted.is_empty()
 }
 
 /// `set_back` is how far the clock is behind the last write to the folder.
@@ -125,10 +130,10 @@ pub fn reach(status: &Status, others: &[IpAddr], port: u16, invited: bool) -> Fi
          this machine and restart with --advertise ROUTER_ADDRESS:{port}."
     );
     let deserted = if partners == 0 { invited && contacts == 0 } else { partners_down == partners };
-    let said = if deserted && !status.waiting.is_empty() {
+    let said = if deserted && (!status.hosted.is_empty() || status.waiting.iter().any(|it| it.needed > 0)) {
         let words = "No other peer answers, most likely because none is online. If a friend says that they are, \
                      compare their `driftmoor doctor` with this, and run `driftmoor join` with a new invite from them.";
-        (Notable, words.into())
+        (if status.waiting.is_empty() { Fine } else { Notable }, words.into())
     } else if deserted {
         let words = "No other peer answers. Check that you are online, that no firewall stops UDP, and that your \
                      friends' `driftmoor doctor` shows the same release. A friend who is \
@@ -205,6 +210,12 @@ pub fn hosting(status: &Status) -> Finding {
     } else if unconfirmed > 0 {
         let words = "That takes a majority of their other voters. If one is lacking for good, see `driftmoor vouch`.";
         (Notable, format!("After a reboot, {unconfirmed} cells wait to be confirmed. {words}"))
+    } else if !has_a_cell(status) && status.contacts == 0 {
+        let words =
+            "This peer has no cell, and knows nobody who has. Run `driftmoor join` with an invite from a friend.";
+        (Problem, words.into())
+    } else if !status.waiting.is_empty() {
+        (Fine, format!("{} cells.", status.hosted.len()))
     } else {
         (Fine, format!("{} cells, each with a majority in reach.", status.hosted.len()))
     };
@@ -243,6 +254,7 @@ mod tests {
             feeding: 0,
             alarms: Vec::new(),
             waiting: Vec::new(),
+            unsettled: false,
             dominated: Vec::new(),
         }
     }
@@ -268,6 +280,34 @@ mod tests {
     fn being_alone_is_a_problem_for_a_guest_but_not_for_a_founder() {
         let alone = Status { contacts: 0, partners: 0, partners_down: 0, ..status("198.51.100.4:7470") };
         assert_eq!([true, false].map(|invited| reach(&alone, &[], 7470, invited).gravity), [Problem, Fine]);
+    }
+
+    fn hosting_alone() -> Status {
+        let hosted = protocol::Hosted {
+            cell: wire::CellId(0),
+            role: Role::Coordinator,
+            epoch: wire::Epoch(1),
+            coordinator: None,
+            voters: Vec::new(),
+            learners: Vec::new(),
+            voters_up: 1,
+            awake: false,
+        };
+        Status { partners: 1, partners_down: 1, hosted: vec![hosted], ..status("198.51.100.4:7470") }
+    }
+
+    #[test]
+    fn a_friend_who_has_gone_without_being_needed_is_no_sign_of_a_firewall() {
+        assert_eq!(reach(&hosting_alone(), &[], 7470, false).gravity, Fine);
+    }
+
+    #[test]
+    fn a_damaged_log_is_made_up_for_once_cells_save_and_not_once_the_player_remembers_one() {
+        let (cells, cause, absent) = (vec![wire::CellId(0)], protocol::Cause::Unknown, Vec::new());
+        let waiting = vec![protocol::Waiting { cells, stops_play: true, cause, needed: 0, absent, thaw: None }];
+        let dead = Status { cell: Some(wire::CellId(0)), waiting, ..hosting_alone() };
+        let gravity = |status| damage(Path::new("folder"), Some(&status)).gravity;
+        assert_eq!([dead, hosting_alone()].map(gravity), [Problem, Notable]);
     }
 
     #[test]

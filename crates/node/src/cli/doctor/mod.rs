@@ -21,6 +21,11 @@ use crate::options::Options;
 
 /// Enough for a median that one hiccup does not decide.
 const TRIAL_SYNCS: usize = 5;
+/// A peer that has just started takes its friends to be away until they have answered.
+const SECOND_LOOK: Duration = Duration::from_secs(2);
+/// By then a peer has reported whatever stall it was unsettled by.
+const LAST_LOOK: Duration = Duration::from_secs(10);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 
 pub async fn doctor(dir: &Path, rules: RulesId) -> ExitCode {
     let findings =
@@ -54,8 +59,7 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
     let mut findings = vec![diagnosis::release(rules)];
     findings.extend(diagnosis::disk(&storage));
     let (answer, damaged_log) = (ask(dir).await, dir.join(store::DAMAGED_LOG_FILE));
-    let is_in_play = answer.as_ref().is_ok_and(|status| status.cell.is_some());
-    findings.extend(damaged_log.exists().then(|| diagnosis::damage(dir, is_in_play)));
+    findings.extend(damaged_log.exists().then(|| diagnosis::damage(dir, answer.as_ref().ok())));
     findings.push(diagnosis::clock(set_back.unwrap_or_default()));
     match answer {
         Ok(status) => {
@@ -72,8 +76,21 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
     Ok(findings)
 }
 
+/// Waits until the peer can tell a stall from an election.
 async fn ask(dir: &Path) -> Result<Status> {
-    Ok(Client::in_folder(dir).await?.status().await?)
+    let (client, began) = (Client::in_folder(dir).await?, Instant::now());
+    loop {
+        let status = client.status().await?;
+        let patience = match (status.waiting.is_empty(), status.unsettled) {
+            (true, false) => Duration::ZERO,
+            (true, true) => LAST_LOOK,
+            (false, _) => SECOND_LOOK,
+        };
+        if began.elapsed() >= patience {
+            return Ok(status);
+        }
+        tokio::time::sleep(BETWEEN_LOOKS).await;
+    }
 }
 
 fn time_syncs(dir: &Path) -> io::Result<Duration> {

@@ -1,0 +1,104 @@
+//! What `status` says of a cell that saves nothing.
+
+use api::{Cause, Waiting};
+use driftmoor_sim::{Sim, Verdict};
+use stage::PeerNo;
+use stage::scenario::{Direction, DiskFate};
+
+use crate::small_worlds::world_of;
+use crate::telling::{Telling, secs};
+
+const ANN: PeerNo = PeerNo(0);
+const BO: PeerNo = PeerNo(1);
+
+#[track_caller]
+fn told(sim: &mut Sim, player: PeerNo) -> Waiting {
+    sim.status(player).waiting.into_iter().find(|it| it.stops_play).expect("the player is told")
+}
+
+/// So many are asked for, and play starts when they have come.
+#[track_caller]
+fn assert_asks_for(sim: &mut Sim, player: PeerNo, needed: u32) {
+    let told = told(sim, player);
+    assert_eq!(told.needed, needed, "{told:?}");
+    told.absent[..needed as usize].iter().for_each(|friend| sim.restart(sim.number(friend.peer)));
+    sim.gets_through(20, player);
+}
+
+#[test]
+fn a_voter_that_has_rebooted_or_lost_its_disk_does_not_count_as_one_who_is_there() {
+    for fate in [DiskFate::UnsyncedLost, DiskFate::Old, DiskFate::Empty] {
+        let mut sim = world_of(5);
+        sim.back_up(BO);
+        sim.all_but(&[ANN, BO]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        sim.crash(BO, fate);
+        sim.restart(BO);
+        sim.run_for(secs(10));
+        assert_asks_for(&mut sim, ANN, 2);
+    }
+}
+
+#[test]
+fn a_player_without_a_replica_is_told_what_the_voters_know() {
+    let mut sim = Sim::story("peers.online = 14\nworld.cells_per_peer = 0.07\nworld.cell_kb = 10");
+    sim.run_for(secs(15));
+    let cell = sim.cell_of(ANN).unwrap();
+    let voters = sim.voters(cell);
+    let player = sim.peers().find(|peer| sim.shelf(*peer, cell).is_empty()).unwrap();
+    voters[..5].iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    sim.crash(voters[5], DiskFate::UnsyncedLost);
+    sim.restart(voters[5]);
+    sim.run_for(secs(10));
+    assert_asks_for(&mut sim, player, 2);
+}
+
+#[test]
+fn one_who_left_early_asks_for_all_who_may_have_left_last() {
+    let mut sim = world_of(5);
+    sim.crash(ANN, DiskFate::Kept);
+    sim.all_but(&[ANN]).into_iter().for_each(|peer| sim.leave(peer));
+    sim.restart(ANN);
+    sim.run_for(secs(10));
+    assert_eq!(told(&mut sim, ANN).cause, Cause::FormerVoters);
+    assert_asks_for(&mut sim, ANN, 4);
+}
+
+#[test]
+fn a_cell_whose_voters_are_all_online_without_their_replicas_is_said_to_be_lost() {
+    let mut sim = world_of(5);
+    let emptied = sim.all_but(&[ANN, BO]);
+    emptied.iter().for_each(|&peer| sim.crash(peer, DiskFate::Empty));
+    emptied.iter().for_each(|&peer| sim.restart(peer));
+    sim.run_for(secs(15));
+    assert_eq!([ANN, BO].map(|peer| told(&mut sim, peer)).map(|it| (it.cause, it.needed)), [(Cause::Lost, 0); 2]);
+}
+
+#[test]
+fn a_stall_that_nobody_has_foreseen_is_reported_within_ten_seconds_and_only_while_it_lasts() {
+    let mut sim = world_of(3);
+    sim.intercept(
+        |_, _, _, packet| if peer::hostile::is_of_a_group(&packet.head) { Verdict::Drop } else { Verdict::Pass },
+    );
+    sim.run_for(secs(10));
+    sim.peers().for_each(|peer| assert_eq!(told(&mut sim, peer).cause, Cause::Unknown));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.peers().for_each(|peer| sim.gets_through(20, peer));
+    sim.run_for(secs(5));
+    sim.peers().for_each(|peer| assert_eq!(sim.status(peer).waiting, []));
+}
+
+#[test]
+fn a_pair_of_which_one_lost_its_log_reports_a_stall_from_either_side_until_it_is_whole() {
+    let mut sim = Sim::story("peers.online = 2\nworld.cells_per_peer = 1\nworld.cell_kb = 10");
+    sim.run_for(secs(10));
+    let invite = sim.invite(ANN);
+    let cut = sim.partition(&[BO], Direction::Both);
+    sim.crash(BO, DiskFate::Empty);
+    sim.restart_with(BO, invite);
+    sim.run_for(secs(10));
+    sim.peers().for_each(|peer| _ = told(&mut sim, peer));
+    sim.mend(cut);
+    sim.peers().for_each(|peer| sim.gets_through(30, peer));
+    sim.run_for(secs(10));
+    sim.peers().for_each(|peer| assert_eq!(sim.status(peer).waiting, []));
+}

@@ -1,0 +1,60 @@
+//! What keeps the player from acting.
+
+use protocol::{Admission, Cause, Wait};
+use wire::{CellId, PeerId};
+
+use super::{Place, Player};
+use crate::env::Env;
+use crate::waiting::OVERDUE;
+
+pub(crate) struct Hold<'a> {
+    /// The one that the player is in, or must get into.
+    pub cell: CellId,
+    /// A cause that is no cell's.
+    pub barred: Option<Cause>,
+    /// The cell has had the time to answer.
+    pub is_unanswered: bool,
+    pub is_overdue: bool,
+    /// Other cells that the avatar may have to come from, or be found through.
+    pub ways: Vec<CellId>,
+    /// The cell's voters when it was last seen.
+    pub remembered: &'a [PeerId],
+}
+
+impl Player {
+    /// `None` while it can act, or if nobody plays here.
+    pub fn hold(&self, env: &Env) -> Option<Hold<'_>> {
+        let (now, home) = (env.net.now, self.home(env));
+        let cell = self.cell().unwrap_or(home);
+        let is_overdue = now - self.able_at >= OVERDUE;
+        let hold = Hold { cell, barred: None, is_unanswered: true, is_overdue, ways: Vec::new(), remembered: &[] };
+        let barred = match (self.admission, &self.place) {
+            (Admission::Applying { cell }, _) => return Some(Hold { cell, ..hold }),
+            (Admission::Rejected { .. } | Admission::Expelled { .. }, _) => Some(Cause::NotAdmitted),
+            (_, Place::Out(_, Wait::PlayingElsewhere)) => Some(Cause::PlayingElsewhere),
+            (_, Place::Out(_, Wait::TwoHistories)) => Some(Cause::TwoHistories),
+            (_, Place::Out(..)) => return None,
+            _ if !self.is_wanted => return None,
+            _ => None,
+        };
+        let is_unanswered = self.knock.as_ref().is_some_and(|knock| knock.unanswered > 1);
+        let (is_unanswered, is_overdue) = match &self.place {
+            _ if barred.is_some() => return Some(Hold { barred, ..hold }),
+            Place::In(visit) if visit.stale.is_some() => (true, is_overdue),
+            Place::In(_) if self.actions.have_long_failed(now) => (true, true),
+            Place::In(_) if is_unanswered => (true, false),
+            Place::Seeking { landed, .. } => (!landed && !self.logged_in || is_unanswered || is_overdue, is_overdue),
+            Place::In(_) | Place::Out(..) => return None,
+        };
+        let last = self.last_seen.as_ref().map(|last| &last.scene);
+        let ways = match self.place {
+            Place::Seeking { landed: false, .. } => {
+                let start = (!self.logged_in && self.lead.is_none()).then_some(self.start.0.cell);
+                [last.map(|scene| scene.cell), Some(home), start].into_iter().flatten().collect()
+            }
+            _ => Vec::new(),
+        };
+        let remembered = last.filter(|scene| scene.cell == cell).map_or(&[][..], |scene| &scene.voters);
+        Some(Hold { is_unanswered, is_overdue, ways, remembered, ..hold })
+    }
+}
