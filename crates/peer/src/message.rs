@@ -92,8 +92,7 @@ impl Message {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou => {
                     Needs::Nothing
                 }
-                RouteTalk::Stalled(_) => Needs::Seat,
-                RouteTalk::Peek | RouteTalk::Afar(_) => Needs::Admission,
+                RouteTalk::Peek | RouteTalk::Afar(_) | RouteTalk::Stalled(_) => Needs::Admission,
             },
             Self::Feed(_, talk) => match talk {
                 FeedTalk::Assign { .. } => Needs::Seat,
