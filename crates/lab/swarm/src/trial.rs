@@ -179,11 +179,22 @@ fn can_act(sim: &mut Sim, running: &[PeerNo]) -> Result<(), String> {
 /// their players ask for new invites, and they must then recover like everybody else.
 fn marooned(sim: &mut Sim, running: &[PeerNo]) -> Vec<PeerNo> {
     let (mut inside, outside): (Vec<_>, Vec<_>) = running.iter().copied().partition(|peer| is_inside(sim, *peer));
-    let mut outside: Vec<_> = outside.into_iter().map(|peer| (peer, sim.acquaintances(peer))).collect();
+    let mut outside: Vec<_> = outside.into_iter().map(|peer| (peer, callable(sim, peer))).collect();
     while let Some(led) = outside.iter().position(|(_, known)| known.iter().any(|peer| inside.contains(peer))) {
         inside.push(outside.remove(led).0);
     }
     outside.into_iter().map(|(peer, _)| peer).collect()
+}
+
+/// A newcomer's acquaintances, but for those behind a NAT whose go-between has left. An invite that never named an open peer
+/// is its maker's fault, so then they all count.
+fn callable(sim: &mut Sim, newcomer: PeerNo) -> Vec<PeerNo> {
+    let mut known = sim.acquaintances(newcomer);
+    let is_open = |peer: PeerNo| peer != newcomer && sim.population().traits(peer).nat == Nat::Open;
+    if known.iter().any(|&(peer, via)| is_open(peer) || via.is_some_and(is_open)) {
+        known.retain(|&(peer, via)| is_open(peer) || via.is_some_and(|via| sim.is_running(via)));
+    }
+    known.into_iter().map(|(peer, _)| peer).collect()
 }
 
 fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
