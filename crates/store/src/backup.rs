@@ -56,7 +56,7 @@ pub struct Damage {
 enum Shelf {
     /// Where each chunk begins, and its length.
     File(File, BTreeMap<Hash, (u64, u32)>),
-    Folder([Chunks; 3]),
+    Folder([Chunks; 2]),
 }
 
 impl Source {
@@ -88,7 +88,7 @@ impl Source {
     fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {
         let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
         let snapshots = Snapshot::all_in(&records).chain(copies.snapshots().at(path)?).collect();
-        let chunks = Shelf::Folder([Chunks::of(path), copies.chunks(), salvage::chunks_kept_in(path)]);
+        let chunks = Shelf::Folder([Chunks::of(path), copies.chunks()]);
         Ok(Self { world, snapshots, damage: Vec::new(), path: path.to_owned(), chunks })
     }
 
@@ -150,11 +150,16 @@ fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
 }
 
 /// A backup that is being written. It gets its name only when it is whole and durable.
+///
+/// Several may be written for one name. Each deletes the others' drafts, then checks that the name still has the file that
+/// it began with, and then renames its own. So none replaces a file that it has not seen, wherever it is held up.
 pub struct Draft {
     file: File,
     path: PathBuf,
     draft: PathBuf,
     chunks: Vec<ChunkRef>,
+    /// The [`ending`] of the file that it is to replace.
+    replaces: Vec<u8>,
     replaces_damaged: bool,
 }
 
@@ -169,9 +174,15 @@ impl Draft {
         {
             return Err(Error::WouldReplace(path.to_owned()));
         }
+        for abandoned in drafts_of(path).filter(|draft| File::open(draft).is_ok_and(|it| it.try_lock().is_ok())) {
+            let _ = fs::remove_file(abandoned);
+        }
+        let replaces = ending(path).at(path)?;
         let draft = path.with_added_extension(format!("{}.{}", std::process::id(), files::DRAFT));
         let file = files::write(&draft, &header()).at(path)?;
-        Ok(Self { file, path: path.to_owned(), draft, chunks: Vec::new(), replaces_damaged: false })
+        // It only shows that the draft is not abandoned.
+        let _ = file.try_lock();
+        Ok(Self { file, path: path.to_owned(), draft, chunks: Vec::new(), replaces, replaces_damaged: false })
     }
 
     /// The backup that this would replace. A damaged one cannot be compared, so it is set aside and not replaced.
@@ -201,14 +212,22 @@ impl Draft {
         let mut finish = || {
             self.file.write_all(&[&manifest[..], &length, &hash.0].concat())?;
             self.file.sync_all()?;
-            if self.replaces_damaged {
-                os::rename(&self.path, &self.path.with_added_extension(files::DAMAGED))?;
+            for rival in drafts_of(&self.path).filter(|draft| *draft != self.draft) {
+                let _ = fs::remove_file(rival);
             }
-            os::rename(&self.draft, &self.path)?;
-            os::sync_dir(std::path::absolute(&self.path)?.parent().unwrap_or(Path::new("/")))?;
-            Ok(self.file.metadata()?.len())
+            if ending(&self.path)? != self.replaces {
+                return Ok(None);
+            }
+            if self.replaces_damaged {
+                files::if_found(os::rename(&self.path, &self.path.with_added_extension(files::DAMAGED)))?;
+            }
+            if files::if_found(os::rename(&self.draft, &self.path))?.is_none() {
+                return Ok(None);
+            }
+            os::sync_dir(&folder_of(&self.path)?)?;
+            Ok(Some(self.file.metadata()?.len()))
         };
-        finish().at(&self.path)
+        finish().at(&self.path)?.ok_or_else(|| Error::Overtaken(self.path.clone()))
     }
 }
 
@@ -218,6 +237,28 @@ impl Drop for Draft {
     }
 }
 
+fn folder_of(file: &Path) -> io::Result<PathBuf> {
+    Ok(std::path::absolute(file)?.parent().unwrap_or(Path::new("/")).to_owned())
+}
+
+/// Each is named for the process that wrote it.
+fn drafts_of(backup: &Path) -> impl Iterator<Item = PathBuf> {
+    let names = folder_of(backup).and_then(fs::read_dir).into_iter().flatten().flatten().map(|it| it.file_name());
+    names.map(|name| backup.with_file_name(name)).filter(move |path| {
+        let numbered = path.with_extension("");
+        path.extension().is_some_and(|it| it == files::DRAFT)
+            && numbered.extension().and_then(|it| it.to_str()).is_some_and(|it| it.parse::<u32>().is_ok())
+            && numbered.file_stem() == backup.file_name()
+    })
+}
+
+/// A file's last bytes, if there is one. A backup's are a hash of all that it holds.
+fn ending(path: &Path) -> io::Result<Vec<u8>> {
+    let Some(file) = files::if_found(File::open(path))? else { return Ok(Vec::new()) };
+    let len = file.metadata()?.len();
+    read_at(&file, len.saturating_sub(TRAILER as u64), len.min(TRAILER as u64))
+}
+
 fn header() -> Vec<u8> {
     [&MAGIC[..], &DISK_VERSION.to_le_bytes()].concat()
 }
@@ -225,6 +266,34 @@ fn header() -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slow_backup_replaces_none_that_was_finished_meanwhile() {
+        let dir = tempfile::tempdir().unwrap();
+        let [path, other] = ["backup", "other"].map(|name| dir.path().join(name));
+        for cells in [3, 4] {
+            let slow = Draft::create(&path).unwrap();
+            let newer = World::new([1; 32], 2, cells);
+            Draft::create(&other).unwrap().finish(rules::id(), newer, Vec::new()).unwrap();
+            fs::rename(&other, &path).unwrap();
+            assert!(slow.finish(rules::id(), World::new([1; 32], 2, 2), Vec::new()).is_err());
+            assert_eq!(Source::open(&path, rules::id()).unwrap().world, newer);
+        }
+    }
+
+    #[test]
+    fn a_backup_clears_away_abandoned_drafts_as_it_begins_and_its_rivals_as_it_ends() {
+        let dir = tempfile::tempdir().unwrap();
+        let names = ["backup.0.draft", "backup.00.draft", "backup.mine.draft", "other.0.draft"];
+        let paths = names.map(|name| dir.path().join(name));
+        let [_, rival, ..] = paths.each_ref().map(|path| files::write(path, &header()).unwrap());
+        rival.lock().unwrap();
+        let draft = Draft::create(&dir.path().join("backup")).unwrap();
+        assert_eq!(paths.each_ref().map(|path| path.exists()), [false, true, true, true]);
+        draft.finish(rules::id(), World::new([1; 32], 2, 3), Vec::new()).unwrap();
+        drop(rival);
+        assert_eq!(paths.each_ref().map(|path| path.exists()), [false, false, true, true]);
+    }
 
     #[test]
     fn a_backup_with_any_byte_changed_added_or_cut_off_is_refused() {

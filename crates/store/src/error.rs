@@ -27,6 +27,8 @@ pub enum Error {
     WouldReplace(PathBuf),
     #[error("{} is a backup that only another release can read, so it was not replaced. Choose another name", .0.display())]
     OthersBackup(PathBuf),
+    #[error("another backup was saved in {} meanwhile, so it was not replaced. Try again", .0.display())]
+    Overtaken(PathBuf),
     #[error("cannot use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
 }

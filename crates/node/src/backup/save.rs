@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use game::Game;
-use peer::backup::{Survey, going_back};
+use peer::backup::{NewWorld, Survey, going_back};
 use store::{Draft, Source};
 use wire::CellId;
 
@@ -21,6 +21,16 @@ const SECOND_LOOK: Duration = Duration::from_secs(3);
 
 /// Fails if a running world could not give all that it has saved, though the file is written with all that there is.
 pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
+    match try_to_save(game, dir, file).await {
+        // The other backup may have begun before this one, and so lack something.
+        Err(error) if matches!(error.downcast_ref(), Some(store::Error::Overtaken(_))) => {
+            try_to_save(game, dir, file).await
+        }
+        ended => ended,
+    }
+}
+
+async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
     store::read_profile(dir, game.id())?.with_context(|| crate::host::no_world(dir))?;
     let mut folder = Source::open(dir, game.id())?;
     let (world, mut snapshots) = (folder.world, std::mem::take(&mut folder.snapshots));
@@ -61,12 +71,14 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
         );
     }
 
+    let before = earlier.as_ref().map(|earlier| world_of(game, earlier)).transpose()?;
     let chunks: BTreeMap<_, _> =
         snapshots.iter().flat_map(|it| it.chunks().into_iter().map(|chunk| (chunk, it.cell))).collect();
     let (mut saved, mut elsewhere) = (BTreeSet::new(), Vec::new());
     for (chunk, cell) in chunks {
         let sources = [Some(&folder), earlier.as_ref()];
-        match sources.into_iter().flatten().find_map(|source| source.chunk(chunk.hash).transpose()).transpose()? {
+        let kept = sources.into_iter().flatten().find_map(|source| source.chunk(chunk.hash).transpose()).transpose()?;
+        match kept.or_else(|| before.as_ref()?.chunk(chunk.hash)) {
             Some(contents) => draft.add(chunk, &contents).map(|()| _ = saved.insert(chunk.hash))?,
             None => elsewhere.extend(client.iter().filter(|_| !silent.contains(&cell)).map(|it| (it, chunk, cell))),
         }
@@ -84,7 +96,18 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
     // What a world made of it would be.
     let trial =
         Survey::of_fitting(game, world, &snapshots)?.refound(world.succeeded_by([0; 32]), |hash| saved.contains(&hash));
-    drop(earlier);
+    if let Some((earlier, before)) = earlier.zip(before) {
+        // Even of a chunk that was made later, the earlier file may have the beginning: a page that was still open.
+        let lacking = trial.lacking.difference(&before.lacking).map(|&(cell, _)| cell);
+        let at_risk = BTreeSet::from_iter(lacking.filter(|&cell| earlier.snapshots.iter().any(|it| it.cell == cell)));
+        ensure!(
+            at_risk.is_empty(),
+            "this peer cannot give some chunks of cells {}, and {} may be all that is left of them, so it was not \
+             replaced. Try again when the peer runs and friends are online, or keep it and choose another name",
+            some_of(at_risk.iter()),
+            file.display()
+        );
+    }
     let len = draft.finish(game.id(), world, snapshots)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
@@ -101,6 +124,12 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
     print(&sheet.0);
     let is_whole = silent.is_empty() && trial.losses == Default::default();
     Ok(if is_whole || client.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// What a world made of an earlier backup would be.
+fn world_of(game: &'static dyn Game, backup: &Source) -> Result<NewWorld> {
+    let survey = Survey::of_fitting(game, backup.world, &backup.snapshots)?;
+    Ok(survey.refound(backup.world.succeeded_by([0; 32]), |hash| matches!(backup.chunk(hash), Ok(Some(_)))))
 }
 
 /// To ask these would only be to wait for each question to time out.

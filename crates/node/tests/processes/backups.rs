@@ -12,6 +12,7 @@ use wire::{CellId, Data};
 use crate::Client;
 use crate::belongings::{Belongings, gather, kind};
 use crate::command_line::assert_fails;
+use crate::disks::pages;
 use crate::world::{World, copy_folder, eventually, fresh, save, within};
 
 fn path(path: PathBuf) -> String {
@@ -236,6 +237,36 @@ async fn a_backup_is_replaced_only_by_one_that_has_all_of_it() {
     assert_fails(world.cli(0, &["backup", &file]).await, 1, "was not replaced");
     assert_fails(World::of(1).await.cli(0, &["backup", &file]).await, 1, "another world");
     assert!(fs::read(&file).unwrap() == whole);
+}
+
+#[tokio::test]
+async fn a_backup_keeps_the_writings_of_a_page_that_has_since_been_damaged() {
+    let mut world = World::of(1).await;
+    let (client, cell) = (world.client(0).clone(), fresh(world.client(0)).await.cell);
+    save(&client, Action::Write { data: Data("irreplaceable".into()) }).await;
+    let while_open = back_up(&world, 0, "open").await;
+    while fresh(&client).await.view.pages.is_empty() {
+        save(&client, Action::Write { data: Data(vec![7; 16_000].into()) }).await;
+    }
+    let (once_sealed, page) = (back_up(&world, 0, "sealed").await, pages(&client, cell).await[0]);
+    eventually("the page to be in a checkpoint, and no longer in any entry", async || {
+        save(&client, Action::Write { data: Data(vec![8; 16_000].into()) }).await;
+        let mut copies = store::Source::open(&world.folder(0), rules::id()).ok()?.snapshots.into_iter();
+        copies.all(|copy| copy.cell != cell || copy.chunks().contains(&page)).then_some(())
+    })
+    .await;
+    world.stop(0, Signal::TERM).await;
+    let _ = fs::remove_dir_all(world.folder(0).join(store::COPIES_DIR));
+    fs::write(store::Chunks::of(&world.folder(0)).path(page.hash), "damaged").unwrap();
+
+    let whole = fs::read(&while_open).unwrap();
+    assert_fails(world.cli(0, &["backup", &while_open]).await, 1, "was not replaced");
+    assert!(fs::read(&while_open).unwrap() == whole);
+    back_up(&world, 0, "sealed").await;
+    assert!(store::Source::open(once_sealed.as_ref(), rules::id()).unwrap().chunk(page.hash).unwrap().is_some());
+    // A file that lacks the page already has nothing to lose.
+    back_up(&world, 0, "lacking").await;
+    back_up(&world, 0, "lacking").await;
 }
 
 #[tokio::test]

@@ -17,6 +17,8 @@ pub struct NewWorld {
     /// Where each avatar is.
     pub avatars: BTreeMap<PlayerId, CellId>,
     pub losses: Losses,
+    /// The chunks that are in no copy, and their cells.
+    pub lacking: BTreeSet<(CellId, Hash)>,
     /// Whether emptying has taken anything, or any avatar was among the emptied.
     pub(super) has_forfeited: bool,
     pub(super) cells: BTreeMap<CellId, State>,
@@ -129,6 +131,7 @@ impl Survey {
         }
         losses.missing_cells.retain(|cell| !losses.set_back_cells.contains(cell));
         let (Cells { mut games, mut effects, .. }, mut has_forfeited) = (cells, !losses.emptied_avatars.is_empty());
+        let mut lacking = BTreeSet::new();
         for (&cell, game) in &mut games {
             game.present().collect::<Vec<_>>().into_iter().for_each(|it| game.set_present(it, false, &mut effects));
             stored.extend(effects.chunks.drain(..).map(|(name, contents)| (name.hash, contents)));
@@ -140,10 +143,19 @@ impl Survey {
                 game.salvage(&world, Loss { movables: true, chunks: &[] });
                 has_forfeited |= game.cell().audit() != before;
             }
+            lacking.extend(chunks.iter().map(|chunk| (cell, chunk.hash)));
             losses.missing_chunks.extend(Some((cell, chunks.len())).filter(|_| !chunks.is_empty()));
         }
         let avatars = places.into_iter().map(|(player, at)| (player, at.cell)).collect();
-        NewWorld { world, cells: with_records(&world, games, &avatars), avatars, losses, has_forfeited, stored }
+        NewWorld {
+            world,
+            cells: with_records(&world, games, &avatars),
+            avatars,
+            losses,
+            lacking,
+            has_forfeited,
+            stored,
+        }
     }
 }
 
