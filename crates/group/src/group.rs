@@ -52,7 +52,7 @@ pub struct Group {
     pub(crate) halted: Option<Time>,
     /// It has promised a custodian to take no part.
     pub(crate) is_suspended: bool,
-    /// Its disk is proven, but it does not stand until its peer has polled: see [`await_poll`](Self::await_poll).
+    /// It neither stands nor is a witness until its peer has polled: see [`await_poll`](Self::await_poll).
     pub(crate) awaits_poll: bool,
     /// Until then it takes the word of a member of a later roster that a majority is in reach.
     pub(crate) summoned_until: Time,

@@ -160,7 +160,7 @@ impl Group {
 
     /// The others have answered, and it goes on waiting.
     fn needs_word(&self) -> bool {
-        self.needs_poll() && self.disk_claim() == Some(DiskClaim::Doubted)
+        self.needs_poll() && !self.awaits_poll && self.disk_claim() == Some(DiskClaim::Doubted)
     }
 }
 

@@ -6,6 +6,7 @@
 
 use wire::{MemberId, PeerId, Planted, Rng, Time};
 
+use crate::history::Relation;
 use crate::message::Body;
 use crate::{Doubt, Group, Image, Message, Roster};
 
@@ -36,6 +37,15 @@ impl Group {
         let mut group = Self::fill(now, me, image, false, rng, planted)?;
         group.doubt_disk(Doubt::Outdated);
         Some(group)
+    }
+
+    /// Whether `message` may show that this member's peer has had a later seat: it is for another member, of a later roster
+    /// in the same history.
+    pub fn may_be_followed_by(&self, message: &Message) -> bool {
+        message.to != self.me
+            && message.roster > self.roster().index
+            && message.image().is_none_or(|image| image.is_sound() && image.roster.index > self.applied())
+            && self.relation_to(message) != Relation::Forked
     }
 
     pub(crate) fn on_reclaim(&mut self, member: MemberId) {

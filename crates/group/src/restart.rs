@@ -20,7 +20,8 @@
 //! [`Doubt`] on its disk, or if its owner overrules that. Meanwhile it takes any later log that a learner has.
 //!
 //! A mark shows that a disk is as its machine left it, not that no copy has run elsewhere. Among three voters the others'
-//! lives tell. One or two may all be such originals, so they poll before they stand even with a mark.
+//! lives tell. One or two may all be such originals, so they poll before they stand even with a mark. Without
+//! one, either of two also polls before it is a witness for the other.
 //!
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
@@ -250,9 +251,9 @@ impl Group {
     pub(crate) fn vouch(&self) -> Body {
         let is_witness = match &self.phase {
             Phase::Unconfirmed(confirmation) => confirmation.doubt == Doubt::Unproven || confirmation.is_said_current(),
-            _ => !self.awaits_poll,
+            _ => true,
         };
-        Body::Vouch { tip: self.tip(), committed: self.committed(), is_witness }
+        Body::Vouch { tip: self.tip(), committed: self.committed(), is_witness: is_witness && !self.awaits_poll }
     }
 
     /// The word was given in error: what it gave up for lost has been found. Returns whether there was one.
@@ -279,9 +280,14 @@ impl Group {
         self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.needs_poll)
     }
 
-    /// For a replica that has just been read from a proven disk. It has no effect where the others could go on without it.
+    /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
     pub fn await_poll(&mut self) {
-        self.awaits_poll = self.doubt().is_none() && self.rosters().iter().any(|roster| roster.depends_on(self.me));
+        let (rosters, is_needed) = (self.rosters(), |roster: &Roster| roster.depends_on(self.me));
+        self.awaits_poll = match self.doubt() {
+            None => rosters.iter().any(is_needed),
+            // A lone voter, or one of an unsettled pair, polls once it has its answers.
+            Some(_) => rosters[0].voters().count() == 2 && rosters.iter().all(|it| is_needed(it) && !it.unsettled),
+        };
     }
 
     /// Somebody knows of an entry beyond this log, so a mark counts for nothing. Returns whether that shows the disk to
@@ -296,7 +302,7 @@ impl Group {
 
     /// A later copy of the disk has run, so a replica that has yet to take part must be confirmed first.
     pub fn discount_mark(&mut self, now: Time) {
-        if self.awaits_poll {
+        if self.awaits_poll && self.doubt().is_none() {
             self.unconfirm(now);
         }
     }

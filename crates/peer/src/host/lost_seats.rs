@@ -1,7 +1,7 @@
 //! Seats whose replicas this peer has lost, with a damaged log or to an old backup, and that their groups cannot do without.
-//! `group/src/reclaim.rs` has the rule.
+//! `group/src/reclaim.rs` has the rule. An old backup may hold a replica for an earlier seat, which is then set aside.
 
-use group::{Group, Image, Roster};
+use group::{Doubt, Group, Image, Roster};
 use wire::{CellId, Contact, Hash, Index, PeerId};
 
 use super::Host;
@@ -13,7 +13,7 @@ impl Host {
     /// `message` is for a member that this peer is not.
     pub(super) fn ask_for_lost_seat(&self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
         if let Some(request) = message.reclaim()
-            && self.may_have_lost(cell, message, message.roster())
+            && self.may_have_lost(from.id, cell, message, message.roster())
             && may_return_seats(env, cell, from)
         {
             env.net.send(&from, Message::Group(cell, request));
@@ -29,7 +29,7 @@ impl Host {
         message: &'a group::Message,
     ) -> Option<&'a Image> {
         message.reclaimed_by(env.net.me.id).filter(|image| {
-            self.may_have_lost(cell, message, image.roster.index)
+            self.may_have_lost(from.id, cell, message, image.roster.index)
                 && image.roster.on_peer(from.id).is_some()
                 && may_return_seats(env, cell, from)
         })
@@ -39,6 +39,7 @@ impl Host {
         let Some(image) = self.returned_seat(env, from, cell, message) else { return };
         let (now, rng) = (env.net.now, env.net.rng.fork());
         if let Some(group) = Group::reclaim(now, message.addressee(), image.clone(), rng, env.planted) {
+            self.set_aside(env, cell, from.id);
             self.insert(env, cell, group, Clock::new(now));
             self.seats.vacate(env, cell);
         }
@@ -53,8 +54,14 @@ impl Host {
     }
 
     /// Not if the seat has yet to be filled, or if it was given up on purpose.
-    fn may_have_lost(&self, cell: CellId, message: &group::Message, roster: Index) -> bool {
-        !self.replicas.contains_key(&cell)
+    fn may_have_lost(&self, teller: PeerId, cell: CellId, message: &group::Message, roster: Index) -> bool {
+        let may_be_left_over = |group: &Group| {
+            let is_idle = group.adrift_since().is_some() && !group.is_halted() && !group.is_suspended();
+            // A stranger to the replica is heard only if the disk is in doubt already.
+            let is_heard = self.has_member(cell, teller) || group.doubt() > Some(Doubt::Unproven);
+            is_idle && is_heard && group.may_be_followed_by(message) && self.may_set_aside(cell, teller)
+        };
+        self.replicas.get(&cell).is_none_or(|replica| may_be_left_over(&replica.group))
             && !self.seats.is_unfilled(cell, message.addressee())
             && self.former.applied(cell).is_none_or(|applied| applied < roster)
     }

@@ -254,7 +254,7 @@ impl Host {
                 }
                 true
             }
-            None if self.returned_seat(env, from, cell, &message).is_some() => true,
+            _ if self.returned_seat(env, from, cell, &message).is_some() => true,
             _ => {
                 message.image().is_some()
                     && (self.seats.keeps(cell, member) || amnesiac)

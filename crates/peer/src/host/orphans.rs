@@ -136,9 +136,15 @@ impl Host {
     pub(super) fn has_place_for(&self, env: &Env, cell: CellId) -> bool {
         let Some(Replica { group, superseded_by, .. }) = self.replicas.get(&cell).map(Box::as_ref) else { return true };
         let Some(&teller) = superseded_by.as_deref() else { return false };
-        // A member can have a replica removed in any case.
-        let has_room = self.asides.get(&cell).is_none_or(|it| it.has_room_for(teller)) || self.has_member(cell, teller);
-        has_room && !group.is_halted() && !group.is_suspended() && self.successor(env, cell).is_some()
+        self.may_set_aside(cell, teller)
+            && !group.is_halted()
+            && !group.is_suspended()
+            && self.successor(env, cell).is_some()
+    }
+
+    /// A member can have a replica removed in any case.
+    pub(super) fn may_set_aside(&self, cell: CellId, teller: PeerId) -> bool {
+        self.asides.get(&cell).is_none_or(|it| it.has_room_for(teller)) || self.has_member(cell, teller)
     }
 
     /// Sets the cell's replica aside, if this image will fill a new seat in its place.
@@ -146,6 +152,11 @@ impl Host {
         let fills = self.seats.keeps(cell, seat) && Group::can_fill(seat, image) && self.has_place_for(env, cell);
         let Some(old) = self.replicas.get(&cell).filter(|old| fills && old.group.me() != seat) else { return };
         let Some(&teller) = old.superseded_by.as_deref() else { return };
+        self.set_aside(env, cell, teller);
+    }
+
+    pub(super) fn set_aside(&mut self, env: &mut Env, cell: CellId, teller: PeerId) {
+        let Some(old) = self.replicas.get(&cell) else { return };
         let former = Former { teller, slots: old.group.slots() };
         let mut aside = self.drop_aside(env, cell).unwrap_or_default();
         if aside.has_room_for(teller) {

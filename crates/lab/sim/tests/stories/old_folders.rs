@@ -125,6 +125,30 @@ fn the_originals_of_both_of_two_voters_ask_their_friends_too() {
     assert_eq!([ANN, BO].map(|peer| sim.status(peer).restored), [Some(Restored::Outdated); 2]);
 }
 
+#[test]
+fn the_originals_of_both_of_two_voters_ask_their_friends_after_a_reboot_too() {
+    for seconds_apart in [0, 1, 20] {
+        let mut sim = founded(1, 1);
+        sim.join(ANN);
+        until_every_group_has(&mut sim, 2);
+        let guest = guest_of(&mut sim, ANN);
+        [ANN, BO].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        [ANN, BO].into_iter().for_each(|peer| _ = move_folder(&mut sim, peer));
+        sim.run_for(secs(1));
+        [ANN, BO].into_iter().for_each(|peer| _ = vouch(&mut sim, peer, false));
+        sim.gets_through(20, guest);
+
+        [ANN, BO].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        for peer in [ANN, BO] {
+            start_the_original(&mut sim, peer, Guard::default());
+            sim.run_for(secs(seconds_apart));
+        }
+        sim.run_for(secs(30));
+        let restored = [ANN, BO].map(|peer| sim.status(peer).restored);
+        assert_eq!(restored, [Some(Restored::Outdated); 2], "{seconds_apart} s apart");
+    }
+}
+
 /// From now on polls reach no honest peer, and the nonce of the latest is left in the result.
 fn overhear_polls(sim: &mut Sim) -> Arc<Mutex<Option<u64>>> {
     let asked = Arc::new(Mutex::new(None));
@@ -321,6 +345,35 @@ fn either_of_two_voters_gets_every_cell_back_from_the_other_with_an_old_or_empty
             until_every_group_has(&mut sim, 2);
             sim.assert_promises_kept();
         }
+    }
+}
+
+#[test]
+fn one_of_one_or_two_voters_gets_its_seats_back_with_a_folder_from_before_it_was_given_them() {
+    for (votes_alone, is_known_copy) in [(false, true), (false, false), (true, true), (true, false)] {
+        eprintln!("votes alone: {votes_alone}; known to be a copy: {is_known_copy}");
+        let mut sim = world_of(2);
+        sim.leave(BO);
+        sim.back_up(BO);
+        sim.crash(BO, DiskFate::Empty);
+        sim.rejoin(BO, ANN);
+        sim.gets_through(20, BO);
+        until_every_group_has(&mut sim, 2);
+        assert!(is_saved(sim.say(BO, "from a new seat")));
+        if votes_alone {
+            sim.leave(ANN);
+        }
+        sim.crash_leaving(BO, DiskFate::Old, |_| Guard { copied: is_known_copy, ..Guard::default() });
+        sim.restart(BO);
+        if votes_alone {
+            sim.restart(ANN);
+            sim.run_for(secs(30));
+            assert_eq!(vouch(&mut sim, BO, true).len(), sim.status(ANN).hosted.len());
+        }
+        sim.peers().for_each(|peer| sim.gets_through(40, peer));
+        assert!(has_heard(&mut sim, BO, "from a new seat"));
+        until_every_group_has(&mut sim, 2);
+        sim.assert_promises_kept();
     }
 }
 
