@@ -535,8 +535,8 @@ impl Routes {
             } else {
                 hint.roster
             };
-            // Our own replica may have come to life since, and in a small world no other host may be there to say so.
-            let own = (search.round == 0 || hearsay && net.is_small_world()).then_some(net.me);
+            // Our own replica may have come to life since, or been handed the cell, and no other host may be there to say so.
+            let own = (search.round == 0 || net.is_small_world() || hint.voters.is_empty()).then_some(net.me);
             for asked in
                 hint.coordinator.iter().chain(others.filter(|&&voter| Some(voter) != hint.coordinator)).chain(&own)
             {

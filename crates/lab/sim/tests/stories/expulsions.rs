@@ -1,10 +1,13 @@
 //! The news of an expulsion, against peers that would hold it up or drown it.
 
+use std::time::Duration;
+
 use api::{Reply, Request};
 use driftmoor_sim::{Sim, Verdict};
 use stage::{FOUNDER, PeerNo};
 use wire::{Blob, CellId, Hash, Identity, Lane, Lineage, MAX_DEPTH, Packet, PeerId};
 
+use crate::small_worlds::{founded, until_every_group_has};
 use crate::telling::{Telling, secs};
 
 /// `Frame::Message`, and `Message::Admission`.
@@ -19,6 +22,32 @@ fn expel(sim: &mut Sim, by: PeerNo, guest: PeerNo) -> Lineage {
 
 fn knows(sim: &Sim, peer: PeerNo, expelled: &Lineage) -> bool {
     sim.peer(peer).is_some_and(|peer| peer.knows_of_expulsion(expelled))
+}
+
+#[test]
+fn a_peer_that_keeps_asking_finds_the_cells_that_it_has_taken_over_from_the_only_voter() {
+    for delay_ms in 4..=14 {
+        let mut sim = founded(delay_ms, 9);
+        (0..9).for_each(|cell| _ = sim.audit_of(FOUNDER, CellId(cell)));
+        // The guest has stayed longer before, so it votes alone.
+        let guest = sim.join(FOUNDER);
+        sim.run_for(secs(200));
+        sim.leave(guest);
+        sim.restart(guest);
+        sim.peers().for_each(|peer| sim.condition(peer, |line| line.delay = Duration::from_millis(delay_ms)));
+        sim.run_for(secs(5));
+        until_every_group_has(&mut sim, 1);
+        assert_eq!(sim.voters(CellId(0)), [guest]);
+
+        for step in 0..160 {
+            if step == 40 {
+                expel(&mut sim, FOUNDER, guest);
+            }
+            sim.request(FOUNDER, Request::Audit { tag: 1_000_000 + step, cell: CellId(step % 9) });
+            sim.run_for(secs(1) / 20);
+        }
+        (0..9).for_each(|cell| _ = sim.audit_of(FOUNDER, CellId(cell)));
+    }
 }
 
 #[test]
