@@ -434,10 +434,11 @@ impl Recruiter {
     }
 }
 
-/// How many members are staying.
+/// How many members are staying. Just after a start the absent are not yet lost, but only a voter's seat is held for it.
 fn serving(net: &Net, group: &Group) -> usize {
     let staying = group.roster().members.iter().filter(|member| !net.lineages.is_expelled(member.contact.id));
-    staying.filter(|member| loss(net, group, member).is_none()).count()
+    let holds_seat = |member: &&Member| member.voter || net.standing(member.contact.id) != Standing::Down;
+    staying.filter(holds_seat).filter(|member| loss(net, group, member).is_none()).count()
 }
 
 /// The voters, and in a small world the running learners too: there may be only one voter, and one uplink to copy through.

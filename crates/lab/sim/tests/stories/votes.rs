@@ -117,6 +117,24 @@ fn the_last_to_quit_opens_the_world_alone() {
 }
 
 #[test]
+fn absent_learners_keep_no_friend_from_a_seat_just_after_a_start() {
+    let mut sim = world(1, 12, 0);
+    sim.leave(ADA);
+    sim.run_for(secs(30));
+    let leavers = sim.all_but(&[ADA, BEN]);
+    say_goodbye(&mut sim, &leavers, Duration::ZERO);
+    sim.run_for(secs(2));
+    sim.leave(BEN);
+    sim.restart(BEN);
+    sim.gets_through(10, BEN);
+    sim.restart(ADA);
+    sim.run_for(secs(8));
+    say_goodbye(&mut sim, &[BEN], Duration::ZERO);
+    assert_no_cell_is_frozen(&mut sim);
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn goodbyes_that_leave_nobody_behind_are_soon_over() {
     for (peers, seconds) in [(3, 2), (20, 2), (60, 5)] {
         let mut sim = world(1, peers, 0);
