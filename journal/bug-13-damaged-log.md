@@ -11,7 +11,7 @@ damaged folder. A backup restored to one of two likewise froze each cell that wa
   takes the best of its friends' logs, and then needs `vouch --accept-loss`. Such a voter is given the cell's chunks without a lineage, which it may have lost too.
 - *The log is salvaged* (`store/src/log/salvage.rs`). Every sound frame is read. The peer keeps its lineage and its contacts from it. `new --from` takes each cell's last readable
   checkpoint and the entries that are sure to follow, beside `copies/`, and says how many bytes were unreadable and how many entries of which cells are gone. `doctor` gives the two commands.
-- *Nothing is destroyed.* The chunks that only the damaged log names get a second name in `damaged/`, and a second damaged log no longer replaces the first.
+- *Nothing is destroyed.* The chunks that only the damaged log names are kept (see [bug 112](bug-112-damage-under-a-disk-limit.md)), and a second damaged log no longer replaces the first.
 
 No replica is run from a log with holes: a hole may hide a vote or a change of the roster. `backup` still refuses a damaged log.
 

@@ -162,6 +162,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
             once_there_is_room(|| folder.save_profile(&with_it))?;
         }
     }
+    peer.keep_chunks(&contents.kept);
     peer.set_host_name(profile.discovery.host_name.clone());
     providers.inspect(|table| peer.set_providers(table));
     if options.always_on {

@@ -220,6 +220,11 @@ impl Peer {
         self.env.take_providers(encode(table));
     }
 
+    /// Before the first input: these chunks stay, and count towards the limit, whether or not a replica needs them.
+    pub fn keep_chunks(&mut self, chunks: &[wire::ChunkRef]) {
+        self.env.chunks.pin(chunks);
+    }
+
     pub fn set_limits(&mut self, limits: crate::Limits) {
         self.env.net.links.set_max_kbit(self.env.net.now, limits.upload_kbit);
         self.host.set_limits(limits);

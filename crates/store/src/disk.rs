@@ -14,7 +14,7 @@ use wire::{Blob, Bytes, ChunkRef, Hash, Set};
 
 use crate::error::{At, Error};
 use crate::guard::{self, Witnesses};
-use crate::log::salvage::Remains;
+use crate::log::salvage::{Remains, chunks_to_keep};
 use crate::quota::{Quota, taken_by};
 use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, DAMAGED_LOG_FILE, Folder, LOG_FILE, Log, Outside, log};
 
@@ -26,6 +26,8 @@ const RETRY: Duration = Duration::from_millis(200);
 pub struct Contents {
     pub records: Vec<(Key, Bytes)>,
     pub chunks: Vec<ChunkRef>,
+    /// Those of them that a damaged log names, for [`peer::Peer::keep_chunks`].
+    pub kept: Vec<ChunkRef>,
     pub guard: Guard,
     /// What the limit leaves for cells, if there is one.
     pub room: Option<u64>,
@@ -70,7 +72,8 @@ impl Disk {
             chunks.create_dir().and_then(|()| Copies::of(folder).share_chunks()).at(folder)?;
         }
         let stored = chunks.recover().and_then(|()| chunks.list()).at(folder)?;
-        let mut contents = Contents { records, chunks: stored, guard, room: None };
+        let mut contents =
+            Contents { records, kept: chunks_to_keep(folder, &stored), chunks: stored, guard, room: None };
         let mut quota = Quota::default();
         if let Some(limit) = limit {
             let [of_chunks, of_copies, of_log] =

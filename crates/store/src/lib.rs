@@ -5,8 +5,8 @@
 //! | `key` | the private key | mended from its own three copies |
 //! | `profile` | the world, the invite, the name and the addresses | the same |
 //! | `profile.founding` | the profile, until a new world has cells; the folder holds no world meanwhile | |
-//! | `log` | every record ([`Log`]) | set aside as `log.damaged`; the peer starts with no replicas |
-//! | `damaged/` | the chunks of a damaged log, and any that was set aside before it | |
+//! | `log` | every record ([`Log`]) | set aside as `log.damaged`, whose chunks stay; the peer starts with no replicas |
+//! | `damaged/` | any damaged log that was set aside before that one | |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
 //! | `anchor-NUMBER` | nothing; it shows that the folder is no copy | the folder counts as a copy |

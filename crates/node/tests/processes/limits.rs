@@ -107,6 +107,31 @@ async fn a_host_whose_cell_outgrows_its_disk_limit_hands_it_on_and_plays_on() {
 }
 
 #[tokio::test]
+async fn one_of_two_voters_that_uses_half_of_its_disk_limit_gets_its_seat_back_after_its_log_is_damaged() {
+    let (mut world, limit) = (World::empty(), ["run", "--always-on", "--max-disk", "16MB"]);
+    world.add(&["new", "--local", "--always-on"]).await;
+    let writings = (MAX_DISK / 2 / MAX_DATA as u64) as u16;
+    for number in 0..writings {
+        save(world.client(0), Action::Write { data: writing(number) }).await;
+    }
+    let invite = world.client(0).invite().await.unwrap();
+    world.add(&["join", &invite, "--always-on"]).await;
+    world.settled(0).await;
+    world.kill(&[0, 1]).await;
+    let log = world.folder(0).join(store::LOG_FILE);
+    let mut bytes = fs::read(&log).unwrap();
+    bytes[40] ^= 1;
+    fs::write(&log, &bytes).unwrap();
+    let _ = fs::remove_dir_all(world.folder(0).join(store::COPIES_DIR));
+
+    world.start(1, &limit[..2]);
+    world.start(0, &limit);
+    save(world.client(1), Action::Say { text: "both are back".into() }).await;
+    assert_logbook_has(world.client(0), writings, 1).await;
+    assert!(taken_by(&world.folder(0)) <= MAX_DISK);
+}
+
+#[tokio::test]
 async fn a_lone_host_at_its_disk_limit_refuses_to_write_more_says_why_and_goes_on_when_it_is_raised() {
     let mut world = World::empty();
     fs::create_dir(world.folder(0)).unwrap();

@@ -1,15 +1,16 @@
 //! Reading what is left of a damaged log. No replica may be run from it, since it has holes: see [`peer::backup::Salvage`].
 
-use std::fs::{self, File};
+use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use peer::backup::Salvage;
+use peer::backup::{Salvage, Snapshot};
 use peer::{Edit, Key, stored};
-use wire::Bytes;
+use wire::{Bytes, ChunkRef};
 
 use super::format::{HEAD, START, Salt};
-use crate::{Chunks, DAMAGED_DIR, DAMAGED_LOG_FILE, LOG_FILE, Records, files};
+use crate::{DAMAGED_DIR, DAMAGED_LOG_FILE, LOG_FILE, Records, files};
 
 /// Every sound frame of a log file.
 pub struct Remains {
@@ -60,22 +61,14 @@ impl Remains {
         self.records().0.into_iter().filter(|(key, _)| stored::outlives_the_log(*key)).collect()
     }
 
-    /// The peer will erase the chunks that its new log does not name. So those of each cell whose group may have nobody
-    /// else get a second name.
-    fn keep_chunks(&self, folder: &Path) -> io::Result<()> {
-        let (records, hosted, kept) = (self.records(), Chunks::of(folder), chunks_kept_in(folder));
-        for snapshot in self.salvage().snapshots {
+    /// The chunks of each cell whose group may have nobody else.
+    fn rare_chunks(&self) -> Vec<ChunkRef> {
+        let (records, mut snapshots) = (self.records(), self.salvage().snapshots);
+        snapshots.retain(|snapshot| {
             let key = stored::group_key(snapshot.cell);
-            let group = records.0.get(&key).and_then(|roster| stored::group(key, roster));
-            for chunk in snapshot.chunks().iter().filter(|_| group.as_ref().is_none_or(|it| it.1.voters.len() <= 2)) {
-                let (from, to) = (hosted.path(chunk.hash), kept.path(chunk.hash));
-                if from.exists() && !to.exists() {
-                    kept.create_dir()?;
-                    fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop))?;
-                }
-            }
-        }
-        Ok(())
+            records.0.get(&key).and_then(|roster| stored::group(key, roster)).is_none_or(|it| it.1.voters.len() <= 2)
+        });
+        snapshots.iter().flat_map(Snapshot::chunks).collect()
     }
 }
 
@@ -83,8 +76,12 @@ fn nothing_if_bad<T>(error: io::Error) -> io::Result<Option<T>> {
     if os::is_bad_medium(&error) { Ok(None) } else { Err(error) }
 }
 
-pub fn chunks_kept_in(folder: &Path) -> Chunks {
-    Chunks::of(&folder.join(DAMAGED_DIR))
+/// Those of the `stored` chunks that must stay for as long as the logs that were set aside do. Of one that cannot be
+/// read just now, that may be any.
+pub fn chunks_to_keep(folder: &Path, stored: &[ChunkRef]) -> Vec<ChunkRef> {
+    let of_log = |log: PathBuf| Remains::of(&log).map_or_else(|_| stored.to_vec(), |remains| remains.rare_chunks());
+    let named: BTreeSet<_> = set_aside_in(folder).flat_map(of_log).collect();
+    stored.iter().copied().filter(|chunk| named.contains(chunk)).collect()
 }
 
 fn earlier(folder: &Path, number: u32) -> PathBuf {
@@ -100,9 +97,6 @@ pub fn set_aside_in(folder: &Path) -> impl Iterator<Item = PathBuf> {
 /// Takes the log out of use, and destroys nothing: not even one that was set aside before.
 pub fn set_aside(folder: &Path) -> io::Result<PathBuf> {
     let (path, aside) = (folder.join(LOG_FILE), folder.join(DAMAGED_LOG_FILE));
-    if let Err(error) = Remains::of(&path).and_then(|remains| remains.keep_chunks(folder)) {
-        tracing::warn!(%error, "could not keep the chunks of the damaged log");
-    }
     if files::if_found(aside.metadata())?.is_some() {
         os::create_private_dir(&folder.join(DAMAGED_DIR))?;
         let number = set_aside_in(folder).count() as u32;

@@ -88,11 +88,11 @@ pub fn disk(storage: &Storage) -> Vec<Finding> {
 /// A log that was set aside. Others have made up for it only if the peer has a cell again, and nothing waits.
 pub fn damage(folder: &Path, status: Option<&Status>) -> Finding {
     let has_recovered = |it: &Status| has_a_cell(it) && it.waiting.is_empty() && it.restored.is_none();
-    let [log, chunks] = [store::DAMAGED_LOG_FILE, store::DAMAGED_DIR].map(|name| folder.join(name));
-    let (folder, log, chunks) = (folder.display(), log.display(), chunks.display());
+    let [log, earlier] = [store::DAMAGED_LOG_FILE, store::DAMAGED_DIR].map(|name| folder.join(name));
+    let (folder, log, earlier) = (folder.display(), log.display(), earlier.display());
     let said = if status.is_some_and(has_recovered) {
         let words = "It once damaged the log, and the world has gone on with what other peers had. Check the disk";
-        (Notable, format!("{words}. If nothing is missing, delete {log}, and {chunks} if there is one."))
+        (Notable, format!("{words}. If nothing is missing, delete {log}, and {earlier} if there is one."))
     } else {
         let words = format!(
             "It has damaged the log. Keep {log}: it may be the only copy of the world. Ask your friends to come online, \
