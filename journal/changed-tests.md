@@ -253,3 +253,43 @@ Two changes had no entry. An ignored model check of a thaw, with a change of vot
 - An audit is not held to the last 2 s before it was asked for. No new actions are sent while a run settles.
 - The lab's players act on a scene whose mural has not come. A peer waits 1.2 s for it, so `join_ms` and `cross_ms` leave
   out the rest of a slower one.
+
+## The round of bug fixes
+
+A second reader, who wrote none of them, read every change to an existing test since `ac880b5` against its diff, and ran nothing. Mechanical changes are left out.
+
+| test | what changed, and why | verdict |
+| --- | --- | --- |
+| `ground::no_patch_…` | Up to 16 rounds, not 8, until ten patches have changed, since the players' dice fell otherwise. | **Weaker.** It loses no check of safety, but ground that settles half as fast now passes. |
+| The group's `a_shedding_that_was_under_way_…` and `two_voters_resume_though_…_a_promotion_…` | Their text is the same. But a roll call now comes before a change (bug 20), and they hold its messages back. | **Weaker.** The change is never logged, so neither reaches its scene. |
+| Seven other stories of the group | They wait for the roll call, with `Crew::log`, before their fault. | As strict. |
+| The swarm's waiver | An excuse needs a fault that led to it, judged by the roster of that moment (bug 67). | Stricter, but for the next two rows. |
+| | A pair that has logged a third voter counts as a bare majority even if the third runs. | **Weaker.** The third had to be gone. |
+| | A ward is excused while its custodian is. | Weaker, by the ruling on thaws. |
+| The swarm's recovery | Votes may be withheld only from five voters on, and two always-on peers must both vote. The clock starts after the last visit that was put off. | Stricter, or as strict. |
+| `own/day-and-night` | It has the model of the DHT. With the peer mended, a guest still had an invite whose open peers had all left for good. | Weaker, as bug 41 allows. The DHT helps every peer for the whole run, so only `own/small-hours` and the swarm still show a night without one. |
+| `guests::`, and the tests of `minority.rs` | Three friends stay, not two, groups keep five voters, and an outsider without a seat does not count. Two friends now crash out of nine voters, not seven. | Weaker, by the ruling on branches. The assertions are kept, and two outsiders are shown to cost nobody a vote. |
+| `guests::`, `providers::after_an_hour_…`, `weeks::` | 30 s to settle again, churn through the outage, and weeks without copies too (bug 68). | Restored, as the last reader asked. |
+| Stories of thaws, `scattered`, the fuzzer, the swarm's seeds of thaws | Their worlds choose thaws. All other worlds now have none. | As strict, by the ruling on thaws. |
+| `limits::a_peer_that_nobody_can_replace_…` | The first murals are 50 ms apart. Back to back they reached the limit only through bug 46. | As strict: it must still refuse, and stay within its room. |
+| `planted::a_player_is_not_led_…` | Whole disks are rolled back, since known copies no longer make a second history (bug 3). | As strict. |
+| `a_damaged_backup_or_folder_…` | `new --from` no longer refuses a damaged log (bug 13). A new test demands all that can be read, and a warning. | As strict. |
+| The rules' test of letters in any order | A mailbox keeps the last to arrive (bug 5), so each of the 50 orders is compared with its own exact result. | As strict. |
+| `floods::senders_that_one_forwarder_…` | The honest forwarder has an address of its own, since allowances go by address (bug 49). | As strict, but that two forwarders in one house now share one. |
+| The models of restarts and thaws | They allow an undone change, and a bound voter that tells of its log. The properties and scenes are kept. | Stricter. |
+| The fuzzer | Six peers, longer tapes, and a few seeds of each kind of message in place of all (bug 66). | Wider. |
+| Lookups beyond the bound, the fullest cell, an untouched cell's size, the host name on disk, the page's puppet | They follow the new outcome, bounds and formats. | As strict. |
+| `audit/`, against the review's `overlapping_faults.py` | Every check, scene, limit and falsified record is kept. Groups need five voters, not three. There are three more checks, and a second look after a mass goodbye. | Stricter, but that with thaws a cell is excused while its custodian is silent, by the ruling. |
+| The swarm's whole group | It tries every set of further voters, and counts only seated replicas (bug 68). | Stricter. |
+| The swarm's waiver, for refilled seats | A seat that a fault emptied counts only once it is confirmed, and a peer left with no invite gets one. | As strict as at `ac880b5`, where such a seat never counted. |
+| The simulator's last audit | A cell without a coordinator is audited by its best log, whole. | As strict: a saved action must be in the log that would win. |
+| `invitations::the_worlds_secret_…` | It waits up to 1 s for a handover to end before it begins. | As strict. |
+
+**Not weaker, but loose.**
+
+- The kept seeds 2020270613 and 2020270668 were drawn with thaws, and are replayed without. Nobody has shown that they still fail without their fixes.
+- The swarm still excuses a pair that stays frozen after one log was damaged, which the ruling on bug 13 puts inside the promises.
+- Nothing was changed for the audit's `seen_promptly` in a small world (bug 68).
+
+It read up to `e161155`. **The three rows in bold were then mended** as it prescribed: `ground::` has its eight rounds again, and digs two patches in each
+for certain; the two stories log their changes; and the swarm wants the third voter gone.

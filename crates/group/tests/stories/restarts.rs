@@ -293,7 +293,7 @@ fn a_disk_that_knows_no_other_member_is_confirmed_by_successors_who_have_reboote
 fn a_shedding_that_was_under_way_at_a_power_cut_does_not_make_it_wait_for_two_more() {
     let mut crew = Crew::of("ABCDEFGHI");
     crew.hold(|letter| letter.to == 'A');
-    assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('F')))));
+    crew.log('A', Change::Remove(seat('F')));
     crew.run_for(Duration::from_millis(100));
     crew.crash("ABCDEFGHI");
     crew.release();
@@ -353,7 +353,7 @@ fn two_voters_resume_though_one_has_rebooted_with_a_promotion_that_reached_nobod
     crew.change(lead, admit);
     crew.rest();
     crew.hold(|letter| letter.is("Append"));
-    assert!(crew.with_group(lead, |group| group.change(Change::Promote(seat('C')))));
+    crew.log(lead, Change::Promote(seat('C')));
     crew.run_for(Duration::from_millis(200));
     crew.crash(&format!("{lead}C"));
     crew.release();

@@ -115,7 +115,10 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     let losses = blows.losses(sim, cell, &serving);
     // Two of two need nobody else, unless they had agreed on a third: then they may be two of three.
     let counts_on_more = |voter: &PeerNo| {
-        stored::logged_group(&sim.shelf(*voter, cell)).is_some_and(|group| group.voters.len() > serving.len())
+        let is_gone = |peer| !serving.contains(&peer) && (!sim.is_running(peer) || sim.shelf(peer, cell).is_empty());
+        stored::logged_group(&sim.shelf(*voter, cell)).is_some_and(|group| {
+            group.voters.len() > serving.len() && group.voters.iter().any(|(_, id)| is_gone(sim.number(*id)))
+        })
     };
     let is_bare = serving.len() == majority && (majority < voters.len() || serving.iter().all(counts_on_more));
     // The other of a settled pair has all that the two of them committed, unless it has agreed to give up its vote.

@@ -1,6 +1,8 @@
 //! Ground that is changed in place, while its hosts fail.
 
 use api::Outcome;
+use rules::limits::{MAX_DABS, SETTLE_AT};
+use rules::{Action, Brush, Spot};
 use stage::scenario::DiskFate;
 
 use crate::telling::{Telling, busy_world, secs};
@@ -11,11 +13,12 @@ fn no_patch_is_lost_or_misnamed_while_players_reshape_it_and_one_coordinator_aft
     let (player, cell, _) = sim.guest();
     let before = sim.audit_of(player, cell).ledger.terrain;
     assert!(before.iter().map(|patch| patch.len).sum::<u32>() > 1_500_000);
-    let changed = |after: &[_]| after.iter().filter(|patch| !before.contains(patch)).count();
-    for round in 0..16 {
-        // How soon two players have reshaped ten patches goes by their dice.
-        if round >= 8 && changed(&sim.audit_of(player, cell).ledger.terrain) >= 10 {
-            break;
+    for round in 0..8 {
+        // Where the players dig goes by their dice, so two patches in each round are dug for certain.
+        for place in [2 * round, 2 * round + 1] {
+            let [x, y] = [place % 4, place / 4].map(|step| 80 + 32 * step);
+            let stroke = Action::Sculpt { brush: Brush::ALL[0], size: 4, spots: vec![Spot { x, y }; MAX_DABS] };
+            (0..SETTLE_AT / MAX_DABS).for_each(|_| _ = sim.send(player, stroke.clone()));
         }
         sim.run_for(secs(15));
         let Some(coordinator) = sim.coordinator(cell).filter(|it| *it != player) else { continue };
@@ -28,7 +31,7 @@ fn no_patch_is_lost_or_misnamed_while_players_reshape_it_and_one_coordinator_aft
     }
     sim.run_for(secs(30));
     let after = sim.audit_of(player, cell).ledger.terrain;
-    assert!(changed(&after) >= 10);
+    assert!(after.iter().filter(|patch| !before.contains(patch)).count() >= 10);
     let is_behind = |reply: &api::Reply| {
         matches!(reply, api::Reply::Outcome { outcome: Outcome::AgainstRules { why: rules::Breach::Unsettled }, .. })
     };
