@@ -7,8 +7,7 @@ lose a letter between two peeks.
 could not be compared at all.
 
 **Fix.** A glimpse from afar says how many proposals led to it. One that is behind in that or in its version is dropped, and the coordinator
-is asked. What an earlier run showed yields only to a coordinator with a majority that is still behind after several seconds, which means an
-accepted loss.
+is asked. What has been shown yields only to a later era, which means an accepted loss.
 
 **Test.** `views::a_peek_shows_no_less_…` and `views::a_mailbox_that_has_shown_a_letter_…`.
 

@@ -172,7 +172,8 @@ impl<D: Dialect> Client<D> {
 
     /// Sends an action to a player who may be anywhere. It is saved unless a breach is named.
     pub async fn post(&self, to: PlayerId, action: D::Action) -> Result<Option<D::Breach>, Error> {
-        let reply = self.question(|tag| Request::Post { tag, to, action }).await?;
+        let nonce = |tag| Some(self.nonce.wrapping_add(u64::from(tag)));
+        let reply = self.question(|tag| Request::Post { tag, to, action, nonce: nonce(tag) }).await?;
         let Reply::Posted { breach, .. } = reply else { return Err(amiss()) };
         Ok(breach)
     }

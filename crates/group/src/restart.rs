@@ -58,7 +58,7 @@ impl Life {
 
 /// A long run of epochs. A history that gives up its end goes on in a later era, drawn at random, so that whatever
 /// numbers it gives out again can be told from those that the lost end gave out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era(u64);
 
 impl Era {

@@ -53,7 +53,7 @@ impl Peer {
                 let cell = cell.unwrap_or(tree::home_of(&env.net.world, env.net.me.id));
                 self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Glimpse)
             }
-            Request::Post { tag, to, action } => {
+            Request::Post { tag, to, action, nonce } => {
                 if let Err(breach) = env.game.check_length(&action, true) {
                     return env.net.reply(client, Reply::Posted { tag, breach: Some(breach) });
                 }
@@ -61,8 +61,9 @@ impl Peer {
                     let message = format!("that was not posted: it has over {} bytes", game::MAX_ACTION);
                     return env.net.reply(client, Reply::Error { tag: Some(tag), message });
                 }
-                let (cell, mail) =
-                    (tree::home_of(&env.net.world, to), Mail::signed(&env.net.identity, &env.net.world, to, action));
+                let nonce = nonce.unwrap_or_else(|| env.net.rng.u64(..));
+                let cell = tree::home_of(&env.net.world, to);
+                let mail = Mail::signed(&env.net.identity, &env.net.world, to, action, nonce);
                 self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Mail(Box::new(mail)))
             }
             Request::Read { tag, cell, hash } => {

@@ -5,12 +5,12 @@ mod changes;
 use std::time::Duration;
 
 use protocol::{Audit, Reply, Scene, Staleness, Tag};
-use wire::{Blob, CellId, Data, Hash, PeerId, Time};
+use wire::{Blob, CellId, Data, Hash, Time};
 
 use self::changes::Changes;
 use crate::ClientId;
 use crate::backup::{Outline, Patch, Snapshot};
-use crate::cell::Mail;
+use crate::cell::{Mail, tree};
 use crate::env::{Env, Net};
 use crate::message::{ChunkTalk, CopyTalk, Message, Petition, RouteTalk};
 use crate::player::Player;
@@ -23,8 +23,6 @@ const ASK_AGAIN_FOR_A_COPY: Duration = Duration::from_secs(3);
 /// How long friends have to say what has changed. A later answer counts the next time.
 const CHANGES_WITHIN: Duration = Duration::from_secs(1);
 const DEADLINE: Duration = Duration::from_secs(12);
-/// A coordinator that is still behind what an earlier run showed, after so many answers, has been set back.
-const SET_BACK: usize = 5;
 const MAX_OPEN: usize = 256;
 
 #[derive(Default)]
@@ -90,8 +88,9 @@ impl Inquiries {
         }
     }
 
-    pub fn on_audit(&mut self, net: &mut Net, serial: Tag, audit: Box<Audit>) {
+    pub fn on_audit(&mut self, net: &mut Net, player: &mut Player, serial: Tag, audit: Box<Audit>) {
         if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
+            player.on_audit(audit.cell, audit.version);
             net.reply(client, Reply::Audit { tag, audit });
         }
     }
@@ -112,7 +111,6 @@ impl Inquiries {
         &mut self,
         net: &mut Net,
         player: &mut Player,
-        from: PeerId,
         serial: Tag,
         proposals: u64,
         mut scene: Box<Scene>,
@@ -120,10 +118,6 @@ impl Inquiries {
         let is_answered = |it: &Inquiry| it.subject == Subject::Glimpse && (it.serial, it.cell) == (serial, scene.cell);
         let Some(at) = self.open.iter().position(is_answered) else { return };
         let inquiry = &mut self.open[at];
-        let leads = scene.coordinator == Some(from) && scene.stale != Some(Staleness::NoMajority);
-        if leads && inquiry.behind >= SET_BACK {
-            player.overrule(scene.cell);
-        }
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene) {
             self.open.remove(at);
@@ -186,9 +180,10 @@ impl Inquiries {
                 // Each asker keeps to a voter of its own, so that a cell at which a whole world looks has nine uplinks.
                 Subject::Glimpse if !unknown => {
                     let turn = usize::from(env.net.me.id.0[0]) + inquiry.tries;
-                    // A follower hears of a commit only with the next entry.
-                    let ahead =
-                        env.routes.coordinator(inquiry.cell).filter(|_| inquiry.behind > 0 && inquiry.tries % 3 == 1);
+                    // A follower hears of a commit only with the next entry, and so may lack a letter that was confirmed.
+                    let is_mailbox = inquiry.cell == tree::home_of(&env.net.world, env.net.me.id);
+                    let wants_latest = is_mailbox && inquiry.tries < 2 || inquiry.behind > 0 && inquiry.tries % 3 == 1;
+                    let ahead = env.routes.coordinator(inquiry.cell).filter(|_| wants_latest);
                     let voter = ahead.unwrap_or(voters[turn % voters.len()]);
                     env.net.send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial)));
                 }

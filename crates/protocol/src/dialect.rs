@@ -100,7 +100,7 @@ impl<A: Serialize> Request<A> {
             Self::Act { id, action, retry, nonce, cell } => {
                 Request::Act { id, action: encode(&action), retry, nonce, cell }
             }
-            Self::Post { tag, to, action } => Request::Post { tag, to, action: encode(&action) },
+            Self::Post { tag, to, action, nonce } => Request::Post { tag, to, action: encode(&action), nonce },
             Self::Peek { tag, cell } => Request::Peek { tag, cell },
             Self::Subscribe { resume, seen } => Request::Subscribe { resume, seen },
             Self::Look { tag } => Request::Look { tag },

@@ -85,12 +85,16 @@ pub enum Request<A = Bytes> {
         cell: Option<CellId>,
     },
     /// Sends an action to another player, wherever they are. After an error it may or may not have been saved, and
-    /// sending it again is safe.
+    /// sending it again with the same `nonce` is safe.
     Post {
         tag: Tag,
         to: PlayerId,
         #[ts(type = "Action")]
         action: A,
+        /// Drawn at random for each request, and the same when it is sent again.
+        #[serde(default)]
+        #[ts(optional, type = "number")]
+        nonce: Option<u64>,
     },
     /// Any cell as it is now, for a backup. It comes as a [`Reply::Read`], in a form that only this release can use.
     Snapshot {

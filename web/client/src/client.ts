@@ -155,9 +155,10 @@ export class Client {
 
   /** Sends a letter or the like to a player who may be anywhere, again and again until it is answered or `patienceMs` ends. */
   async post(to: Api.PeerId, action: Action, { patienceMs = PATIENCE_MS } = {}): Promise<Posted> {
+    const nonce = drawNonce();
     for (const deadline = performance.now() + patienceMs; !this.closed && performance.now() < deadline;) {
       const tag = ++this.lastTag;
-      const reply = await this.ask(`question ${tag}`, { type: "post", tag, to, action }, PATIENCE_MS);
+      const reply = await this.ask(`question ${tag}`, { type: "post", tag, to, action, nonce }, PATIENCE_MS);
       if (reply?.type === "posted") return reply.breach ? { against_rules: { why: reply.breach } } : "posted";
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }

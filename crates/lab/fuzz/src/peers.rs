@@ -234,11 +234,11 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
         let (friend, name) = (contact(1).id, String::from("Ada"));
         let copy = Action::KeepCopy { friend, name: name.clone(), letter: letter.clone(), nonce: None };
         for action in [copy, Action::Forget { friend }] {
-            ask(company, 2, &Request::Post { tag: 1, to: contact(2).id, action });
+            ask(company, 2, &Request::Post { tag: 1, nonce: None, to: contact(2).id, action });
         }
         let action = Action::Letter { name, letter, nonce: None };
         for peer in 0..2 {
-            ask(company, peer, &Request::Post { tag: 1, to: contact(2).id, action: action.clone() });
+            ask(company, peer, &Request::Post { tag: 1, nonce: None, to: contact(2).id, action: action.clone() });
             ask(company, peer, &Request::Peek { tag: 2, cell: Some(WARD) });
             ask(company, peer, &Request::Snapshot { tag: 3, cell: WARD });
             ask(company, peer, &Request::Changes { tag: 4 });

@@ -47,6 +47,8 @@ pub(super) struct Actions {
     way_since: Option<Time>,
     /// From when to when every one has come to nothing all the same.
     failing: Option<(Time, Time)>,
+    /// The cell that a client has been told that it has left, until the player has followed.
+    told_left: Option<CellId>,
 }
 
 struct Open {
@@ -92,7 +94,7 @@ impl Open {
 
 impl Actions {
     pub fn new(seed: [u8; 8]) -> Self {
-        Self { open: BTreeMap::new(), ids: Ids::new(seed), way_since: None, failing: None }
+        Self { open: BTreeMap::new(), ids: Ids::new(seed), way_since: None, failing: None, told_left: None }
     }
 
     /// Whether a cell that seems to be well has long taken none of them.
@@ -152,6 +154,7 @@ impl Actions {
         let outcome = match self.open.get_mut(&key) {
             Some(open) if open.askers.len() < MAX_ASKERS => return open.askers.push(client),
             Some(_) => Outcome::Unknown,
+            None if !self.ids.is_in_reach(id) && !self.ids.knows_the_avatars => refusal(Refusal::NotInPlay),
             None if !self.ids.is_in_reach(id) => refusal(Refusal::IdTaken),
             None if !has_a_past && self.ids.has_a_rival(key) => {
                 self.ids.note(key, client, false);
@@ -194,8 +197,20 @@ impl Actions {
         }
         if let (Some(_), Outcome::Saved { cell, .. }) = (open.way, outcome) {
             self.leave_behind(cell);
+            self.told_left = Some(cell);
+        }
+        // Its retry may come after any number of crossings.
+        if let (Outcome::Unknown, true, Some(cell)) = (outcome, open.is_local, open.meant_for.or(open.put_to[0])) {
+            self.ids.bind(key, cell);
         }
         open.askers.into_iter().for_each(|asker| net.reply(asker, Reply::Outcome { id: key.id, outcome }));
+    }
+
+    /// The avatar is no longer in `cell`. It may have left by a crossing that had ended unknown, or have been sent home.
+    pub fn on_departure(&mut self, cell: CellId) {
+        if self.told_left.take() != Some(cell) {
+            self.leave_behind(cell);
+        }
     }
 
     /// What was asked of a cell before the client could know that it had left must not be done to the next.

@@ -19,6 +19,8 @@ const REMEMBERED: usize = 256;
 pub(super) struct Ids {
     /// The highest that is known to have been used.
     pub last: ActionId,
+    /// Until the avatar's own last id is known, one that seems out of reach may be good.
+    pub knows_the_avatars: bool,
     taken: BTreeMap<RequestKey, Taken>,
     /// Requests with ids up to this one may be missing from `taken`.
     forgotten: Option<ActionId>,

@@ -2,8 +2,9 @@
 
 use protocol::{Scene, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, Time, decode, encode};
+use wire::{Bytes, CellId, Time, Version, decode, encode};
 
+use super::shown::Extent;
 use super::{Place, Player};
 use crate::env::{Env, Net, Record};
 use crate::{ClientId, SMALL_WORLD};
@@ -71,9 +72,10 @@ impl Player {
         self.viewers.peek(net, client, tag, proposals, scene)
     }
 
-    /// The cell has gone on from an old copy, so what earlier runs showed of it no longer binds.
-    pub fn overrule(&mut self, cell: CellId) {
-        self.viewers.shown.overrule(cell);
+    /// A client has been given an audit, which has a view too.
+    pub fn on_audit(&mut self, cell: CellId, version: Version) {
+        let shown = &mut self.viewers.shown;
+        shown.note(cell, Extent { version, proposals: 0, ..shown.ever(cell) });
     }
 
     /// What others see the avatar as, while it is in sight.

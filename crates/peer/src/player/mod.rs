@@ -159,6 +159,14 @@ impl Player {
             }
             _ => {}
         }
+        // A view would pass for news that it is in play after all.
+        if let (true, Place::Seeking { glimpse, .. }) = (self.is_turned_away(), &mut self.place) {
+            *glimpse = None;
+        }
+    }
+
+    fn is_turned_away(&self) -> bool {
+        matches!(self.admission, Admission::Rejected { .. } | Admission::Expelled { .. })
     }
 
     pub fn cell(&self) -> Option<CellId> {
@@ -318,6 +326,7 @@ impl Player {
                     self.proof.on_welcome(self.asked_at, welcome.tick, seen);
                 }
                 self.actions.ids.last = self.actions.ids.last.max(welcome.last_action);
+                self.actions.ids.knows_the_avatars = true;
                 env.routes.learn(&mut env.net, cell, from, welcome.hint.clone());
                 let same = |(_, waiting, _): &&(_, Box<Welcome>, _)| waiting.crossings == welcome.crossings;
                 let earlier = self.welcome.as_ref().filter(same).map(|(_, waiting, since)| (waiting.asked, *since));
@@ -358,6 +367,7 @@ impl Player {
     fn on_glimpse(&mut self, crossings: u64, scene: Scene) {
         // A member that lags may still have the avatar as it was on an earlier stay.
         if self.lead.is_some_and(|lead| lead.cell == scene.cell && crossings >= lead.crossings)
+            && !self.is_turned_away()
             && let Place::Seeking { glimpse, .. } = &mut self.place
             && glimpse.as_ref().is_none_or(|best| best.version < scene.version)
         {
@@ -376,7 +386,9 @@ impl Player {
         if matches!(self.place, Place::Out(..)) {
             return;
         }
-        self.interrupt(env.net.now, self.lead.is_some_and(|known| known.cell != lead.cell));
+        let left = self.cell().filter(|&cell| cell != lead.cell);
+        left.inspect(|&cell| self.actions.on_departure(cell));
+        self.interrupt(env.net.now, left.is_some());
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, glimpse: None });
         self.welcome.take_if(|(_, welcome, _)| welcome.crossings < lead.crossings);
         env.feeds.follow(&mut env.net, lead.cell);
@@ -597,9 +609,7 @@ impl Player {
         let Env { net, feeds, routes, .. } = env;
         let wait = match (&self.place, self.lead) {
             (Place::Out(_, wait), _) => *wait,
-            _ if matches!(self.admission, Admission::Rejected { .. } | Admission::Expelled { .. }) => {
-                Wait::NotAdmitted { admission: self.admission }
-            }
+            _ if self.is_turned_away() => Wait::NotAdmitted { admission: self.admission },
             (Place::Seeking { landed: false, .. }, Some(lead)) if self.logged_in => Wait::InTransit { to: lead.cell },
             _ => Wait::Joining,
         };
@@ -612,6 +622,7 @@ impl Player {
                     fresh: visit.fresh,
                     stale: visit.stale,
                     position,
+                    epoch: mirror.epoch,
                     complete: has_attachment(feeds, mirror),
                     history: Some(History { mirror, since: visit.began }),
                     scene,
@@ -621,12 +632,9 @@ impl Player {
             Place::Seeking { glimpse: Some(glimpse), .. } => {
                 let scene = &|| Scene { last_action: last_action.max(glimpse.last_action), ..(**glimpse).clone() };
                 let position = Position { cell: glimpse.cell, version: glimpse.version };
-                self.viewers.serve(
-                    net,
-                    Some(Showing { fresh: 0, stale: glimpse.stale, position, complete: true, history: None, scene }),
-                    wait,
-                    lapse,
-                )
+                let (stale, epoch) = (glimpse.stale, glimpse.epoch);
+                let showing = Showing { fresh: 0, stale, position, epoch, complete: true, history: None, scene };
+                self.viewers.serve(net, Some(showing), wait, lapse)
             }
             _ => self.viewers.serve(net, None, wait, lapse),
         }

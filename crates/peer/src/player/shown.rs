@@ -1,15 +1,16 @@
 //! How far this peer's clients have been shown each cell, so that none is shown less, even after a crash.
 //!
 //! A subscriber says what it has seen when it comes back. A client that only looks cannot, since it may be a new process
-//! each time. So its answer waits until the disk knows how far it went.
+//! each time. So its answer waits until the disk knows how far it went. So does every `peek`: `seen` cannot speak of a mailbox.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use protocol::{Position, Reply};
+use group::Era;
+use protocol::Reply;
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Time, Version, encode};
+use wire::{CellId, Epoch, Time, Version, encode};
 
 use crate::ClientId;
 use crate::env::{Disk, Net, Record, Waiter};
@@ -24,9 +25,34 @@ const MAX_HELD: usize = 256;
 /// A place in a cell's history. Letters make no events, so only `proposals` orders two states of a mailbox.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Extent {
+    /// An owner who accepts a loss begins a later one, which owes nothing to what was shown before.
+    pub era: Era,
     pub version: Version,
     /// Zero if it is not known.
     pub proposals: u64,
+}
+
+impl Extent {
+    pub fn new(epoch: Epoch, version: Version, proposals: u64) -> Self {
+        Self { era: Era::of(epoch), version, proposals }
+    }
+
+    /// The least that includes both.
+    fn with(self, other: Self) -> Self {
+        match self.era.cmp(&other.era) {
+            Ordering::Less => other,
+            Ordering::Greater => self,
+            Ordering::Equal => Self {
+                version: self.version.max(other.version),
+                proposals: self.proposals.max(other.proposals),
+                ..self
+            },
+        }
+    }
+
+    pub fn includes(self, other: Self) -> bool {
+        self.with(other) == self
+    }
 }
 
 #[derive(Default)]
@@ -34,7 +60,7 @@ pub(super) struct Shown {
     /// In this run, each with the turn at which it was last shown.
     cells: BTreeMap<CellId, (Extent, u64)>,
     turn: u64,
-    /// By earlier runs, the latest first. A cell's own word overrules these, since its owner may have accepted a loss.
+    /// By earlier runs, the latest first. A welcome overrules these, since the cell may have been rolled back.
     earlier: Vec<(CellId, Extent)>,
     has_news: bool,
     /// The batch that has the last that was written.
@@ -54,7 +80,7 @@ impl Shown {
 
     pub fn ever(&self, cell: CellId) -> Extent {
         let earlier = self.earlier.iter().find(|(of, _)| *of == cell).map(|&(_, extent)| extent);
-        self.in_this_run(cell).or(earlier).unwrap_or_default()
+        self.in_this_run(cell).unwrap_or_default().with(earlier.unwrap_or_default())
     }
 
     /// The cell has vouched for a state that lacks some of what earlier runs showed.
@@ -62,10 +88,9 @@ impl Shown {
         self.earlier.retain(|(of, _)| *of != cell);
     }
 
-    pub fn note(&mut self, Position { cell, version }: Position, proposals: u64) {
-        let before = self.ever(cell);
-        let extent = Extent { version: version.max(before.version), proposals: proposals.max(before.proposals) };
-        self.has_news |= extent != before;
+    pub fn note(&mut self, cell: CellId, extent: Extent) {
+        self.has_news |= !self.ever(cell).includes(extent);
+        let extent = self.in_this_run(cell).unwrap_or_default().with(extent);
         self.turn += 1;
         self.cells.insert(cell, (extent, self.turn));
         if self.cells.len() > MAX_SEEN {
@@ -90,7 +115,7 @@ impl Shown {
             let mut latest = Vec::from_iter(&self.cells);
             latest.sort_by_key(|(_, (_, turn))| Reverse(*turn));
             let earlier = self.earlier.iter().copied().filter(|(cell, _)| !self.cells.contains_key(cell));
-            let all = latest.into_iter().map(|(&cell, &(extent, _))| (cell, extent)).chain(earlier);
+            let all = latest.into_iter().map(|(&cell, _)| (cell, self.ever(cell))).chain(earlier);
             disk.put_casually(Record::Shown, encode(&Vec::from_iter(all.take(MAX_WRITTEN))));
             self.written = disk.next();
         }
@@ -112,9 +137,26 @@ impl Shown {
         self.held.front().map_or(Time::NEVER, |&(.., by)| by)
     }
 
-    /// A client that has since subscribed must have its answers before anything later.
-    pub fn release_to(&mut self, net: &mut Net, is_subscriber: impl Fn(ClientId) -> bool) {
-        self.held
-            .retain(|(client, reply, ..)| is_subscriber(*client).then(|| net.reply(*client, reply.clone())).is_none());
+    /// A subscriber must have its answers about a cell before anything later of it.
+    pub fn release_to(&mut self, net: &mut Net, cell: CellId, is_to_be_told: impl Fn(ClientId) -> bool) {
+        self.held.retain(|(client, reply, ..)| {
+            let is_about = matches!(reply, Reply::Look { scene, .. } | Reply::Peek { scene, .. } if scene.cell == cell);
+            (is_about && is_to_be_told(*client)).then(|| net.reply(*client, reply.clone())).is_none()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_shown_of_a_history_that_was_given_up_does_not_hold_up_the_next() {
+        let (mut shown, cell, later) = (Shown::default(), CellId(0), Epoch(7_000_000));
+        shown.recall(vec![(cell, Extent::new(Epoch(3), Version(10), 500))]);
+        shown.note(cell, Extent::new(later, Version(12), 0));
+        assert!(Extent::new(later, Version(12), 40).includes(shown.ever(cell)));
+        assert!(!Extent::new(later, Version(11), 40).includes(shown.ever(cell)));
+        assert!(!Extent::new(Epoch(3), Version(20), 900).includes(shown.ever(cell)));
     }
 }

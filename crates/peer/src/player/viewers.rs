@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use group::Era;
 use protocol::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
 use wire::{CellId, Epoch, Tick, Time, Version};
 
-use super::shown::{MAX_SEEN, Shown};
+use super::shown::{Extent, MAX_SEEN, Shown};
 use crate::env::{Mirror, Net};
 use crate::{ClientId, Rare};
 
@@ -56,11 +57,22 @@ pub(super) struct Showing<'a> {
     pub fresh: u32,
     pub stale: Option<Staleness>,
     pub position: Position,
+    pub epoch: Epoch,
     /// False while a new attachment is on its way.
     pub complete: bool,
     /// `None` for a member's glimpse, which no events follow.
     pub history: Option<History<'a>>,
     pub scene: &'a dyn Fn() -> Scene,
+}
+
+impl Showing<'_> {
+    fn extent(&self) -> Extent {
+        Extent::new(self.epoch, self.position.version, 0)
+    }
+
+    fn is_behind(&self, shown: &Shown) -> bool {
+        !self.extent().includes(Extent { proposals: 0, ..shown.ever(self.position.cell) })
+    }
 }
 
 /// The events that led to what is shown.
@@ -100,19 +112,15 @@ impl Viewers {
 
     /// Answers with a cell from afar, unless that would take the client back.
     pub fn peek(&mut self, net: &mut Net, client: ClientId, tag: Tag, proposals: u64, scene: Box<Scene>) -> bool {
-        let (position, shown) = (Position { cell: scene.cell, version: scene.version }, self.shown.ever(scene.cell));
-        let subscriber = self.subscribers.get(&client);
-        if scene.version < shown.version
-            || proposals < shown.proposals
-            || subscriber.is_some_and(|it| is_behind(position, &it.seen))
+        let position = Position { cell: scene.cell, version: scene.version };
+        let extent = Extent::new(scene.epoch, scene.version, proposals);
+        if !extent.includes(self.shown.ever(scene.cell))
+            || self.subscribers.get(&client).is_some_and(|it| is_behind(position, &it.seen))
         {
             return false;
         }
-        self.shown.note(position, proposals);
-        match subscriber {
-            Some(_) => net.reply(client, Reply::Peek { tag, scene }),
-            None => self.shown.hold(net, client, Reply::Peek { tag, scene }),
-        }
+        self.shown.note(scene.cell, extent);
+        self.shown.hold(net, client, Reply::Peek { tag, scene });
         true
     }
 
@@ -122,7 +130,10 @@ impl Viewers {
     }
 
     pub fn pass_on(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, tick: Tick, events: &Arc<[Committed]>) {
-        events.last().inspect(|last| self.shown.note(Position { cell, version: last.version }, 0));
+        events.last().inspect(|last| self.shown.note(cell, Extent::new(epoch, last.version, 0)));
+        if !events.is_empty() {
+            self.shown.release_to(net, cell, |client| self.subscribers.contains_key(&client));
+        }
         for (&client, _) in self.subscribers.iter().filter(|(_, subscriber)| matches!(subscriber.feed, Feed::Following))
         {
             net.reply(client, Reply::Events { cell, epoch, tick, events: events.clone() });
@@ -169,15 +180,19 @@ impl Viewers {
     /// Serves whoever can be served, and returns when to be called again. `lapse` is why a view would be stale.
     pub fn serve(&mut self, net: &mut Net, showing: Option<Showing>, wait: Wait, lapse: Staleness) -> Time {
         let now = net.now;
-        self.shown.release_to(net, |client| self.subscribers.contains_key(&client));
+        if let Some(showing) = &showing {
+            let wants = |it: &Subscriber, client| {
+                matches!(it.feed, Feed::Wanting { .. }) || self.looks.iter().any(|&(asker, ..)| asker == client)
+            };
+            let is_to_be_told = |client| self.subscribers.get(&client).is_some_and(|it| wants(it, client));
+            self.shown.release_to(net, showing.position.cell, is_to_be_told);
+        }
         let followed = showing.as_ref().map_or(Some(lapse), |showing| showing.stale);
         // A cell that has welcomed this run has all that was committed before, unless it has been set back.
-        if let Some(Showing { position, history: Some(_), .. }) = showing
-            && position.version < self.shown.ever(position.cell).version
-        {
-            self.shown.overrule(position.cell);
+        if let Some(welcomed) = showing.as_ref().filter(|it| it.history.is_some() && it.is_behind(&self.shown)) {
+            self.shown.overrule(welcomed.position.cell);
         }
-        let showing = showing.filter(|it| it.position.version >= self.shown.ever(it.position.cell).version);
+        let showing = showing.filter(|it| !it.is_behind(&self.shown));
         // `Some(stale)` if the request can be met.
         let verdict = |request: Request| {
             let showing = showing.as_ref()?;
@@ -205,7 +220,7 @@ impl Viewers {
             let backward = |it: &Showing| subscriber.is_some_and(|subscriber| is_behind(it.position, &subscriber.seen));
             let answer = match verdict(request).filter(|(showing, stale)| stale.is_none() || !backward(showing)) {
                 Some((showing, stale)) => {
-                    shown = Some(showing.position);
+                    shown = Some((showing.position.cell, showing.extent()));
                     Reply::Look { tag, scene: show(net, showing, stale) }
                 }
                 None if now >= request.since + LOOK_DEADLINE => {
@@ -235,9 +250,11 @@ impl Viewers {
             {
                 Some((showing, stale)) => {
                     // Whether by a view or by the events that it missed.
-                    shown = Some(showing.position);
+                    shown = Some((showing.position.cell, showing.extent()));
                     let cell = showing.position.cell;
-                    let resume = resume.take().filter(|resume| resume.cell == cell && stale.is_none());
+                    // Where a loss was ever accepted, one version may be of two histories.
+                    let is_one_history = Era::of(showing.epoch) == Era::default();
+                    let resume = resume.take().filter(|it| it.cell == cell && stale.is_none() && is_one_history);
                     match resume
                         .zip(showing.history)
                         .and_then(|(from, history)| Some((from.version, history, history.mirror.since(from.version)?)))
@@ -292,7 +309,7 @@ impl Viewers {
                 }
             }
         }
-        shown.inspect(|&position| self.shown.note(position, 0));
+        shown.inspect(|&(cell, extent)| self.shown.note(cell, extent));
         wake
     }
 }
@@ -325,7 +342,8 @@ mod tests {
         let serve = |viewers: &mut Viewers, net: &mut Net, position, stale, mirror: Option<&Mirror>| {
             let history = mirror.map(|mirror| History { mirror, since: Version(0) });
             let scene = || panic!("a view of {position:?} was shown");
-            let showing = Showing { fresh: 1, stale, position, complete: true, history, scene: &scene };
+            let showing =
+                Showing { fresh: 1, stale, position, epoch: Epoch(1), complete: true, history, scene: &scene };
             viewers.serve(net, Some(showing), Wait::Joining, Staleness::OutOfTouch);
         };
         viewers.subscribe(net.now, ClientId(1), 1, Some(at(41)), Vec::new());

@@ -545,7 +545,11 @@ nonce?: number,
 /**
  * Where the action is meant to happen. It is refused if the avatar is in another cell by then.
  */
-cell?: CellId, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "peek", tag: number, cell: CellId | null, } | { "type": "post", tag: number, to: PeerId, action: Action, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
+cell?: CellId, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "peek", tag: number, cell: CellId | null, } | { "type": "post", tag: number, to: PeerId, action: Action,
+/**
+ * Drawn at random for each request, and the same when it is sent again.
+ */
+nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
 /**
  * Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
  */

@@ -14,7 +14,12 @@ const READER: PeerNo = PeerNo(0);
 
 fn post(sim: &Sim, sent: u64) -> impl FnOnce(u32) -> Request + use<> {
     let (to, letter) = (sim.id(READER), Letter { sent, text: "Dear reader".into(), home: None, festival: None });
-    move |tag| Request::Post { tag, to, action: Action::Letter { name: "A friend".into(), letter, nonce: None } }
+    move |tag| Request::Post {
+        tag,
+        nonce: None,
+        to,
+        action: Action::Letter { name: "A friend".into(), letter, nonce: None },
+    }
 }
 
 fn ask_to_post(sim: &mut Sim, writer: PeerNo, sent: u64) -> Reply {

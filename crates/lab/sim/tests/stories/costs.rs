@@ -67,7 +67,7 @@ fn an_action_that_is_too_long_for_any_cell_is_answered_at_once_and_reaches_no_lo
         assert_eq!(sim.act(player, action.clone()), Outcome::AgainstRules { why: Breach::TooLong });
         assert!(sim.now() - asked < Duration::from_millis(50), "it took {:?}", sim.now() - asked);
         let to = sim.id(coordinator);
-        let posted = sim.ask(player, |tag| Request::Post { tag, to, action });
+        let posted = sim.ask(player, |tag| Request::Post { tag, nonce: None, to, action });
         assert!(matches!(posted, Reply::Posted { breach: Some(Breach::TooLong), .. }), "{posted:?}");
     }
 

@@ -120,3 +120,21 @@ fn a_flood_of_expulsions_fills_no_uplink_or_disk_and_holds_up_no_true_one() {
         assert!(others.iter().all(|peer| knows(&sim, *peer, expelled.as_ref().unwrap())));
     }
 }
+
+#[test]
+fn a_player_who_looked_before_the_news_came_is_still_told_that_it_is_expelled() {
+    let mut sim = crate::small_worlds::world_of(2);
+    let guest = PeerNo(1);
+    sim.run_for(secs(10));
+    sim.leave(guest);
+    expel(&mut sim, FOUNDER, guest);
+    sim.leave(FOUNDER);
+    sim.restart(guest);
+    assert!(matches!(sim.ask(guest, |tag| Request::Look { tag }), Reply::Look { .. }), "the scene is not set");
+    sim.restart(FOUNDER);
+    sim.within(30, "the guest has heard", |sim| matches!(sim.admission(guest), api::Admission::Expelled { .. }));
+    let since = sim.now();
+    sim.request(guest, Request::Look { tag: 99 });
+    sim.run_for(secs(12));
+    assert!(sim.was_told(guest, since, |reply| matches!(reply, Reply::Error { tag: Some(99), .. })));
+}

@@ -7,7 +7,7 @@ use stage::PeerNo;
 use stage::scenario::DiskFate;
 use wire::{ActionId, CellId};
 
-use crate::telling::{is_saved, secs};
+use crate::telling::{Telling, is_saved, secs};
 
 pub const PLAYER: PeerNo = PeerNo(3);
 const TAKEN: Outcome = Outcome::Refused { why: Refusal::IdTaken };
@@ -145,4 +145,28 @@ fn an_action_that_a_crossing_overtakes_is_not_done_on_the_next_island() {
     let (action, elsewhere) = (Action::Claim { title: "Haven".into() }, Some(CellId((cell.0 + 1) % 5)));
     let astray = Request::Act { id: ActionId(3), action, retry: true, nonce: None, cell: elsewhere };
     assert_eq!(outcomes(&mut sim, 2, [astray]), [Outcome::Refused { why: Refusal::LeftTheCell }]);
+}
+
+#[test]
+fn the_retry_of_an_action_that_ended_unknown_is_not_done_on_the_next_island() {
+    let mut sim = world();
+    let cell = CellId((look(&mut sim).cell.0 + 1) % 5);
+    let claim = |retry| Request::act(ActionId(1), Action::Claim { title: "Ditton".into() }, retry);
+    sim.intercept(|_, from, _, packet| match from == PLAYER && packet.head.windows(6).any(|it| it == b"Ditton") {
+        true => Verdict::Drop,
+        false => Verdict::Pass,
+    });
+    assert_eq!(outcomes(&mut sim, 12, [claim(false)]), [Outcome::Unknown]);
+    assert!(is_saved(outcomes(&mut sim, 5, [Request::act(ActionId(2), Action::Sail { cell }, false)])[0]));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    assert_eq!(outcomes(&mut sim, 5, [claim(true)]), [Outcome::Refused { why: Refusal::LeftTheCell }]);
+}
+
+#[test]
+fn a_high_id_is_not_called_taken_before_the_avatar_has_been_found() {
+    let mut sim = world();
+    assert!(is_saved(outcomes(&mut sim, 2, [say(FREE_IDS - 1, None, false)])[0]));
+    sim.all_but(&[]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.restart(PLAYER);
+    assert_eq!(outcomes(&mut sim, 12, [say(FREE_IDS, None, false)]), [Outcome::Refused { why: Refusal::NotInPlay }]);
 }

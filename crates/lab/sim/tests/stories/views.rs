@@ -165,7 +165,7 @@ fn read_beside(laggard: PeerNo) {
     sim.run_for(secs(5));
     let letter = Letter { sent: 1, text: "hello".into(), home: None, festival: None };
     let action = Action::Letter { name: "Ada".into(), letter, nonce: None };
-    sim.tell(sim.all_but(&[laggard, PLAYER])[0], Request::Post { tag: 1, to, action }.encode());
+    sim.tell(sim.all_but(&[laggard, PLAYER])[0], Request::Post { tag: 1, nonce: None, to, action }.encode());
     sim.run_for(secs(5));
     sim.mend(cut);
     let cut = sim.partition(&[laggard], Direction::Both);
@@ -178,4 +178,138 @@ fn read_beside(laggard: PeerNo) {
         assert!(peeked(tell(&mut sim, 13, peek())).is_none_or(|scene| scene.friends.len() == 1));
         restart(&mut sim);
     }
+}
+
+fn write(sim: &mut Sim, writer: PeerNo, text: &str) {
+    let letter = Letter { sent: 1, text: text.into(), home: None, festival: None };
+    let (to, action) = (sim.id(PLAYER), Action::Letter { name: "Ada".into(), letter, nonce: None });
+    sim.tell(writer, Request::Post { tag: 1, to, action, nonce: None }.encode());
+    until_posted(sim, writer);
+}
+
+fn until_posted(sim: &mut Sim, writer: PeerNo) {
+    let is_posted = |reply: &protocol::Reply| matches!(reply, protocol::Reply::Posted { breach: None, .. });
+    sim.within(12, "it is posted", |sim| sim.take_replies(writer).iter().any(is_posted));
+}
+
+/// How many friends the first answer shows, if it comes within so many seconds.
+fn friends(sim: &mut Sim, seconds: u64) -> Option<usize> {
+    sim.tell(PLAYER, Request::Peek { tag: 1, cell: None }.encode());
+    let mut scene = None;
+    let _ = sim.run_until(secs(seconds), |sim| {
+        scene = peeked(tell(sim, 0, []));
+        scene.is_some()
+    });
+    scene.map(|scene| scene.friends.len())
+}
+
+#[test]
+fn a_forget_is_applied_once_however_many_copies_of_it_come() {
+    for has_nonce in [false, true] {
+        let mut sim = world();
+        let (to, friend) = (sim.id(PLAYER), sim.id(PeerNo(1)));
+        let forget = || Request::Post { tag: 1, to, action: Action::Forget { friend }, nonce: has_nonce.then_some(7) };
+        // The peer sends it again each second, and a client that has a nonce does so later still.
+        sim.condition(PLAYER, |line| line.delay = Duration::from_millis(if has_nonce { 0 } else { 400 }));
+        sim.run_for(secs(20));
+        friends(&mut sim, 12);
+        sim.tell(PLAYER, forget().encode());
+        until_posted(&mut sim, PLAYER);
+        write(&mut sim, PeerNo(1), "afterwards");
+        tell(&mut sim, 10, has_nonce.then(forget));
+        assert_eq!(friends(&mut sim, 12), Some(1), "with a nonce: {has_nonce}");
+    }
+}
+
+#[test]
+fn a_mailbox_shows_a_letter_as_soon_as_it_is_confirmed() {
+    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 5");
+    for reader in sim.all_but(&[]) {
+        let (to, writer) = (sim.id(reader), sim.all_but(&[reader])[0]);
+        let letter = Letter { sent: 1, text: "hello".into(), home: None, festival: None };
+        let action = Action::Letter { name: "Ada".into(), letter, nonce: None };
+        let posted = sim.ask(writer, |tag| Request::Post { tag, to, action, nonce: None });
+        assert!(matches!(posted, Reply::Posted { breach: None, .. }));
+        let Reply::Peek { scene, .. } = sim.ask(reader, |tag| Request::Peek { tag, cell: None }) else { panic!() };
+        assert_eq!(scene.friends.len(), 1, "at {reader}");
+    }
+}
+
+#[test]
+fn a_subscribers_mailbox_does_not_go_back_across_a_crash() {
+    let mut sim = world();
+    tell(&mut sim, 3, [subscribe(None, None)]);
+    write(&mut sim, PeerNo(1), "hello");
+    sim.within(5, "the letter is shown", |sim| friends(sim, 5) == Some(1));
+    sim.all_but(&[]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.restart(PLAYER);
+    tell(&mut sim, 1, [subscribe(None, None)]);
+    assert_ne!(friends(&mut sim, 13), Some(0));
+}
+
+#[test]
+fn an_election_after_a_crash_does_not_take_a_mailbox_back() {
+    let mut sim = world();
+    sim.all_but(&[]).into_iter().for_each(|peer| sim.condition(peer, |line| line.delay = Duration::from_millis(100)));
+    write(&mut sim, PeerNo(1), "hello");
+    sim.within(5, "the letter is shown", |sim| friends(sim, 5) == Some(1));
+    sim.all_but(&[]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    [PLAYER, PeerNo(0)].into_iter().for_each(|peer| sim.restart(peer));
+    for step in 0..150 {
+        if step == 55 {
+            sim.restart(PeerNo(1));
+        }
+        sim.run_for(secs(1) / 5);
+        for reply in tell(&mut sim, 0, [Request::Peek { tag: step, cell: None }]) {
+            assert!(!matches!(reply, Reply::Peek { scene, .. } if scene.friends.is_empty()), "at step {step}");
+        }
+    }
+}
+
+#[test]
+fn a_peek_shows_no_less_than_the_audit_before_it() {
+    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 0.2");
+    for player in sim.all_but(&[]) {
+        let talker = sim.all_but(&[player]).into_iter().find(|&it| sim.cell_of(it) != sim.cell_of(player)).unwrap();
+        let cell = sim.cell_of(talker).unwrap();
+        sim.ask(player, |tag| Request::Audit { tag, cell });
+        sim.send(talker, Action::Say { text: "hello".into() });
+        let Reply::Audit { audit, .. } = sim.ask(player, |tag| Request::Audit { tag, cell }) else { panic!() };
+        let Reply::Peek { scene, .. } = sim.ask(player, |tag| Request::Peek { tag, cell: Some(cell) }) else {
+            panic!()
+        };
+        assert!(scene.version >= audit.version, "{player} was shown {} after {}", scene.version, audit.version);
+    }
+}
+
+#[test]
+fn after_a_loss_is_accepted_nobody_is_resumed_into_the_new_history() {
+    let mut sim =
+        Sim::of_game(&rules::Driftmoor, "world.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = 1");
+    let (ann, mut ids) = (PeerNo(0), (1..).map(ActionId));
+    let ask = |sim: &mut Sim, seconds, request: Request| {
+        sim.tell(ann, request.encode());
+        sim.run_for(secs(seconds));
+        Vec::from_iter(sim.take_replies(ann).into_iter().map(|reply| reply.decode::<api::Driftmoor>()))
+    };
+    let mut talk = |sim: &mut Sim, lines| {
+        for id in ids.by_ref().take(lines) {
+            ask(sim, 0, Request::act(id, Action::Say { text: "hello".into() }, false));
+        }
+        sim.run_for(secs(1));
+    };
+    let peek = || Request::Peek { tag: 1, cell: None };
+    sim.run_for(secs(10));
+    sim.back_up(ann);
+    talk(&mut sim, 3);
+    let lost = peeked(ask(&mut sim, 2, peek())).unwrap();
+
+    sim.crash(ann, DiskFate::Old);
+    sim.restart(ann);
+    sim.run_for(secs(10));
+    ask(&mut sim, 10, Request::Vouch { tag: 1, accept_loss: true });
+    talk(&mut sim, 6);
+    sim.take_replies(ann);
+    let replies = ask(&mut sim, 2, subscribe(Some(Position { cell: lost.cell, version: lost.version }), None));
+    assert!(matches!(replies[0], Reply::View { .. }), "it was told {:?}", replies[0]);
 }

@@ -244,8 +244,9 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
     let mut known: BTreeMap<_, _> = present(&scene).collect();
     known.extend(mailbox.friends.iter().map(|friend| (friend.player, friend.name.as_str())));
     let name = known.remove(&client.player()).unwrap_or("A drifter").to_owned();
-    let friend =
-        player_called(known.clone().into_iter(), to).map_err(|unsent| scene.stale.map_or(unsent, Unsent::Stale))?;
+    // A mailbox is always marked, since it comes from afar. Without a majority it may be far behind.
+    let stale = scene.stale.or(mailbox.stale.filter(|&why| why == api::Staleness::NoMajority));
+    let friend = player_called(known.clone().into_iter(), to).map_err(|unsent| stale.map_or(unsent, Unsent::Stale))?;
     let sent = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
     let letter = Letter { sent, text, home: scene.satchel.home, festival: None };
     let nonce = Some(RandomState::new().hash_one(sent));

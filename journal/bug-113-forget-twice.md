@@ -1,0 +1,16 @@
+# Bug 113: one `forget` was applied twice, and erased a later letter
+
+**Found by** a tester of the clients, on real processes.
+
+**How it showed.** On a slow uplink a `forget` was confirmed. A friend's letter was confirmed after that, and was then gone for good.
+
+**Cause.** A peer sends mail again every second, and the libraries do after a lost connection. Every copy was applied. Letters have receipts, but nothing else
+had.
+
+**Fix.** Each `post` has a nonce, its client's or else its peer's. A cell keeps the outcomes of its last 512 (`cell/mail.rs`), and answers a copy from them. So
+a letter that was refused is no longer filed by its second copy either.
+
+**Test.** `views::a_forget_is_applied_once_however_many_copies_of_it_come`.
+
+**Cost.** An optional field of `post`, 8 bytes in each mail, and up to 5 KB in a cell that takes post. A client that posts again without a nonce makes a new
+request.
