@@ -1,5 +1,7 @@
 # Bug 1: two requests shared one outcome
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Six `driftmoor act say` at once, twenty times, with no fault: 120 were told `Saved`, and 103 to 116 were applied.
 
 **Cause.** A request was known only by its id and its action. Clients that waited for one look chose the same id, and both

@@ -1,5 +1,7 @@
 # Bug 2: the original of a moved folder forked every cell
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A lone voter's folder was moved and played in. The original was started by mistake on a machine that had not rebooted. It opened
 at once, with the friend who had the later history online, and every cell forked.
 

@@ -1,5 +1,7 @@
 # Bug 3: two old folders vouched for each other
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Two of three voters put backups in place. The rollback guard knew both to be old. They met a third that had been away, confirmed
 each other, and went on without a saved line.
 

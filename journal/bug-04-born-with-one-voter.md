@@ -1,5 +1,7 @@
 # 4. Cells were born with one voter among twelve peers
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** A client asked about 250 unborn cells at once. Some 70 were born on their parent's coordinator alone, and were lost with it.
 
 **Cause.** The overlay answered the 129th lookup with nobody, and a birth took that for an empty world.

@@ -1,5 +1,7 @@
 # Bug 5: a confirmed letter arrived twice, or never
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** After eight letters from a clock that was a day fast, the next was confirmed and dropped at once. A letter that was
 posted again after `forget` came back.
 

@@ -1,5 +1,7 @@
 # Bug 6: a worse backup replaced a whole one
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** `backup FILE` from a restored folder overwrote a newer backup, and exited 0.
 
 **Cause.** Nothing compared the two.

@@ -1,5 +1,7 @@
 # Bug 7: one voyage to a new cell emptied a whole island
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** `new --from FOLDER` emptied the satchels of eleven players who never moved, since the twelfth had just sailed to a new cell.
 
 **Cause.** The folder's replica of the new cell was ahead of its copy of the old one, and `choose` gave up when a cell had no older copy.

@@ -1,5 +1,7 @@
 # Bug 8: the copies missed letters
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A world made from a folder lacked confirmed letters, and said that nothing was lost.
 
 **Cause.** A round renewed only the cells that held an avatar. A mailbox changes without one, and so does the cell in which a newcomer begins.

@@ -1,5 +1,7 @@
 # Bug 9: a restored lone voter never took its friend's log
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** The only voter came back from a backup. Its friend was online with every saved action, but had no vote. The voter never asked for that
 log, and the friend's answer to each poll voided `--accept-loss`.
 

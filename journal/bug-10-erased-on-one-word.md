@@ -1,5 +1,7 @@
 # 10. An expelled peer without a seat had a small world erased from every disk
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** Three friends came online one at a time. An expelled peer told each that it was now the whole group of every cell, and that their
 history was part of its own. Each erased all its replicas. A guest without a seat could do the same, and a former member could do it with the
 member ids that it still knew.

@@ -1,5 +1,7 @@
 # 11. Any player could read a frozen cell's member ids, and erase its replicas
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** A stranger asked for a `snapshot` of the custodian, found the ward's member ids in it, and told each host that it had been removed.
 
 **Cause.** A snapshot was the log as it stood. That names the wards' members, the children's founders, and in each change of voters the cell's own. A thaw's

@@ -1,5 +1,7 @@
 # Bug 12: one large id ended the page for good
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** After one action with an id in nanoseconds, the page was told `saved` for actions that were never applied.
 
 **Cause.** The peer took any id, and `last_action` never falls. From 2^53 on, JavaScript's `last_action + 1` is `last_action`. Enforcing

@@ -1,5 +1,7 @@
 # Bug 13: one flipped bit ended a world of one or two
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** One of two voters had a bit flip in its log. It started empty, and the other, which had everything, was frozen for good. `new --from` refused the
 damaged folder. A backup restored to one of two likewise froze each cell that was born since.
 

@@ -1,5 +1,7 @@
 # Bug 14: a lone voter did not mend a chunk from a friend
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** The only voter erased a damaged chunk, and never asked the friend who had it. The hard link in `copies/` stayed damaged.
 
 **Cause.** `mend` asked only voters, and nothing read the chunks in `copies/`.

@@ -1,5 +1,7 @@
 # Bug 15: one lost chunk stopped a cell from recruiting
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A cell with a mural that nobody had kept one voter among three friends, and that voter's goodbye froze it. `doctor` saw nothing.
 
 **Cause.** A recruit and an image waited for every chunk. Each "I lack it" also made the asker shun the holder, which starved its other copies.

@@ -1,5 +1,7 @@
 # 16: a vote for a seat that was gone
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A friend came back with an empty or damaged disk, or with its key on a new machine. A lone voter promoted it at once, and the
 pair could never commit again. A goodbye likewise gave the only vote to a friend who had just fallen asleep.
 

@@ -1,5 +1,7 @@
 # 17: goodbyes that overlapped froze cells
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Friends who quit within a few tenths of a second kept their votes, and whoever stayed could not play. Of 20 peers, 13 that quit in a second froze cells too.
 
 **Causes.** `shed` counted leavers as gone, so it saw no majority to shed them with. A goodbye ended after 1.6 s whatever was left to do. And a leaver would not stand,

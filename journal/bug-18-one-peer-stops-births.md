@@ -1,5 +1,7 @@
 # 18. Among five or fewer, one peer that could not host stopped all births and joins
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** With a running peer whose invite had expired, or that was expelled, had a full disk or a slow line, nobody could cross to a new
 island or join.
 

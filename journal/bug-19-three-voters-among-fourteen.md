@@ -1,5 +1,7 @@
 # Bug 19: three voters among fourteen
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A founder with a spare machine, and twelve friends who came by one invite, had three voters in every group, two of them in the
 founder's house. A power cut there stopped the world. Among five, a newcomer by a second invite took two friends' votes before it had copied the cell,
 so that the founder alone was indispensable. A chain of invites gave three voters too.

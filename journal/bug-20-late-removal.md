@@ -1,5 +1,7 @@
 # 20: a change that was logged as the majority went
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** One voter of three, five or nine died, and 0.3 s later enough others to take the majority. The first came back, so a majority ran. It committed
 that voter's removal, and was then only half of the group. Demotions and promotions did the same.
 

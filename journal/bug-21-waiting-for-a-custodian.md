@@ -1,5 +1,7 @@
 # 21. All nine voters were back, and the cell waited for a custodian that had gone
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** Five of a cell's voters lost power, and the other four promised to the root. The root then lost its majority for good. The five
 came back, and the cell never resumed. Also swarm seeds 2020270320 and 2020270384.
 

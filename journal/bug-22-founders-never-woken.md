@@ -1,5 +1,7 @@
 # 22. A thawed cell froze for good, since half of its founders were never woken
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** Founders that were down when the successor was committed came back, and nobody woke them. Those who had woken were no majority.
 
 **Cause.** The custodian stopped waking as soon as its route named any coordinator, which could be the old group's. It also stopped while a new thaw of the ward was open.

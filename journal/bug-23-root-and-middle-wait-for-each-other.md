@@ -1,5 +1,7 @@
 # 23. The root and the middle cell waited for each other for ever
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** Four voters of each had promised to the other, and neither could go on without them.
 
 **Cause.** The line of custodians is a ring, so that the root can be thawed. Nothing kept both directions from being used at once.

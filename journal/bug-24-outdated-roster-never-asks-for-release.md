@@ -1,5 +1,7 @@
 # 24. A voter that had promised under an old roster never asked for its release
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** Four of seven voters were online and the cell stayed frozen. One had been away while two were shed, counted four of nine, and kept its promise.
 
 **Cause.** `can_resume` went by the member's own applied roster alone.

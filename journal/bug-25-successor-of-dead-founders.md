@@ -1,5 +1,7 @@
 # 25. A successor was committed whose founders were dead
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** Five founders lost power just after offering their seats. Seconds later the custodian committed them, and so superseded nine good disks.
 
 **Cause.** A visit collects seats for up to 20 seconds, and an early answer counted as a present one.

@@ -1,5 +1,7 @@
 # 26. Promises were split between two custodians, and there was no thaw
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** Four voters promised to the root. While that was frozen, four promised to the middle cell. Neither ever had six.
 
 **Cause.** Only a voter could move its promise, and only while it was online.

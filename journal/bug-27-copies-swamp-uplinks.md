@@ -1,5 +1,7 @@
 # Bug 27: the copies swamped thin uplinks
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Sixteen friends on 2 Mbit/s lines, with no fault: most actions failed or took over 5 s.
 
 **Cause.** Each copy was a `snapshot`: an entry in the cell's log, and then the whole cell from its coordinator, in the class of the views that players wait for. It was asked for again

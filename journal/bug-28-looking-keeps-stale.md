@@ -1,5 +1,7 @@
 # Bug 28: a client that kept looking kept its player stale
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** After a short cut, a client that looked ten times a second kept the view stale and every action refused. One that looked
 once a second hid a crossing that the peer had missed.
 

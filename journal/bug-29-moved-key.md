@@ -1,5 +1,7 @@
 # 29: a key moved, and its votes stayed behind
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** The last to leave a small world exported her key and joined from a new machine. Her old folder was the only voter, so nobody could play.
 If the new machine was already running, the old one's goodbye failed five times in nine.
 

@@ -1,5 +1,7 @@
 # 30: an expelled peer kept the only vote
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Of two peers the one who stays longer votes alone. It went on doing so after it had been expelled, and took the world along when it left.
 
 **Cause.** `outstays` compared only their habits.

@@ -1,5 +1,7 @@
 # Bug 31: `doctor` made invites
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Each run recorded a real invite, until nobody could be invited. For a newcomer it failed after twelve seconds, with no advice.
 
 **Cause.** It asked for an invite only to learn some addresses.

@@ -1,5 +1,7 @@
 # 32. A burst of births left cells hosted nowhere, for ever
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** After 2,760 births were asked for at once, some cells existed for their parent and for nobody else.
 
 **Cause.** A peer kept 256 prepared seats and dropped the oldest, though its birth might be committed. It then answered `Woken` all the same,

@@ -1,5 +1,7 @@
 # 33: a majority elected for ever, behind a slow image
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Two of three voters ran, and one needed an image that took over four seconds to send. They elected again and again, and saved nothing.
 
 **Cause.** The coordinator commits nothing until the image has arrived, so it resigns. The image is then of an earlier epoch, and was dropped.

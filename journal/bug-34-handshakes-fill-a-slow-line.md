@@ -1,5 +1,7 @@
 # Bug 34: a peer's own handshakes kept a slowed line full
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A line stopped for 15 s and came back at 400 kbit/s, behind a deep buffer. The peer dialled its 24 partners at the old pace. Each
 handshake waited in the router for longer than its three seconds, and was begun again, for good.
 

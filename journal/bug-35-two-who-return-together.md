@@ -1,5 +1,7 @@
 # Bug 35: two who returned together never opened their address books
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Two friends came back at the same moment, when everybody else in their tables was away. They found each other, and stayed
 out of a running world until one of them left.
 

@@ -1,5 +1,7 @@
 # 36: a handover to a sole voter aborted the peer
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Random stories of a group hit an assertion in `raft`.
 
 **Cause.** A sole voter wins at once, and Raft insists that a winner's log is on disk. `take_over` did not wait for that, as an ordinary campaign does.

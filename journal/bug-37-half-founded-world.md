@@ -1,5 +1,7 @@
 # Bug 37: an interrupted `new` left a world without cells
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** After a kill or a full disk, `new` said to use `run`, and `run` hosted nothing.
 
 **Cause.** The profile, which says that a folder holds a world, was written before the log. `new --from` also rewrote `key` in place.

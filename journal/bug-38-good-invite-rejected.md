@@ -1,5 +1,7 @@
 # 38. A good invite was rejected, and its guest could not play until it restarted
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** Swarm seed 20271200, and 24 guests whose applications came together.
 
 **Cause.** `propose` tied every question to the next entry, even if that had no room for the commands that were submitted for it. The verdict

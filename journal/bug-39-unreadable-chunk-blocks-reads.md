@@ -1,5 +1,7 @@
 # Bug 39: one unreadable chunk blocked all reads
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Opening one chunk failed, as for a file that a virus scanner holds. Soon no chunk was served.
 
 **Cause.** The store tried the read again for ever, and its readers filled the peer's one table of reads.

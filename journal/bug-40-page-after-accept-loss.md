@@ -1,5 +1,7 @@
 # Bug 40: after `--accept-loss` an open page waited for ever
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** The page said that it was looking for the avatar, in a healthy cell, over reloads too.
 
 **Cause.** It keeps `seen` in its tab. The peer rightly showed it nothing older, but had only `joining` to say. Had the cell reached that

@@ -1,5 +1,7 @@
 # Bug 41: an invite named nobody who could be called
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** In swarm seed 2020270668 and in the gate's `own/day-and-night`, a guest never got in. Its invite named open peers that had left
 for good, and hidden ones.
 

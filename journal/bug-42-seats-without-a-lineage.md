@@ -1,5 +1,7 @@
 # 42. A withdrawn invite was enough to get seats and plant cells
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** Among three friends, a peer that had been turned away recruited them into a cell that it had made in a world of its own.
 
 **Cause.** In a tiny world `Routes::screen` let any invitation through, and `Message::needs` asked nothing of one. Its wildcards asked nothing

@@ -1,5 +1,7 @@
 # Bug 43: a stranger had the only copy of a world marked as old
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A peer with a withdrawn invite answered a rebooted lone voter's poll from a log of its own. The folder was marked as old, on disk, and
 each further answer voided `--accept-loss`. Once the stranger had gone and the word was taken, the owner still could not play.
 

@@ -1,5 +1,7 @@
 # 48. One message of a former member hung a fellow, or filled its disk
 
+**Found by** the review at `ac880b5`.
+
 **Seen.** An expelled peer sent an image to a member id that it still knew. The victim fetched all the chunks that it named, and took two
 minutes over a list of half a million.
 

@@ -1,5 +1,7 @@
 # Bug 57: `look` went backward after a crash
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** After a power cut, `driftmoor look` showed an island older than the one that it had shown just before.
 
 **Cause.** The last scene was written every five seconds, and how far clients had seen not at all. A command cannot send `seen`, since each

@@ -1,5 +1,7 @@
 # Bug 58: `peek` went backward
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** With no fault, a `peek` showed an earlier version than the events that the client had just been sent. A mailbox could
 lose a letter between two peeks.
 

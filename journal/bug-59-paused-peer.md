@@ -1,5 +1,7 @@
 # Bug 59: a paused peer left its clients unmarked
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** With its own peer stopped, a client showed an old scene as current for as long as that lasted.
 
 **Cause.** Only the peer marked a view stale, and neither library minded a silent connection.

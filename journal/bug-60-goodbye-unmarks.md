@@ -1,5 +1,7 @@
 # Bug 60: a goodbye unmarked a stale view
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A subscriber to a cell without a majority was told that its view was current when its peer said goodbye.
 
 **Cause.** `Viewers::serve` took having nothing to show for having nothing stale.

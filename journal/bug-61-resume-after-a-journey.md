@@ -1,5 +1,7 @@
 # Bug 61: resuming from its own departure kept the old satchel
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A client that resumed at its `departed` event after the avatar had come back was told `resumed`, and lacked what was
 gathered abroad.
 

@@ -1,5 +1,7 @@
 # Bug 62: `act` judged by a stale view
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** A player who was cut off was told that a thing was gone, with exit code 1, while it lay there.
 
 **Cause.** `Verb::resolve` turned words into ids by a look, and did not mind its mark. So did `act letter` with a name.

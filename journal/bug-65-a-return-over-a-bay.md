@@ -1,5 +1,7 @@
 # Bug 65: a player who left over a bay came back in the open sky
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Swarm seed 2020270613 reported `wrong_outcome`: the checker refused a `Returned` event, since its spot was not land.
 
 **The cause.** A walk is a straight line, and may cross a bay. A player who went offline just then was remembered at that spot, and came back there.

@@ -1,5 +1,7 @@
 # Bug 67: the swarm excused cells that the peers themselves had ruined
 
+**Found by** the review at `ac880b5`.
+
 **How it showed.** Recovery was waived in 12% of the small worlds and 20% of those with thaws, and the swarm had found none of bugs 16 to 20.
 
 **The cause.** The waiver looked only at the roster at the end. A cell whose peers had given a vote to an empty disk, or shed the wrong voter, looked

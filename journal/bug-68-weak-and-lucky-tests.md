@@ -1,5 +1,7 @@
 # Bug 68: tests that had been weakened, and tests that passed by the draw
 
+**Found by** the review at `ac880b5`.
+
 ## Weakened
 
 | test | was | is |

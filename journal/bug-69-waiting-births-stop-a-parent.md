@@ -1,5 +1,7 @@
 # 69. Sixty-four births that waited for their founders stopped a parent
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **Seen.** Suspected from reading. With the founders' wakes lost, a parent committed 64 births and began no other.
 
 **Cause.** Births that were committed counted against `MAX_BIRTHS`, and have no deadline.

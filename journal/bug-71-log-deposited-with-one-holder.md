@@ -1,5 +1,7 @@
 # 71. A thaw's log counted as deposited with one holder
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **Seen.** Suspected from reading. The one holder is often the voter itself, which is about to leave. The thaw then waited for a log that nobody had.
 
 **Cause.** `continue_visit` took any holder for enough.

@@ -1,5 +1,7 @@
 # 72. A thaw whose best log was lost had no fallback
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **Seen.** Suspected from reading. One voter had an entry more than the rest, and was lost with its log's holders. Seven others promised, in vain.
 
 **Cause.** The custodian kept only the best rank, so it could not tell which promises a lesser log would satisfy.

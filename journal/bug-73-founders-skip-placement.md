@@ -1,5 +1,7 @@
 # 73. A thaw's founders skipped the limits on homes and branches
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **Seen.** Suspected from reading. A successor could begin with one guest's peers in the majority, or with too many of one home.
 
 **Cause.** The custodian chose founders as a birth does, but without `has_room` and `withheld`.

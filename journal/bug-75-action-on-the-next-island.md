@@ -1,5 +1,7 @@
 # Bug 75: an action that a crossing overtook was done on the next island
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **How it showed.** It was suspected from reading. With its first copy lost, a `claim` that was asked for on one island claimed the next.
 
 **Cause.** An action named no cell, and was sent again to wherever the avatar was.

@@ -1,5 +1,7 @@
 # Bug 76: a subscriber that resumed was told only `stale`
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **How it showed.** It was suspected from reading. A client that came back with `resume` was never told that its player was expelled, or
 playing elsewhere.
 

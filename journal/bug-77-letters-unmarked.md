@@ -1,5 +1,7 @@
 # Bug 77: `letters` never said that it was stale
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **How it showed.** It was suspected from reading. `driftmoor letters` printed "No letters yet" as a fact, from a cell without a majority
 too.
 

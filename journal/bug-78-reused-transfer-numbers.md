@@ -1,5 +1,7 @@
 # Bug 78: a transfer number that was given out again destroyed the avatar
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **How it showed.** By reading. A cell that has gone back in time numbers its departures from where its old disk stood. A destination that did not go back took those for
 repetitions and confirmed them, and the source gave up the avatar.
 

@@ -1,5 +1,7 @@
 # Bug 79: just as one voter became two, the second could confirm a disk that lacked a saved action
 
+**Found by** the model check, while bug 13 was being mended.
+
 **How it showed.** In the model of [taking a seat back](bug-13-damaged-log.md). A lone voter commits a promotion and an action behind it at once, by itself. Its friend hears of the
 promotion alone. If the first then comes back with an old or empty disk, the friend confirms it.
 

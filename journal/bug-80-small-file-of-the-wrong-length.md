@@ -1,5 +1,7 @@
 # Bug 80: a key or profile that was one byte short was "beyond repair"
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **Cause.** The three copies were taken to be the file's thirds, whatever its length.
 
 **Fix.** If no third checks, copies of every length are tried, counted from both ends.

@@ -1,5 +1,7 @@
 # Bug 81: players' bytes lay in every voter's log as they were written
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 A player could have a virus's signature written to nine disks at once, and scanners might quarantine all nine logs, with every cell in them.
 
 **Fix.** Each frame is masked with bytes that follow from the file's own random salt.

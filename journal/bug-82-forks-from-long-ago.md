@@ -1,5 +1,7 @@
 # Bug 82: a replica of another history was overwritten if it was over 32 elections behind
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **How it showed.** A checkpoint lists the openings of its last 32 epochs. A replica that was further behind was taken for a laggard and sent an image, with no alarm. A lone voter
 has an election at every start, so that is about a month. It takes a fork to begin with, which only a fault outside the promises makes.
 

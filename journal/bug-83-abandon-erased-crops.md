@@ -1,5 +1,7 @@
 # Bug 83: `abandon` erased tiles and ripe crops
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **How it showed.** GAME.md says that an abandoned homestead is common land with all that was on it. Its tiles vanished, and nothing that was ripe could be harvested.
 
 **Cause.** Both lay in `view.homestead`, which the event dropped.

@@ -1,5 +1,7 @@
 # Bug 84: the launcher never showed what a refounding lost
 
+**Found by** the review at `ac880b5`, as a suspect, and shown by a developer.
+
 **How it showed.** By reading: BACKUPS.md says to read the report before inviting anybody, and the launcher left it in a file.
 
 **Cause.** The page took only the verdict on reach from the peer's output.
