@@ -377,6 +377,31 @@ fn one_of_one_or_two_voters_gets_its_seats_back_with_a_folder_from_before_it_was
     }
 }
 
+#[test]
+fn a_lone_voters_folder_from_an_earlier_seat_gives_up_nothing_that_a_friend_online_has() {
+    let mut sim = world_of(2);
+    sim.leave(ANN);
+    sim.back_up(BO);
+    sim.restart(ANN);
+    until_every_group_has(&mut sim, 2);
+    sim.leave(BO);
+    sim.crash(BO, DiskFate::Empty);
+    sim.rejoin(BO, ANN);
+    until_every_group_has(&mut sim, 2);
+    assert!(is_saved(sim.say(ANN, "beside a new seat")));
+    sim.leave(ANN);
+    sim.restart(ANN);
+    sim.crash(BO, DiskFate::Old);
+    sim.restart(BO);
+    for _ in 0..8 {
+        sim.run_for(secs(8));
+        vouch(&mut sim, BO, true);
+    }
+    sim.peers().for_each(|peer| sim.gets_through(20, peer));
+    assert!(has_heard(&mut sim, BO, "beside a new seat"));
+    sim.peers().for_each(|peer| assert_eq!(sim.status(peer).alarms, []));
+}
+
 fn recorded_invite(sim: &mut Sim) -> Invite {
     match sim.ask(ANN, |tag| Request::Invite { tag, options: Default::default() }) {
         Reply::Invite { invite, .. } => invite.parse().unwrap(),
