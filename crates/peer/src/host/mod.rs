@@ -127,7 +127,6 @@ impl Host {
         }
         doubt.into_iter().for_each(|doubt| host.doubt_disk(doubt));
         env.chunks.spare_the_rest(env.net.now);
-        host.replicas.values_mut().for_each(|replica| replica.mend(env));
         Ok(host)
     }
 
@@ -149,7 +148,9 @@ impl Host {
     }
 
     fn insert(&mut self, env: &mut Env, cell: CellId, group: Group, clock: Clock) {
-        self.replicas.insert(cell, Box::new(Replica::new(env, cell, group, clock)));
+        let mut replica = Box::new(Replica::new(env, cell, group, clock));
+        replica.mend(env);
+        self.replicas.insert(cell, replica);
         self.touch(cell);
     }
 

@@ -546,6 +546,8 @@ impl Replica {
                     self.pin_checkpoint(env);
                     self.unload(env);
                     self.loaded = Some(env.net.now);
+                    // The image may have come without chunks that nobody had.
+                    self.mend(env);
                 }
                 Output::RosterChanged => self.hold_partners(env),
                 Output::Elected { epoch, handover } => {

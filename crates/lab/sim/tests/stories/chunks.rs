@@ -4,6 +4,7 @@ use driftmoor_sim::Sim;
 use peer::stored;
 use rules::Action;
 use stage::PeerNo;
+use stage::scenario::DiskFate;
 use wire::{CellId, ChunkRef, Data};
 
 use crate::small_worlds::{founded, until_every_group_has};
@@ -52,4 +53,20 @@ fn a_cell_with_chunks_that_nobody_has_is_replicated_without_them_and_raises_an_a
     sim.leave(FOUNDER);
     sim.gets_through(5, friends[0]);
     assert!(friends.iter().all(|friend| sound.iter().all(|page| sim.is_whole(*friend, page.hash))));
+}
+
+#[test]
+fn a_seat_that_is_taken_back_goes_on_missing_a_chunk_that_nobody_has() {
+    let mut sim = founded(1, 1);
+    let lost = pages(&mut sim, 2)[0].hash;
+    sim.damage(FOUNDER, lost);
+    let friend = sim.join(FOUNDER);
+    until_every_group_has(&mut sim, 2);
+    sim.within(20, "the friend tells its owner", |sim| sim.status(friend).alarms.len() == 1);
+
+    sim.crash(FOUNDER, DiskFate::Empty);
+    sim.restart(FOUNDER);
+    sim.gets_through(40, FOUNDER);
+    sim.run_for(secs(5));
+    assert_eq!(sim.status(FOUNDER).alarms.len(), 1);
 }
