@@ -19,6 +19,7 @@ async def follow_advice(world, rng):
     silent, statuses = await world.plateau()
     by_name = {p.name: p for p in world.peers}
     advice = [(name, w) for name, s in statuses.items() for w in s["waiting"] if set(w["cells"]) <= set(silent)]
+    advice = [(name, w) for name, w in advice if w["needed"]]  # The rest report a stall, and promise nothing.
     if advice:
         name, w = rng.choice(advice)
         absent = [by_name[a["peer"]] for a in w["absent"] if a["peer"] in by_name and not by_name[a["peer"]].runs]
