@@ -114,3 +114,28 @@ fn a_world_that_has_drained_mends_without_a_fresh_invite_in_whatever_order_its_p
         sim.assert_promises_kept();
     }
 }
+
+#[test]
+fn a_stale_host_whose_fellows_never_come_back_does_not_keep_a_lone_voter_from_recruiting() {
+    for seed in 1..=3 {
+        let mut sim =
+            Sim::story(&format!("seed = {seed}\npeers.online = 14\nworld.cells_per_peer = 0.3\nworld.cell_kb = 10"));
+        sim.run_for(secs(10));
+        let (stale, voters) = (sim.voters(CellId(0))[0], sim.voters(CellId(0)));
+        let last = sim.all_but(&voters)[0];
+        sim.crash(stale, DiskFate::Kept);
+        sim.run_for(secs(5));
+        sim.all_but(&[stale, last]).into_iter().for_each(|peer| sim.leave(peer));
+        assert_eq!(sim.voters(CellId(0)), [last]);
+
+        let invites: Vec<_> = (0..14).map(|_| sim.invite(last)).collect();
+        sim.pause(last);
+        sim.restart(stale);
+        let newcomers: Vec<_> = invites.into_iter().map(|invite| sim.join_with(invite)).collect();
+        sim.run_for(secs(5));
+        sim.resume(last);
+        sim.within(60, "every group is whole", |sim| (0..4).all(|cell| sim.voters(CellId(cell)).len() == 9));
+        newcomers.iter().chain([&stale]).for_each(|player| sim.gets_through(60, *player));
+        sim.assert_promises_kept();
+    }
+}
