@@ -22,3 +22,26 @@ who lose their disks while they have no vote.
 `goodbyes_that_keep_their_votes_are_excused_only_if_they_met_a_fault`. Each has a guilty twin that ends in the same state.
 
 **Still lenient.** A goodbye that the lab cuts short after its `grace` counts as a kill, and one within ten seconds of any fault anywhere is excused.
+
+## Fresh seeds, with all the fixes together
+
+4,000 small worlds from seed 1000100000, on `4fe0b2e` with bugs 88 and 89 mended, gave 17 failures. Some 300 large ones from 300001 gave one more, before the run was stopped.
+
+| seeds (small ones less 1000100000) | what it was |
+| --- | --- |
+| 375, 3725, 296, 359, 1421, and large 300203 | Bugs [94](bug-94-last-write-of-a-lone-voter.md), [95](bug-95-handover-before-an-undo.md), [96](bug-96-false-outdated.md), [97](bug-97-old-disk-and-rebooted-successors.md), [98](bug-98-removed-learner-follows-a-stranger.md) and [105](bug-105-a-vote-that-flaps.md). Seed 2215 passes since, and was not traced. |
+| 2810 | A peer whose clock had run slow refused every seat for good, as if its uplink were full. It passes since bug 64 was mended. |
+| 359, 1107, 1342 | A false `lost_ack`. Without a coordinator no disk said that the last entry was committed, and the audit stopped short of it. It now reads the best log whole. |
+| 613, 1259, 1381, 1610 | Faults had taken a majority's disks, but seats that were filled again counted as votes, so the cell was not excused. |
+| 1455, 2377 | The lab restarted an emptied peer with no invite. It now gets one, and must recover. |
+
+**Three still fail, and the lab is at fault.** In 1107 the judge takes refilled seats for a majority, and so expects a transfer to end. In 1948 a disk went back in time 57 ms before three voters became two, which is a wait
+that SCENARIOS.md allows and the waiver misses. In 2670 no peer that is inside is open, so newcomers can call nobody.
+
+**Excused** were 449 of the 4,000 (11.2%), some for two reasons: in 4.7% the faults took a majority for good, in 3.2% they left a bare majority and rebooted one of it, and in 4.0% a disk went back in time with no voter to confirm it.
+
+**The issue's 5,000, 5,000 and 1,000 were not reached,** for want of processor time, and no fresh seed with thaws was run.
+
+**The kept seeds.** 2020270384 recovers. In 2020270320 three cells are still excused, and rightly. Thirteen of its 24 peers scatter, each to come back once for 32 s, while other voters reboot every ten seconds. In the two cells that we traced, a majority is
+together three times, for two seconds at most. The last time it sheds two or three absent voters, and is then taken for good. Only a thaw could save them. 20271200 has one excused cell and 2020270668 three, which were not traced.
+The guest of 2020270668 has an invite whose four open peers all leave for good, and whose maker is hidden, with no go-between. It is now given another. Small seed 1000001047 recovers, and 1000001188 is excused: two of its voters' disks are emptied at once.

@@ -266,9 +266,7 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
 
 ## Open
 
-- **Four changed tests are less strict than they were:** see `changed-tests.md`.
 - **A coordinator whose line cannot carry its crowd fills it with entries,** which starve the events and slow the image for its relief. See `stalls.md`.
-- **One visit in 527 was kept waiting among thirty friends without an always-on peer** (`results/week-no-spare-sim-30.json`). With fixed addresses that seed has none. Not traced.
 - **A failed relay's children have too little slack under their second.** With 30 orphans on 2 Mbit/s lines most wait 0.8 s, of which 0.4 s is noticing, and in one draw the last waited
   1.02 s. A shorter queue at the new relay did not help it (1.03 s). The two stories that failed on that draw pass now only because a change to the game gave them another. One of them has since failed on one more draw, on the new network layer.
 - **A hidden peer passes for open until it has found out,** so an invite may name nobody who can be called. Invites now prefer those who serve as go-betweens, which mends swarm seed 5404.
@@ -278,5 +276,5 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
 - **A world that was short of processor time has been seen to recover only in the simulator** (`stories/homes.rs`). Before the network layer was rebuilt, 1,200 live peers on 20 cores saved one action in ten, and were still unable to answer
   their audit when the players had stopped (`results/starved-live-1200.json`). On 32 cores they meet every line. Players' machines do not share processors, but a
   rung of many peers to a machine must leave room.
-- **A stale host whose fellows never come back** can still speak against a lone voter: see `strangers.md`.
+- **A stale host whose fellows never come back** can hold up a lone voter for most of a minute: see `suspects.md`.
 - **A live festival on many machines ends with a cell or two counted as frozen.** There that figure counts failed audits. In the run that we traced, the cell had a running coordinator, and 29 other cells also failed a first audit on the busy machines.

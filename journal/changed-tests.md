@@ -232,7 +232,7 @@ to lose. Their faults, limits and assertions are the same, but for the count of 
 
 ## What the next reader found
 
-It read each entry from the restored small-world tests to the one above against its diff, and found them as strict as before, but for four. **These are not mended yet.**
+It read each entry from the restored small-world tests to the one above against its diff, and found them as strict as before, but for four. All four are mended since: see [bug 68](bug-68-weak-and-lucky-tests.md).
 
 - The swarm's test of a whole group adds one vote at a time, so it accepts three voters of three branches where five would be allowed. It also counts stale folders as replicas.
 - `after_an_hour_of_churn_…` has its outage and repair after the churn has ended. The churn should end only before the audit.
