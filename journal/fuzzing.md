@@ -39,6 +39,9 @@ All at `ecfffea`, each from the corpus of earlier campaigns. `peer` ran as five 
 An input of the last two is a tape of some dozens of steps, most of them undamaged. `peer` reached 21,000 edges, and was still finding a few when it ended.
 Its 312,000 finds took too long to merge, so its kept corpus is the cover of one in 24 of them.
 
+After bug 66, each target that a peer or a client can reach ran for 29 minutes on one core, at `162b5cd`. None failed. In millions of inputs: `datagram` 32, `items` 49, `stream` 90,
+`message` 208, `json` 105, `invite` 79, `link` 3.9 and `peer` 0.43, which reached 31,900 edges.
+
 ## Found
 
 The first campaigns found three panics, all by `records`, and no hang or large allocation: a member id of zero, which `raft` asserts against, and two
