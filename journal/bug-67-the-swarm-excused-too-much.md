@@ -25,7 +25,7 @@ who lose their disks while they have no vote.
 
 ## Fresh seeds, with all the fixes together
 
-4,000 small worlds from seed 1000100000, on `4fe0b2e` with bugs 88 and 89 mended, gave 17 failures. Some 300 large ones from 300001 gave one more, before the run was stopped.
+4,000 small worlds from seed 1000100000, on `4fe0b2e` with bugs 88 and 89 mended, gave 17 failures. Over 200 large ones from 300001 gave one more, before the run was stopped.
 
 | seeds (small ones less 1000100000) | what it was |
 | --- | --- |
