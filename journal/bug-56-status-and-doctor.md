@@ -16,6 +16,7 @@ and the cell was dead all the same, `waiting` was empty and `doctor` exited 0.
 - *`doctor` waits* for up to ten seconds while the peer cannot yet tell a stall from an election. A damaged log counts as made up for when nothing waits, and not when the player remembers a cell.
 
 *A wrong guess:* that a follower whose entries wait is in a stalled cell. In one swarm run of thirty it had only been removed, and not told. A coordinator that commits nothing resigns, so a follower waits for that.
+Another was that a hold ends when the cell answers. Swarm seed 92 caught `status` silent while the client still had only a stale view, so it ends when subscribers have a current one.
 
 **Tests.** `stalls::` among the simulator's stories, and `a_damaged_log_is_made_up_for_…`. Every swarm run demands that a held player is told and that a sound world reports nothing, and
 `swarm/tests/advice.rs` that those who are asked for suffice.

@@ -22,6 +22,16 @@ pub(crate) struct Hold<'a> {
 }
 
 impl Player {
+    /// A hold ends only when the clients have their view again.
+    pub(super) fn note_ability(&mut self) {
+        if let Place::In(visit) = &self.place
+            && visit.stale.is_none()
+            && !self.viewers.keeps_a_subscriber_waiting()
+        {
+            self.able_at = visit.moved;
+        }
+    }
+
     /// `None` while it can act, or if nobody plays here.
     pub fn hold(&self, env: &Env) -> Option<Hold<'_>> {
         let (now, home) = (env.net.now, self.home(env));
@@ -41,6 +51,7 @@ impl Player {
         let (is_unanswered, is_overdue) = match &self.place {
             _ if barred.is_some() => return Some(Hold { barred, ..hold }),
             Place::In(visit) if visit.stale.is_some() => (true, is_overdue),
+            Place::In(_) if is_overdue && self.viewers.keeps_a_subscriber_waiting() => (true, true),
             Place::In(_) if self.actions.have_long_failed(now) => (true, true),
             Place::In(_) if is_unanswered => (true, false),
             Place::Seeking { landed, .. } => (!landed && !self.logged_in || is_unanswered || is_overdue, is_overdue),

@@ -435,9 +435,6 @@ impl Player {
                 self.proof.lapse();
             }
             visit.stale = (lapsed || visit.stale.is_some()).then_some(lapse);
-            if visit.stale.is_none() {
-                self.able_at = visit.moved;
-            }
             let unsure =
                 silence >= SILENCE || visit.stale.is_some() || visit.fresh < self.asked || visit.is_out_of_sight();
             wake = [visit.heard + SILENCE, visit.moved + STALE, proven + STALE, proven + UNPROVEN]
@@ -471,6 +468,7 @@ impl Player {
             wake = wake.min(self.spoke + WATCH_LEASE / 3);
         }
         self.wake = wake.min(due).min(self.show(env, lapse)).min(self.release_looks(env));
+        self.note_ability();
     }
 
     fn follow_events(&mut self, env: &mut Env) {

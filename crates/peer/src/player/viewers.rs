@@ -124,6 +124,12 @@ impl Viewers {
         true
     }
 
+    /// Whether a subscriber has yet to be given a current view, and can still hope for one.
+    pub fn keeps_a_subscriber_waiting(&self) -> bool {
+        let waits = |feed: &Feed| matches!(feed, Feed::Wanting { told, .. } if *told != Some(Wait::SetBack));
+        self.subscribers.values().any(|subscriber| waits(&subscriber.feed))
+    }
+
     pub fn forget(&mut self, client: ClientId) {
         self.subscribers.remove(&client);
         self.looks.retain(|&(asker, ..)| asker != client);
