@@ -40,6 +40,9 @@ that SCENARIOS.md allows and the waiver misses. In 2670 no peer that is inside i
 
 **Excused** were 449 of the 4,000 (11.2%), some for two reasons: in 4.7% the faults took a majority for good, in 3.2% they left a bare majority and rebooted one of it, and in 4.0% a disk went back in time with no voter to confirm it.
 
+**After those fixes,** at `7e032d7`, 398 of 400 small worlds from seed 1000200000 passed, and 53 (13%) had an excused cell. Seed 1000200283 is like 1948. In 1000200352 a newcomer who had waited 12 s had no advice in its status 0.3 s before
+its cell resumed, which was not traced. At `8e5295b` the tests' own seeds had an excused cell in 2.3% of the 300 large worlds, and in 20% of the 60 with thaws: a lost majority in 15%, and a rebooted bare one in 8%.
+
 **The issue's 5,000, 5,000 and 1,000 were not reached,** for want of processor time, and no fresh seed with thaws was run.
 
 **The kept seeds.** 2020270384 recovers. In 2020270320 three cells are still excused, and rightly. Thirteen of its 24 peers scatter, each to come back once for 32 s, while other voters reboot every ten seconds. In the two cells that we traced, a majority is
