@@ -13,6 +13,8 @@ use wire::Time;
 const PUNCTUAL: Duration = Duration::from_millis(10);
 /// One pause counts for no more than this, however long it is: it does not show that there will be another.
 const MAX_LAPSE: Duration = Duration::from_secs(1);
+/// The first after a punctual while counts for less still. A starved peer soon has another.
+const FIRST_LAPSE: Duration = Duration::from_millis(100);
 /// Lost time fades over about this long.
 const MEMORY: Duration = Duration::from_secs(8);
 
@@ -28,7 +30,8 @@ impl Lateness {
     pub fn note(&mut self, now: Time, due: Time) {
         let lapse = now - due.max(self.noted);
         if lapse > PUNCTUAL {
-            (self.lost, self.noted) = (self.lost(now) + lapse.min(MAX_LAPSE), now);
+            let lost = self.lost(now);
+            (self.lost, self.noted) = (lost + lapse.min(if lost.is_zero() { FIRST_LAPSE } else { MAX_LAPSE }), now);
         }
     }
 

@@ -417,6 +417,7 @@ impl Peer {
             self.save_contacts_and_clocks();
         } else if self.rounds.is_multiple_of(5) {
             disk.hurry();
+            self.host.has_new_clock.then(|| self.save_clocks());
         }
         self.remember((self.rounds + 1).is_multiple_of(5));
         let name = self.player.name(&self.env);
@@ -431,11 +432,16 @@ impl Peer {
         }
     }
 
+    fn save_clocks(&mut self) {
+        let clocks = Clocks { date: self.env.net.date(), ticks: self.host.ticks(self.env.net.now) };
+        self.env.disk.put_casually(Record::Clocks, encode(&clocks));
+        self.host.has_new_clock = false;
+    }
+
     fn save_contacts_and_clocks(&mut self) {
         self.friends.save(&mut self.env);
-        let clocks = Clocks { date: self.env.net.date(), ticks: self.host.ticks(self.env.net.now) };
+        self.save_clocks();
         let Env { net: Net { overlay, .. }, disk, .. } = &mut self.env;
-        disk.put_casually(Record::Clocks, encode(&clocks));
         (self.saved_contacts, self.saved_addresses) = (overlay.len(), overlay.address_book().len());
         disk.put_casually(Record::Contacts, encode(&overlay.contacts()));
         disk.put_casually(Record::Habit, encode(&self.habit));

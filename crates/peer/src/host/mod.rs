@@ -66,6 +66,8 @@ const SCRUB: (usize, usize) = (1, 24);
 
 #[derive(Default)]
 pub(crate) struct Host {
+    /// Of a replica that has come since the clocks were last written down.
+    pub has_new_clock: bool,
     replicas: BTreeMap<CellId, Box<Replica>>,
     asides: BTreeMap<CellId, Aside>,
     seats: Seats,
@@ -150,6 +152,7 @@ impl Host {
     fn insert(&mut self, env: &mut Env, cell: CellId, group: Group, clock: Clock) {
         let mut replica = Box::new(Replica::new(env, cell, group, clock));
         replica.mend(env);
+        self.has_new_clock = true;
         self.replicas.insert(cell, replica);
         self.touch(cell);
     }

@@ -206,3 +206,41 @@ fn a_player_who_came_once_gets_back_in_when_everybody_whom_it_met_is_away() {
     sim.gets_through(20, visitor);
     sim.assert_promises_kept();
 }
+
+#[test]
+fn an_island_that_was_born_just_before_a_crash_ages_while_its_host_is_away() {
+    let mut sim = world_of(1);
+    let cell = (0..9).map(CellId).find(|cell| !born(&sim).contains(cell)).unwrap();
+    sim.within(20, "it has sailed", |sim| is_saved(sim.act(FOUNDER, Action::Sail { cell })));
+    sim.run_for(secs(7));
+    let before = sim.look(FOUNDER).tick;
+    sim.crash(FOUNDER, DiskFate::Kept);
+    sim.run_for(secs(100));
+    sim.restart(FOUNDER);
+    sim.gets_through(10, FOUNDER);
+    let passed = sim.look(FOUNDER).tick.0 - before.0;
+    assert!(passed >= 950, "only {passed} tenths of a second have passed");
+}
+
+#[test]
+fn one_pause_of_the_voters_does_not_hold_up_the_next_failover() {
+    let longest_failover = |paused: usize| {
+        let failover = |victim| {
+            let mut sim = world_of(4);
+            for &voter in &sim.all_but(&[victim])[..paused] {
+                sim.pause(voter);
+                sim.run_for(secs(2));
+                sim.resume(voter);
+                sim.run_for(secs(1));
+            }
+            sim.crash(victim, DiskFate::Kept);
+            let since = sim.now();
+            let is_shed = |sim: &mut Sim| born(sim).iter().all(|&cell| !sim.voters(cell).contains(&victim));
+            sim.within(10, "it has lost its votes", is_shed);
+            sim.now() - since
+        };
+        (0..4).map(PeerNo).map(failover).max().unwrap()
+    };
+    let (usual, after_pauses) = (longest_failover(0), longest_failover(2));
+    assert!(after_pauses < usual + secs(3) / 4, "it took {after_pauses:?}, and without pauses {usual:?}");
+}
