@@ -193,3 +193,6 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 120: [A client was resumed from a lost history into the new one](bug-120-resumed-into-another-history.md)
 - 121: [A stale view took back the news of an expulsion](bug-121-stale-view-hides-an-expulsion.md)
 - 122: [After one high id, an outage locked a running client out](bug-122-high-id-after-a-restart.md)
+- 123: [A seat that was taken back forgot a lost chunk](bug-123-lost-chunk-forgotten.md)
+- 127: [A new island did not age while its hosts were away](bug-127-new-island-loses-the-night.md)
+- 128: [One pause slowed the next failover](bug-128-a-pause-slows-the-next-failover.md)
