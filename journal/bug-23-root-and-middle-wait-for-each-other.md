@@ -12,4 +12,5 @@ have been shorter, but then the cell where all begin could never thaw.
 
 **Test.** `custodians::the_root_and_the_middle_cell_never_wait_for_each_other`, in both orders.
 
-**Cost.** The root's thaw begins only when all of the middle cell's voters answer or have been shed. A middle cell that freezes while it holds the root's thaw is not thawed.
+**Cost.** The root's thaw begins only when all of the middle cell's voters answer or have been shed. A middle cell that freezes while it holds the root's thaw was not thawed,
+so bug 124 has replaced this rule.

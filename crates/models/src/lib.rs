@@ -4,12 +4,14 @@
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
 //! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
+//! - [`ring`]: custodians that are in each other's care never wait for each other.
 //!
 //! Each model names its *guards*, and can run with any one of them removed. The tests show that it holds with all of
 //! them and fails without each. The models share no code with the peer: they check the rules, and the lab checks the
 //! code. `journal/model-checking.md` tells the counterexamples and what is left out.
 
 pub mod restart;
+pub mod ring;
 pub mod transfer;
 
 use std::fmt::Debug;
@@ -26,6 +28,7 @@ pub trait Checkable:
 impl Checkable for restart::Restarts {}
 impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::thaw::Thaws {}
+impl Checkable for ring::Ring {}
 impl Checkable for transfer::Transfers {}
 
 /// Explores every state, and prints how many there are.

@@ -316,6 +316,14 @@ pub(crate) enum ThawTalk {
     Woken,
 }
 
+/// What a custodian asks of a ward's voters just now.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Wants {
+    pub promises: bool,
+    /// The best log is lost, so those who have promised should offer theirs again.
+    pub log: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DepositTalk {
     /// Copy this, and keep it for a few minutes. With `seat`, also keep a seat on disk in the ward's successor.
@@ -445,11 +453,11 @@ pub(crate) enum Answer {
     Posted(Tag, Option<game::Breach>),
     /// One member's last committed state, for somebody who is not in the cell, and how many proposals led to it.
     Afar(Tag, u64, Box<protocol::Scene>),
-    /// From a custodian. If it `wants_log`, the deposit has been lost, and those who have promised should do so again.
+    /// From a custodian.
     Thaw {
         ward: CellId,
         report: Report,
-        wants_log: bool,
+        wants: Wants,
     },
     /// The maker's lineage, and the half of the invite's key that the applicant lacks.
     Admission(Result<Box<(Chain, wire::Stub)>, Rejection>),

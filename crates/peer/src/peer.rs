@@ -589,7 +589,7 @@ impl Peer {
             Message::Feed(cell, FeedTalk::Assign { epoch, .. }) => {
                 self.env.feeds.would_heed_anew(*cell, *epoch, from.id, self.player.is_on_the_move()).then_some(*cell)
             }
-            message => message.speaks_for().filter(|_| !self.host.knows_promiser(from.id, message)),
+            message => message.speaks_for().filter(|_| !self.host.knows_promiser(&self.env.net, from.id, message)),
         };
         match claimed {
             Some(cell) => self.env.routes.screen(&mut self.env.net, cell, from, message),
@@ -632,8 +632,8 @@ impl Peer {
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)
             }
-            Message::Answer(custodian, Answer::Thaw { ward, report, wants_log }) => {
-                host.on_thaw_report(env, custodian, ward, report, wants_log)
+            Message::Answer(custodian, Answer::Thaw { ward, report, wants }) => {
+                host.on_thaw_report(env, custodian, ward, report, wants)
             }
             Message::Deposit { ward, custodian, talk } => host.on_deposit(env, from, custodian, ward, *talk),
             Message::Answer(cell, answer) if env.net.world.contains(cell) => {

@@ -157,6 +157,8 @@ pub(crate) enum ThawCommand {
     },
     /// The founders of this roster have woken.
     Settle(Index),
+    /// It changes nothing. Whoever acknowledges it is not bound by a promise of its own.
+    Muster,
 }
 
 /// A custodian's committed state of one ward. However late it is heard, it frees nobody who is not free.
@@ -242,6 +244,15 @@ impl Thaw {
     pub fn knows(&self, peer: PeerId) -> bool {
         let voters = self.best.iter().flat_map(|best| &best.voters);
         self.promised.iter().map(|it| &it.voter).chain(voters).any(|&(_, voter)| voter == peer)
+    }
+
+    /// Whether this comes from a voter that was recruited after the best log was written. A group without a coordinator
+    /// believes the same on the same proof: it knows a member's id, which only the group does.
+    pub fn is_from_later_roster(&self, peer: PeerId, promise: &Promise) -> bool {
+        let Manifest { rank, voters, .. } = &promise.manifest;
+        let follows =
+            |best: &Manifest| rank.roster > best.rank.roster && voters.iter().any(|it| best.voters.contains(it));
+        voters.contains(&(promise.member, peer)) && self.best.as_ref().is_some_and(follows)
     }
 
     fn hold(&mut self, promiser: Promiser) {

@@ -41,9 +41,9 @@ pub fn custodians(world: &World, cell: CellId) -> Vec<CellId> {
     line
 }
 
-/// Whether `ward` is an ancestor of its `custodian`, so that each is in the other's care.
-pub(crate) fn is_in_a_ring(ward: CellId, custodian: CellId) -> bool {
-    std::iter::successors(parent(custodian), |&cell| parent(cell)).any(|ancestor| ancestor == ward)
+/// Whether `ward` is a custodian of its own `custodian`, so that each is in the other's care.
+pub(crate) fn is_in_a_ring(world: &World, ward: CellId, custodian: CellId) -> bool {
+    custodians(world, custodian).contains(&ward)
 }
 
 /// The cell that makes a player's avatar, and can always lead to it.

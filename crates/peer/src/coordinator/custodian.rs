@@ -7,8 +7,9 @@
 //! republishes a value, and each newcomer among them copies from the rest. On the last visit they prepare seats, and the
 //! rest is a birth (see `births`).
 //!
-//! The root and the cells down to the middle are in each other's care, and must never wait for each other. So the lower
-//! of two shows its thaw of the upper only once all its own voters have that in their logs, and with it there they promise nothing.
+//! The root and the cells down to the middle are in each other's care, and must never wait for each other. So one of
+//! them asks for another's promises only just after a *muster*: a new entry that all its own voters have acknowledged,
+//! which none that has promised can. Whoever promises last would close a ring, and its custodian fails that muster.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use super::Desk;
 use crate::Rare;
 use crate::cell::{Bond, Command, Contents, Founding, Promise, Report, Thaw, ThawCommand, tree};
 use crate::env::{Net, Quest};
-use crate::message::{Answer, DepositTalk, Message, Petition, ThawTalk};
+use crate::message::{Answer, DepositTalk, Message, Petition, ThawTalk, Wants};
 use crate::placement::Spread;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
@@ -39,6 +40,11 @@ const VISITS_AT_ONCE: usize = 12;
 const CALLER_LASTS: Duration = Duration::from_secs(30);
 /// As many as it takes to believe anything of a cell.
 const WITNESSES: usize = 2;
+/// Far less than a voter waits before it promises, so none that has answered a muster is bound while that counts.
+const MUSTER_LASTS: Duration = Duration::from_secs(5);
+const MUSTER_POLL: Duration = Duration::from_millis(200);
+/// From a visit to asking the ward's voters whether it runs. It is time enough to find them.
+const FIND_HOSTS: Duration = Duration::from_secs(6);
 
 /// Like all that a coordinator holds, it may be lost at any moment.
 #[derive(Default)]
@@ -54,8 +60,11 @@ struct Ward {
     /// When it is next visited, and when its other custodians are next asked.
     due: Time,
     compare_at: Time,
-    /// An entry of the custodian's own log by which the thaw had begun.
-    begun: Option<Index>,
+    muster: Option<Muster>,
+    /// When the ward's voters are next asked whether it runs, who they were, and who has said so since the last visit began.
+    check_at: Option<Time>,
+    hosts: Vec<Contact>,
+    witnesses: Vec<PeerId>,
     visit: Option<Visit>,
     /// Voters that have lately called. They are told of every change, and are the first source of a deposit.
     callers: Vec<(Contact, Time)>,
@@ -65,6 +74,20 @@ struct Ward {
     /// The last visit found nobody who has the best log, so an equal one will do, or a lesser that has enough promises.
     is_lost: bool,
     waking: Waking,
+}
+
+struct Muster {
+    /// The custodian's last entry when it began.
+    after: Index,
+    until: Time,
+    /// They are told again once all voters have answered.
+    askers: Vec<Contact>,
+}
+
+impl Muster {
+    fn is_complete(&self, desk: &Desk) -> bool {
+        desk.env.net.now < self.until && desk.group.all_voters_have(Index(self.after.0 + 1))
+    }
 }
 
 /// It goes on beside any later thaw: a successor that is frozen needs its founders all the more.
@@ -85,8 +108,6 @@ struct Visit {
     asked: usize,
     willing: Vec<PeerId>,
     held: Vec<(Contact, Option<MemberId>)>,
-    /// Those who host the ward, and have a coordinator.
-    witnesses: Vec<PeerId>,
     rounds: usize,
     next: Time,
     until: Time,
@@ -108,8 +129,7 @@ impl Purpose {
 
 impl Custodian {
     pub fn left_in(desk: &Desk) -> Self {
-        let begun = Some(desk.group.last_index());
-        let wards = desk.state.custody.wards().map(|ward| (ward, Ward { begun, ..Ward::default() }));
+        let wards = desk.state.custody.wards().map(|ward| (ward, Ward::default()));
         Self { wards: wards.collect(), ..Self::default() }
     }
 
@@ -134,7 +154,10 @@ impl Custodian {
             callers.insert(0, (from, now));
         }
         match talk {
-            ThawTalk::Ask => self.report(desk, cell, &[from]),
+            ThawTalk::Ask => {
+                self.muster(desk, cell, from);
+                self.report(desk, cell, &[from]);
+            }
             ThawTalk::Begin(_) if thaw.is_none() => self.submit(cell, ThawCommand::Begin),
             ThawTalk::Begin(_) => {}
             ThawTalk::Promise(promise) => {
@@ -163,8 +186,11 @@ impl Custodian {
                 visit.into_iter().for_each(|visit| visit.willing.push(from.id));
             }
             ThawTalk::Running => {
-                let visit = self.visit_to(cell, from).filter(|visit| !visit.witnesses.contains(&from.id));
-                visit.into_iter().for_each(|visit| visit.witnesses.push(from.id));
+                let is_near = self.visit_to(cell, from).is_some();
+                let ward = self.wards.get_mut(&cell).filter(|it| is_near || it.hosts.iter().any(|it| it.id == from.id));
+                if let Some(witnesses) = ward.map(|ward| &mut ward.witnesses).filter(|it| !it.contains(&from.id)) {
+                    witnesses.push(from.id);
+                }
             }
             ThawTalk::Woken => {
                 let is_founder = |it: &Founding| it.founders.iter().any(|(_, founder)| founder.id == from.id);
@@ -197,28 +223,36 @@ impl Custodian {
         }
     }
 
-    fn report(&self, desk: &mut Desk, ward: CellId, askers: &[Contact]) {
-        let (mut report, known) = (desk.state.custody.report(ward, desk.env.planted), self.wards.get(&ward));
-        let is_known_to_all = || known.and_then(|it| it.begun).is_some_and(|begun| desk.group.all_voters_have(begun));
-        if tree::is_in_a_ring(ward, desk.state.id()) && !is_known_to_all() {
-            // The round is that of the thaw, which nobody is bound by yet. So this frees only those who are free.
-            report.thaw.take_if(|thaw| thaw.promised.is_empty());
-        }
-        let wants_log = known.is_some_and(|ward| ward.is_lost);
-        for asker in askers {
-            desk.env.net.answer(asker, desk.state.id(), Answer::Thaw { ward, report: report.clone(), wants_log });
+    /// Begins a muster, if the asker cannot promise without one.
+    fn muster(&mut self, desk: &Desk, cell: CellId, asker: Contact) {
+        let (net, state) = (&desk.env.net, desk.state);
+        let is_needed = state.custody.thaws.contains_key(&cell) && tree::is_in_a_ring(&net.world, cell, state.id());
+        let Some(ward) = self.wards.get_mut(&cell).filter(|_| is_needed) else { return };
+        ward.muster.take_if(|muster| net.now >= muster.until);
+        let muster = ward.muster.get_or_insert_with(|| {
+            self.commands.push(Command::Thaw(cell, ThawCommand::Muster));
+            Muster { after: desk.group.last_index(), until: net.now + MUSTER_LASTS, askers: Vec::new() }
+        });
+        if !muster.is_complete(desk) {
+            muster.askers.retain(|known| known.id != asker.id);
+            muster.askers.truncate(2 * group::Roster::MAX);
+            muster.askers.insert(0, asker);
         }
     }
 
+    fn report(&self, desk: &mut Desk, cell: CellId, askers: &[Contact]) {
+        self.wards.get(&cell).unwrap_or(&Ward::default()).report(desk, cell, askers);
+    }
+
     /// A custodian that is earlier in line has reported. Two thaws might each stay short of a quorum, so ours gives way.
-    pub fn on_rival(&mut self, desk: &Desk, rival: CellId, cell: CellId, report: &Report) {
+    pub fn on_rival(&mut self, desk: &Desk, rival: CellId, cell: CellId, report: &Report, wants: Wants) {
         let custody = &desk.state.custody;
         let has_won = custody.thaws.get(&cell).is_some_and(|thaw| thaw.winner(desk.env.planted).is_some());
         if let Some(parcel) =
             custody.parcels.get(&cell).filter(|it| it.to.custodian == rival && it.is_delivered(report))
         {
             self.submit(cell, ThawCommand::Delivered(parcel.to));
-        } else if report.thaw.is_some() && custody.may_cede(cell) && !has_won {
+        } else if wants.promises && custody.may_cede(cell) && !has_won {
             self.submit(cell, ThawCommand::Cede(Bond { custodian: rival, round: report.round }));
         }
     }
@@ -228,7 +262,6 @@ impl Custodian {
         let (now, thaw) = (desk.env.net.now, desk.state.custody.thaws.get(&cell));
         tracing::debug!(cell = cell.0, report = ?desk.state.custody.report(cell, desk.env.planted), "custody");
         let ward = self.wards.entry(cell).or_insert_with(|| Ward { due: now + VISIT_EVERY, ..Ward::default() });
-        ward.begun = thaw.map(|_| ward.begun.unwrap_or(desk.group.applied()));
         if thaw.is_some_and(|thaw| thaw.winner(desk.env.planted).is_some()) {
             ward.due = now;
         }
@@ -270,9 +303,10 @@ impl Custodian {
                 submit(ward.wake_founders(desk, cell, founding));
                 wake = wake.min(ward.waking.due);
             }
-            wake = wake.min(ward.compare(desk, cell));
+            wake = wake.min(ward.compare(desk, cell)).min(ward.end_muster(desk, cell));
             let Some(thaw) = custody.thaws.get(&cell) else {
                 (ward.visit, ward.offer, ward.is_lost) = (None, None, false);
+                (ward.check_at, ward.hosts, ward.witnesses) = Default::default();
                 if founding.is_some() || custody.parcels.contains_key(&cell) {
                     ward.due = now + VISIT_EVERY;
                 }
@@ -280,6 +314,7 @@ impl Custodian {
                 wake = wake.min(ward.due.max(now + ASK_AGAIN));
                 return now < ward.due;
             };
+            submit(ward.check(desk, cell, thaw));
             // Somebody is waiting for the others, and will not stay for long.
             let is_routine = ward.offer.is_none() && thaw.winner(desk.env.planted).is_none();
             let may_visit = visits < if is_routine { VISITS_AT_ONCE / 3 } else { VISITS_AT_ONCE };
@@ -288,6 +323,7 @@ impl Custodian {
             visits += usize::from(was_idle && ward.visit.is_some());
             let due = if ward.offer.is_some() || ward.due <= now { now + ASK_AGAIN } else { ward.due };
             wake = wake.min(ward.visit.as_ref().map_or(due, |visit| visit.next.min(visit.until)));
+            wake = wake.min(ward.check_at.unwrap_or(Time::NEVER));
             true
         });
         self.wake = wake;
@@ -302,6 +338,48 @@ fn founding<'a>(desk: &Desk<'a>, ward: CellId) -> Option<&'a Founding> {
 impl Ward {
     fn callers(&self, now: Time) -> Vec<Contact> {
         self.callers.iter().filter(|&&(_, at)| now - at < CALLER_LASTS).map(|&(caller, _)| caller).collect()
+    }
+
+    fn report(&self, desk: &mut Desk, ward: CellId, askers: &[Contact]) {
+        let (report, own) = (desk.state.custody.report(ward, desk.env.planted), desk.state.id());
+        let may_be_waited_for = !tree::is_in_a_ring(&desk.env.net.world, ward, own)
+            || self.muster.as_ref().is_some_and(|muster| muster.is_complete(desk));
+        let wants = Wants { promises: report.thaw.is_some() && may_be_waited_for, log: self.is_lost };
+        for asker in askers {
+            desk.env.net.answer(asker, own, Answer::Thaw { ward, report: report.clone(), wants });
+        }
+    }
+
+    /// Tells those who wait for a muster, if it is complete. Returns when to look again.
+    fn end_muster(&mut self, desk: &mut Desk, cell: CellId) -> Time {
+        let now = desk.env.net.now;
+        match self.muster.as_mut().filter(|muster| now < muster.until && !muster.askers.is_empty()) {
+            Some(muster) if muster.is_complete(desk) => {
+                let askers = std::mem::take(&mut muster.askers);
+                self.report(desk, cell, &askers);
+                Time::NEVER
+            }
+            Some(_) => now + MUSTER_POLL,
+            None => Time::NEVER,
+        }
+    }
+
+    /// Calls off the thaw of a ward that runs. Its voters need not be among the holders, so they are asked besides.
+    fn check(&mut self, desk: &mut Desk, cell: CellId, thaw: &Thaw) -> Option<ThawCommand> {
+        let (now, custodian) = (desk.env.net.now, desk.state.id());
+        if self.witnesses.len() >= WITNESSES {
+            (self.visit, self.hosts, self.witnesses) = Default::default();
+            return Some(ThawCommand::CallOff(thaw.round()));
+        }
+        self.check_at.take_if(|at| now >= *at)?;
+        let route = desk.env.routes.vouched(now, cell).filter(|hint| hint.coordinator.is_some())?;
+        self.hosts = route.voters.clone();
+        let (contents, sources) = (thaw.best.as_ref()?.contents.clone(), self.holders.clone());
+        let hold = DepositTalk::Hold { contents, sources, seat: false };
+        for host in &self.hosts {
+            desk.env.net.send(host, Message::Deposit { ward: cell, custodian, talk: Box::new(hold.clone()) });
+        }
+        None
     }
 
     /// Asks the custodians that are earlier in line how they stand, and sends on what has been ceded. Returns when it next will.
@@ -339,6 +417,11 @@ impl Ward {
             // Whoever asked for this thaw never promised.
             (_, None) => return Some(ThawCommand::CallOff(thaw.round())),
         };
+        (self.hosts, self.witnesses) = Default::default();
+        if matches!(purpose, Purpose::Keep) {
+            desk.env.routes.warm(&mut desk.env.net, cell);
+            self.check_at = Some(now + FIND_HOSTS);
+        }
         desk.env.net.look_up(Quest::Founders { parent: desk.state.id(), child: cell });
         self.visit = Some(Visit::new(purpose, contents, now + LONGEST_VISIT));
         None
@@ -347,10 +430,6 @@ impl Ward {
     fn continue_visit(&mut self, desk: &mut Desk, cell: CellId, thaw: &Thaw) -> Option<ThawCommand> {
         let (now, callers) = (desk.env.net.now, self.callers(desk.env.net.now));
         let visit = self.visit.as_mut()?;
-        if visit.witnesses.len() >= WITNESSES {
-            self.visit = None;
-            return Some(ThawCommand::CallOff(thaw.round()));
-        }
         let (wanted, is_enough) = (visit.wanted(), visit.held.len() >= HOLDERS);
         if visit.held.len() < wanted && now < visit.until && !(is_enough && visit.rounds > 1 && now >= visit.next) {
             if now >= visit.next {
@@ -437,8 +516,8 @@ impl Ward {
 
 impl Visit {
     fn new(purpose: Purpose, contents: Contents, until: Time) -> Self {
-        let (near, asked, willing, held, witnesses, rounds) = Default::default();
-        Self { purpose, contents, near, asked, willing, held, witnesses, rounds, next: until, until }
+        let (near, asked, willing, held, rounds) = Default::default();
+        Self { purpose, contents, near, asked, willing, held, rounds, next: until, until }
     }
 
     fn wanted(&self) -> usize {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wire::{CellId, Contact, PeerId, Time};
 
-use crate::message::Message;
+use crate::message::{Message, Petition, ThawTalk};
 
 /// Long enough for the slowest way of coming to believe a sender.
 const HELD_FOR: Duration = Duration::from_secs(6);
@@ -32,6 +32,13 @@ impl Claims {
     pub fn of(&mut self, now: Time, sender: PeerId) -> usize {
         self.expire(now);
         self.0.iter().filter(|claim| claim.from.id == sender).count()
+    }
+
+    /// Whether somebody who claims a seat in `cell` wants it thawed.
+    pub fn is_any_about_a_thaw(&self, now: Time, cell: CellId) -> bool {
+        let held = self.0.iter().filter(|claim| claim.cell == cell && now < claim.until);
+        held.filter_map(|claim| claim.message.as_deref())
+            .any(|it| matches!(it, Message::Petition(_, Petition::Thaw(_, ThawTalk::Begin(_) | ThawTalk::Promise(_)))))
     }
 
     /// Returns whether there was room.

@@ -36,6 +36,8 @@ const UNBORN: Duration = Duration::from_secs(120);
 const TRUST: Duration = Duration::from_millis(1500);
 /// A roster is believed for this long, and so a voter that has left it.
 const VOUCHED_FOR: Duration = Duration::from_secs(300);
+/// A custodian does not wait that long for voters that are all silent: the one who is online may stay for only half a minute.
+const SILENT_FOR: Duration = Duration::from_secs(10);
 /// A crowd asks for its roster this often, so that it knows the heir before it is called.
 const RENEW_IN_CROWD: Duration = Duration::from_secs(20);
 /// Asked to second a witness. The quicker will do.
@@ -260,7 +262,10 @@ impl Routes {
             return self.vouch(net, cell, teller.id, hint);
         }
         let hearsay = known.is_none();
-        if !own && hint.roster > Index(0) && !hint.voters.is_empty() {
+        // Those who were shed while away must not gainsay a frozen cell's only voter that is online.
+        let is_outdated =
+            known.is_some_and(|known| hint.roster < known.roster) && self.claims.is_any_about_a_thaw(net.now, cell);
+        if !own && !is_outdated && hint.roster > Index(0) && !hint.voters.is_empty() {
             let witnesses = self.route(net, cell).witnesses.get_or_insert_default();
             let sound = witnesses.hear(net, cell, teller, hint.clone());
             if !sound.is_empty() {
@@ -400,7 +405,11 @@ impl Routes {
     /// A lookup for the cell has ended. `met` says whether anybody at all answered it.
     pub fn weigh_lone_witnesses(&mut self, net: &mut Net, cell: CellId, met: bool) {
         let Some(route) = self.routes.get_mut(&cell) else { return };
-        let is_open = net.now >= route.vouched_until || route.hint.is_defunct() || route.hint.voters.is_empty();
+        let is_silent = net.now + VOUCHED_FOR >= route.vouched_until + SILENT_FOR;
+        let is_open = net.now >= route.vouched_until
+            || route.hint.is_defunct()
+            || route.hint.voters.is_empty()
+            || is_silent && self.claims.is_any_about_a_thaw(net.now, cell);
         if let Some(witnesses) = route.witnesses.as_mut().filter(|_| met && is_open) {
             let (sound, expelled): (Vec<_>, Vec<_>) =
                 witnesses.unopposed(net).into_iter().partition(|it| net.lineages.is_admitted(it.teller.id));

@@ -15,10 +15,10 @@ use link::Condition;
 use wire::{Blob, CellId, ChunkRef, Time, encode};
 
 use super::Host;
-use crate::cell::{Applied, Bond, Contents, Manifest, Progress, Promise, Report, State, quorum, tree};
+use crate::cell::{Bond, Contents, Manifest, Progress, Promise, Report, quorum, tree};
 use crate::env::{Env, Net, Quest};
 use crate::friends::is_online;
-use crate::message::{Petition, ThawTalk};
+use crate::message::{Petition, ThawTalk, Wants};
 use crate::sizes::SHED_FLOOR;
 use crate::{Edit, Key, Rare};
 
@@ -146,7 +146,7 @@ impl Host {
         });
     }
 
-    pub fn on_thaw_report(&mut self, env: &mut Env, custodian: CellId, cell: CellId, report: Report, wants_log: bool) {
+    pub fn on_thaw_report(&mut self, env: &mut Env, custodian: CellId, cell: CellId, report: Report, wants: Wants) {
         let now = env.net.now;
         if self.replicas.contains_key(&cell) && self.promises.0.contains_key(&cell) {
             self.touch(cell);
@@ -155,7 +155,7 @@ impl Host {
         let Some(place) = line.iter().position(|&it| it == custodian) else { return };
         for &later in &line[place + 1..] {
             if let Some(replica) = self.touch(later).filter(|replica| replica.is_coordinating_awake()) {
-                replica.coordinate(env, |it, desk| it.custodian.on_rival(desk, custodian, cell, &report));
+                replica.coordinate(env, |it, desk| it.custodian.on_rival(desk, custodian, cell, &report, wants));
             }
         }
         let Some(inquiry) = self.promises.0.get_mut(&cell) else { return };
@@ -163,7 +163,7 @@ impl Host {
         inquiry.reports.push((custodian, report.clone(), now));
         let Some(group) = self.replicas.get_mut(&cell).map(|replica| &mut replica.group) else { return };
 
-        let would_promise = report.thaw.is_some() && (inquiry.is_given_up || inquiry.should_promise(env, cell, group));
+        let would_promise = wants.promises && (inquiry.is_given_up || inquiry.should_promise(env, cell, group));
         match &mut inquiry.bound {
             Some(bound) if bound.bond.custodian != custodian => {}
             Some(bound) if let Some(to) = report.moved(group.me(), bound.bond.round) => {
@@ -181,8 +181,8 @@ impl Host {
                 group.reinstate();
                 (inquiry.bound, inquiry.since, inquiry.next) = (None, now, now);
             }
-            Some(bound) => (bound.is_held, bound.wants_log) = (report.holds(group.me()), wants_log),
-            None if would_promise && !holds_an_ancestor(env, cell, group) => {
+            Some(bound) => (bound.is_held, bound.wants_log) = (report.holds(group.me()), wants.log),
+            None if would_promise => {
                 let bond = Bond { custodian, round: report.round };
                 tracing::info!(
                     cell = cell.0,
@@ -200,18 +200,6 @@ impl Host {
 
 fn can_resume(net: &Net, group: &Group) -> bool {
     group.can_resume(net.now, |peer| is_online(net, peer))
-}
-
-/// Such a cell must not wait for that ancestor in its turn. The whole log counts, since the thaw may have been committed
-/// without this member's knowing.
-fn holds_an_ancestor(env: &Env, cell: CellId, group: &Group) -> bool {
-    let world = &env.net.world;
-    if !tree::custodians(world, cell).iter().any(|&above| tree::custodians(world, above).contains(&cell)) {
-        return false;
-    }
-    let state =
-        State::replay(env.game, world, env.planted, group.checkpoint(), group.entries(), &mut Applied::default());
-    state.is_none_or(|state| state.custody.wards().any(|ward| tree::is_in_a_ring(ward, cell)))
 }
 
 /// A custodian whose voters are all the ward's would freeze with it, and leave it bound. That is so among friends.

@@ -337,3 +337,110 @@ fn one_guests_peers_are_no_majority_of_a_successor() {
     let founders = voters_at(&sim, sim.peers().find(|peer| has_woken(&sim, *peer)).unwrap(), cell);
     assert!(2 * founders.iter().filter(|it| guests.contains(it)).count() < founders.len(), "{founders:?}");
 }
+
+fn has_in_care(sim: &mut Sim, custodian: CellId, ward: CellId) -> bool {
+    let coordinator = sim.coordinator(custodian).unwrap();
+    let wards = stored::wards(&rules::Driftmoor, sim.population().world(), &sim.shelf(coordinator, custodian));
+    wards.unwrap().iter().any(|(it, _)| *it == ward)
+}
+
+/// Four voters promise, and one of them goes for good. So the thaw is still open when the cell runs again.
+fn pass_through_an_outage(sim: &mut Sim, cell: CellId, custodian: CellId, meanwhile: impl FnOnce(&mut Sim)) {
+    let mut voters = sim.voters(cell);
+    voters.sort_by_key(|voter| sim.voters(custodian).contains(voter));
+    kill(sim, &voters[..5]);
+    sim.run_for(secs(30));
+    kill(sim, &voters[5..6]);
+    meanwhile(sim);
+    restart(sim, &voters[..5]);
+    sim.within(20, "the outage ends", |sim| runs(sim, cell));
+    sim.run_for(secs(8));
+    assert!(has_in_care(sim, custodian, cell), "the scene is not set");
+}
+
+#[test]
+fn the_root_and_the_middle_cell_each_thaw_though_they_froze_with_a_thaw_of_the_other_open() {
+    for (first, second) in [(ROOT, MIDDLE), (MIDDLE, ROOT)] {
+        let (mut sim, _) = world();
+        pass_through_an_outage(&mut sim, first, second, |_| {});
+        let mut voters = sim.voters(second);
+        voters.sort_by_key(|voter| !sim.voters(first).contains(voter));
+        kill(&mut sim, &voters[3..]);
+        sim.run_for(secs(35));
+        kill(&mut sim, &voters[..3]);
+        sim.run_for(secs(5));
+        restart(&mut sim, &voters[3..6]);
+        sim.within(45, "the second is thawed", |sim| runs(sim, second));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_thaw_is_called_off_though_the_holders_of_its_log_are_none_of_the_voters() {
+    let (mut sim, cell) = world();
+    // The peers nearest the cell's key lose their seats, and are back in time to hold its log.
+    let nearest = sim.voters(cell);
+    for three in nearest.chunks(3) {
+        kill(&mut sim, three);
+        sim.run_for(secs(15));
+    }
+    sim.judge();
+    pass_through_an_outage(&mut sim, cell, ROOT, |sim| {
+        restart(sim, &nearest);
+        sim.run_for(secs(10));
+    });
+    sim.within(80, "the thaw is called off", |sim| !has_in_care(sim, ROOT, cell));
+    sim.assert_promises_kept();
+}
+
+/// The custodian knows the roster as it was before three voters were replaced. Those may be back, with their old logs.
+#[test]
+fn a_recruit_is_heard_though_it_comes_first_and_alone_to_a_frozen_cell() {
+    for (do_the_shed_return, is_the_shedding_known) in [(false, false), (true, false), (true, true)] {
+        let (mut sim, cell) = world();
+        let (custodian, coordinator) = (sim.coordinator(ROOT).unwrap(), sim.coordinator(cell).unwrap());
+        let before = sim.voters(cell);
+        assert!(!before.contains(&custodian), "the scene is not set");
+        let mut shed = Vec::from_iter(before.iter().copied().filter(|it| *it != coordinator));
+        shed.sort_by_key(|voter| !sim.voters(ROOT).contains(voter));
+        shed.truncate(3);
+        let replace = |sim: &mut Sim, gone: &[PeerNo]| {
+            kill(sim, gone);
+            sim.run_for(secs(15));
+            sim.judge();
+        };
+        let (early, late) = shed.split_at(if is_the_shedding_known { 2 } else { 0 });
+        replace(&mut sim, early);
+        sim.audit_of(custodian, cell);
+        let known = sim.voters(cell);
+        replace(&mut sim, late);
+        let mut voters = sim.voters(cell);
+        voters.sort_by_key(|voter| known.contains(voter));
+        assert!(
+            voters.len() == 9 && !known.contains(&voters[0]) && !voters.contains(&custodian),
+            "the scene is not set"
+        );
+
+        kill(&mut sim, &voters);
+        restart(
+            &mut sim,
+            if !do_the_shed_return {
+                &[]
+            } else if is_the_shedding_known {
+                early
+            } else {
+                late
+            },
+        );
+        for turn in [&voters[..1], &voters[1..4]] {
+            sim.run_for(secs(5));
+            restart(&mut sim, turn);
+            sim.run_for(secs(35));
+            kill(&mut sim, turn);
+        }
+        sim.run_for(secs(5));
+        restart(&mut sim, &voters[4..6]);
+        sim.within(45, "six voters thaw the cell", |sim| runs(sim, cell));
+        sim.assert_promises_kept();
+    }
+}
