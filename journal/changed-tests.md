@@ -293,3 +293,33 @@ A second reader, who wrote none of them, read every change to an existing test s
 
 It read up to `e161155`. **The three rows in bold were then mended** as it prescribed: `ground::` has its eight rounds again, and digs two patches in each
 for certain; the two stories log their changes; and the swarm wants the third voter gone.
+
+### Later in the round
+
+Another reader, who wrote none of them, read the changes since `e161155` in the same way, and the swarm's excuses for refilled seats again.
+
+| test | what changed, and why | verdict |
+| --- | --- | --- |
+| `ground::no_patch_…` | Eight rounds again, with sixteen patches dug for certain beside the players' own. | As strict: the limits and assertions of `ac880b5`, under more load. |
+| The group's two stories of a change at a power cut | They log the change before the fault. | Restored. Both reach their scenes. |
+| The swarm's waiver, for a pair with a third | The third must be gone again. | Restored. |
+| The swarm's waiver, for refilled seats | Among three or more, a seat whose disk a fault took counts only once it is confirmed. | As strict as at `ac880b5`, but for two old disks in one group, which L6 allows. |
+| | A pair awaits its owner if both logs leave the emptied one as the only voter. | Weaker, by L5 and L6: it may have saved alone. |
+| The swarm's recovery | A peer that lost its disk and lineage, and never had an invite, gets one and must recover. | Weaker, as S1 requires. |
+| | A newcomer also gets another invite if the hidden peers in its own have no running go-between. Kept seed 2020270668 had failed again. | **Weaker.** That is the very symptom of bug 41, so neither the seed nor the swarm would see it come back. One story still would. The ruling allows a model of the DHT, and R6 asks nothing of a guest. |
+| The swarm's `truth.rs` | A held player must be told within 10 s, and a recovered world must report nothing (bug 56). | Stricter. Its exemptions take nothing from an older check. |
+| | While a peer still reports something, the run goes on for up to 60 s before the last audit. | **Slightly weaker.** The disks had 10 s. |
+| The audit's `follow_advice` | It skips advice that asks for nobody, which is new (bug 56). | **Weaker,** though all advice of the old kind is still followed. A peer that named nobody used to fail `nobody_is_left_guessing`. Now "the reason is unknown" passes both, even while voters are away, against G11. |
+| Tests of `waiting`, `doctor`, the page, viewers and letters | Their literals have the new fields. | As strict. |
+
+**Not weaker, but loose.**
+
+- `truth.rs` excuses the alarm of a lost chunk even where no fault damaged a disk, and one excused cell exempts every peer from reporting nothing.
+  It takes any reason for a hold, `unknown` too. Only `swarm/tests/advice.rs` demands names.
+- `ground::` asks for ten changed patches of the sixteen that it digs, and ignores the outcomes of those strokes.
+- The fuzzer's kept corpora were renewed, and were not compared.
+
+It read up to `9d17ae2`.
+
+**The three rows in bold were then mended** as it prescribed. The newcomer gets no second invite, and the kept seed has the model of the DHT, as `own/day-and-night` has. The audit fails a
+`status` that names nobody for want of voters, though no falsified record shows that yet. The swarm audits on time, and waits for a complaint to pass in a second run.

@@ -93,6 +93,8 @@ def nobody_is_left_guessing(h):
             if not advice:
                 yield f"{name}, last at {at}, is held up, and `status` does not say by what; silent are {note['silent']}", note
             for w in advice:
+                if not w["needed"] and w.get("cause") in ("unknown", "voters", "former_voters"):
+                    yield f"{name}, last at {at}, is held up, and `status` names nobody: {w}", note
                 if w["absent"] and not w["thaw"] and sum(a["peer"] not in note["running"] for a in w["absent"]) < w["needed"]:
                     yield f"{name} is told to wait for peers that are online: {w}", note
 

@@ -93,7 +93,8 @@ fn name_the_scenario_on_a_panic() {
     });
 }
 
-fn play(scenario: &Scenario, planted: Planted) -> Trial {
+/// The faults, the recovery and the rest. Returns a lie that was told meanwhile, too.
+fn live_through(scenario: &Scenario, planted: Planted) -> (Sim, Waiver, Result<(), String>, Option<String>) {
     let setup = judging::setup(scenario, "swarm", Mode::Sim, String::new());
     let mut sim = Sim::new(scenario, setup, Options { planted, ..Options::default() }).expect("nothing is recorded");
     let mut blows = Blows::default();
@@ -101,9 +102,17 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     blows.play(&mut sim, |sim| watch.glance(sim));
     let (waiver, recovered) = recover(&mut sim, &blows);
     sim.run_for(REST);
+    (sim, waiver, recovered, watch.lie)
+}
+
+fn play(scenario: &Scenario, planted: Planted) -> Trial {
+    let (sim, waiver, recovered, lie) = live_through(scenario, planted);
     let sound: Vec<_> = welcome(&sim).filter(|_| waiver.cells.is_empty() && recovered.is_ok()).collect();
-    let untruth = watch.lie.or(truth::finds_nothing(&mut sim, &sound).err()).map(Failure::Untruth);
+    let is_tidy = truth::complaint(&sim, &sound).is_none();
     let report = sim.finish().expect("nothing is recorded");
+    // The audit is not put off for a complaint to pass, so that is waited for in a second run.
+    let lasting = || truth::lasting_complaint(&mut live_through(scenario, planted).0, &sound);
+    let untruth = lie.or_else(|| (!is_tidy).then(lasting)?).map(Failure::Untruth);
     let violation = report.violations().first().cloned().map(Failure::Violation);
     let failure = violation.or(recovered.err().map(Failure::NoRecovery)).or(untruth);
     let paths = Rare::ALL.into_iter().chain(Rare::OF_THAWS);
@@ -179,22 +188,11 @@ fn can_act(sim: &mut Sim, running: &[PeerNo]) -> Result<(), String> {
 /// their players ask for new invites, and they must then recover like everybody else.
 fn marooned(sim: &mut Sim, running: &[PeerNo]) -> Vec<PeerNo> {
     let (mut inside, outside): (Vec<_>, Vec<_>) = running.iter().copied().partition(|peer| is_inside(sim, *peer));
-    let mut outside: Vec<_> = outside.into_iter().map(|peer| (peer, callable(sim, peer))).collect();
+    let mut outside: Vec<_> = outside.into_iter().map(|peer| (peer, sim.acquaintances(peer))).collect();
     while let Some(led) = outside.iter().position(|(_, known)| known.iter().any(|peer| inside.contains(peer))) {
         inside.push(outside.remove(led).0);
     }
     outside.into_iter().map(|(peer, _)| peer).collect()
-}
-
-/// A newcomer's acquaintances, but for those behind a NAT whose go-between has left. An invite that never named an open peer
-/// is its maker's fault, so then they all count.
-fn callable(sim: &mut Sim, newcomer: PeerNo) -> Vec<PeerNo> {
-    let mut known = sim.acquaintances(newcomer);
-    let is_open = |peer: PeerNo| peer != newcomer && sim.population().traits(peer).nat == Nat::Open;
-    if known.iter().any(|&(peer, via)| is_open(peer) || via.is_some_and(is_open)) {
-        known.retain(|&(peer, via)| is_open(peer) || via.is_some_and(|via| sim.is_running(via)));
-    }
-    known.into_iter().map(|(peer, _)| peer).collect()
 }
 
 fn is_inside(sim: &Sim, peer: PeerNo) -> bool {

@@ -76,24 +76,23 @@ fn advice(sim: &Sim, player: PeerNo) -> Option<Waiting> {
 }
 
 /// For a world that has recovered wholly: none of these may report anything that `doctor` would take for a problem.
-pub(crate) fn finds_nothing(sim: &mut Sim, peers: &[PeerNo]) -> Result<(), String> {
-    let complaint = |sim: &Sim| {
-        peers.iter().find_map(|&peer| {
-            let Status { waiting, restored, disk_stalled, mut alarms, .. } = status(sim, peer);
-            // A fault may have damaged the only copy.
-            alarms.retain(|alarm| alarm.trouble != Trouble::ChunkLost);
-            (!waiting.is_empty() || restored.is_some() || disk_stalled || !alarms.is_empty()).then(|| {
-                format!("in a sound world {peer} reports {waiting:?}, {restored:?}, {disk_stalled}, {alarms:?}")
-            })
-        })
-    };
+pub(crate) fn complaint(sim: &Sim, peers: &[PeerNo]) -> Option<String> {
+    peers.iter().find_map(|&peer| {
+        let Status { waiting, restored, disk_stalled, mut alarms, .. } = status(sim, peer);
+        // A fault may have damaged the only copy.
+        alarms.retain(|alarm| alarm.trouble != Trouble::ChunkLost);
+        (!waiting.is_empty() || restored.is_some() || disk_stalled || !alarms.is_empty())
+            .then(|| format!("in a sound world {peer} reports {waiting:?}, {restored:?}, {disk_stalled}, {alarms:?}"))
+    })
+}
+
+/// The same, once there has been time to tidy up.
+pub(crate) fn lasting_complaint(sim: &mut Sim, peers: &[PeerNo]) -> Option<String> {
     for _ in 0..TIDY_WITHIN_S {
-        if complaint(sim).is_none() {
-            break;
-        }
+        complaint(sim, peers)?;
         sim.run_for(SECOND);
     }
-    complaint(sim).map_or(Ok(()), Err)
+    complaint(sim, peers)
 }
 
 /// Most friends go, each in a way and at a time of their own, and a few come back, some after a reboot. Then one of them

@@ -290,11 +290,10 @@ impl Sim {
         Contact::new(self.id(peer), address::main(self.population.addresses(), peer))
     }
 
-    /// Those named by the invite that this peer came with, and by one that it would give now, each with its go-between.
-    pub fn acquaintances(&mut self, peer: PeerNo) -> Vec<(PeerNo, Option<PeerNo>)> {
+    /// Those named by the invite that this peer came with, and by one that it would give now.
+    pub fn acquaintances(&mut self, peer: PeerNo) -> Vec<PeerNo> {
         let invites = self.engine.with(peer, |host, context| [host.invite.clone(), host.make_invite(context)]);
-        let contacts = invites.into_iter().flatten().flat_map(|invite| invite.contacts);
-        contacts.map(|it| (self.number(it.id), it.via.map(|via| self.number(via.id)))).collect()
+        invites.into_iter().flatten().flat_map(|invite| invite.contacts).map(|it| self.number(it.id)).collect()
     }
 
     /// Whether it has ever been started with one.
