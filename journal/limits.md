@@ -61,7 +61,7 @@ These were judged by reasoning, not measured.
 
 ## What it still cannot do
 
-- In a world of nine peers or fewer nobody can take a seat over. If a cell there needs the vote of a peer at its brim, it
+- In a world of nine peers or fewer nobody can take a seat over. If a cell there needs the vote of a peer at its brim that has fallen behind, it
   waits until the limit is raised. `status` and `doctor` name the limit.
 - Entries that add to no chunk are never refused, so a peer that nobody can replace may reach the wall if its cells' states grow.
 - A folder that is over its limit at the start comes down only as its seats are taken over, and may first grow by 2 MB.

@@ -117,6 +117,16 @@ impl Message {
         if let Body::Append { entries, .. } = &self.body { entries } else { &[] }
     }
 
+    /// Those of its entries that an earlier coordinator failed to commit. The sender cannot give them up, and commits
+    /// nothing until a majority has them.
+    pub fn inherited(&self) -> impl Iterator<Item = &Entry> {
+        let committed = match &self.body {
+            Body::Append { after, committed, .. } => committed.0.saturating_sub(after.index.0),
+            _ => 0,
+        };
+        self.entries().iter().skip(committed as usize).filter(|entry| entry.epoch < self.epoch)
+    }
+
     /// Whether it belongs to an election, and so should never wait behind entries.
     pub fn is_urgent(&self) -> bool {
         !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::Removed { .. })

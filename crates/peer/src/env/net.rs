@@ -10,7 +10,7 @@ use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
 use super::{Backlog, Lineages, Providers};
-use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, Petition, SeatTalk};
+use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, OfferTalk, Petition, SeatTalk};
 use crate::sizes::CROWD;
 use crate::sizes::GROUP_SIZE;
 use crate::{ClientId, Effect, Note, Rare};
@@ -300,6 +300,8 @@ impl Net {
 fn class_of(message: &Message) -> Class {
     match message {
         Message::Group(_, message) if message.is_urgent() => Class::Vote,
+        // A voter's ballot must not overtake its word that it is full.
+        Message::Offer(_, OfferTalk::Room { .. }) => Class::Vote,
         // A peer that can bear nothing else can still play.
         Message::Petition(_, Petition::Act { .. } | Petition::Enter(_) | Petition::Stay) => Class::Vote,
         Message::Group(..) | Message::Petition(_, Petition::Word { .. }) => Class::Commit,

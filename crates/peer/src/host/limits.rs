@@ -5,6 +5,7 @@
 //! and at the *brim* it takes no more bulk: it ignores entries with *costly* actions, as if they were lost, and refuses such
 //! actions. They are the long ones, and those of any length that add to a chunk or make one. It tells its fellow voters
 //! beforehand how much room is left, and whichever coordinates refuses what a majority would not take.
+//! An entry may slip past that, and cannot be withdrawn. So one that outlasts its coordinator is taken even at the brim.
 //! Nothing that it has acknowledged is given up until the group has removed it.
 //!
 //! `journal/limits.md` says why. An uplink that stays nearly full counts as a limit, whether the owner set one or not.
@@ -13,6 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use game::Game;
+use group::Role;
 use protocol::Limit;
 use wire::{CellId, ChunkRef, Map, PeerId, Time};
 
@@ -126,15 +128,19 @@ impl Host {
             let more = wire::encoded_len(message) as u64 + env.chunks.room_to_pin(&image.checkpoint.chunks.to_vec());
             return more > BULK as u64 && self.is_brimful(&env.chunks, more);
         }
-        let more = message.entries().iter().map(|entry| cost_of_entry(env.game, entry)).sum::<u64>();
-        more > 0 && (is_outrun || self.is_brimful(&env.chunks, more / LOG_COPIES))
+        let cost = |entry| cost_of_entry(env.game, entry);
+        let more = message.entries().iter().map(cost).sum::<u64>();
+        let is_inherited = more == message.inherited().map(cost).sum::<u64>();
+        more > 0 && (is_outrun || !is_inherited && self.is_brimful(&env.chunks, more / LOG_COPIES))
     }
 
     /// If it is this peer that has none, somebody with more had better coordinate.
     pub(super) fn has_no_room_for_petition(&mut self, env: &mut Env, cell: CellId, petition: &Petition) -> bool {
         let Petition::Act { action, .. } = petition else { return false };
         let bytes = cost(env.game, action).div_ceil(LOG_COPIES) as u32;
-        let Some(replica) = self.replicas.get(&cell).filter(|it| bytes > 0 && it.keeper.is_some()) else {
+        // It takes actions from the moment of its election, before it has a keeper.
+        let Some(replica) = self.replicas.get(&cell).filter(|it| bytes > 0 && it.group.role() == Role::Coordinator)
+        else {
             return false;
         };
         let credits = self.allowance.credits.get_mut(&cell);

@@ -213,6 +213,68 @@ fn nor_for_those_of_a_newcomer_to_a_cell_that_slept_on_full_hosts() {
     }
 }
 
+fn fill(sim: &mut Sim, host: PeerNo) {
+    sim.limit(host, Limits { disk: Some(10_000), upload_kbit: None });
+}
+
+/// Only a pair that is always on has two voters.
+fn restart_always_on(sim: &mut Sim, host: PeerNo) {
+    sim.restart(host);
+    sim.tamper(host, |peer| peer.set_always_on());
+}
+
+/// The writer has room, and coordinates. All the others have none.
+fn full_hosts_beside_a_writer(peers: u32) -> (Sim, PeerNo, Vec<PeerNo>) {
+    let (mut sim, writer, full) = island(peers);
+    sim.peers().for_each(|host| sim.tamper(host, |peer| peer.set_always_on()));
+    sim.run_for(secs(10));
+    assert_eq!(sim.voters(CELL).len(), peers as usize);
+    assert_eq!(sim.coordinator(CELL), Some(writer));
+    full.iter().for_each(|&host| fill(&mut sim, host));
+    (sim, writer, full)
+}
+
+#[test]
+fn a_writing_that_was_under_way_when_room_ran_out_does_not_freeze_the_cell() {
+    for (peers, len, restarts) in [(2, 12, false), (2, 16_000, false), (2, 16_000, true), (5, 3_000, false)] {
+        let (mut sim, writer, full) = full_hosts_beside_a_writer(peers);
+        sim.send(writer, Action::Write { data: Data(vec![1; len].into()) });
+        sim.run_for(secs(1));
+        if restarts {
+            sim.peers().for_each(|host| sim.crash(host, DiskFate::Kept));
+            sim.peers().for_each(|host| restart_always_on(&mut sim, host));
+            full.iter().for_each(|&host| fill(&mut sim, host));
+        }
+        sim.peers().for_each(|player| sim.saves(player, Action::Say { text: "hello".into() }));
+        assert_eq!(sim.act(writer, Action::Write { data: Data(vec![2; len].into()) }), OVERLOADED);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_full_voter_is_given_no_writing_however_often_it_or_the_writer_restarts() {
+    for (len, both) in [(12, false), (16_000, false), (12, true), (16_000, true)] {
+        let (mut sim, writer, full) = full_hosts_beside_a_writer(2);
+        sim.run_for(secs(2));
+        for away in 5..9 {
+            sim.crash(full[0], DiskFate::Kept);
+            if both {
+                sim.crash(writer, DiskFate::Kept);
+                restart_always_on(&mut sim, writer);
+            }
+            sim.run_for(secs(away));
+            let writing = sim.send(writer, Action::Write { data: Data(vec![away as u8; len].into()) });
+            restart_always_on(&mut sim, full[0]);
+            fill(&mut sim, full[0]);
+            sim.gets_through(10, writer);
+            sim.run_for(secs(2));
+            assert_eq!(sim.voters(CELL).len(), 2);
+            assert!(!sim.outcome(writer, writing).is_some_and(is_saved), "{len} bytes were taken");
+        }
+        sim.assert_promises_kept();
+    }
+}
+
 #[test]
 fn long_writings_whose_turn_never_comes_are_refused_and_not_left_unknown() {
     let (mut sim, _, others) = island(9);
