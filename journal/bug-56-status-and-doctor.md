@@ -23,4 +23,4 @@ Another was that a hold ends when the cell answers. Swarm seed 92 caught `status
 
 **Cost.** Two more kinds of message, sent only while a cell has no coordinator. `doctor` takes two seconds when something waits, and up to ten on a peer that has just started. A peer that has been away asks for more friends than it may need.
 
-**What no peer can know.** Whether an absent friend has rebooted, and who was given a vote while it was away or cut off. It asks again once it has learned that.
+**What no peer can know.** Whether an absent friend has rebooted, and who was given a vote while it was away or cut off. It asks again once it has learned that. [No design can do better](unavoidable.md).

@@ -1,4 +1,4 @@
-# Two cases that no design can mend
+# Three cases that no design can mend
 
 In each, two pasts leave the running peers with exactly the same disks, memory and messages. The peers must do the same in both, and that is wrong in one.
 
@@ -27,3 +27,17 @@ new machine says to delete the original. The fork raises an alarm as soon as the
 
 `old_folders::the_original_of_a_moved_folder_saves_nothing_while_nobody_who_knows_better_is_in_reach` shows the fork, and is expected to fail.
 `a_lone_voter_that_is_known_to_be_a_copy_waits_while_nobody_is_in_reach` shows the wait where there is a trace.
+
+## Those whom `status` asks for may not suffice
+
+A is online, and B and C, who voted with it when it last heard, are not. `status` is to name friends whose coming starts play, and as few as will do.
+
+- In one past, B and C merely stopped. Either will do, or both if A has been away.
+- In another, their machines have rebooted since. One of them and A are then the bare majority of the first case, and both must come.
+- In a third, three strangers joined while A was away, and vote too. A, B and C are no majority of six, and A has never heard the name of anybody else who would make one.
+
+A machine that is off tells nobody, and nobody could write to A while it was away. To ask for every voter each time would cover the second past, but would tell four friends to wait for five
+more where one will do, and no list can cover the third. So A asks for those who suffice as far as anybody in reach knows, and asks again as soon as one comes who knows better.
+
+`stalls::those_who_are_asked_for_suffice_though_one_of_them_has_rebooted` and `…_though_the_votes_have_gone_to_strangers` show the wait, and are expected to fail.
+`they_do_suffice_once_a_peer_in_reach_knows_of_the_strangers_or_of_the_reboot` shows the second asking.

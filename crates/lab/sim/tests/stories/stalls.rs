@@ -2,11 +2,12 @@
 
 use api::{Cause, Waiting};
 use driftmoor_sim::{Sim, Verdict};
+use rules::Action;
 use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
 
 use crate::small_worlds::world_of;
-use crate::telling::{Telling, secs};
+use crate::telling::{Telling, is_saved, secs};
 
 const ANN: PeerNo = PeerNo(0);
 const BO: PeerNo = PeerNo(1);
@@ -101,4 +102,58 @@ fn a_pair_of_which_one_lost_its_log_reports_a_stall_from_either_side_until_it_is
     sim.peers().for_each(|peer| sim.gets_through(30, peer));
     sim.run_for(secs(10));
     sim.peers().for_each(|peer| assert_eq!(sim.status(peer).waiting, []));
+}
+
+/// Three more get votes while Ann is away. Then all crash, and Ann comes back.
+fn outgrown_in_anns_absence() -> Sim {
+    let mut sim = world_of(3);
+    sim.crash(ANN, DiskFate::Kept);
+    for _ in 0..3 {
+        let newcomer = sim.join(BO);
+        sim.gets_through(10, newcomer);
+    }
+    sim.run_for(secs(20));
+    sim.all_but(&[ANN]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.restart(ANN);
+    sim
+}
+
+/// Those who are asked for come. Says whether that was enough.
+fn advice_suffices(sim: &mut Sim, player: PeerNo) -> bool {
+    sim.run_for(secs(10));
+    let told = told(sim, player);
+    told.absent[..told.needed as usize].iter().for_each(|friend| sim.restart(sim.number(friend.peer)));
+    sim.run_for(secs(20));
+    let line = sim.send(player, Action::Say { text: "all here".into() });
+    sim.run_for(secs(5));
+    sim.outcome(player, line).is_some_and(is_saved)
+}
+
+/// She sees just what she would if nobody had joined. See `journal/unavoidable.md`.
+#[test]
+#[should_panic(expected = "known issue 56: those who were asked for have come, and the cell waits")]
+fn those_who_are_asked_for_suffice_though_the_votes_have_gone_to_strangers() {
+    let mut sim = outgrown_in_anns_absence();
+    assert!(advice_suffices(&mut sim, ANN), "known issue 56: those who were asked for have come, and the cell waits");
+}
+
+/// She sees just what she would if its machine had stayed up.
+#[test]
+#[should_panic(expected = "known issue 56: those who were asked for have come, and the cell waits")]
+fn those_who_are_asked_for_suffice_though_one_of_them_has_rebooted() {
+    let mut sim = world_of(3);
+    sim.all_but(&[ANN]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::UnsyncedLost));
+    assert!(advice_suffices(&mut sim, ANN), "known issue 56: those who were asked for have come, and the cell waits");
+}
+
+#[test]
+fn they_do_suffice_once_a_peer_in_reach_knows_of_the_strangers_or_of_the_reboot() {
+    let mut sim = outgrown_in_anns_absence();
+    sim.restart(BO);
+    assert!(advice_suffices(&mut sim, ANN));
+
+    let mut sim = world_of(3);
+    sim.all_but(&[ANN]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::UnsyncedLost));
+    sim.restart(BO);
+    assert!(advice_suffices(&mut sim, ANN));
 }
