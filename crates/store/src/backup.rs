@@ -168,9 +168,10 @@ impl Draft {
     pub fn create(path: &Path) -> Result<Self, Error> {
         let follow = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
         let path = &std::iter::successors(Some(path.to_owned()), follow).take(MAX_LINKS).last().unwrap_or_default();
-        if let Some(old) = files::if_found(File::open(path)).at(path)?
-            && read_at(&old, 0, MAGIC.len() as u64).ok().is_none_or(|magic| magic != MAGIC)
-            && old.metadata().at(path)?.len() > 0
+        let is_backup = |old: File| read_at(&old, 0, MAGIC.len() as u64).is_ok_and(|magic| magic == MAGIC);
+        // A device or a pipe has no length either, and to open one may be to wait for ever.
+        if let Some(old) = files::if_found(path.metadata()).at(path)?
+            && (!old.is_file() || old.len() > 0 && !files::if_found(File::open(path)).at(path)?.is_none_or(is_backup))
         {
             return Err(Error::WouldReplace(path.to_owned()));
         }
@@ -293,6 +294,17 @@ mod tests {
         draft.finish(rules::id(), World::new([1; 32], 2, 3), Vec::new()).unwrap();
         drop(rival);
         assert_eq!(paths.each_ref().map(|path| path.exists()), [false, false, true, true]);
+    }
+
+    /// A pipe stands for a device, which only root can make. Both have no length.
+    #[test]
+    #[cfg(unix)]
+    fn a_backup_replaces_no_device_or_pipe() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("pipe");
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        let _both_ends = File::options().read(true).write(true).open(&path).unwrap();
+        assert!(matches!(Draft::create(&path), Err(Error::WouldReplace(_))));
     }
 
     #[test]
