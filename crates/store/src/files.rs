@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+use os::Positioned;
 use serde::{Serialize, de::DeserializeOwned};
 use wire::DISK_VERSION;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,6 +18,8 @@ pub const DAMAGED: &str = "damaged";
 
 /// Far more than a profile takes, even with a long invite.
 const LONGEST_COPY: usize = 16 << 10;
+/// The most that a disk loses at one stroke.
+const SECTOR: usize = 4096;
 
 /// Writes a file without waiting for the disk.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<File> {
@@ -42,28 +45,53 @@ pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// Three checksummed copies of a value that no other peer could give back.
+/// A file for a value that no other peer could give back: its [`triplicate`] twice, too far apart to share a sector.
+pub fn redundant<T: Serialize>(value: &T) -> Vec<u8> {
+    let copies = triplicate(value);
+    [&copies[..], &[0; SECTOR], &copies].concat()
+}
+
+/// Three checksummed copies of a value.
 pub fn triplicate<T: Serialize>(value: &T) -> Vec<u8> {
     let mut copy = [&DISK_VERSION.to_le_bytes(), &wire::encode(value)[..]].concat();
     copy.extend(xxh3_64(&copy).to_le_bytes());
     copy.repeat(3)
 }
 
-/// Reads what [`triplicate`] wrote: any sound copy, or else what most copies say of each bit.
-pub fn read_triplicate<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
-    let Some(bytes) = if_found(fs::read(path)).at(path)? else { return Ok(None) };
+/// A file's contents, with zeros for any sector that cannot be read, and the error that one gave.
+fn read_sectors(file: &File) -> io::Result<(Vec<u8>, Option<io::Error>)> {
+    let (mut bytes, mut failure) = (vec![0; file.metadata()?.len() as usize], None);
+    for (sector, offset) in bytes.chunks_mut(SECTOR).zip((0..).step_by(SECTOR)) {
+        failure = file.read_exact_at(sector, offset).err().or(failure);
+    }
+    Ok((bytes, failure))
+}
+
+/// Any sound copy in a [`triplicate`], or else what most copies say of each bit. It comes without its checksum.
+fn sound_copy(bytes: &[u8]) -> Option<Vec<u8>> {
     let (a, rest) = bytes.split_at(bytes.len() / 3);
     let (b, c) = rest.split_at(a.len());
     let vote: Vec<u8> = a.iter().zip(b).zip(c).map(|((a, b), c)| a & b | a & c | b & c).collect();
     // In a file that has been cut short or added to, the copies are no longer its thirds.
     let of_length = |len: usize| bytes.chunks_exact(len).take(3).chain(bytes.rchunks_exact(len).take(3));
     let of_any_length = (1..=bytes.len().min(LONGEST_COPY)).flat_map(of_length);
-    let sound = [a, b, c, &vote].into_iter().chain(of_any_length).find_map(|copy| {
+    [a, b, c, &vote].into_iter().chain(of_any_length).find_map(|copy| {
         let (copy, checksum) = copy.split_last_chunk()?;
-        copy.split_first_chunk().filter(|_| xxh3_64(copy) == u64::from_le_bytes(*checksum))
-    });
+        (xxh3_64(copy) == u64::from_le_bytes(*checksum)).then(|| copy.to_vec())
+    })
+}
+
+/// Reads what [`redundant`] wrote, or a bare [`triplicate`].
+pub fn read_triplicate<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
+    let Some(file) = if_found(File::open(path)).at(path)? else { return Ok(None) };
+    let (bytes, failure) = read_sectors(&file).at(path)?;
+    let half = bytes.len().saturating_sub(SECTOR) / 2;
+    let sound = [&bytes[..half], &bytes[bytes.len() - half..], &bytes].into_iter().find_map(sound_copy);
+    if let (None, Some(failure)) = (&sound, failure) {
+        return Err(failure).at(path);
+    }
     let damaged = || Error::Damaged(path.to_owned());
-    let (version, body) = sound.ok_or_else(damaged)?;
+    let (version, body) = sound.as_deref().and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
     match u16::from_le_bytes(*version) {
         DISK_VERSION => wire::decode(body).map(Some).map_err(|_| damaged()),
         version => Err(Error::OtherVersion { path: path.to_owned(), version }),

@@ -78,19 +78,19 @@ impl Folder {
     }
 
     pub fn save_identity(&self, identity: &Identity) -> Result<(), Error> {
-        self.save(KEY_FILE, &files::triplicate(&identity.secret()))?;
+        self.save(KEY_FILE, &files::redundant(&identity.secret()))?;
         // The folder may be new, and a key is only as durable as the folder's own name.
         self.path.parent().map_or(Ok(()), |parent| os::sync_dir(parent).at(parent))
     }
 
     pub fn save_profile(&self, profile: &Profile) -> Result<(), Error> {
-        self.save(PROFILE_FILE, &files::triplicate(profile))
+        self.save(PROFILE_FILE, &files::redundant(profile))
     }
 
     /// Begins to found a world, in a folder that holds none. It holds none until [`finish_founding`], so whatever is
     /// written meanwhile is thrown away by the next try.
     pub fn begin_founding(&self, profile: &Profile) -> Result<(), Error> {
-        self.save(FOUNDING_FILE, &files::triplicate(profile))
+        self.save(FOUNDING_FILE, &files::redundant(profile))
     }
 
     /// Removes the log of a founding that was never finished. Nothing in it has been acknowledged.
@@ -135,6 +135,29 @@ pub fn read_profile(folder: &Path, rules: RulesId) -> Result<Option<Profile>, Er
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_key_and_the_profile_survive_the_loss_of_any_sector() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, identity) = (Folder::lock(dir.path()).unwrap(), Identity::from_secret([3; 32]));
+        let (world, addr) = (World::new([1; 32], 2, 3), SocketAddr::from(([127, 0, 0, 1], 1)));
+        for name in ["Ada".into(), "a".repeat(1500)] {
+            let (rules, discovery) = (rules::id(), Discovery::default());
+            let profile =
+                Profile { rules, world, invite: None, name, listen: addr, advertise: None, discovery, http: addr };
+            for (sector, filler) in (0..4).flat_map(|sector| [(sector, 0), (sector, 0xA5)]) {
+                folder.save_identity(&identity).unwrap();
+                folder.save_profile(&profile).unwrap();
+                for path in [KEY_FILE, PROFILE_FILE].map(|name| dir.path().join(name)) {
+                    let mut bytes = fs::read(&path).unwrap();
+                    bytes.chunks_mut(4096).skip(sector).take(1).for_each(|lost| lost.fill(filler));
+                    fs::write(path, bytes).unwrap();
+                }
+                assert_eq!(read_identity(dir.path()).unwrap().unwrap().id(), identity.id());
+                assert_eq!(read_profile(dir.path(), rules).unwrap().as_ref(), Some(&profile));
+            }
+        }
+    }
 
     #[test]
     fn a_folder_has_one_user_at_a_time_and_a_private_key() {

@@ -2,9 +2,10 @@
 //!
 //! | file | holds | if it is damaged |
 //! | --- | --- | --- |
-//! | `key` | the private key | mended from its own three copies |
+//! | `key` | the private key | mended from its own copies, which lie in more than one sector |
 //! | `profile` | the world, the invite, the name and the addresses | the same |
 //! | `profile.founding` | the profile, until a new world has cells; the folder holds no world meanwhile | |
+//! | `invite.new` | an invite that has yet to admit this peer, or be refused | ignored |
 //! | `log` | every record ([`Log`]) | set aside as `log.damaged`, whose chunks stay; the peer starts with no replicas |
 //! | `damaged/` | any damaged log that was set aside before that one | |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |

@@ -21,7 +21,7 @@ impl Seed<'_> {
     pub fn write(self, folder: &Path) -> Result<(), Error> {
         Chunks::of(folder).create_dir().at(folder)?;
         let contents =
-            [(KEY_FILE, files::triplicate(&self.identity.secret())), (PROFILE_FILE, files::triplicate(self.profile))];
+            [(KEY_FILE, files::redundant(&self.identity.secret())), (PROFILE_FILE, files::redundant(self.profile))];
         for (name, bytes) in contents {
             files::write(&folder.join(name), &bytes).at(folder)?;
         }
