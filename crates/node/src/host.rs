@@ -2,10 +2,10 @@
 //!
 //! All that can be refused is checked before the folder is given a world, so a start that is refused leaves no world behind.
 
-use std::convert::Infallible;
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -13,9 +13,7 @@ use client::{Address, URL_FILE};
 use peer::{Boot, Input, Origin, Peer};
 use store::{CounterFile, Disk, Folder, Marks, Outside, Profile};
 use tokio::sync::{mpsc, oneshot, watch};
-use wire::{
-    Admission, Branch, Contact, Hash, Identity, Invite, Lineage, Map, PeerId, Planted, ProviderTable, RulesId, World,
-};
+use wire::{Admission, Contact, Hash, Identity, Invite, Map, PeerId, Planted, ProviderTable, RulesId, World};
 
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
@@ -23,6 +21,7 @@ use crate::clock::Clock;
 use crate::event_loop::{self, EventLoop};
 use crate::founder::WayIn;
 use crate::mail::{self, Mail};
+use crate::new_invite::{self, NewInvite};
 use crate::options::{Advertised, Options, Switch};
 use crate::port_mapping::MapPort;
 use crate::sockets::{self, Udp};
@@ -57,12 +56,16 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     }
     // A folder of another release is refused before even a lock is made in it.
     store::read_profile(dir, rules)?;
-    let folder = Folder::lock(dir)?;
+    let folder = Arc::new(Folder::lock(dir)?);
     folder.clear_unfinished_founding()?;
     let (remembered, identity) = (store::read_profile(dir, rules)?, store::read_identity(dir)?);
     if identity.is_none() && remembered.is_some() {
         bail!("{} has lost its key. Restore it from a backup, or join afresh in another folder", dir.display());
     }
+    let start = match start {
+        Start::Run => new_invite::unanswered(dir).map_or(Start::Run, |invite| Start::Join(Box::new(invite))),
+        start => start,
+    };
     let (mut profile, origin) = choose_world(rules, dir, &start, remembered)?;
 
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
@@ -150,18 +153,10 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         planted: Planted::default(),
     };
     let mut peer = Peer::boot(clock.at(now), boot).context("use the release that wrote this folder")?;
-    // What the profile becomes if this peer applies with the new invite.
-    let mut readmitted = None;
-    if let Some(invite) = new_invite.filter(|new| profile.invite.as_ref().is_none_or(|old| old.code != new.code)) {
-        let is_member = peer.admission() == protocol::Admission::Admitted;
-        is_member.then(|| peer.keep_in_reserve(&invite, &profile.name));
-        let with_it = Profile { invite: Some(invite), ..profile.clone() };
-        if is_member {
-            readmitted = Some((peer.lineage().and_then(Lineage::branch), with_it));
-        } else {
-            once_there_is_room(|| folder.save_profile(&with_it))?;
-        }
-    }
+    let new_invite = match &new_invite {
+        Some(invite) => once_there_is_room(|| NewInvite::take(&folder, &profile, invite, &mut peer))?,
+        None => None,
+    };
     peer.keep_chunks(&contents.kept);
     peer.set_host_name(profile.discovery.host_name.clone());
     providers.inspect(|table| peer.set_providers(table));
@@ -185,17 +180,15 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), mail.clone());
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, max_upload_kbit, &mail);
-    let noting = save_once_readmitted(&folder, readmitted, mail.clone());
     tokio::spawn(async move {
         // Whoever gets an answer may take it that the folder holds a world.
         let _ = has_world.wait_for(|has_world| *has_world).await;
         http::serve(app, listener, address, mail).await
     });
-    let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log };
+    let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log, new_invite };
     let ended = tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),
-        Some(never) = noting => match never {},
     };
     // The disk's threads may still be writing, so the folder stays locked until the process is gone.
     std::mem::forget(folder);
@@ -349,23 +342,6 @@ async fn tell_of_admission(mail: mpsc::Sender<Mail>) -> Option<()> {
             _ if std::mem::replace(&mut told, admission) == admission => {}
             protocol::Admission::Admitted | protocol::Admission::Applying { .. } => tracing::info!("{admission}"),
             _ => tracing::error!("{admission}"),
-        }
-    }
-}
-
-/// A peer that loses its log applies with the invite in its profile, so that must be the one that it last came by.
-async fn save_once_readmitted(
-    folder: &Folder,
-    readmitted: Option<(Option<Branch>, Profile)>,
-    mail: mpsc::Sender<Mail>,
-) -> Option<Infallible> {
-    let (before, profile) = readmitted?;
-    loop {
-        tokio::time::sleep(ADMISSION_GLANCE).await;
-        let (asker, branch) = oneshot::channel();
-        mail.send(Mail::Branch(asker)).await.ok()?;
-        if branch.await.ok()? != before && folder.save_profile(&profile).is_ok() {
-            return None;
         }
     }
 }

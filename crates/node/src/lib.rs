@@ -23,6 +23,7 @@ mod http;
 mod launcher;
 mod logging;
 mod mail;
+mod new_invite;
 mod options;
 mod port_mapping;
 mod providers;

@@ -22,8 +22,6 @@ pub enum Mail {
     Counters(oneshot::Sender<peer::Usage>),
     Outlook(oneshot::Sender<peer::Outlook>),
     Admission(oneshot::Sender<protocol::Admission>),
-    /// The invite by which this peer was admitted.
-    Branch(oneshot::Sender<Option<wire::Branch>>),
     Reach(oneshot::Sender<(Reach, SocketAddr)>),
 }
 

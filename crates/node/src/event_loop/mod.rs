@@ -19,6 +19,7 @@ use wire::{Blob, Map};
 use crate::clock::Clock;
 use crate::logging::LogFormat;
 use crate::mail::{MAX_TURN, Mail, Outbox};
+use crate::new_invite::NewInvite;
 use crate::sockets::Udp;
 use crate::waiting::Waiting;
 
@@ -34,6 +35,7 @@ pub struct EventLoop {
     pub disk: Disk,
     pub clients: Map<ClientId, Outbox>,
     pub log: LogFormat,
+    pub new_invite: Option<NewInvite>,
 }
 
 impl EventLoop {
@@ -63,6 +65,7 @@ impl EventLoop {
         mail.drain(..).for_each(|mail| self.open(now, mail));
         self.peer.flush(self.clock.at(now), effects);
         let exit = effects.iter().any(|effect| matches!(effect, Effect::Exit));
+        self.new_invite.take_if(|invite| invite.settle(&self.peer));
         self.carry_out(effects);
         let now = self.clock.now();
         (!exit).then(|| if flooded { Duration::ZERO } else { NAP.min(self.peer.next_wake() - self.clock.at(now)) })
@@ -91,9 +94,6 @@ impl EventLoop {
             }
             Mail::Outlook(asker) => return asker.send(self.peer.outlook()).unwrap_or(()),
             Mail::Admission(asker) => return asker.send(self.peer.admission()).unwrap_or(()),
-            Mail::Branch(asker) => {
-                return asker.send(self.peer.lineage().and_then(wire::Lineage::branch)).unwrap_or(());
-            }
             Mail::Reach(asker) => return asker.send(self.peer.reach()).unwrap_or(()),
             Mail::Counters(asker) => return asker.send(self.peer.usage()).unwrap_or(()),
         };

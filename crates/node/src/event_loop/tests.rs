@@ -59,7 +59,7 @@ impl Machine {
         };
         let peer = Peer::boot(clock.at(now), boot).unwrap();
         let (clients, log) = (Map::default(), LogFormat::default());
-        let event_loop = EventLoop { peer, clock, udp, disk, clients, log };
+        let event_loop = EventLoop { peer, clock, udp, disk, clients, log, new_invite: None };
         Self { event_loop, mailbox, replies, is_current: false, _folder: (folder, dir) }
     }
 

@@ -160,6 +160,55 @@ async fn a_new_invite_admits_a_player_who_has_yet_to_hear_of_its_expulsion() {
     eventually("the folder to keep that invite", async || kept().filter(|invite| invite.code == code)).await;
 }
 
+/// Says how the peer's application ends.
+async fn verdict_on(world: &World, peer: usize) -> Admission {
+    let admission = async || Some(world.client(peer).status().await.ok()?.admission);
+    eventually("a verdict", async || admission().await.filter(|it| !matches!(it, Admission::Applying { .. }))).await
+}
+
+#[tokio::test]
+async fn a_player_who_is_invited_anew_stays_in_though_it_is_killed_at_once_and_loses_its_log() {
+    let mut world = World::of(2).await;
+    world.stop(1, Signal::TERM).await;
+    assert_eq!(world.cli(0, &["expel", "P1", "--yes"]).await.code, 0);
+    let pardon = invite(&world, 0, &[]).await;
+    world.start(1, &["join", &pardon]);
+    save(world.client(1), Action::Say { text: "sorry".into() }).await;
+    world.stop(1, Signal::KILL).await;
+    std::fs::remove_file(world.folder(1).join(store::LOG_FILE)).unwrap();
+    world.start(1, &["run"]);
+    assert_eq!(verdict_on(&world, 1).await, Admission::Admitted);
+}
+
+#[tokio::test]
+async fn a_withdrawn_invite_does_not_replace_the_good_one_of_a_folder_that_has_lost_its_log() {
+    let mut world = World::of(2).await;
+    world.stop(1, Signal::TERM).await;
+    let regretted = invite(&world, 0, &[]).await;
+    assert_eq!(world.cli(0, &["withdraw", &regretted]).await.code, 0);
+    std::fs::remove_file(world.folder(1).join(store::LOG_FILE)).unwrap();
+    world.start(1, &["join", &regretted]);
+    assert_eq!(verdict_on(&world, 1).await, Admission::Rejected { why: Rejection::Withdrawn });
+    world.stop(1, Signal::KILL).await;
+    world.start(1, &["run"]);
+    assert_eq!(verdict_on(&world, 1).await, Admission::Admitted);
+}
+
+#[tokio::test]
+async fn a_new_invite_that_has_had_no_answer_is_tried_again_after_a_restart() {
+    let mut world = World::of(2).await;
+    world.stop(1, Signal::TERM).await;
+    assert_eq!(world.cli(0, &["expel", "P1", "--yes"]).await.code, 0);
+    let pardon = invite(&world, 0, &[]).await;
+    world.stop(0, Signal::TERM).await;
+    std::fs::remove_file(world.folder(1).join(store::LOG_FILE)).unwrap();
+    world.start(1, &["join", &pardon]);
+    eventually("it runs", async || world.client(1).status().await.ok()).await;
+    world.stop(1, Signal::KILL).await;
+    [0, 1].into_iter().for_each(|peer| world.start(peer, &["run"]));
+    assert_eq!(verdict_on(&world, 1).await, Admission::Admitted);
+}
+
 /// Returns the peer that has the key in a new folder.
 async fn move_key(world: &mut World, peer: usize, to: usize, invite: &str) -> usize {
     world.stop(peer, Signal::TERM).await;

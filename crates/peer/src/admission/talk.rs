@@ -97,6 +97,11 @@ impl Peer {
         self.player.on_admission(self.env.net.now, admission);
     }
 
+    /// Whether it still asks to be admitted, though it may have gone ahead with a long invite.
+    pub fn is_applying(&self) -> bool {
+        self.applicant.is_some()
+    }
+
     pub fn admission(&self) -> Admission {
         let lineages = &self.env.net.lineages;
         match (&self.applicant, lineages.own.as_ref().map(|own| lineages.expulsions.expeller(own))) {
