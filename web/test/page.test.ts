@@ -168,6 +168,22 @@ test("on a phone nothing covers anything else, and every window fits", async () 
   }
 });
 
+test("the mailbox is marked stale, and says why while it cannot be read", async () => {
+  const mark = (hasText: string) => page.locator(".window.friends [role=status]", { hasText });
+  await button(page, "Friends").click();
+  await mark("Stale").waitFor();
+  peer.afar.set(null, { stale: "out_of_touch" });
+  // The first look is still waiting for its answer, and is sent again on a new connection.
+  peer.hangUp();
+  await mark("newest letters may be missing").waitFor();
+  peer.afar.set(null, { stale: "no_majority" });
+  await mark("are away").waitFor();
+  peer.afar.set(null, "no host has as much");
+  await mark("no host has as much").waitFor();
+  peer.afar.set(null, { stale: "out_of_touch" });
+  await mark("newest letters may be missing").waitFor();
+});
+
 test("keys walk, and with Shift they cross", async () => {
   await page.keyboard.down("d");
   await expect.poll(() => peer.actions[0]?.action).toEqual({ walk: { to: { x: 142, y: 128 } } });

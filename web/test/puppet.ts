@@ -40,8 +40,8 @@ export class Puppet {
   private readonly sockets: WebSocketServer;
   private readonly proven = new WeakSet<object>();
 
-  /** What is seen from afar, by cell. Under null is the mailbox. */
-  readonly afar = new Map<number | null, Partial<Scene>>();
+  /** What is seen from afar, by cell, or the words of an error. Under null is the mailbox. */
+  readonly afar = new Map<number | null, Partial<Scene> | string>();
 
   private constructor(
     private readonly server: Server,
@@ -79,6 +79,7 @@ export class Puppet {
           return this.say({ ...request, status: { alarms: this.alarms, waiting: this.waiting } as Status });
         if (request.type === "peek") {
           const seen = this.afar.get(request.cell);
+          if (typeof seen === "string") return this.say({ type: "error", tag: request.tag, message: seen });
           return seen && this.say({ type: "peek", tag: request.tag, scene: { ...this.scene, ...seen } });
         }
         this.requests.push(request);

@@ -1,7 +1,8 @@
 /** The player's friends and their letters. The mailbox is in the world; only what has been read is kept in the browser. */
 
-import { type CellId, drawNonce, type Letter, type PeerId, type PenFriend } from "@driftmoor/client";
+import { type CellId, drawNonce, type Letter, type PeerId, type PenFriend, stalenesses } from "@driftmoor/client";
 import type { Game } from "./game";
+import { sentence } from "./names";
 
 const [CHECK_EVERY_MS, WHILE_OPEN_MS] = [12_000, 2000];
 
@@ -9,6 +10,8 @@ export const homeOf = ({ received }: PenFriend): CellId | null => received.at(-1
 
 export class Mail {
   friends: PenFriend[] = [];
+  /** Why `friends` may be out of date. A mailbox is seen from afar, so there always is a reason. */
+  staleness = "Your mailbox has not answered yet.";
   private checked = -Infinity;
   private busy = false;
   /** The home that each friend was last sent a card about, so that one which fails is not sent for ever. */
@@ -50,8 +53,15 @@ export class Mail {
     const every = game.panel?.name === "friends" || game.panel?.name === "map" ? WHILE_OPEN_MS : CHECK_EVERY_MS;
     if (this.busy || !game.client.connected || performance.now() - this.checked < every) return;
     [this.busy, this.checked] = [true, performance.now()];
-    this.friends = (await game.client.peek().catch(() => this)).friends;
+    try {
+      const { friends, stale } = await game.client.peek();
+      this.friends = friends;
+      this.staleness = stale === "no_majority" ? sentence(stalenesses[stale]) : "The newest letters may be missing.";
+    } catch (error) {
+      this.staleness = `This page keeps trying to read your mailbox: ${(error as Error).message}`;
+    }
     this.busy = false;
+    game.changed();
     // Those to whom the player has written learn where the player lives now.
     const { home } = game.scene.satchel;
     for (const friend of this.friends) {

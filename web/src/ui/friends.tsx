@@ -49,6 +49,9 @@ export function Friends({ game }: Props) {
           Befriend somebody whom you meet. Their home then shows on your map, and you can write to each other.
         </p>
       )}
+      <small role="status">
+        <b>Stale.</b> {game.mail.staleness}
+      </small>
     </Window>
   );
 }
