@@ -13,6 +13,10 @@ partition gives up nothing. The chunk stays pinned, is asked for again every hal
 leave out what it lacks was considered, and not built: it is often online alone, so it cannot tell a chunk that nobody has from one that eight absent voters have. The custodian would
 have to collect that from the promises.
 
+That was then tried: each promise names what its voter lacks, and a chunk is left out once *every* voter has named it. Its story still ended frozen, for a reason that was not traced, and it was
+dropped. It would also have taken nine voters, not six. Six cannot show that the other three lack the chunk, and one of those erases its replica when it meets the successor. To go on after six, a
+superseded voter would have to keep its chunks until the successor says that it has them.
+
 **Test.** `chunks::a_cell_with_chunks_that_nobody_has_is_replicated_without_them_and_raises_an_alarm`.
 
 **Cost.** A new value of `trouble`. If the only holder is offline, the group may replace it, and gets the chunk only if that peer returns while it still has it.

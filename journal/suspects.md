@@ -21,3 +21,8 @@ after 7 to 47 s, mostly some 36. That fits the 30 s after which an orphan looks 
 ## One visit in 527 was kept waiting among thirty friends
 
 The same command and seed now has none. The old one was never traced, and every change since gives the run another course, so this is weak evidence.
+
+## A player stayed out of play beside a frozen cell, and was not excused
+
+Seed 2000000057 failed so once, on a tree between two commits, and passes on those. No promise was broken. The player's home pointed to a running cell that had no trace of the avatar, and the cell that it had
+left was frozen and excused. By reading, the avatar was still among that cell's outbound: a new coordinator tells the home of a trail before it is delivered, and the swarm's waiver follows only trails. That was not confirmed.
