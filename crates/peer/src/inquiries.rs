@@ -5,7 +5,7 @@ mod changes;
 use std::time::Duration;
 
 use protocol::{Audit, Reply, Scene, Staleness, Tag};
-use wire::{Blob, CellId, Data, Hash, Time};
+use wire::{Blob, CellId, Data, Epoch, Hash, PeerId, Time};
 
 use self::changes::Changes;
 use crate::ClientId;
@@ -23,6 +23,8 @@ const ASK_AGAIN_FOR_A_COPY: Duration = Duration::from_secs(3);
 /// How long friends have to say what has changed. A later answer counts the next time.
 const CHANGES_WITHIN: Duration = Duration::from_secs(1);
 const DEADLINE: Duration = Duration::from_secs(12);
+/// For this long only the coordinator's word on the player's own mailbox will do.
+const FIRST_HAND: Duration = Duration::from_secs(2);
 const MAX_OPEN: usize = 256;
 
 #[derive(Default)]
@@ -43,8 +45,17 @@ struct Inquiry {
     tries: usize,
     /// Glimpses that were older than what has been shown.
     behind: usize,
+    /// The coordinator, as a follower that was asked for the mailbox has named it.
+    named: Option<PeerId>,
     next: Time,
     deadline: Time,
+}
+
+impl Inquiry {
+    /// A follower hears of a commit only with the next entry, and so may lack a letter that was confirmed.
+    fn wants_first_hand(&self, net: &Net) -> bool {
+        self.cell == tree::home_of(&net.world, net.me.id) && net.now + DEADLINE < self.deadline + FIRST_HAND
+    }
 }
 
 #[derive(PartialEq)]
@@ -78,7 +89,18 @@ impl Inquiries {
         }
         self.serial = self.serial.wrapping_add(1);
         let (serial, next, deadline) = (self.serial, net.now, net.now + DEADLINE);
-        self.open.push(Inquiry { client, tag, cell, subject, serial, tries: 0, behind: 0, next, deadline });
+        self.open.push(Inquiry {
+            client,
+            tag,
+            cell,
+            subject,
+            serial,
+            tries: 0,
+            behind: 0,
+            named: None,
+            next,
+            deadline,
+        });
         self.wake = Some(net.now);
     }
 
@@ -88,9 +110,9 @@ impl Inquiries {
         }
     }
 
-    pub fn on_audit(&mut self, net: &mut Net, player: &mut Player, serial: Tag, audit: Box<Audit>) {
+    pub fn on_audit(&mut self, net: &mut Net, player: &mut Player, serial: Tag, epoch: Epoch, audit: Box<Audit>) {
         if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
-            player.on_audit(audit.cell, audit.version);
+            player.on_audit(audit.cell, epoch, audit.version);
             net.reply(client, Reply::Audit { tag, audit });
         }
     }
@@ -111,6 +133,7 @@ impl Inquiries {
         &mut self,
         net: &mut Net,
         player: &mut Player,
+        from: PeerId,
         serial: Tag,
         proposals: u64,
         mut scene: Box<Scene>,
@@ -118,6 +141,12 @@ impl Inquiries {
         let is_answered = |it: &Inquiry| it.subject == Subject::Glimpse && (it.serial, it.cell) == (serial, scene.cell);
         let Some(at) = self.open.iter().position(is_answered) else { return };
         let inquiry = &mut self.open[at];
+        if let Some(named) = scene.coordinator.filter(|&it| it != from && inquiry.wants_first_hand(net)) {
+            if inquiry.named.replace(named).is_none() {
+                (inquiry.next, self.wake) = (net.now, Some(net.now));
+            }
+            return;
+        }
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene) {
             self.open.remove(at);
@@ -180,10 +209,10 @@ impl Inquiries {
                 // Each asker keeps to a voter of its own, so that a cell at which a whole world looks has nine uplinks.
                 Subject::Glimpse if !unknown => {
                     let turn = usize::from(env.net.me.id.0[0]) + inquiry.tries;
-                    // A follower hears of a commit only with the next entry, and so may lack a letter that was confirmed.
-                    let is_mailbox = inquiry.cell == tree::home_of(&env.net.world, env.net.me.id);
-                    let wants_latest = is_mailbox && inquiry.tries < 2 || inquiry.behind > 0 && inquiry.tries % 3 == 1;
-                    let ahead = env.routes.coordinator(inquiry.cell).filter(|_| wants_latest);
+                    let wants_latest =
+                        inquiry.wants_first_hand(&env.net) || inquiry.behind > 0 && inquiry.tries % 3 == 1;
+                    let named = voters.iter().copied().find(|voter| Some(voter.id) == inquiry.named);
+                    let ahead = named.or(env.routes.coordinator(inquiry.cell)).filter(|_| wants_latest);
                     let voter = ahead.unwrap_or(voters[turn % voters.len()]);
                     env.net.send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial)));
                 }
@@ -212,7 +241,9 @@ impl Inquiries {
                 // A late copy says nothing against the coordinator.
                 Subject::Copy(_) => env.routes.search(&mut env.net, inquiry.cell),
                 // Looking at a cell is no reason for it to be born, and one that was not found is sought only once.
-                Subject::Glimpse if inquiry.tries == 0 => env.routes.search(&mut env.net, inquiry.cell),
+                Subject::Glimpse if inquiry.tries == 0 || inquiry.named.is_some() => {
+                    env.routes.search(&mut env.net, inquiry.cell)
+                }
                 Subject::Glimpse => env.routes.warm(&mut env.net, inquiry.cell),
                 _ => env.doubt(inquiry.cell),
             }

@@ -443,7 +443,7 @@ pub(crate) enum Answer {
         crossings: u64,
         scene: Box<protocol::Scene>,
     },
-    Audit(Tag, Box<protocol::Audit>),
+    Audit(Tag, Epoch, Box<protocol::Audit>),
     /// To a newcomer, from its inviter: I am in this cell.
     Beside(Hint),
     /// What you have seen of this cell is not in my history of it.

@@ -619,15 +619,15 @@ impl Peer {
             Message::Petition(cell, petition) => host.on_petition(env, from, cell, petition),
             Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),
             Message::Offer(cell, offer) => host.on_offer(env, from, cell, offer),
-            Message::Answer(cell, Answer::Audit(serial, audit)) if audit.cell == cell => {
-                self.inquiries.on_audit(&mut env.net, &mut self.player, serial, audit)
+            Message::Answer(cell, Answer::Audit(serial, epoch, audit)) if audit.cell == cell => {
+                self.inquiries.on_audit(&mut env.net, &mut self.player, serial, epoch, audit)
             }
             Message::Answer(cell, Answer::Snapshot(serial, snapshot)) if snapshot.cell == cell => {
                 self.inquiries.on_snapshot(&mut env.net, serial, &snapshot)
             }
             Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
             Message::Answer(cell, Answer::Afar(serial, proposals, scene)) if scene.cell == cell => {
-                self.inquiries.on_glimpse(&mut env.net, &mut self.player, serial, proposals, scene)
+                self.inquiries.on_glimpse(&mut env.net, &mut self.player, from.id, serial, proposals, scene)
             }
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)

@@ -3,7 +3,7 @@
 //! It goes to the addressee's home cell, which exists from their first login on and which anybody can work out from their
 //! key. The sender needs no avatar there, so the platform keeps no record of it, and the game must take repeats in its stride.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use game::Breach;
 use serde::{Deserialize, Serialize};
@@ -35,17 +35,58 @@ impl Mail {
 
 /// What became of the latest mail, so that a request is applied once however many copies of it come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Postmarks(VecDeque<([u8; 8], Option<Breach>)>);
+pub(super) struct Postmarks(Vec<Postmark>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Postmark {
+    /// The start of its key.
+    sender: [u8; 4],
+    request: [u8; 8],
+    breach: Option<Breach>,
+}
 
 impl Postmarks {
     pub fn once(&mut self, sender: PlayerId, mail: &Mail, apply: impl FnOnce() -> Option<Breach>) -> Option<Breach> {
-        let mark = Hash::of(&encode(&(sender, mail.to, &mail.action, mail.nonce))).short().to_le_bytes();
-        if let Some((_, breach)) = self.0.iter().find(|(known, _)| *known == mark) {
-            return *breach;
+        let request = Hash::of(&encode(&(sender, mail.to, &mail.action, mail.nonce))).short().to_le_bytes();
+        if let Some(known) = self.0.iter().find(|known| known.request == request) {
+            return known.breach;
         }
         let breach = apply();
-        self.0.drain(..(self.0.len() + 1).saturating_sub(POSTMARKS));
-        self.0.push_back((mark, breach));
+        self.0.push(Postmark { sender: sender.0.as_chunks().0[0], request, breach });
+        if self.0.len() > POSTMARKS {
+            self.forget_one();
+        }
         breach
+    }
+
+    /// The oldest of whoever has most, so that a flood pushes out only its own.
+    fn forget_one(&mut self) {
+        let mut counts = BTreeMap::<_, usize>::new();
+        self.0.iter().for_each(|mark| *counts.entry(mark.sender).or_default() += 1);
+        let most = counts.values().max();
+        let oldest = self.0.iter().position(|mark| counts.get(&mark.sender) == most);
+        self.0.remove(oldest.unwrap_or(0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_mail_does_not_make_a_cell_forget_anybody_elses() {
+        let (world, [reader, flooder]) = (World::new([1; 32], 1, 1), [1, 2].map(|it| Identity::from_secret([it; 32])));
+        let mut postmarks = Postmarks::default();
+        let mut is_applied = |sender: &Identity, nonce| {
+            let (mail, mut is_applied) = (Mail::signed(sender, &world, reader.id(), Bytes::new(), nonce), false);
+            postmarks.once(sender.id(), &mail, || {
+                is_applied = true;
+                None
+            });
+            is_applied
+        };
+        assert!(is_applied(&reader, 0));
+        assert!((0..2 * POSTMARKS as u64).all(|nonce| is_applied(&flooder, nonce)));
+        assert!(!is_applied(&reader, 0));
     }
 }

@@ -460,9 +460,11 @@ impl Coordinator {
         let ripe = self.questions.extract_if(.., |(.., it)| matches!(*it, Awaited::Entry(index) if index <= applied));
         for (asker, question, _) in ripe.collect::<Vec<_>>() {
             match question {
-                Question::Audit(tag) => {
-                    desk.env.net.answer(&asker, self.cell, Answer::Audit(tag, Box::new(desk.state.audit())))
-                }
+                Question::Audit(tag) => desk.env.net.answer(
+                    &asker,
+                    self.cell,
+                    Answer::Audit(tag, desk.group.epoch(), Box::new(desk.state.audit())),
+                ),
                 Question::Snapshot(tag) => {
                     if let Some(snapshot) = Snapshot::of(self.cell, desk.group) {
                         desk.env.net.answer(&asker, self.cell, Answer::Snapshot(tag, Box::new(snapshot)))

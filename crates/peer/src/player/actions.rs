@@ -49,6 +49,8 @@ pub(super) struct Actions {
     failing: Option<(Time, Time)>,
     /// The cell that a client has been told that it has left, until the player has followed.
     told_left: Option<CellId>,
+    /// Requests whose ids cannot be judged yet. Their refusals wait, or a client that tried again would use up its ids.
+    early: Vec<(ClientId, ActionId, Outcome, Time)>,
 }
 
 struct Open {
@@ -94,7 +96,14 @@ impl Open {
 
 impl Actions {
     pub fn new(seed: [u8; 8]) -> Self {
-        Self { open: BTreeMap::new(), ids: Ids::new(seed), way_since: None, failing: None, told_left: None }
+        Self {
+            open: BTreeMap::new(),
+            ids: Ids::new(seed),
+            way_since: None,
+            failing: None,
+            told_left: None,
+            early: Vec::new(),
+        }
     }
 
     /// Whether a cell that seems to be well has long taken none of them.
@@ -154,7 +163,10 @@ impl Actions {
         let outcome = match self.open.get_mut(&key) {
             Some(open) if open.askers.len() < MAX_ASKERS => return open.askers.push(client),
             Some(_) => Outcome::Unknown,
-            None if !self.ids.is_in_reach(id) && !self.ids.knows_the_avatars => refusal(Refusal::NotInPlay),
+            None if !self.ids.is_in_reach(id) && self.early.len() >= MAX_OPEN => refusal(Refusal::Overloaded),
+            None if !self.ids.is_in_reach(id) && !self.ids.knows_the_avatars => {
+                return self.early.push((client, id, refusal(Refusal::NotInPlay), net.now + DEADLINE));
+            }
             None if !self.ids.is_in_reach(id) => refusal(Refusal::IdTaken),
             None if !has_a_past && self.ids.has_a_rival(key) => {
                 self.ids.note(key, client, false);
@@ -283,8 +295,13 @@ impl Actions {
             self.conclude(&mut env.net, key, if open.can_be_refused() { refused } else { Outcome::Unknown });
         }
 
-        let (mut wake, mut spoke) =
-            (self.open.values().map(|open| open.deadline()).min().unwrap_or(Time::NEVER), false);
+        let is_known = self.ids.knows_the_avatars;
+        for (client, id, outcome, _) in self.early.extract_if(.., |&mut (.., deadline)| is_known || now >= deadline) {
+            env.net.reply(client, Reply::Outcome { id, outcome });
+        }
+
+        let deadlines = self.open.values().map(Open::deadline).chain(self.early.iter().map(|&(.., deadline)| deadline));
+        let (mut wake, mut spoke) = (deadlines.min().unwrap_or(Time::NEVER), false);
         let Ok((cell, login)) = way else { return (wake, spoke) };
         // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
         let deadlines = self.open.values().filter(|open| open.way.is_some()).map(|open| open.deadline());

@@ -2,7 +2,7 @@
 
 use protocol::{Scene, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, Time, Version, decode, encode};
+use wire::{Bytes, CellId, Epoch, Time, Version, decode, encode};
 
 use super::shown::Extent;
 use super::{Place, Player};
@@ -73,9 +73,8 @@ impl Player {
     }
 
     /// A client has been given an audit, which has a view too.
-    pub fn on_audit(&mut self, cell: CellId, version: Version) {
-        let shown = &mut self.viewers.shown;
-        shown.note(cell, Extent { version, proposals: 0, ..shown.ever(cell) });
+    pub fn on_audit(&mut self, cell: CellId, epoch: Epoch, version: Version) {
+        self.viewers.shown.note(cell, Extent::new(epoch, version, 0));
     }
 
     /// What others see the avatar as, while it is in sight.

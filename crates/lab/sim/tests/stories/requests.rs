@@ -168,5 +168,6 @@ fn a_high_id_is_not_called_taken_before_the_avatar_has_been_found() {
     assert!(is_saved(outcomes(&mut sim, 2, [say(FREE_IDS - 1, None, false)])[0]));
     sim.all_but(&[]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
     sim.restart(PLAYER);
-    assert_eq!(outcomes(&mut sim, 12, [say(FREE_IDS, None, false)]), [Outcome::Refused { why: Refusal::NotInPlay }]);
+    assert_eq!(outcomes(&mut sim, 9, [say(FREE_IDS, None, false)]), []);
+    assert_eq!(outcomes(&mut sim, 3, []), [Outcome::Refused { why: Refusal::NotInPlay }]);
 }

@@ -223,9 +223,16 @@ fn a_forget_is_applied_once_however_many_copies_of_it_come() {
 
 #[test]
 fn a_mailbox_shows_a_letter_as_soon_as_it_is_confirmed() {
-    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 5");
-    for reader in sim.all_but(&[]) {
+    let mut sim = Sim::story("peers.online = 16\nworld.cells_per_peer = 5");
+    for (reader, has_changed) in sim.all_but(&[]).into_iter().zip([false, true].into_iter().cycle()) {
         let (to, writer) = (sim.id(reader), sim.all_but(&[reader])[0]);
+        let Reply::Peek { scene, .. } = sim.ask(reader, |tag| Request::Peek { tag, cell: None }) else { panic!() };
+        // The reader is left with a route to the mailbox's former coordinator.
+        if let Some(former) = sim.coordinator(scene.cell).filter(|&it| has_changed && it != reader) {
+            sim.leave(former);
+            sim.restart(former);
+            sim.run_for(secs(8));
+        }
         let letter = Letter { sent: 1, text: "hello".into(), home: None, festival: None };
         let action = Action::Letter { name: "Ada".into(), letter, nonce: None };
         let posted = sim.ask(writer, |tag| Request::Post { tag, to, action, nonce: None });
@@ -268,7 +275,30 @@ fn an_election_after_a_crash_does_not_take_a_mailbox_back() {
 
 #[test]
 fn a_peek_shows_no_less_than_the_audit_before_it() {
-    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 0.2");
+    audit_and_peek(Sim::story("peers.online = 9\nworld.cells_per_peer = 0.2"));
+}
+
+#[test]
+fn nor_in_a_cell_in_which_a_loss_was_once_accepted() {
+    let (mut sim, founder) = (crate::small_worlds::founded(1, 2), PeerNo(0));
+    let start = sim.cell_of(founder).unwrap();
+    sim.back_up(founder);
+    sim.crash(founder, DiskFate::Old);
+    sim.restart(founder);
+    sim.run_for(secs(10));
+    sim.ask(founder, |tag| Request::Vouch { tag, accept_loss: true });
+    sim.gets_through(10, founder);
+    sim.travel(founder, CellId(1 - start.0));
+    for _ in 0..8 {
+        let friend = sim.join(founder);
+        sim.gets_through(10, friend);
+    }
+    sim.travel(founder, start);
+    sim.run_for(secs(10));
+    audit_and_peek(sim);
+}
+
+fn audit_and_peek(mut sim: Sim) {
     for player in sim.all_but(&[]) {
         let talker = sim.all_but(&[player]).into_iter().find(|&it| sim.cell_of(it) != sim.cell_of(player)).unwrap();
         let cell = sim.cell_of(talker).unwrap();
