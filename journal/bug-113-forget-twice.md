@@ -12,5 +12,8 @@ a letter that was refused is no longer filed by its second copy either.
 
 **Test.** `views::a_forget_is_applied_once_however_many_copies_of_it_come`.
 
-**Cost.** An optional field of `post`, 8 bytes in each mail, and up to 5 KB in a cell that takes post. A client that posts again without a nonce makes a new
+**Cost.** An optional field of `post`, 8 bytes in each mail, and up to 7 KB in a cell that takes post. A client that posts again without a nonce makes a new
 request.
+
+**Attacked.** A second tester pushed the mark of a `forget` out with a flood of other mail. A full cell now forgets the oldest mark of whoever has most
+(`mail::tests::a_flood_of_mail_…`), at four more bytes a mark.

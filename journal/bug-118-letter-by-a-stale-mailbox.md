@@ -11,3 +11,6 @@
 **Test.** `views::a_mailbox_shows_a_letter_as_soon_as_it_is_confirmed`.
 
 **Cost.** A coordinator answers the peeks of all whose post it takes.
+
+**Attacked.** A second tester found it again when the mailbox had changed its coordinator. For two seconds a follower's answer now only leads to the coordinator that it names,
+so a mailbox whose coordinator is out of reach comes two or three seconds later. The test has that case too.

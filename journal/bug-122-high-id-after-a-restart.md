@@ -12,3 +12,6 @@ reach.
 **Test.** `requests::a_high_id_is_not_called_taken_before_the_avatar_has_been_found`.
 
 **Cost.** None.
+
+**Attacked.** A second tester showed that this was not enough: the refusal came at once, and a client that tried again used up 1.7 million ids in a minute.
+It now waits for the welcome, or ten seconds.

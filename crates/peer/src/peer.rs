@@ -589,7 +589,7 @@ impl Peer {
             Message::Feed(cell, FeedTalk::Assign { epoch, .. }) => {
                 self.env.feeds.would_heed_anew(*cell, *epoch, from.id, self.player.is_on_the_move()).then_some(*cell)
             }
-            message => message.speaks_for().filter(|_| !self.host.knows_promiser(&self.env.net, from.id, message)),
+            message => message.speaks_for().filter(|_| !self.host.knows_promiser(from.id, message)),
         };
         match claimed {
             Some(cell) => self.env.routes.screen(&mut self.env.net, cell, from, message),

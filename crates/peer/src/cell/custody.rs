@@ -246,15 +246,6 @@ impl Thaw {
         self.promised.iter().map(|it| &it.voter).chain(voters).any(|&(_, voter)| voter == peer)
     }
 
-    /// Whether this comes from a voter that was recruited after the best log was written. A group without a coordinator
-    /// believes the same on the same proof: it knows a member's id, which only the group does.
-    pub fn is_from_later_roster(&self, peer: PeerId, promise: &Promise) -> bool {
-        let Manifest { rank, voters, .. } = &promise.manifest;
-        let follows =
-            |best: &Manifest| rank.roster > best.rank.roster && voters.iter().any(|it| best.voters.contains(it));
-        voters.contains(&(promise.member, peer)) && self.best.as_ref().is_some_and(follows)
-    }
-
     fn hold(&mut self, promiser: Promiser) {
         self.promised.retain(|it| it.voter != promiser.voter);
         self.promised.push(promiser);

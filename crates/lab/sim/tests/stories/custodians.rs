@@ -397,50 +397,62 @@ fn a_thaw_is_called_off_though_the_holders_of_its_log_are_none_of_the_voters() {
 #[test]
 fn a_recruit_is_heard_though_it_comes_first_and_alone_to_a_frozen_cell() {
     for (do_the_shed_return, is_the_shedding_known) in [(false, false), (true, false), (true, true)] {
-        let (mut sim, cell) = world();
-        let (custodian, coordinator) = (sim.coordinator(ROOT).unwrap(), sim.coordinator(cell).unwrap());
-        let before = sim.voters(cell);
-        assert!(!before.contains(&custodian), "the scene is not set");
-        let mut shed = Vec::from_iter(before.iter().copied().filter(|it| *it != coordinator));
-        shed.sort_by_key(|voter| !sim.voters(ROOT).contains(voter));
-        shed.truncate(3);
-        let replace = |sim: &mut Sim, gone: &[PeerNo]| {
-            kill(sim, gone);
-            sim.run_for(secs(15));
-            sim.judge();
-        };
-        let (early, late) = shed.split_at(if is_the_shedding_known { 2 } else { 0 });
-        replace(&mut sim, early);
-        sim.audit_of(custodian, cell);
-        let known = sim.voters(cell);
-        replace(&mut sim, late);
-        let mut voters = sim.voters(cell);
-        voters.sort_by_key(|voter| known.contains(voter));
-        assert!(
-            voters.len() == 9 && !known.contains(&voters[0]) && !voters.contains(&custodian),
-            "the scene is not set"
-        );
-
-        kill(&mut sim, &voters);
-        restart(
-            &mut sim,
-            if !do_the_shed_return {
-                &[]
-            } else if is_the_shedding_known {
-                early
-            } else {
-                late
-            },
-        );
-        for turn in [&voters[..1], &voters[1..4]] {
-            sim.run_for(secs(5));
-            restart(&mut sim, turn);
-            sim.run_for(secs(35));
-            kill(&mut sim, turn);
-        }
-        sim.run_for(secs(5));
-        restart(&mut sim, &voters[4..6]);
-        sim.within(45, "six voters thaw the cell", |sim| runs(sim, cell));
-        sim.assert_promises_kept();
+        assert!(thaws_with_a_recruit_first(do_the_shed_return, is_the_shedding_known, secs(0)));
     }
+}
+
+#[test]
+fn a_recruit_is_heard_though_shed_voters_have_begun_the_thaw() {
+    assert!(thaws_with_a_recruit_first(true, false, secs(40)));
+}
+
+fn thaws_with_a_recruit_first(
+    do_the_shed_return: bool,
+    is_the_shedding_known: bool,
+    head_start: std::time::Duration,
+) -> bool {
+    let (mut sim, cell) = world();
+    let (custodian, coordinator) = (sim.coordinator(ROOT).unwrap(), sim.coordinator(cell).unwrap());
+    let before = sim.voters(cell);
+    assert!(!before.contains(&custodian), "the scene is not set");
+    let mut shed = Vec::from_iter(before.iter().copied().filter(|it| *it != coordinator));
+    shed.sort_by_key(|voter| !sim.voters(ROOT).contains(voter));
+    shed.truncate(3);
+    let replace = |sim: &mut Sim, gone: &[PeerNo]| {
+        kill(sim, gone);
+        sim.run_for(secs(15));
+        sim.judge();
+    };
+    let (early, late) = shed.split_at(if is_the_shedding_known { 2 } else { 0 });
+    replace(&mut sim, early);
+    sim.audit_of(custodian, cell);
+    let known = sim.voters(cell);
+    replace(&mut sim, late);
+    let mut voters = sim.voters(cell);
+    voters.sort_by_key(|voter| known.contains(voter));
+    assert!(voters.len() == 9 && !known.contains(&voters[0]) && !voters.contains(&custodian), "the scene is not set");
+
+    kill(&mut sim, &voters);
+    restart(
+        &mut sim,
+        if !do_the_shed_return {
+            &[]
+        } else if is_the_shedding_known {
+            early
+        } else {
+            late
+        },
+    );
+    sim.run_for(head_start);
+    for turn in [&voters[..1], &voters[1..4]] {
+        sim.run_for(secs(5));
+        restart(&mut sim, turn);
+        sim.run_for(secs(35));
+        kill(&mut sim, turn);
+    }
+    sim.run_for(secs(5));
+    restart(&mut sim, &voters[4..6]);
+    let has_thawed = sim.run_until(secs(45), |sim| runs(sim, cell));
+    sim.assert_promises_kept();
+    has_thawed
 }
