@@ -58,7 +58,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Entries to all followers, or to the quickest majority first](thrifty-replication.md)
 - [Transfers: an avatar is in exactly one cell](transfers.md)
 - [The real transport in the simulator](transport-in-the-simulator.md)
-- [Two cases that no design can mend](unavoidable.md)
+- [Three cases that no design can mend](unavoidable.md)
 - [Upgrading a world while it runs: a design](upgrades.md)
 - [Whose queue is it?](uplink.md)
 - [Refusing what this program cannot serve exactly](versions.md)
@@ -194,5 +194,13 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 121: [A stale view took back the news of an expulsion](bug-121-stale-view-hides-an-expulsion.md)
 - 122: [After one high id, an outage locked a running client out](bug-122-high-id-after-a-restart.md)
 - 123: [A seat that was taken back forgot a lost chunk](bug-123-lost-chunk-forgotten.md)
+- 124: [The middle cell was never thawed if it froze soon after an outage of the root](bug-124-middle-cell-never-thawed.md)
+- 125: [A thaw could outlive its outage for good](bug-125-thaw-outlived-its-outage.md)
+- 126: [A recruit that came first and alone to a frozen cell was not heard](bug-126-first-voter-not-heard.md)
 - 127: [A new island did not age while its hosts were away](bug-127-new-island-loses-the-night.md)
 - 128: [One pause slowed the next failover](bug-128-a-pause-slows-the-next-failover.md)
+- 129: [One writing froze a pair for good, if one of it was at its `--max-disk`](bug-129-writing-freezes-a-full-pair.md)
+- 130: [A new invite was saved too late, or too early](bug-130-new-invite-saved-at-the-wrong-time.md)
+- 131: [`backup` would replace a device](bug-131-backup-replaces-a-device.md)
+- 132: [One lost sector took every copy of the profile, or of the key](bug-132-one-sector-takes-the-key.md)
+- 133: [The page showed an old mailbox as if it were current](bug-133-mailbox-has-no-stale-mark.md)
