@@ -118,13 +118,19 @@ impl Message {
     }
 
     /// Those of its entries that an earlier coordinator failed to commit. The sender cannot give them up, and commits
-    /// nothing until a majority has them.
-    pub fn inherited(&self) -> impl Iterator<Item = &Entry> {
+    /// nothing until a majority has them. Committed ones count too, if the addressee lacks no more than `lag` of those.
+    pub fn inherited(&self, lag: u64) -> impl Iterator<Item = &Entry> {
         let committed = match &self.body {
             Body::Append { after, committed, .. } => committed.0.saturating_sub(after.index.0),
             _ => 0,
         };
-        self.entries().iter().skip(committed as usize).filter(|entry| entry.epoch < self.epoch)
+        let skipped = if committed > lag { committed as usize } else { 0 };
+        self.entries().iter().skip(skipped).filter(|entry| entry.epoch < self.epoch)
+    }
+
+    /// The epoch and the commit index of a coordinator that appends.
+    pub fn progress(&self) -> Option<(Epoch, Index)> {
+        if let Body::Append { committed, .. } = self.body { Some((self.epoch, committed)) } else { None }
     }
 
     /// Whether it belongs to an election, and so should never wait behind entries.

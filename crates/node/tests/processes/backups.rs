@@ -290,7 +290,7 @@ async fn a_founding_that_fails_leaves_no_world_and_can_be_repeated() {
     let (file, mut new) = (back_up(&old, 0, "backup").await, World::empty());
     let folder = path(new.folder(0));
     let cramped = format!(
-        "ulimit -f 4; exec {} new --from {file} --dir {folder} --marks {folder}.marks --listen 127.0.0.1:0",
+        "ulimit -f 12; exec {} new --from {file} --dir {folder} --marks {folder}.marks --listen 127.0.0.1:0",
         env!("CARGO_BIN_EXE_driftmoor")
     );
     let mut shell = tokio::process::Command::new("sh");

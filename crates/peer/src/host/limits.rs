@@ -16,7 +16,7 @@ use std::time::Duration;
 use game::Game;
 use group::Role;
 use protocol::Limit;
-use wire::{CellId, ChunkRef, Map, PeerId, Time};
+use wire::{CellId, ChunkRef, Epoch, Index, Map, PeerId, Time};
 
 use super::Host;
 use super::replica::Replica;
@@ -42,6 +42,8 @@ const USUAL_CELL: u64 = 2 << 20;
 const MAX_TOO_BIG: usize = 32;
 /// Longer than a line of chat or a crossing, and shorter than what fills a disk.
 const BULK: usize = 2 << 10;
+/// More entries than a learner can lack when it is given a vote.
+const PROMOTED_LAG: u64 = 64;
 /// Each costs the world a copy.
 const MAX_RETIRING: usize = 3;
 /// An uplink is strained once less than one part in so many has been spare for so many rounds of chores.
@@ -54,6 +56,8 @@ pub(super) struct Allowance {
     limits: Limits,
     too_big: VecDeque<CellId>,
     credits: Map<CellId, Credits>,
+    /// The commit index at which entries were last ignored, and the first epoch in which they were.
+    ignored: Map<CellId, (Epoch, Index)>,
     strained_rounds: u32,
     hand_over_at: Time,
 }
@@ -119,7 +123,7 @@ impl Host {
         fits
     }
 
-    pub(super) fn has_no_room_for_message(&self, env: &Env, cell: CellId, message: &group::Message) -> bool {
+    pub(super) fn has_no_room_for_message(&mut self, env: &Env, cell: CellId, message: &group::Message) -> bool {
         let is_outrun = self.replicas.get(&cell).is_some_and(|replica| replica.is_outrun());
         if self.allowance.limits.disk.is_none() && !is_outrun {
             return false;
@@ -130,8 +134,17 @@ impl Host {
         }
         let cost = |entry| cost_of_entry(env.game, entry);
         let more = message.entries().iter().map(cost).sum::<u64>();
-        let is_inherited = more == message.inherited().map(cost).sum::<u64>();
-        more > 0 && (is_outrun || !is_inherited && self.is_brimful(&env.chunks, more / LOG_COPIES))
+        let Some((epoch, committed)) = message.progress().filter(|_| more > 0) else { return false };
+        if is_outrun || !self.is_brimful(&env.chunks, more / LOG_COPIES) {
+            return is_outrun;
+        }
+        // If a whole epoch has committed nothing, the group may have come to need this peer while it was behind.
+        let ignored = self.allowance.ignored.entry(cell).or_insert((epoch, committed));
+        if ignored.1 != committed {
+            *ignored = (epoch, committed);
+        }
+        let lag = if ignored.0 < epoch { PROMOTED_LAG } else { 0 };
+        more > message.inherited(lag).map(cost).sum::<u64>()
     }
 
     /// If it is this peer that has none, somebody with more had better coordinate.
@@ -170,6 +183,7 @@ impl Host {
         let (vitals, rounds) = (env.net.links.own_vitals(), &mut self.allowance.strained_rounds);
         *rounds = if vitals.spare_kbit < vitals.uplink_kbit / STRAINED.0 { rounds.saturating_add(1) } else { 0 };
         self.allowance.credits.retain(|_, credits| !credits.have_lapsed(env.net.now));
+        self.allowance.ignored.retain(|cell, _| self.replicas.contains_key(cell));
         self.tell_room(env, None);
         // Somebody else's upload is likely to end before a copy would have paid for itself.
         let too_busy = self.too_busy().filter(|_| !env.net.links.is_uplink_shared());

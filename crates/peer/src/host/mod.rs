@@ -249,8 +249,10 @@ impl Host {
     pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
         let member = message.addressee();
         let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
+        if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
+            return;
+        }
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
-            _ if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) => return,
             Some(replica) if replica.group.me() == member => {
                 // The group would turn it away, so nothing may be fetched for it.
                 if message.image().is_some() && !replica.group.may_listen_to(from.id, &message) {

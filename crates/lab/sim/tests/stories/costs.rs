@@ -214,7 +214,7 @@ fn nor_for_those_of_a_newcomer_to_a_cell_that_slept_on_full_hosts() {
 }
 
 fn fill(sim: &mut Sim, host: PeerNo) {
-    sim.limit(host, Limits { disk: Some(10_000), upload_kbit: None });
+    sim.limit(host, Limits { disk: Some(100), upload_kbit: None });
 }
 
 /// Only a pair that is always on has two voters.
@@ -270,6 +270,28 @@ fn a_full_voter_is_given_no_writing_however_often_it_or_the_writer_restarts() {
             sim.run_for(secs(2));
             assert_eq!(sim.voters(CELL).len(), 2);
             assert!(!sim.outcome(writer, writing).is_some_and(is_saved), "{len} bytes were taken");
+        }
+        sim.assert_promises_kept();
+    }
+}
+
+/// A writer that has restarted takes the other's vote for a moment, saves alone, and gives the vote back.
+#[test]
+fn a_writing_that_was_saved_just_before_a_full_peer_got_its_vote_does_not_freeze_the_cell() {
+    for (len, delay_ms) in [12, 16_000].into_iter().flat_map(|len| [0, 300, 1500, 3000].map(|delay| (len, delay))) {
+        let (mut sim, writer, full) = full_hosts_beside_a_writer(2);
+        sim.peers().for_each(|host| sim.condition(host, |conditions| conditions.fsync = Duration::ZERO));
+        sim.run_for(secs(2));
+        for away in 5..9 {
+            sim.peers().for_each(|host| sim.crash(host, DiskFate::Kept));
+            restart_always_on(&mut sim, writer);
+            sim.run_for(secs(away));
+            sim.send(writer, Action::Write { data: Data(vec![away as u8; len].into()) });
+            sim.run_for(Duration::from_millis(delay_ms));
+            restart_always_on(&mut sim, full[0]);
+            fill(&mut sim, full[0]);
+            sim.run_for(secs(7));
+            sim.saves(writer, Action::Say { text: "hello".into() });
         }
         sim.assert_promises_kept();
     }
