@@ -52,6 +52,8 @@ pub(super) struct Recruiter {
     reach_checked: u64,
     rounds: u32,
     may_spread: bool,
+    /// An outsider has just been taken in. If votes are still withheld, the next is sought without waiting for the slow round.
+    has_spread: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,6 +96,7 @@ impl Recruiter {
             reach_checked: u64::MAX,
             rounds: 0,
             may_spread: false,
+            has_spread: false,
         }
     }
 
@@ -268,6 +271,12 @@ impl Recruiter {
     /// Takes the next step, and returns when there may be another without anything else happening.
     pub fn tend(&mut self, net: &mut Net, group: &Group, tick: Tick, retiring: Option<MemberId>) -> Time {
         self.retiring = retiring;
+        if self.has_spread && group.can_change() && serving(net, group) == GROUP_SIZE {
+            self.has_spread = false;
+            if !electorate(net, group).bystanders().is_empty() {
+                self.look_in(net, group, 0);
+            }
+        }
         self.search(net, group).min(self.tend_recruits(net, group, tick))
     }
 
@@ -275,7 +284,7 @@ impl Recruiter {
     pub fn admit(&mut self, net: &mut Net) -> Option<Change> {
         let recruit = self.recruits.remove(self.recruits.iter().position(|recruit| recruit.seat.is_some())?);
         net.release(recruit.contact.id);
-        self.swap = None;
+        self.has_spread = self.swap.take() == Some(Swap::Spread);
         recruit.seat.map(|seat| Change::Admit(seat, recruit.contact))
     }
 

@@ -114,7 +114,8 @@ fn a_relay_that_dies_stalls_or_drops_costs_its_children_under_a_second() {
 #[test]
 fn a_relay_that_alters_batches_is_not_believed_and_is_replaced_within_a_second() {
     let mut sim = crowd();
-    let (relay, since) = (relays(&mut sim)[0], sim.now());
+    let busiest = relays(&mut sim).into_iter().max_by_key(|&relay| sim.status(relay).feeding);
+    let (relay, since) = (busiest.unwrap(), sim.now());
     let (tape, mut altered) = (muffle(&mut sim, relay), 0);
     while sim.now() < since + secs(5) {
         sim.run_for(Duration::from_millis(5));
@@ -127,7 +128,7 @@ fn a_relay_that_alters_batches_is_not_believed_and_is_replaced_within_a_second()
             altered += 1;
         }
     }
-    assert!(altered > 100);
+    assert!(altered > 100, "only {altered} were altered");
     let silence = longest_silence(&sim, since, relay);
     assert!(silence < secs(1), "{silence:?}");
     sim.intercept(|_, _, _, _| Verdict::Pass);
