@@ -179,7 +179,9 @@ impl Draft {
             let _ = fs::remove_file(abandoned);
         }
         let replaces = ending(path).at(path)?;
-        let draft = path.with_added_extension(format!("{}.{}", std::process::id(), files::DRAFT));
+        // A process id would not do: two containers, or two machines that save to one share, may have the same.
+        let number = getrandom::u64().map_err(|error| io::Error::other(error.to_string())).at(path)?;
+        let draft = path.with_added_extension(format!("{number}.{}", files::DRAFT));
         let file = files::write(&draft, &header()).at(path)?;
         // It only shows that the draft is not abandoned.
         let _ = file.try_lock();
@@ -242,13 +244,13 @@ fn folder_of(file: &Path) -> io::Result<PathBuf> {
     Ok(std::path::absolute(file)?.parent().unwrap_or(Path::new("/")).to_owned())
 }
 
-/// Each is named for the process that wrote it.
+/// Each has a random number in its name.
 fn drafts_of(backup: &Path) -> impl Iterator<Item = PathBuf> {
     let names = folder_of(backup).and_then(fs::read_dir).into_iter().flatten().flatten().map(|it| it.file_name());
     names.map(|name| backup.with_file_name(name)).filter(move |path| {
         let numbered = path.with_extension("");
         path.extension().is_some_and(|it| it == files::DRAFT)
-            && numbered.extension().and_then(|it| it.to_str()).is_some_and(|it| it.parse::<u32>().is_ok())
+            && numbered.extension().and_then(|it| it.to_str()).is_some_and(|it| it.parse::<u64>().is_ok())
             && numbered.file_stem() == backup.file_name()
     })
 }
@@ -280,6 +282,18 @@ mod tests {
             assert!(slow.finish(rules::id(), World::new([1; 32], 2, 2), Vec::new()).is_err());
             assert_eq!(Source::open(&path, rules::id()).unwrap().world, newer);
         }
+    }
+
+    #[test]
+    fn two_backups_with_one_process_id_write_separate_drafts() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, contents) = (dir.path().join("backup"), Bytes::from("a page"));
+        let (chunk, mut first) = (wire::Blob::Bytes(contents.clone()).name(), Draft::create(&path).unwrap());
+        first.add(chunk, &contents).unwrap();
+        let _stalled = Draft::create(&path).unwrap();
+        first.finish(rules::id(), World::new([1; 32], 2, 3), Vec::new()).unwrap();
+        assert_eq!(Source::open(&path, rules::id()).unwrap().chunk(chunk.hash).unwrap(), Some(contents));
+        assert_eq!(drafts_of(&path).count(), 0);
     }
 
     #[test]
