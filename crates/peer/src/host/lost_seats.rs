@@ -2,9 +2,10 @@
 //! `group/src/reclaim.rs` has the rule. An old backup may hold a replica for an earlier seat, which is then set aside.
 
 use group::{Doubt, Group, Image, Roster};
-use wire::{CellId, Contact, Hash, Index, PeerId};
+use wire::{CellId, Contact, Hash, Index, PeerId, Time};
 
 use super::Host;
+use super::orphans::ORPHANED;
 use crate::cell::Clock;
 use crate::env::Env;
 use crate::message::Message;
@@ -13,7 +14,7 @@ impl Host {
     /// `message` is for a member that this peer is not.
     pub(super) fn ask_for_lost_seat(&self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
         if let Some(request) = message.reclaim()
-            && self.may_have_lost(from.id, cell, message, message.roster())
+            && self.may_have_lost(env.net.now, from.id, cell, message, message.roster())
             && may_return_seats(env, cell, from)
         {
             env.net.send(&from, Message::Group(cell, request));
@@ -29,7 +30,7 @@ impl Host {
         message: &'a group::Message,
     ) -> Option<&'a Image> {
         message.reclaimed_by(env.net.me.id).filter(|image| {
-            self.may_have_lost(from.id, cell, message, image.roster.index)
+            self.may_have_lost(env.net.now, from.id, cell, message, image.roster.index)
                 && image.roster.on_peer(from.id).is_some()
                 && may_return_seats(env, cell, from)
         })
@@ -54,11 +55,12 @@ impl Host {
     }
 
     /// Not if the seat has yet to be filled, or if it was given up on purpose.
-    fn may_have_lost(&self, teller: PeerId, cell: CellId, message: &group::Message, roster: Index) -> bool {
+    fn may_have_lost(&self, now: Time, teller: PeerId, cell: CellId, message: &group::Message, roster: Index) -> bool {
         let may_be_left_over = |group: &Group| {
             let is_idle = group.adrift_since().is_some() && !group.is_halted() && !group.is_suspended();
-            // A stranger to the replica is heard only if the disk is in doubt already.
-            let is_heard = self.has_member(cell, teller) || group.doubt() > Some(Doubt::Unproven);
+            // A stranger to the replica is heard only if the disk is in doubt already, or its own group has long been silent.
+            let is_orphaned = group.adrift_since().is_some_and(|since| now - since >= ORPHANED);
+            let is_heard = self.has_member(cell, teller) || group.doubt() > Some(Doubt::Unproven) || is_orphaned;
             is_idle && is_heard && group.may_be_followed_by(message) && self.may_set_aside(cell, teller)
         };
         self.replicas.get(&cell).is_none_or(|replica| may_be_left_over(&replica.group))

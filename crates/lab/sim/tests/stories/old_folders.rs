@@ -402,6 +402,42 @@ fn a_lone_voters_folder_from_an_earlier_seat_gives_up_nothing_that_a_friend_onli
     sim.peers().for_each(|peer| assert_eq!(sim.status(peer).alarms, []));
 }
 
+#[test]
+fn one_of_two_voters_gets_its_seats_back_from_a_stranger_to_its_original_folder() {
+    for (had_a_vote, has_rebooted) in [(false, false), (false, true), (true, false), (true, true)] {
+        eprintln!("had a vote: {had_a_vote}; has rebooted: {has_rebooted}");
+        let mut sim = world_of(2);
+        if had_a_vote {
+            sim.crash(BO, DiskFate::Kept)
+        } else {
+            sim.leave(BO);
+            sim.restart(BO);
+            sim.run_for(secs(10));
+            sim.leave(BO);
+        }
+        let desktop = move_folder(&mut sim, BO);
+        sim.run_for(secs(20));
+        sim.leave(BO);
+        sim.crash(BO, DiskFate::Empty);
+        sim.rejoin(BO, ANN);
+        sim.gets_through(20, BO);
+        let cy = sim.join(ANN);
+        until_every_group_has(&mut sim, 3);
+        sim.leave(ANN);
+        until_every_group_has(&mut sim, 2);
+        sim.gets_through(20, cy);
+        assert!(is_saved(sim.say(cy, "beside a new seat")));
+
+        sim.pause(cy);
+        start_the_original(&mut sim, BO, if has_rebooted { Guard::default() } else { desktop });
+        sim.run_for(secs(10));
+        sim.resume(cy);
+        [cy, BO].into_iter().for_each(|peer| sim.gets_through(60, peer));
+        assert!(has_heard(&mut sim, BO, "beside a new seat"));
+        sim.assert_promises_kept();
+    }
+}
+
 fn recorded_invite(sim: &mut Sim) -> Invite {
     match sim.ask(ANN, |tag| Request::Invite { tag, options: Default::default() }) {
         Reply::Invite { invite, .. } => invite.parse().unwrap(),
