@@ -56,8 +56,11 @@ impl Life {
     }
 }
 
-/// A long run of epochs. A history that gives up its end goes on in a later era, drawn at random, so that whatever
-/// numbers it gives out again can be told from those that the lost end gave out.
+/// A long run of epochs. A history that gives up its end goes on in a later era, so that whatever numbers it gives out
+/// again can be told from those that the lost end gave out.
+///
+/// The lost end may have begun eras too, of which the disk knows nothing. Only the date can put the new one after those, so
+/// an era is numbered by the second in which the loss was accepted. If the clock is plainly wrong, it is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era(u64);
 
@@ -65,13 +68,18 @@ impl Era {
     /// Far more than a cell has elections, and few enough for epochs to stay exact in JSON.
     const EPOCHS: u64 = 1_000_000;
     const LONGEST_LEAP: u64 = 100_000;
+    /// Seconds from 1970 to the year 2223. Epochs stay exact in JSON until a little later.
+    const LAST_DATE: u64 = 8_000_000_000;
 
     pub fn of(epoch: Epoch) -> Self {
         Self(epoch.0 / Self::EPOCHS)
     }
 
-    fn leap(epoch: Epoch, rng: &mut Rng) -> Epoch {
-        Epoch((Self::of(epoch).0 + rng.u64(1..=Self::LONGEST_LEAP)) * Self::EPOCHS)
+    fn leap(epoch: Epoch, date: Duration, rng: &mut Rng) -> Epoch {
+        let (known, dated) = (Self::of(epoch).0, date.as_secs());
+        let is_credible = known < dated && dated <= Self::LAST_DATE;
+        let era = if is_credible { dated } else { known + rng.u64(1..=Self::LONGEST_LEAP) };
+        Epoch(era * Self::EPOCHS)
     }
 }
 
@@ -138,7 +146,10 @@ pub enum OwnersWord {
     /// It holds all that was last written. This counts for nothing against [`Doubt::Outdated`].
     Current,
     /// It may be old, and whatever came later is given up. This counts only where no other voters can know better.
-    AcceptLoss,
+    AcceptLoss {
+        /// The wall clock, since 1970. It numbers the new [`Era`].
+        date: Duration,
+    },
 }
 
 /// What an unconfirmed member says of its own disk.
@@ -222,7 +233,7 @@ impl Group {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
         let is_useful = match word {
             OwnersWord::Current => confirmation.doubt < Doubt::Outdated,
-            OwnersWord::AcceptLoss => confirmation.needs_poll,
+            OwnersWord::AcceptLoss { .. } => confirmation.needs_poll,
         };
         if is_useful {
             confirmation.word = Some(word);
@@ -278,6 +289,11 @@ impl Group {
     /// committed entry beyond its log.
     pub fn needs_poll(&self) -> bool {
         self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.needs_poll)
+    }
+
+    /// The era of the last entry in the log.
+    pub fn era(&self) -> Era {
+        Era::of(self.tip().epoch)
     }
 
     /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
@@ -468,7 +484,7 @@ impl Group {
             return;
         }
         let said_current = confirmation.is_said_current();
-        let accepts_loss = confirmation.word == Some(OwnersWord::AcceptLoss);
+        let accepts_loss = matches!(confirmation.word, Some(OwnersWord::AcceptLoss { .. }));
         let witnesses: Vec<_> = confirmation.answers.iter().copied().filter(|answer| answer.is_witness).collect();
         let may_go_on = match (
             weigh(me, said_current, &witnesses, &rosters, ahead.as_ref()),
@@ -488,7 +504,12 @@ impl Group {
         };
         if may_go_on {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch).fold(self.node.epoch(), Epoch::max);
-            let epoch = if accepts_loss && confirmation.needs_poll { Era::leap(epoch, &mut self.rng) } else { epoch };
+            let epoch = match confirmation.word {
+                Some(OwnersWord::AcceptLoss { date }) if confirmation.needs_poll => {
+                    Era::leap(epoch, date, &mut self.rng)
+                }
+                _ => epoch,
+            };
             self.node.become_follower(epoch, None);
             // We may have voted in this epoch, and cannot know for whom.
             self.node.abstain();

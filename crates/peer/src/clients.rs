@@ -87,7 +87,8 @@ impl Peer {
                 self.requests.begin(&mut env.net, (client, tag), maker, Task::Expel(invite, guest))
             }
             Request::Vouch { tag, accept_loss } => {
-                let word = if accept_loss { OwnersWord::AcceptLoss } else { OwnersWord::Current };
+                let date = self.env.net.date();
+                let word = if accept_loss { OwnersWord::AcceptLoss { date } } else { OwnersWord::Current };
                 let cells = self.host.take_owners_word(word);
                 self.env.net.reply(client, Reply::Vouched { tag, cells });
             }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use group::Position;
+use group::{Era, Position};
 use link::Vitals;
 use protocol::{Outcome, Rejection, Tag};
 use serde::{Deserialize, Serialize};
@@ -635,8 +635,8 @@ pub(crate) enum Comparison {
 /// Between a lone voter that cannot prove its disk current, and whoever it remembers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PollTalk {
-    /// My logs of these cells end here. Do you know of more?
-    Ask(Vec<(CellId, Index)>),
+    /// My logs of these cells end here, in these eras. Do you know of more?
+    Ask(Vec<(CellId, Era, Index)>),
     Answer(Vec<(CellId, Known)>),
 }
 

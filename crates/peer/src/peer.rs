@@ -5,7 +5,7 @@ mod lookups;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use group::Doubt;
+use group::{Doubt, Era};
 use link::{Condition, Health, Links};
 use overlay::Overlay;
 use wire::{Blob, Bug, CellId, Contact, NamedPeer, Secrets, Time, decode, encode};
@@ -668,7 +668,8 @@ impl Peer {
                 env.feeds.on_talk(&mut env.net, from, cell, talk, body, self.player.is_on_the_move())
             }
             Message::Poll(nonce, PollTalk::Ask(cells)) => {
-                let seen = |cell| self.player.seen(cell).max(env.feeds.mirror(cell).map(|mirror| mirror.version));
+                let seen =
+                    |cell| self.player.seen(cell).max(env.feeds.mirror(cell).map(|it| (Era::of(it.epoch), it.version)));
                 let answer = host.answer_poll(from.id, &cells, seen);
                 env.net.send(&from, Message::Poll(nonce, PollTalk::Answer(answer)));
             }

@@ -454,7 +454,7 @@ fn two_old_disks_that_wait_for_each_other_go_on_once_one_owner_accepts_the_loss(
         crew.with_group(name, |group| group.doubt_disk(Doubt::Outdated));
     }
     crew.run_for(A_WHILE);
-    assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss)));
+    assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss { date: Duration::ZERO })));
     crew.assert_agreed("ABC");
 }
 
@@ -494,7 +494,7 @@ fn a_history_that_gives_up_its_end_goes_on_in_another_era() {
     let (era, yesterday) = (Era::of(crew.group('A').epoch()), crew.backup('A'));
     crew.crash("A");
     restore_alone(&mut crew, 'A', yesterday, Doubt::Outdated);
-    assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss)));
+    assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss { date: Duration::ZERO })));
     crew.assert_agreed("A");
     assert!(Era::of(crew.group('A').epoch()) > era);
 }

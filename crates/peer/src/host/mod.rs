@@ -166,7 +166,7 @@ impl Host {
 
     fn erase(&mut self, env: &mut Env, cell: CellId) {
         if let Some(replica) = self.replicas.remove(&cell) {
-            self.former.note(env, cell, replica.group.applied());
+            self.former.note(env, cell, replica.group.position());
             if let Some(recruiter) = &replica.wanted_by {
                 env.net.send(recruiter, Message::Offer(cell, OfferTalk::Willing { burden: 0 }));
             }

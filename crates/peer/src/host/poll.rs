@@ -3,7 +3,7 @@
 //! The last friend to leave a small world is the only voter of every cell, so no majority can confirm it after a
 //! reboot. But if a later copy of its folder has run in company, somebody knows of an entry that this one lacks: a
 //! replica, the note that is kept of a former one, or a player who saw it. A current disk can never be contradicted so,
-//! since nothing is committed without it.
+//! since nothing is committed without it. What is known of an earlier [`Era`] than the log's does not count: its owner gave that up.
 //!
 //! A mark does not spare it the poll, since the later copy may have run on another machine. Only admitted peers are heard.
 //!
@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use group::Doubt;
+use group::{Doubt, Era, Position};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Index, PeerId, Time, Version, encode};
 
@@ -50,19 +50,23 @@ impl Objectors {
 
 /// How far this peer's replicas had got when it gave them up, the latest last.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct FormerCells(VecDeque<(CellId, Index)>);
+pub(crate) struct FormerCells(VecDeque<(CellId, Era, Index)>);
 
 impl FormerCells {
     /// It reaches the disk with the replica's erasure.
-    pub(super) fn note(&mut self, env: &mut Env, cell: CellId, applied: Index) {
-        self.0.retain(|&(former, _)| former != cell);
+    pub(super) fn note(&mut self, env: &mut Env, cell: CellId, applied: Position) {
+        self.0.retain(|&(former, ..)| former != cell);
         self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_CELLS));
-        self.0.push_back((cell, applied));
+        self.0.push_back((cell, Era::of(applied.epoch), applied.index));
         env.disk.put_casually(Record::FormerCells, encode(self));
     }
 
     pub(super) fn applied(&self, cell: CellId) -> Option<Index> {
-        self.0.iter().find(|&&(former, _)| former == cell).map(|&(_, applied)| applied)
+        self.applied_since(cell, Era::default())
+    }
+
+    fn applied_since(&self, cell: CellId, since: Era) -> Option<Index> {
+        self.0.iter().find(|&&(former, era, _)| former == cell && era >= since).map(|&(.., applied)| applied)
     }
 }
 
@@ -78,7 +82,7 @@ pub(super) enum Polling {
 
 pub(super) struct Poll {
     nonce: u64,
-    cells: Vec<(CellId, Index)>,
+    cells: Vec<(CellId, Era, Index)>,
     answered: Vec<PeerId>,
     rounds: u32,
 }
@@ -94,7 +98,7 @@ impl Polling {
 impl Host {
     pub(super) fn begin_poll(&mut self, env: &mut Env) {
         let waiting = self.replicas.values().filter(|replica| replica.group.needs_poll());
-        let cells: Vec<_> = waiting.map(|replica| (replica.cell, replica.group.last_index())).collect();
+        let cells: Vec<_> = waiting.map(|it| (it.cell, it.group.era(), it.group.last_index())).collect();
         self.polling = match cells.is_empty() {
             true => Polling::Idle,
             false => Polling::Open(Poll { nonce: env.net.rng.u64(..), cells, answered: Vec::new(), rounds: 0 }),
@@ -129,7 +133,7 @@ impl Host {
 
     fn close_poll(&mut self, env: &mut Env) {
         if let Polling::Open(poll) = std::mem::replace(&mut self.polling, Polling::Closed) {
-            for (cell, _) in poll.cells {
+            for (cell, ..) in poll.cells {
                 self.touch(cell).into_iter().for_each(|replica| replica.group.on_polled(env.net.now));
             }
         }
@@ -138,23 +142,24 @@ impl Host {
     pub fn answer_poll(
         &mut self,
         asker: PeerId,
-        cells: &[(CellId, Index)],
-        seen: impl Fn(CellId) -> Option<Version>,
+        cells: &[(CellId, Era, Index)],
+        seen: impl Fn(CellId) -> Option<(Era, Version)>,
     ) -> Vec<(CellId, Known)> {
-        let known = |&(cell, last): &(CellId, Index)| {
-            let known = match (self.replicas.get(&cell).map(|it| it.group.applied()), self.former.applied(cell)) {
-                (Some(applied), _) if applied > last => {
+        let known = |&(cell, era, last): &(CellId, Era, Index)| {
+            let hosted = self.replicas.get(&cell).map(|it| it.group.position());
+            let known = match (hosted, self.former.applied_since(cell, era)) {
+                (Some(applied), _) if applied.index > last && Era::of(applied.epoch) >= era => {
                     self.touch(cell)?.group.call_back(asker);
-                    Known::Hosted(applied)
+                    Known::Hosted(applied.index)
                 }
                 (None, Some(applied)) if applied > last => Known::Formerly(applied),
-                _ => Known::Seen(seen(cell)?),
+                _ => Known::Seen(seen(cell).filter(|&(of, _)| of >= era)?.1),
             };
             Some((cell, known))
         };
         let mut known: Vec<_> = cells.iter().filter_map(known).collect();
-        let logged = |&(cell, last): &(CellId, Index)| {
-            let ours = self.replicas.get(&cell)?.group.last_index();
+        let logged = |&(cell, era, last): &(CellId, Era, Index)| {
+            let ours = self.replicas.get(&cell).filter(|it| it.group.era() >= era)?.group.last_index();
             (ours > last).then_some((cell, Known::Logged(ours)))
         };
         known.extend(cells.iter().filter_map(logged));

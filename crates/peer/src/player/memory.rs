@@ -33,7 +33,11 @@ impl Player {
             Place::In(visit) if let Some(mirror) = env.feeds.mirror(visit.cell) => {
                 visit.scene(&env.feeds, env.routes.hint(visit.cell), mirror, self.actions.ids.last)
             }
-            Place::Seeking { glimpse: Some(it), .. } if self.seen(it.cell) == Some(it.version) => (**it).clone(),
+            Place::Seeking { glimpse: Some(it), .. }
+                if self.seen(it.cell).is_some_and(|(_, seen)| seen == it.version) =>
+            {
+                (**it).clone()
+            }
             _ => return,
         };
         let is_news = |LastSeen { crossings, scene: last }: &LastSeen| {

@@ -174,8 +174,8 @@ impl Player {
     }
 
     /// How far any client has been shown a cell since this peer started.
-    pub fn seen(&self, cell: CellId) -> Option<wire::Version> {
-        self.viewers.shown.in_this_run(cell).map(|extent| extent.version)
+    pub fn seen(&self, cell: CellId) -> Option<(group::Era, wire::Version)> {
+        self.viewers.shown.in_this_run(cell).map(|extent| (extent.era, extent.version))
     }
 
     /// Whether a cell that we do not know of may be about to receive the avatar.
