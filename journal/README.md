@@ -204,3 +204,8 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 131: [`backup` would replace a device](bug-131-backup-replaces-a-device.md)
 - 132: [One lost sector took every copy of the profile, or of the key](bug-132-one-sector-takes-the-key.md)
 - 133: [The page showed an old mailbox as if it were current](bug-133-mailbox-has-no-stale-mark.md)
+- 134: [Two backups with one process id shared a draft](bug-134-backups-share-a-draft.md)
+- 135: [A history that was given up outdated the folder that went on](bug-135-given-up-history-outdates.md)
+- 136: [A second loss from one backup could begin an earlier era than the first](bug-136-second-loss-draws-an-earlier-era.md)
+- 137: [An original folder with an earlier seat froze a pair whose other voter it had never met](bug-137-original-with-an-earlier-seat.md)
+- 138: [Friends who came back got their seats one every ten seconds](bug-138-one-outsider-a-round.md)

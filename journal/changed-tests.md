@@ -323,3 +323,10 @@ It read up to `9d17ae2`.
 
 **The three rows in bold were then mended** as it prescribed. The newcomer gets no second invite, and the kept seed has the model of the DHT, as `own/day-and-night` has. The audit fails a
 `status` that names nobody for want of voters, though no falsified record shows that yet. The swarm audits on time, and waits for a complaint to pass in a second run.
+
+A third reader, who wrote none of them, read the changes since `9d17ae2`, and found those three rows mended: the newcomer's excuse is gone, the audit fails advice that has neither a name nor a cause, and the swarm's last audit is on time.
+`crowds::a_relay_that_alters_batches_…` failed with 73 altered batches because the first relay fed only three children; it now takes the busiest, with the same seed and limits, which is as strict.
+So are `a_founding_that_fails_…` (its limit on files grew with the key file, so that it still fails while writing the world), `custodians::a_recruit_is_heard_…` (the same three cases and 45 s, in a function) and the tests that only gained a field; the fuller hosts of `costs::` and `a_high_id_is_not_called_taken_…`, whose refusal must now wait, are stricter.
+**`views::a_mailbox_shows_a_letter_…` is weaker in part:** it gained changes of coordinator, but lost the world of nine in which it showed bug 118, and every reader now peeks once before the letter, so no first peek is judged.
+**The two tests of damaged small files in `store/src/files.rs` are weaker though unchanged,** since they damage a bare triplicate, and since bug 132 the key and the profile are not written so.
+It read up to `ee3a90e`. Both were then mended as it prescribed.

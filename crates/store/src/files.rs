@@ -105,12 +105,13 @@ mod tests {
     #[test]
     fn a_small_file_of_the_wrong_length_is_read_while_one_copy_is_whole() {
         let dir = tempfile::tempdir().unwrap();
-        let (path, sound) = (dir.path().join("key"), triplicate(&[7u8; 32]));
-        for at in sound.len() / 3..sound.len() {
+        let (path, files) = (dir.path().join("key"), [triplicate(&[7u8; 32]), redundant(&[7u8; 32])]);
+        let one_copy = files[0].len() / 3;
+        for (sound, at) in files.iter().flat_map(|sound| (one_copy..sound.len()).map(move |at| (sound, at))) {
             let (before, after) = sound.split_at(at);
             let (cut_at_the_front, gapped) = (sound[sound.len() - at..].to_vec(), [before, &after[1..]].concat());
-            for bytes in [before.to_vec(), cut_at_the_front, gapped, [&sound, after].concat()] {
-                write(&path, &bytes).unwrap();
+            for bytes in [before.to_vec(), cut_at_the_front, gapped, [sound, after].concat()] {
+                std::fs::write(&path, &bytes).unwrap();
                 assert_eq!(read_triplicate::<[u8; 32]>(&path).unwrap(), Some([7; 32]));
             }
         }
@@ -122,15 +123,15 @@ mod tests {
         let path = dir.path().join("key");
         let sound = triplicate(&[7u8; 32]);
         let third = sound.len() / 3;
-        let read_with_flips = |flips: [usize; 3]| {
+        let read_with_flips = |flips: [usize; 3], is_twice: bool| {
             let mut bytes = sound.clone();
             (0..3).for_each(|copy| bytes[copy * third + flips[copy] % third] ^= 4);
-            write(&path, &bytes).unwrap();
+            write(&path, &if is_twice { [&bytes[..], &[0; SECTOR], &bytes].concat() } else { bytes }).unwrap();
             read_triplicate::<[u8; 32]>(&path)
         };
-        for at in 0..third {
-            assert_eq!(read_with_flips([at, at + 1, at + 2]).unwrap(), Some([7; 32]));
-            assert!(matches!(read_with_flips([at; 3]), Err(Error::Damaged(_))));
+        for (at, is_twice) in (0..third).flat_map(|at| [(at, false), (at, true)]) {
+            assert_eq!(read_with_flips([at, at + 1, at + 2], is_twice).unwrap(), Some([7; 32]));
+            assert!(matches!(read_with_flips([at; 3], is_twice), Err(Error::Damaged(_))));
         }
     }
 }

@@ -223,15 +223,22 @@ fn a_forget_is_applied_once_however_many_copies_of_it_come() {
 
 #[test]
 fn a_mailbox_shows_a_letter_as_soon_as_it_is_confirmed() {
-    let mut sim = Sim::story("peers.online = 16\nworld.cells_per_peer = 5");
+    read_at_once(9, false);
+    read_at_once(16, true);
+}
+
+fn read_at_once(peers: u32, do_coordinators_change: bool) {
+    let mut sim = Sim::story(&format!("peers.online = {peers}\nworld.cells_per_peer = 5"));
     for (reader, has_changed) in sim.all_but(&[]).into_iter().zip([false, true].into_iter().cycle()) {
         let (to, writer) = (sim.id(reader), sim.all_but(&[reader])[0]);
-        let Reply::Peek { scene, .. } = sim.ask(reader, |tag| Request::Peek { tag, cell: None }) else { panic!() };
-        // The reader is left with a route to the mailbox's former coordinator.
-        if let Some(former) = sim.coordinator(scene.cell).filter(|&it| has_changed && it != reader) {
-            sim.leave(former);
-            sim.restart(former);
-            sim.run_for(secs(8));
+        if do_coordinators_change {
+            let Reply::Peek { scene, .. } = sim.ask(reader, |tag| Request::Peek { tag, cell: None }) else { panic!() };
+            // The reader is left with a route to the mailbox's former coordinator.
+            if let Some(former) = sim.coordinator(scene.cell).filter(|&it| has_changed && it != reader) {
+                sim.leave(former);
+                sim.restart(former);
+                sim.run_for(secs(8));
+            }
         }
         let letter = Letter { sent: 1, text: "hello".into(), home: None, festival: None };
         let action = Action::Letter { name: "Ada".into(), letter, nonce: None };
