@@ -65,6 +65,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Votes in a small world](votes.md)
 - [Telling a player for whom they wait](waiting.md)
 - [The game in the browser](web-client.md)
+- [What the bug fixes cost](what-the-fixes-cost.md)
 - [Who coordinates](who-coordinates.md)
 
 ## Bugs

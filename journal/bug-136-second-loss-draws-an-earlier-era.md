@@ -15,3 +15,4 @@ Bo's position then passed for one further on in her own history, so his epochs a
 
 **Cost.** Epochs have 16 digits after a loss. The order of two losses rests on the wall clock, since nothing else links two runs of one backup:
 if the clock reads earlier at the second than it did at the first, the second still passes for the earlier.
+`given_up::a_second_loss_begins_a_later_era_though_the_clock_has_been_put_back` shows that, and is expected to fail.

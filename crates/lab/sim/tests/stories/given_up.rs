@@ -83,3 +83,14 @@ fn each_loss_from_one_backup_begins_a_later_era_than_the_last() {
         before = epochs;
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 136: the later loss passes for the earlier")]
+fn a_second_loss_begins_a_later_era_though_the_clock_has_been_put_back() {
+    let mut sim = backed_up_by_a_lone_voter();
+    go_back_to_the_backup(&mut sim);
+    let first = sim.status(ANN).hosted[0].epoch;
+    sim.condition(ANN, |machine| machine.clock_offset.micros = -3_600_000_000);
+    go_back_to_the_backup(&mut sim);
+    assert!(first < sim.status(ANN).hosted[0].epoch, "known issue 136: the later loss passes for the earlier");
+}

@@ -1,0 +1,25 @@
+# What the bug fixes cost
+
+One run of `cargo xtask gate` at `b89c892`, which has the fixes up to bug 122, beside the results that were kept at `5e2ff0f`. That is older than the review's `ac880b5`, so the
+differences are not all the fixes', and each figure is one seed. The gate passed: no violation, 149 lines held, and 7 missed. Misses are in bold.
+
+| run | figure | limit | `5e2ff0f` | `b89c892` |
+| --- | --- | --- | --- | --- |
+| `evening` | `seen_ms.p99` | 250 | 178 | 180 |
+| | `failover_ms.p99` | 2,000 | 1,481 | 1,497 |
+| | `join_ms.p99` | 5,000 | 1,356 | 1,792 |
+| `households` | `join_ms.p99` | 5,000 | 1,901 | 2,559 |
+| | `repair_s.p99` | 60 | 24 | 39 |
+| `home-routers` | `repair_s.p99` | 60 | 18 | 32 |
+| `shared-line` | `repair_s.p99` | 90 | 28 | 45 |
+| | `stalled_players` | 0.05 | **0.066** | **0.051** |
+| `peak` | `crowd_seen_ms.p99` | 300 | 198 | 264 |
+| `mayhem` | `seen_ms.p99` | | 2,368 | 3,704 |
+| `household-festival` | `cross_ms.p99` | 2,500 | **5,600** | **8,256** |
+| | `saved_within_1s` | 0.997 | **0.9958** | **0.9966** |
+| `own/growth` | `cross_ms.p99` | 1,500 | **2,600** | **2,112** |
+| | `join_ms.p99` | 5,000 | **5,280** | **6,592** |
+| | `saved_within_1s` | 0.998 | **0.9971** | **0.9972** |
+| `own/reshaping` | `repair_s.p99` | 30 | none kept | **75** |
+
+Ordinary play is as quick as it was. Joins and repairs are slower, which we have not traced. Each bug's own entry has what its fix costs in waits and formats.
