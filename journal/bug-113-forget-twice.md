@@ -12,8 +12,9 @@ a letter that was refused is no longer filed by its second copy either.
 
 **Test.** `views::a_forget_is_applied_once_however_many_copies_of_it_come`.
 
-**Cost.** An optional field of `post`, 8 bytes in each mail, and up to 7 KB in a cell that takes post. A client that posts again without a nonce makes a new
+**Cost.** An optional field of `post`, 8 bytes in each mail, and up to 14 KB in a cell that takes post. A client that posts again without a nonce makes a new
 request.
 
 **Attacked.** A second tester pushed the mark of a `forget` out with a flood of other mail. A full cell now forgets the oldest mark of whoever has most
 (`mail::tests::a_flood_of_mail_…`), at four more bytes a mark.
+That left a busy sender too few, as a third tester showed. So the last 512 are always kept, and that rule applies to as many before them.

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, Hash, Identity, PlayerId, Signature, World, encode};
 
 const SIGNED_MAIL: &str = "driftmoor mail";
-/// Copies of one request are seconds apart, or minutes if its client has lost its connection.
+/// Copies of one request are seconds apart, or minutes if its client has lost its connection. So many of the latest are
+/// always known, and as many from before.
 const POSTMARKS: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,16 +54,16 @@ impl Postmarks {
         }
         let breach = apply();
         self.0.push(Postmark { sender: sender.0.as_chunks().0[0], request, breach });
-        if self.0.len() > POSTMARKS {
+        if self.0.len() > 2 * POSTMARKS {
             self.forget_one();
         }
         breach
     }
 
-    /// The oldest of whoever has most, so that a flood pushes out only its own.
+    /// Among the older half, the oldest of whoever has most there, so that a flood pushes out only its own.
     fn forget_one(&mut self) {
         let mut counts = BTreeMap::<_, usize>::new();
-        self.0.iter().for_each(|mark| *counts.entry(mark.sender).or_default() += 1);
+        self.0[..=POSTMARKS].iter().for_each(|mark| *counts.entry(mark.sender).or_default() += 1);
         let most = counts.values().max();
         let oldest = self.0.iter().position(|mark| counts.get(&mark.sender) == most);
         self.0.remove(oldest.unwrap_or(0));
@@ -86,7 +87,14 @@ mod tests {
             is_applied
         };
         assert!(is_applied(&reader, 0));
-        assert!((0..2 * POSTMARKS as u64).all(|nonce| is_applied(&flooder, nonce)));
+        assert!((0..4 * POSTMARKS as u64).all(|nonce| is_applied(&flooder, nonce)));
         assert!(!is_applied(&reader, 0));
+
+        // Nor do the old marks of many others push out a busy sender's latest.
+        for other in (3..=255).map(|it| Identity::from_secret([it; 32])) {
+            assert!((0..5).all(|nonce| is_applied(&other, nonce)));
+        }
+        assert!((1..=POSTMARKS as u64).all(|nonce| is_applied(&reader, nonce)));
+        assert!(!is_applied(&reader, 1));
     }
 }
