@@ -210,3 +210,4 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 136: [A second loss from one backup could begin an earlier era than the first](bug-136-second-loss-draws-an-earlier-era.md)
 - 137: [An original folder with an earlier seat froze a pair whose other voter it had never met](bug-137-original-with-an-earlier-seat.md)
 - 138: [Friends who came back got their seats one every ten seconds](bug-138-one-outsider-a-round.md)
+- 139: [An append with an impossible index overflowed a counter](bug-139-unsound-append.md)

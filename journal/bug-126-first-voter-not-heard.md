@@ -16,4 +16,6 @@ To open the route whenever no coordinator is found would have been shorter. But 
 
 **Cost.** A way in that `docs/SECURITY.md` already had is wider: a stranger who passes for a cell whose hosts are all offline need not wait five minutes.
 
-**Left.** By reading, a recruit still needs a second witness while shed voters answer for the known roster.
+**Still open.** On real processes the recruit was still not counted, in two runs of two, when the voters who had been shed were back and had begun the thaw. By reading, they keep the known roster
+from falling silent. **No expected failure shows it yet:** in the simulator that scene thaws (`custodians::a_recruit_is_heard_though_shed_voters_have_begun_the_thaw`), also with other
+head starts, with the shed voters coming and going, and with somebody asking about the cell.

@@ -13,3 +13,7 @@ withdrawn invite. After that, `run` was refused too.
 **Tests.** `invitations::a_player_who_is_invited_anew_stays_in_…`, `a_withdrawn_invite_does_not_replace_…` and `a_new_invite_that_has_had_no_answer_…`, on processes.
 
 **Cost.** The event loop waits for the disk once. A second invite that was refused is not tried again after a restart, unless it is given again.
+
+**Still open,** as a tester showed. A player who has yet to hear of its expulsion takes itself for a member, and keeps a new invite only in memory, so a restart before the news drops it. To write it down
+would bring back [bug 44](bug-44-restart-undoes-an-expulsion.md), unless the invite were known to be later than the expulsion.
+`invitations::it_is_tried_again_though_the_player_has_yet_to_hear_of_its_expulsion` is expected to fail.

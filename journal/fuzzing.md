@@ -65,3 +65,8 @@ Measured on a busy machine, so only the ratios mean much.
   fuzzed bare.
 - The world of six has no crowd, so no seed has relays. Their messages, and the few others that it never sends, begin as zeros behind a true head.
 - The answers of a router, to UPnP or NAT-PMP, and HTTP itself, are left to the crates that parse them.
+
+## With every kind of message
+
+After [bug 66](bug-66-fuzzer-played-no-action.md), each of the eight targets that a remote peer or a client can reach ran for 29 minutes and then for 33, on a busy machine. `peer` took
+only 1.2 million inputs in all, and found [one overflow](bug-139-unsound-append.md). The others found nothing.

@@ -42,9 +42,10 @@ impl Group {
     /// Whether `message` may show that this member's peer has had a later seat: it is for another member, of a later roster
     /// in the same history.
     pub fn may_be_followed_by(&self, message: &Message) -> bool {
-        message.to != self.me
+        message.is_sound()
+            && message.to != self.me
             && message.roster > self.roster().index
-            && message.image().is_none_or(|image| image.is_sound() && image.roster.index > self.applied())
+            && message.image().is_none_or(|image| image.roster.index > self.applied())
             && self.relation_to(message) != Relation::Forked
     }
 
@@ -52,5 +53,28 @@ impl Group {
         if self.roster().depends_on(member) {
             self.tell(member, Body::Fetched(Box::new(self.image())));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Bytes, Contact, Epoch, Identity, Index};
+
+    use super::*;
+    use crate::log::Tip;
+    use crate::{ChunkList, Entry, Payload};
+
+    #[test]
+    fn an_append_that_no_member_could_send_shows_no_later_seat() {
+        let (me, peer) = (MemberId(1), Identity::from_secret([1; 32]).id());
+        let roster = Roster::of_voters(&[(me, Contact::new(peer, ([127, 0, 0, 1], 1).into()))]);
+        let image = Image::first(roster, Bytes::new(), ChunkList::default());
+        let group = Group::fill(Time(0), me, image, true, Rng::with_seed(1), Planted::default()).unwrap();
+        let entries = vec![Entry { epoch: Epoch(1), payload: Payload::Data(Bytes::new()) }];
+        let after = Tip { epoch: Epoch(1), index: Index(u64::MAX - 1) };
+        let append = Body::Append { after, entries, committed: Index(1) };
+        assert!(
+            !group.may_be_followed_by(&Message { roster: Index(2), ..group.envelope(MemberId(2), Epoch(1), append) })
+        );
     }
 }

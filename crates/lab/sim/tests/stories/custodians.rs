@@ -397,20 +397,16 @@ fn a_thaw_is_called_off_though_the_holders_of_its_log_are_none_of_the_voters() {
 #[test]
 fn a_recruit_is_heard_though_it_comes_first_and_alone_to_a_frozen_cell() {
     for (do_the_shed_return, is_the_shedding_known) in [(false, false), (true, false), (true, true)] {
-        assert!(thaws_with_a_recruit_first(do_the_shed_return, is_the_shedding_known, secs(0)));
+        assert!(thaws_with_a_recruit_first(do_the_shed_return, is_the_shedding_known, false));
     }
 }
 
 #[test]
 fn a_recruit_is_heard_though_shed_voters_have_begun_the_thaw() {
-    assert!(thaws_with_a_recruit_first(true, false, secs(40)));
+    assert!(thaws_with_a_recruit_first(true, false, true));
 }
 
-fn thaws_with_a_recruit_first(
-    do_the_shed_return: bool,
-    is_the_shedding_known: bool,
-    head_start: std::time::Duration,
-) -> bool {
+fn thaws_with_a_recruit_first(do_the_shed_return: bool, is_the_shedding_known: bool, do_the_shed_begin: bool) -> bool {
     let (mut sim, cell) = world();
     let (custodian, coordinator) = (sim.coordinator(ROOT).unwrap(), sim.coordinator(cell).unwrap());
     let before = sim.voters(cell);
@@ -433,6 +429,12 @@ fn thaws_with_a_recruit_first(
     assert!(voters.len() == 9 && !known.contains(&voters[0]) && !voters.contains(&custodian), "the scene is not set");
 
     kill(&mut sim, &voters);
+    if do_the_shed_begin {
+        // The custodian forgets what it knew of the cell, and so believes them.
+        let keepers = Vec::from_iter(sim.voters(ROOT).into_iter().filter(|&it| sim.is_running(it)));
+        kill(&mut sim, &keepers);
+        restart(&mut sim, &keepers);
+    }
     restart(
         &mut sim,
         if !do_the_shed_return {
@@ -443,7 +445,7 @@ fn thaws_with_a_recruit_first(
             late
         },
     );
-    sim.run_for(head_start);
+    sim.run_for(secs(if do_the_shed_begin { 30 } else { 0 }));
     for turn in [&voters[..1], &voters[1..4]] {
         sim.run_for(secs(5));
         restart(&mut sim, turn);
