@@ -330,3 +330,5 @@ So are `a_founding_that_fails_…` (its limit on files grew with the key file, s
 **`views::a_mailbox_shows_a_letter_…` is weaker in part:** it gained changes of coordinator, but lost the world of nine in which it showed bug 118, and every reader now peeks once before the letter, so no first peek is judged.
 **The two tests of damaged small files in `store/src/files.rs` are weaker though unchanged,** since they damage a bare triplicate, and since bug 132 the key and the profile are not written so.
 It read up to `ee3a90e`. Both were then mended as it prescribed.
+
+`two_backups_with_one_process_id_…` failed under Wine, where a removed draft is listed until its holder closes it. There it now counts the drafts after that, and on other systems both before and after.

@@ -290,9 +290,12 @@ mod tests {
         let (path, contents) = (dir.path().join("backup"), Bytes::from("a page"));
         let (chunk, mut first) = (wire::Blob::Bytes(contents.clone()).name(), Draft::create(&path).unwrap());
         first.add(chunk, &contents).unwrap();
-        let _stalled = Draft::create(&path).unwrap();
+        let stalled = Draft::create(&path).unwrap();
         first.finish(rules::id(), World::new([1; 32], 2, 3), Vec::new()).unwrap();
         assert_eq!(Source::open(&path, rules::id()).unwrap().chunk(chunk.hash).unwrap(), Some(contents));
+        // Windows lists a file that has been removed until it is closed.
+        assert!(cfg!(windows) || drafts_of(&path).count() == 0);
+        drop(stalled);
         assert_eq!(drafts_of(&path).count(), 0);
     }
 
