@@ -9,10 +9,13 @@ became unconfirmed and answered nothing, or took over that history's era.
 Bo's position then passed for one further on in her own history, so his epochs and lives were taken.
 `Snapshot::not_given_up`, `player/shown.rs` and the poll (bug [135](bug-135-given-up-history-outdates.md)) also take the greater era for the later.
 
-**Fix.** An era is numbered by the second in which the loss was accepted. It is drawn as before only if that date is not beyond the disk's era, or is absurd.
+**Fix.** An era is numbered by the second in which the loss was accepted. That alone failed when the clock had been put back, so it also comes after every era that
+anything else has seen. The rollback counter, which is outside the folder, keeps up with the eras that its machine has taken part in. And whoever answers the poll names
+the latest era that it knows. If the date is not beyond all those, or is absurd, the era is drawn at random above them.
 
-**Test.** `given_up::each_loss_from_one_backup_begins_a_later_era_than_the_last`.
+**Tests.** `given_up::each_loss_from_one_backup_begins_a_later_era_than_the_last`, `a_second_loss_begins_a_later_era_though_the_clock_has_been_put_back` and
+`a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_knows`.
 
-**Cost.** Epochs have 16 digits after a loss. The order of two losses rests on the wall clock, since nothing else links two runs of one backup:
-if the clock reads earlier at the second than it did at the first, the second still passes for the earlier.
-`given_up::a_second_loss_begins_a_later_era_though_the_clock_has_been_put_back` shows that, and is expected to fail.
+**Cost.** Epochs have 16 digits after a loss. The poll has one more kind of answer.
+
+**What is left** [cannot be mended](unavoidable.md#a-second-loss-with-no-witness-of-the-first): the clock is behind, the counter is gone too, and no friend is in reach.

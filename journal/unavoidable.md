@@ -1,4 +1,4 @@
-# Three cases that no design can mend
+# Cases that no design can mend
 
 In each, two pasts leave the running peers with exactly the same disks, memory and messages. The peers must do the same in both, and that is wrong in one.
 
@@ -41,3 +41,17 @@ more where one will do, and no list can cover the third. So A asks for those who
 
 `stalls::those_who_are_asked_for_suffice_though_one_of_them_has_rebooted` and `…_though_the_votes_have_gone_to_strangers` show the wait, and are expected to fail.
 `they_do_suffice_once_a_peer_in_reach_knows_of_the_strangers_or_of_the_reboot` shows the second asking.
+
+## A second loss with no witness of the first
+
+A, the only voter, puts a backup on a new machine whose clock says Monday, and accepts the loss while nobody is in reach. Later B comes, with a history that began from the
+same backup, by a loss that was accepted on a Tuesday.
+
+- In one past, Tuesday's loss came first, and the new machine's clock was behind. B's history was given up, and A's must go on.
+- In the other, the clock was right. A later gave Monday's history up on Tuesday, on a third machine, and this folder is an old one that must save nothing.
+
+Nothing on the new machine or at B differs. A saved action comes first, so the folder counts as outdated. Its owner knows which past it was, and can accept the loss once more while B is online,
+which begins an era after B's.
+
+`given_up::so_it_does_on_another_machine_with_nobody_in_reach` shows the earlier era, and is expected to fail.
+`a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_knows` shows the way on.

@@ -59,10 +59,11 @@ impl Life {
 /// A long run of epochs. A history that gives up its end goes on in a later era, so that whatever numbers it gives out
 /// again can be told from those that the lost end gave out.
 ///
-/// The lost end may have begun eras too, of which the disk knows nothing. Only the date can put the new one after those, so
-/// an era is numbered by the second in which the loss was accepted. If the clock is plainly wrong, it is drawn at random.
+/// The lost end may have begun eras too, of which the disk knows nothing. The new one comes after any that it
+/// [has heard of](Group::hear_of_era). Only the date can put it after the rest, so an era is numbered by the second in which
+/// the loss was accepted. If the clock is plainly wrong, it is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Era(u64);
+pub struct Era(pub u64);
 
 impl Era {
     /// Far more than a cell has elections, and few enough for epochs to stay exact in JSON.
@@ -75,8 +76,9 @@ impl Era {
         Self(epoch.0 / Self::EPOCHS)
     }
 
-    fn leap(epoch: Epoch, date: Duration, rng: &mut Rng) -> Epoch {
-        let (known, dated) = (Self::of(epoch).0, date.as_secs());
+    /// The first epoch of a later one.
+    fn leap(self, date: Duration, rng: &mut Rng) -> Epoch {
+        let (known, dated) = (self.0, date.as_secs());
         let is_credible = known < dated && dated <= Self::LAST_DATE;
         let era = if is_credible { dated } else { known + rng.u64(1..=Self::LONGEST_LEAP) };
         Epoch(era * Self::EPOCHS)
@@ -125,6 +127,8 @@ pub(crate) struct Confirmation {
     doubt: Doubt,
     /// It is not written down, and lasts only until the next start.
     word: Option<OwnersWord>,
+    /// The latest that a lost end is said to have reached.
+    lost_era: Era,
     /// The other voters have answered, and are too few, or too few of them are witnesses.
     needs_poll: bool,
 }
@@ -207,6 +211,7 @@ impl Group {
             fetching: None,
             doubt: Doubt::Unproven,
             word: None,
+            lost_era: Era::default(),
             needs_poll: false,
         };
         self.phase = Phase::Unconfirmed(Box::new(confirmation));
@@ -277,6 +282,15 @@ impl Group {
     pub fn doubt_disk(&mut self, doubt: Doubt) {
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {
             confirmation.doubt = confirmation.doubt.max(doubt);
+        }
+    }
+
+    /// Another copy of the disk may have reached `era`, so a loss that is accepted must begin a later one.
+    pub fn hear_of_era(&mut self, era: Era) {
+        if let Phase::Unconfirmed(confirmation) = &mut self.phase
+            && era.0 <= Era::LAST_DATE
+        {
+            confirmation.lost_era = confirmation.lost_era.max(era);
         }
     }
 
@@ -506,7 +520,7 @@ impl Group {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch).fold(self.node.epoch(), Epoch::max);
             let epoch = match confirmation.word {
                 Some(OwnersWord::AcceptLoss { date }) if confirmation.needs_poll => {
-                    Era::leap(epoch, date, &mut self.rng)
+                    Era::of(epoch).max(confirmation.lost_era).leap(date, &mut self.rng)
                 }
                 _ => epoch,
             };

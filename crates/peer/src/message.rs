@@ -651,4 +651,6 @@ pub(crate) enum Known {
     Seen(Version),
     /// Its replica's log ends here, and may not be committed so far.
     Logged(Index),
+    /// It has been in this era, which is later than the asker's.
+    Era(Era),
 }

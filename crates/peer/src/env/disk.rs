@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use group::Doubt;
+use group::{Doubt, Era};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Contact, Rng, Time, encode};
 
@@ -136,8 +136,13 @@ impl Disk {
     }
 
     /// A replica acts as a member, so from now on every other copy of this folder is an old one.
-    pub fn take_part(&mut self) {
-        self.stamp.counter.run = self.next_run.take().unwrap_or(self.stamp.counter.run);
+    pub fn take_part(&mut self, era: Era) {
+        self.stamp.counter.run = self.next_run.take().unwrap_or(self.stamp.counter.run).max(era.0);
+    }
+
+    /// No copy of this folder has taken part in a later one on this machine, unless the counter was lost.
+    pub fn latest_era(&self) -> Era {
+        Era(self.next_run.unwrap_or(self.stamp.counter.run))
     }
 
     /// The batch that edits made now will be part of.

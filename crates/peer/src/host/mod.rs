@@ -47,7 +47,7 @@ use self::replica::{Fate, Replica};
 pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, Instance, State, tree};
-use crate::env::{Env, Net, Quest, Reader, Source, Waiter};
+use crate::env::{Disk, Env, Net, Quest, Reader, Source, Waiter};
 use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
 use crate::sizes::{ENDANGERED, GROUP_SIZE};
 use crate::{Key, Unreadable};
@@ -507,7 +507,8 @@ impl Host {
     }
 
     /// Returns the cells that had use for it.
-    pub fn take_owners_word(&mut self, word: OwnersWord) -> Vec<CellId> {
+    pub fn take_owners_word(&mut self, disk: &Disk, word: OwnersWord) -> Vec<CellId> {
+        self.hear_of_era(disk.latest_era());
         let mut cells = Vec::new();
         self.touch_where(|_| true, |it| cells.extend(it.group.take_owners_word(word).then_some(it.cell)));
         cells
@@ -633,7 +634,7 @@ impl Host {
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
                 _ if replica.group.needs_poll() => self.polling.want(),
-                None => env.disk.take_part(),
+                None => env.disk.take_part(group::Era::of(replica.group.epoch())),
                 Some(_) => {}
             }
             match fate {

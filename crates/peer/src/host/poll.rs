@@ -65,6 +65,10 @@ impl FormerCells {
         self.applied_since(cell, Era::default())
     }
 
+    fn era(&self, cell: CellId) -> Option<Era> {
+        self.0.iter().find(|(former, ..)| *former == cell).map(|&(_, era, _)| era)
+    }
+
     fn applied_since(&self, cell: CellId, since: Era) -> Option<Index> {
         self.0.iter().find(|&&(former, era, _)| former == cell && era >= since).map(|&(.., applied)| applied)
     }
@@ -145,6 +149,12 @@ impl Host {
         cells: &[(CellId, Era, Index)],
         seen: impl Fn(CellId) -> Option<(Era, Version)>,
     ) -> Vec<(CellId, Known)> {
+        let later = |&(cell, asked, _): &(CellId, Era, Index)| {
+            let hosted = self.replicas.get(&cell).map(|it| it.group.era());
+            let era = hosted.max(self.former.era(cell)).max(seen(cell).map(|(era, _)| era))?;
+            (era > asked).then_some((era, cell))
+        };
+        let latest = cells.iter().filter_map(later).max().map(|(era, cell)| (cell, Known::Era(era)));
         let known = |&(cell, era, last): &(CellId, Era, Index)| {
             let hosted = self.replicas.get(&cell).map(|it| it.group.position());
             let known = match (hosted, self.former.applied_since(cell, era)) {
@@ -157,7 +167,7 @@ impl Host {
             };
             Some((cell, known))
         };
-        let mut known: Vec<_> = cells.iter().filter_map(known).collect();
+        let mut known: Vec<_> = latest.into_iter().chain(cells.iter().filter_map(known)).collect();
         let logged = |&(cell, era, last): &(CellId, Era, Index)| {
             let ours = self.replicas.get(&cell).filter(|it| it.group.era() >= era)?.group.last_index();
             (ours > last).then_some((cell, Known::Logged(ours)))
@@ -176,6 +186,9 @@ impl Host {
         let now = env.net.now;
         poll.answered.extend((!has_more).then_some(from));
         let is_complete = env.net.overlay.contacts().iter().all(|contact| poll.answered.contains(&contact.id));
+        if let Some(&(_, Known::Era(era))) = known.first() {
+            self.hear_of_era(era);
+        }
         for &(cell, known) in known.iter().take(MAX_CELLS) {
             if !self.is_behind(env, cell, known) {
                 continue;
@@ -196,6 +209,11 @@ impl Host {
         if is_complete {
             self.close_poll(env);
         }
+    }
+
+    /// One loss is accepted for all cells at once, so what is heard of one goes for all.
+    pub(super) fn hear_of_era(&mut self, era: Era) {
+        self.touch_where(|it| it.group.doubt().is_some(), |it| it.group.hear_of_era(era));
     }
 
     /// A word that is given again stands against an objector who has had time to bring its log, and has not.
@@ -226,7 +244,7 @@ impl Host {
         };
         match known {
             Known::Hosted(applied) | Known::Formerly(applied) => applied > group.last_index(),
-            Known::Logged(_) => false,
+            Known::Logged(_) | Known::Era(_) => false,
             Known::Seen(version) => State::replay(
                 env.game,
                 &env.net.world,
