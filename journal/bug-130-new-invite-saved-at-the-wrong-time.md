@@ -14,6 +14,10 @@ withdrawn invite. After that, `run` was refused too.
 
 **Cost.** The event loop waits for the disk once. A second invite that was refused is not tried again after a restart, unless it is given again.
 
-**Still open,** as a tester showed. A player who has yet to hear of its expulsion takes itself for a member, and keeps a new invite only in memory, so a restart before the news drops it. To write it down
-would bring back [bug 44](bug-44-restart-undoes-an-expulsion.md), unless the invite were known to be later than the expulsion.
-`invitations::it_is_tried_again_though_the_player_has_yet_to_hear_of_its_expulsion` is expected to fail.
+**Attacked.** A player who had yet to hear of its expulsion took itself for a member, and kept the new invite only in memory, so a restart before the news dropped it. To write down
+every member's would bring back [bug 44](bug-44-restart-undoes-an-expulsion.md). So an invite now carries a Bloom filter of the expulsions that its maker knew of, and a member writes it down only if its own
+lineage is in that. The file goes as soon as a peer's expulsions agree with its own. `it_is_tried_again_though_the_player_has_yet_to_hear_of_its_expulsion` shows the one side,
+and `a_spare_invite_that_was_given_while_nobody_was_online_does_not_undo_a_later_expulsion` the other.
+
+An invite is one byte longer, or up to ten once somebody has been expelled. Among dozens of expulsions the filter takes many a spare invite for a pardon. That matters only if its holder
+meets nobody between `join` and a later expulsion, and the invite is still open, with which `join` would have admitted it anyway.

@@ -2,6 +2,9 @@
 //!
 //! A peer that loses its log applies with the invite in its profile, so that must be the one that it last came by. A new
 //! one takes its place when it has admitted the peer, before the log says so. Until then it has a file of its own.
+//!
+//! A member's has one only if it was made after an expulsion of that member, who has yet to hear of it. A spare invite
+//! would else undo a later expulsion at the next start.
 
 use std::fs;
 use std::path::Path;
@@ -47,20 +50,34 @@ impl NewInvite {
         let is_member = peer.admission() == Admission::Admitted;
         if is_member {
             peer.keep_in_reserve(invite, &profile.name);
-            forget(folder);
-        } else {
+        }
+        let is_in_file = !is_member || peer.may_be_pardoned_by(invite);
+        if is_in_file {
             folder.save(FILE, invite.to_string().as_bytes())?;
+        } else {
+            forget(folder);
         }
         let profile = Profile { invite: Some(invite.clone()), ..profile.clone() };
         let branch = peer.lineage().and_then(Lineage::branch);
-        Ok(Some(Self { folder: folder.clone(), profile, branch, is_in_file: !is_member }))
+        Ok(Some(Self { folder: folder.clone(), profile, branch, is_in_file }))
     }
 
     /// Whether the profile has it now. To be asked in each turn, before anything is written or sent.
     pub fn settle(&mut self, peer: &Peer) -> bool {
         let has_admitted = !peer.is_applying() && peer.lineage().and_then(Lineage::branch) != self.branch;
         let is_saved = has_admitted && self.folder.save_profile(&self.profile).is_ok();
-        if self.is_in_file && (is_saved || matches!(peer.admission(), Admission::Rejected { .. })) {
+        let admission = peer.admission();
+        if let (false, Admission::Applying { .. }, Some(invite)) = (self.is_in_file, admission, &self.profile.invite) {
+            // A member has heard that it is out.
+            let _ = self.folder.save(FILE, invite.to_string().as_bytes());
+            self.is_in_file = true;
+        }
+        let is_useless = match admission {
+            Admission::Admitted => !has_admitted && !peer.is_applying() && !peer.has_reserve(),
+            Admission::Applying { .. } => false,
+            Admission::Rejected { .. } | Admission::Expelled { .. } => true,
+        };
+        if self.is_in_file && (is_saved || is_useless) {
             forget(&self.folder);
             self.is_in_file = false;
         }

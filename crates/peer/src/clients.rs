@@ -89,7 +89,7 @@ impl Peer {
             Request::Vouch { tag, accept_loss } => {
                 let date = self.env.net.date();
                 let word = if accept_loss { OwnersWord::AcceptLoss { date } } else { OwnersWord::Current };
-                let cells = self.host.take_owners_word(word);
+                let cells = self.host.take_owners_word(&self.env.disk, word);
                 self.env.net.reply(client, Reply::Vouched { tag, cells });
             }
         }
@@ -107,6 +107,7 @@ impl Peer {
             cell,
             contacts,
             names,
+            expelled: net.lineages.expulsions.filter(),
         }
     }
 

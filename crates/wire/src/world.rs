@@ -98,6 +98,8 @@ pub struct Invite {
     pub contacts: Vec<Contact>,
     /// For when all those addresses have changed.
     pub names: Vec<NamedPeer>,
+    /// A Bloom filter of the expulsions that its maker knew of. It tells an invite that may pardon one from a spare one.
+    pub expelled: u64,
 }
 
 impl Invite {
@@ -175,7 +177,16 @@ mod tests {
         let inviter = Contact::new(PeerId([7; 32]), "127.0.0.1:4000".parse().unwrap());
         let (world, rules) = (World::new([1; 32], 2, 200_000), RulesId { version: 3, fingerprint: [4; 6] });
         let names = vec![NamedPeer { id: inviter.id, host: "home.example.org:4000".parse().unwrap() }];
-        Invite { world, rules, code: Code([5; _]), permit: None, cell: CellId(9), contacts: vec![inviter], names }
+        Invite {
+            world,
+            rules,
+            code: Code([5; _]),
+            permit: None,
+            cell: CellId(9),
+            contacts: vec![inviter],
+            names,
+            expelled: 0,
+        }
     }
 
     #[test]

@@ -43,6 +43,7 @@ pub fn invite() -> Invite {
         cell: CellId(0),
         contacts: vec![contact(0)],
         names: Vec::new(),
+        expelled: 0,
     }
 }
 

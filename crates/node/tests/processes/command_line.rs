@@ -29,6 +29,7 @@ fn invite_to_nowhere(socket: &UdpSocket) -> String {
         cell: CellId(0),
         contacts: vec![inviter],
         names: Vec::new(),
+        expelled: 0,
     }
     .to_string()
 }

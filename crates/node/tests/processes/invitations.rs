@@ -209,9 +209,7 @@ async fn a_new_invite_that_has_had_no_answer_is_tried_again_after_a_restart() {
     assert_eq!(verdict_on(&world, 1).await, Admission::Admitted);
 }
 
-/// A member keeps a spare invite only in memory, or any restart would undo a later expulsion.
 #[tokio::test]
-#[should_panic(expected = "known issue 130: the restart has dropped the new invite")]
 async fn it_is_tried_again_though_the_player_has_yet_to_hear_of_its_expulsion() {
     let mut world = World::of(2).await;
     world.stop(1, Signal::TERM).await;
@@ -222,10 +220,26 @@ async fn it_is_tried_again_though_the_player_has_yet_to_hear_of_its_expulsion() 
     eventually("it runs", async || world.client(1).status().await.ok()).await;
     world.stop(1, Signal::TERM).await;
     [0, 1].into_iter().for_each(|peer| world.start(peer, &["run"]));
-    // The news comes in any case. Once this is mended, the wait runs out or the player is admitted anew.
+    let code = pardon.parse::<wire::Invite>().unwrap().code;
+    let kept = || store::read_profile(&world.folder(1), rules::id()).ok()??.invite;
+    eventually("that invite to admit it", async || kept().filter(|invite| invite.code == code)).await;
+    save(world.client(1), Action::Say { text: "sorry".into() }).await;
+}
+
+#[tokio::test]
+async fn a_spare_invite_that_was_given_while_nobody_was_online_does_not_undo_a_later_expulsion() {
+    let mut world = World::of(2).await;
+    let spare = invite(&world, 0, &[]).await;
+    world.stop(1, Signal::TERM).await;
+    world.stop(0, Signal::TERM).await;
+    world.start(1, &["join", &spare]);
+    eventually("it runs", async || world.client(1).status().await.ok()).await;
+    world.stop(1, Signal::TERM).await;
+    world.start(0, &["run"]);
+    save(world.client(0), Action::Say { text: "alone".into() }).await;
+    assert_eq!(world.cli(0, &["expel", "P1", "--yes"]).await.code, 0);
+    world.start(1, &["run"]);
     wait_until_expelled(&world, 1).await;
-    let verdict = verdict_on(&world, 1).await;
-    assert!(verdict == Admission::Admitted, "known issue 130: the restart has dropped the new invite");
 }
 
 /// Returns the peer that has the key in a new folder.

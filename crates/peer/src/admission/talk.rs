@@ -5,7 +5,7 @@ use wire::{Blob, Chain, Contact, Hash, Invite, Lineage, encode};
 
 use super::Applicant;
 use crate::Peer;
-use crate::env::{Expulsion, Record};
+use crate::env::{Expulsion, Expulsions, Record};
 use crate::message::AdmissionTalk;
 
 impl Peer {
@@ -47,6 +47,16 @@ impl Peer {
     /// For a member who has just been given a new invite: it applies if the first peers that it meets say that it is out.
     pub fn keep_in_reserve(&mut self, invite: &Invite, name: &str) {
         self.gate.reserve = Applicant::new(&self.env.net, invite, name).map(Box::new);
+    }
+
+    /// Whether it has an invite in reserve, and has yet to hear if that is needed.
+    pub fn has_reserve(&self) -> bool {
+        self.gate.reserve.is_some()
+    }
+
+    /// Whether the maker of this invite may have known this peer to be expelled.
+    pub fn may_be_pardoned_by(&self, invite: &Invite) -> bool {
+        self.lineage().is_some_and(|own| Expulsions::may_be_in(invite.expelled, own))
     }
 
     pub(crate) fn on_expulsions(&mut self, from: Contact, expulsions: &[Expulsion], is_news: bool) {

@@ -31,6 +31,17 @@ type Target = (Branch, Option<PeerId>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct ExpulsionId([u8; 16]);
 
+impl ExpulsionId {
+    fn of(target: Target) -> Self {
+        Self(Hash::of(&encode(&target)).0.as_chunks().0[0])
+    }
+
+    /// Its part of a [filter](Expulsions::filter).
+    fn bits(self) -> u64 {
+        self.0[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
+    }
+}
+
 struct Verified {
     id: ExpulsionId,
     maker: Lineage,
@@ -57,7 +68,7 @@ impl Expulsion {
         let Self { invite, guest, by, signature, .. } = *self;
         let maker = self.maker.verify(world)?;
         let target = (maker.branch_of(invite), guest);
-        let id = ExpulsionId(*Hash::of(&encode(&target)).0.first_chunk()?);
+        let id = ExpulsionId::of(target);
         let signer = maker.ancestry().filter(|lineage| lineage.peer() == by).last()?;
         let mut signer: Vec<_> = signer.branches().collect();
         signer.reverse();
@@ -85,6 +96,18 @@ impl Expulsions {
     /// The same at any two peers that know the same. `None` in a world where nobody has been expelled.
     pub fn digest(&self) -> Option<Hash> {
         self.digest
+    }
+
+    /// A Bloom filter, short enough for an invite. With ten in it, it takes one in twenty others for its own.
+    pub fn filter(&self) -> u64 {
+        self.all.values().fold(0, |bits, it| bits | it.id.bits())
+    }
+
+    /// Whether whoever made `filter` may have known this lineage to be expelled.
+    pub fn may_be_in(filter: u64, lineage: &Lineage) -> bool {
+        let links = lineage.ancestry().filter_map(|it| Some((it.branch()?, it.peer())));
+        let targets = links.flat_map(|(branch, guest)| [(branch, None), (branch, Some(guest))]);
+        targets.map(|target| ExpulsionId::of(target).bits()).any(|bits| filter & bits == bits)
     }
 
     pub fn ids(&self) -> Vec<ExpulsionId> {
@@ -188,6 +211,15 @@ mod tests {
         assert_eq!(set.merge(&family.0, &[family.expel(0, &[1, 2])]).len(), 1);
         let is_out = |peers: &[u32]| set.expeller(&family.line(peers)).is_some();
         assert!(is_out(&[1, 2]) && is_out(&[1, 2, 3, 4]) && !is_out(&[1]) && !is_out(&[1, 4]) && !is_out(&[]));
+    }
+
+    #[test]
+    fn a_filter_has_the_expelled_and_all_below_them() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let whole_invite = Expulsion::sign(&identity(0), &family.line(&[5]), identity(1005).id(), None);
+        set.merge(&family.0, &[family.expel(0, &[1, 2]), whole_invite]);
+        let is_in = |peers: &[u32]| Expulsions::may_be_in(set.filter(), &family.line(peers));
+        assert!(is_in(&[1, 2]) && is_in(&[1, 2, 3]) && is_in(&[5, 6]) && !is_in(&[1, 4]) && !is_in(&[5]));
     }
 
     #[test]
