@@ -3,9 +3,9 @@
 //! It is most of what an idle replica holds, so it is held once: its parts are slices of the record that went to disk.
 
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode};
+use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode, encoded_len};
 
-use crate::{Chain, Entry, Forgotten};
+use crate::{Annals, Chain, Entry};
 
 /// The owner's state after the entry at `index`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Checkpoint {
     pub chain: Chain,
     /// The entries that opened the last few epochs, oldest first.
     pub openings: Vec<(Index, Chain)>,
-    pub forgotten: Forgotten,
+    pub annals: Annals,
     pub state: Bytes,
     /// The bulk contents that the state refers to.
     pub chunks: ChunkList,
@@ -54,7 +54,9 @@ impl Checkpoint {
 
     fn borrow_from(&mut self, record: &Bytes) {
         let before_chunks = borrow_tail(&mut self.chunks.0, record);
-        borrow_tail(&mut self.state, &before_chunks);
+        let before_state = borrow_tail(&mut self.state, &before_chunks);
+        let length_of_state = encoded_len(&self.state.len());
+        borrow_tail(&mut self.annals.0, &before_state.slice(..before_state.len().saturating_sub(length_of_state)));
     }
 }
 
@@ -112,7 +114,7 @@ mod tests {
             epoch: Epoch(2),
             chain,
             openings,
-            forgotten: Forgotten::default(),
+            annals: Annals("long ago".into()),
             state: "an island".into(),
             chunks,
         };
@@ -120,6 +122,7 @@ mod tests {
         let record = written.record();
         for checkpoint in [written, Checkpoint::read(&record).unwrap()] {
             assert_eq!(checkpoint, first);
+            assert!(record.as_ptr_range().contains(&checkpoint.annals.0.as_ptr()));
             assert!(record.as_ptr_range().contains(&checkpoint.state.as_ptr()));
             assert!(record.as_ptr_range().contains(&checkpoint.chunks.0.as_ptr()));
         }

@@ -5,39 +5,63 @@
 //! a [`Chain`], a hash of all entries up to it, and every message has an [`Anchor`] in its sender's log. A message whose
 //! anchor contradicts the receiver's log is not looked at any further.
 //!
-//! Entries are soon forgotten, so a checkpoint also keeps the chain of the entry that opened each recent epoch. A second
+//! Entries are soon forgotten, so a checkpoint also keeps the chain of the entry that opened each epoch. A second
 //! history begins with an election, and an opening is drawn at random, so this shows whether a position from long ago
 //! lies on the way here. Of two members, only the one that is further on can tell. But it hears from the other before
 //! it sends it an image or a dismissal, and an image is checked by its receiver too.
 
 use serde::{Deserialize, Serialize};
-use wire::{Bug, Epoch, Hash, Index, PeerId, encode};
+use wire::{Bug, Bytes, Epoch, Hash, Index, PeerId, encode};
 
 use crate::log::Log;
 use crate::message::Body;
 use crate::{Entry, Group, Image, Message, Payload};
 
-/// Epochs whose openings a checkpoint lists. Earlier ones are [`Forgotten`].
+/// Epochs whose openings a checkpoint lists in full. Earlier ones are in its [`Annals`].
 pub(crate) const OPENINGS_KEPT: usize = 32;
 
-/// A Bloom filter of the openings that are no longer listed. It never denies one of ours, so it raises no false alarm. It
-/// mistakes one of another history for ours once in a hundred after 100 elections, and twice in five after 1,000.
+/// Where each earlier epoch began, and the brief of its opening, oldest first. Any election may begin a second history, so
+/// no summary of a fixed size could stand in for this. It is kept encoded, as it goes into every checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Forgotten(Option<Box<[[u8; 32]; 8]>>);
+pub struct Annals(pub(crate) Bytes);
 
-impl Forgotten {
-    pub(crate) fn insert(&mut self, opening: Chain) {
-        let bytes = self.0.get_or_insert_default().as_flattened_mut();
-        Self::bits(opening).into_iter().for_each(|(byte, bit)| bytes[byte] |= bit);
+impl Annals {
+    /// Five bytes of an index, and a brief.
+    const LINE: usize = 9;
+    /// Five years of an election every half hour.
+    const MAX_LINES: usize = 100_000;
+    pub(crate) const MAX_BYTES: usize = Self::MAX_LINES * Self::LINE;
+    /// An image must fit a message, so beside a state that nearly fills one they keep only this much.
+    pub const BESIDE_A_FULL_STATE: usize = 16_000 * Self::LINE;
+    const FULL_STATE: usize = 14 << 20;
+
+    pub fn size(&self) -> usize {
+        self.0.len()
     }
 
-    fn lacks(&self, opening: Chain) -> bool {
-        let is_clear = |bytes: &[u8]| Self::bits(opening).iter().any(|&(byte, bit)| bytes[byte] & bit == 0);
-        self.0.as_ref().is_some_and(|bytes| is_clear(bytes.as_flattened()))
+    pub fn extend(&mut self, openings: &[(Index, Chain)]) {
+        if openings.is_empty() {
+            return;
+        }
+        let mut lines = self.0.to_vec();
+        for (index, chain) in openings {
+            lines.extend(&index.0.to_be_bytes()[3..]);
+            lines.extend(chain.brief());
+        }
+        self.0 = lines.into();
     }
 
-    fn bits(Chain(hash): Chain) -> [(usize, u8); 2] {
-        [0, 2].map(|at| (hash[at].into(), 1 << (hash[at + 1] % 8)))
+    /// Drops the oldest lines, if there are too many to go with a state of this size.
+    pub(crate) fn trim(&mut self, state: usize) {
+        let most = if state < Self::FULL_STATE { Self::MAX_BYTES } else { Self::BESIDE_A_FULL_STATE };
+        self.0 = self.0.slice(self.0.len().saturating_sub(most)..);
+    }
+
+    /// Whether they show that the entry at `index` was of the epoch that had this opening.
+    pub fn confirm(&self, index: Index, opening: Chain) -> bool {
+        let (lines, _) = self.0.as_chunks::<{ Self::LINE }>();
+        let begun = lines.partition_point(|line| line[..5] <= index.0.to_be_bytes()[3..]);
+        lines[..begun].last().is_some_and(|line| line[5..] == opening.brief())
     }
 }
 
@@ -114,7 +138,8 @@ impl Log {
             differs(link.map(|(_, chain)| chain), position.chain)
                 || match self.opening_of(position.index) {
                     Some(ours) => ours != position.opening,
-                    None => self.checkpoint.forgotten.lacks(position.opening),
+                    // One from before the annals cannot be checked. Better a false alarm than to overwrite it.
+                    None => !self.checkpoint.annals.confirm(position.index, position.opening),
                 }
         } else {
             link.is_some_and(|(epoch, chain)| epoch == position.epoch && chain != position.chain)
@@ -129,7 +154,7 @@ impl Group {
         self.node.store().position()
     }
 
-    /// Whether `position` is provably of another history. One that lies beyond ours seldom is.
+    /// Whether `position` is of another history. Of one that lies beyond ours that can seldom be told.
     pub fn contradicts(&self, position: &Position) -> bool {
         self.node.store().contradicts(position) && !self.planted.has(Bug::MergeHistories)
     }
@@ -218,5 +243,23 @@ impl Body {
             Self::Appended { index, .. } => Some(*index),
             _ => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn annals_that_are_full_confirm_nothing_from_before_their_first_line() {
+        let opening = |n: u64| (Index(3 * n), Chain(Hash::of(&n.to_le_bytes()).short().to_be_bytes()));
+        let mut annals = Annals::default();
+        annals.extend(&Vec::from_iter((1..=Annals::MAX_LINES as u64 + 1).map(opening)));
+        annals.trim(0);
+        assert_eq!(annals.size(), Annals::MAX_BYTES);
+        let confirm = |index, epoch| annals.confirm(Index(index), opening(epoch).1);
+        assert_eq!([confirm(5, 1), confirm(6, 2), confirm(8, 2), confirm(9, 2)], [false, true, true, false]);
+        annals.trim(Annals::FULL_STATE);
+        assert_eq!(annals.size(), Annals::BESIDE_A_FULL_STATE);
     }
 }

@@ -45,7 +45,7 @@ mod thrift;
 
 pub use checkpoint::{Checkpoint, ChunkList};
 pub use group::{Group, Role};
-pub use history::{Chain, Forgotten, Position};
+pub use history::{Annals, Chain, Position};
 pub use lack::{Lack, Presence};
 pub use log::{Entry, Image, Payload};
 pub use message::Message;

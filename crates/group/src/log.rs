@@ -7,7 +7,7 @@ use wire::{Bytes, Epoch, Index, MemberId, encode};
 
 use crate::checkpoint::borrow_tail;
 use crate::history::OPENINGS_KEPT;
-use crate::{Chain, Change, Checkpoint, ChunkList, Roster};
+use crate::{Annals, Chain, Change, Checkpoint, ChunkList, Roster};
 
 /// No message may name an index or an epoch this high, so counting on from one cannot overflow.
 pub(crate) const NUMBER_LIMIT: u64 = u64::MAX / 4;
@@ -54,7 +54,7 @@ impl Image {
         let chain = Chain::default().then(&Entry { epoch: Epoch(1), payload: Payload::Data(encode(&founders)) });
         let (index, openings) = (Index(1), vec![(Index(1), chain)]);
         let checkpoint =
-            Checkpoint { index, epoch: Epoch(1), chain, openings, forgotten: Default::default(), state, chunks };
+            Checkpoint { index, epoch: Epoch(1), chain, openings, annals: Default::default(), state, chunks };
         Self { checkpoint, entries: Vec::new(), committed: Index(1), roster }
     }
 
@@ -86,6 +86,7 @@ impl Image {
             && self.roster.index <= self.committed
             && self.roster.is_sound()
             && self.checkpoint.openings.len() <= OPENINGS_KEPT
+            && self.checkpoint.annals.size() <= Annals::MAX_BYTES
     }
 
     /// The committed entries that follow the checkpoint.
@@ -192,10 +193,11 @@ impl Log {
             (epoch, chain) = self.link(index).expect("the applied entries are in the log");
             openings.extend((epoch > before).then_some((index, chain)));
         }
-        let mut forgotten = std::mem::take(&mut self.checkpoint.forgotten);
-        openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT)).for_each(|(_, chain)| forgotten.insert(chain));
+        let mut annals = std::mem::take(&mut self.checkpoint.annals);
+        annals.extend(openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT)).as_slice());
+        annals.trim(state.len());
         openings.shrink_to_fit();
-        self.checkpoint = Checkpoint { index: at, epoch, chain, openings, forgotten, state, chunks };
+        self.checkpoint = Checkpoint { index: at, epoch, chain, openings, annals, state, chunks };
     }
 
     /// Puts `entry` at `index`, in place of everything from there on.

@@ -114,9 +114,8 @@ fn a_member_that_is_many_epochs_and_checkpoints_behind_is_no_fork() {
     }
 }
 
-/// Whether C's history is still its own after the other has had so many elections more.
-fn stays_apart_after(elections: u32) -> bool {
-    let mut crew = twins();
+/// Among A and B, who forget each in a checkpoint.
+fn hold_elections(crew: &mut Crew, elections: u32) {
     for _ in 0..elections {
         crew.crash("AB");
         crew.restart("AB");
@@ -124,6 +123,12 @@ fn stays_apart_after(elections: u32) -> bool {
         ['A', 'B'].into_iter().for_each(|name| crew.checkpoint(name, 0));
         crew.run_for(Duration::from_millis(10));
     }
+}
+
+/// Whether C's history is still its own after the other has had so many elections more.
+fn stays_apart_after(elections: u32) -> bool {
+    let mut crew = twins();
+    hold_elections(&mut crew, elections);
     crew.heal();
     crew.run_for(A_WHILE);
     texts(&crew, 'C') == ["one history"] && !crew.forks.is_empty()
@@ -135,7 +140,42 @@ fn nor_once_one_side_has_had_more_elections_than_a_checkpoint_lists() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 82: the shorter history is overwritten")]
 fn nor_after_thousands_of_elections() {
-    assert!(stays_apart_after(6000), "known issue 82: the shorter history is overwritten");
+    assert!(stays_apart_after(6000));
+}
+
+#[test]
+fn a_member_that_is_thousands_of_elections_behind_catches_up() {
+    let mut crew = Crew::of("ABC");
+    crew.assert_agreed("ABC");
+    crew.split("C");
+    hold_elections(&mut crew, 2000);
+    crew.heal();
+    crew.assert_agreed("ABC");
+    assert!(crew.forks.is_empty());
+}
+
+/// Both histories have the opening of C's epoch. The other one ends that epoch sooner.
+#[test]
+fn a_history_that_branched_off_within_an_epoch_is_told_apart_however_long_ago() {
+    for elections in [3, 40, 500] {
+        let mut crew = Crew::of("ABC");
+        crew.deceived = true;
+        crew.assert_agreed("ABC");
+        let yesterday = ['A', 'B'].map(|name| crew.backup(name));
+        crew.save("ABC", "one history");
+        crew.run_for(Duration::from_secs(3));
+        let saved = texts(&crew, 'C');
+        crew.split("C");
+        crew.crash("AB");
+        for (name, disk) in ['A', 'B'].into_iter().zip(yesterday) {
+            (crew.home(name).disk, crew.home(name).marked) = (disk, true);
+        }
+        crew.history.clear();
+        crew.restart("AB");
+        hold_elections(&mut crew, elections);
+        crew.heal();
+        crew.run_for(A_WHILE);
+        assert!(texts(&crew, 'C') == saved && !crew.forks.is_empty(), "after {elections}");
+    }
 }

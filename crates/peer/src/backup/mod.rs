@@ -108,8 +108,10 @@ impl Snapshot {
         let sure = older.index(older.committed);
         let first = [&ours, &theirs].map(|all| all.first().map_or(sure, |&(index, _)| index));
         let shared = |&(index, _): &(Index, _)| (first[0].max(first[1])..=sure).contains(&index);
+        let opening = theirs.iter().rfind(|&&(index, _)| index <= sure);
         (self.age().0, self.end()) >= (older.age().0, older.end())
             && self.end() >= sure
+            && (first[0] <= sure || opening.is_none_or(|&(_, chain)| self.checkpoint.annals.confirm(sure, chain)))
             && ours.into_iter().filter(shared).eq(theirs.into_iter().filter(shared))
     }
 

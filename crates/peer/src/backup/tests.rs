@@ -383,3 +383,17 @@ fn a_history_that_was_given_up_loses_to_a_shorter_one_of_a_later_era() {
     assert_eq!(version(&[&given_up, &kept]), version(&[&kept]));
     assert_eq!(version(&[&kept, &given_up]), version(&[&kept]));
 }
+
+#[test]
+fn a_copy_of_another_history_continues_no_older_one_however_many_elections_lie_between() {
+    let first = History::new(1, true).cells[0].latest.clone();
+    let elected = |drawn| {
+        let entries = vec![Entry { epoch: Epoch(2), payload: group::Payload::Opening([drawn; 8]) }];
+        Snapshot { entries, committed: 1, ..first.clone() }
+    };
+    let mut late = first.clone();
+    late.checkpoint.annals.extend(&first.checkpoint.openings_with(&elected(1).entries));
+    (late.checkpoint.epoch, late.checkpoint.index) = (Epoch(50), Index(500));
+    late.checkpoint.openings = vec![(Index(400), Chain::default())];
+    assert_eq!([1, 2].map(|drawn| late.continues(&elected(drawn))), [true, false]);
+}

@@ -170,6 +170,9 @@ mod tests {
         assert_eq!((state.homed.len(), state.passports.len()), (MAX_HOMED, MAX_LODGED));
 
         let each = wire::encoded_len(&laden(players(false).next().unwrap())) + 3 * size_of::<PlayerId>();
-        assert!((MAX_HOMED + MAX_LODGED) * each < link::MAX_MESSAGE, "{each} bytes each");
+        assert!(
+            (MAX_HOMED + MAX_LODGED) * each + group::Annals::BESIDE_A_FULL_STATE < link::MAX_MESSAGE,
+            "{each} bytes each"
+        );
     }
 }

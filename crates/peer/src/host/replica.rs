@@ -476,7 +476,8 @@ impl Replica {
 
     /// Writes a checkpoint when one is due, and puts an idle cell to sleep. Returns when to look again.
     fn rest(&mut self, env: &mut Env) -> Time {
-        let (now, most) = (env.net.now, MIN_LOG_BYTES.max(self.group.checkpoint().state.len()));
+        let last = self.group.checkpoint();
+        let (now, most) = (env.net.now, MIN_LOG_BYTES.max(last.state.len() + last.annals.size()));
         if let Some(skimming) = &self.skimming {
             if now < skimming.active + DOZE && skimming.log_bytes < most {
                 return skimming.active + DOZE;
