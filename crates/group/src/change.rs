@@ -47,11 +47,8 @@ struct Waiting {
 
 /// The restart rule counts on two voters needing each other, once they have settled. Until then they may go back.
 fn can_go_ahead(applied: &Roster, logged: &Roster) -> bool {
-    let goes_back = match applied.joined {
-        Some(joined) => logged.get(joined).is_some_and(|it| !it.voter),
-        None => logged.voters().count() == 3,
-    };
-    applied.voters().count() > 2 || applied.unsettled && goes_back
+    let goes_back = |id| applied.get(id).zip(logged.get(id)).is_some_and(|(now, next)| now.voter != next.voter);
+    applied.voters().count() > 2 || applied.changed.is_some_and(goes_back)
 }
 
 impl Group {

@@ -15,9 +15,10 @@
 //! A bare majority has too few others for that. There the disk's owner may give their word that it is no old copy, and the
 //! member then counts itself among those who have answered. A true word is as good as a mark, and nothing can check it.
 //!
-//! A lone voter has no others at all, and the one other of an [unsettled](Roster::unsettled) pair may not know enough. Such a
-//! member waits until its peer has *polled* everybody whom it remembers. It then goes on only if nothing casts
-//! [`Doubt`] on its disk, or if its owner overrules that. Meanwhile it takes any later log that a learner has.
+//! A lone voter has no others at all, and the one other of an [unsettled](Roster::unsettled) pair may not know enough, unless
+//! the third voter that they had answers too. Such a member waits until its peer has *polled* everybody whom it remembers. It
+//! then goes on only if nothing casts [`Doubt`] on its disk, or if its owner overrules that. Meanwhile it takes any later log
+//! that a learner has.
 //!
 //! A mark shows that a disk is as its machine left it, not that no copy has run elsewhere. Among three voters the others'
 //! lives tell. One or two may all be such originals, so they poll before they stand even with a mark. Without
@@ -555,10 +556,10 @@ fn weigh(me: MemberId, said_current: bool, answers: &[Answer], rosters: &[Roster
     if !vouched_ahead && !in_force.clone().all(vouched) {
         return Weight::Short;
     }
-    // A pair that is only logged follows three voters, whose other two have both answered.
+    // A pair that is only logged follows three voters, whose other two have both answered. So may one that is applied.
+    let may_lack = |pair: &Roster| pair.is_unsettled_for(me) && pair.demoted().is_none_or(|it| !has_answered(it.id));
     let are_too_few = in_force.any(|(place, roster)| {
-        roster.get(me).is_some_and(|it| it.voter)
-            && (roster.voters().count() == 1 || place == 0 && roster.is_unsettled_for(me))
+        roster.get(me).is_some_and(|it| it.voter) && (roster.voters().count() == 1 || place == 0 && may_lack(roster))
     });
     if are_too_few { Weight::TooFewVoters } else { Weight::Enough }
 }

@@ -21,8 +21,8 @@ pub struct Roster {
     /// Two voters were one or three, and have yet to commit a change by themselves. Until they do, one of them may lack
     /// entries that the other committed alone, or with the third.
     pub unsettled: bool,
-    /// If they were one, the voter that has joined. Only it can lack anything.
-    pub joined: Option<MemberId>,
+    /// The member whose promotion or demotion made them two.
+    pub changed: Option<MemberId>,
 }
 
 /// One step from a roster to the next. Any two neighbouring rosters' majorities overlap.
@@ -62,7 +62,7 @@ impl Roster {
     /// A new group's first roster.
     pub fn of_voters(voters: &[(MemberId, Contact)]) -> Self {
         let members = voters.iter().map(|&(id, contact)| Member { id, contact, voter: true }).collect();
-        Self { index: Index(1), members, unsettled: false, joined: None }
+        Self { index: Index(1), members, unsettled: false, changed: None }
     }
 
     pub fn get(&self, id: MemberId) -> Option<&Member> {
@@ -81,9 +81,19 @@ impl Roster {
         self.voters().count() / 2 + 1
     }
 
+    /// The voter that has just joined a lone one. Only it can lack anything.
+    fn joined(&self) -> Option<MemberId> {
+        self.changed.filter(|&id| self.get(id).is_some_and(|it| it.voter))
+    }
+
+    /// The learner that has just been the third voter. It holds whatever one of the two committed without the other.
+    pub fn demoted(&self) -> Option<&Member> {
+        self.get(self.changed?).filter(|it| !it.voter)
+    }
+
     /// Whether the other of two voters may lack an entry that `member` has committed.
     pub(crate) fn is_unsettled_for(&self, member: MemberId) -> bool {
-        self.unsettled && self.joined != Some(member)
+        self.unsettled && self.joined() != Some(member)
     }
 
     pub(crate) fn has_only(&self, voter: MemberId) -> bool {
@@ -92,7 +102,7 @@ impl Roster {
 
     /// Whether nothing was committed without `member`, from the entry that made this roster on.
     pub(crate) fn has_needed(&self, member: MemberId) -> bool {
-        self.depends_on(member) && (!self.unsettled || self.joined.is_some_and(|joined| joined != member))
+        self.depends_on(member) && (!self.unsettled || self.joined().is_some_and(|joined| joined != member))
     }
 
     pub(crate) fn has_voters_of(&self, other: &Self) -> bool {
@@ -124,10 +134,10 @@ impl Roster {
         }
         members.shrink_to_fit();
         let unsettled = self.voters().count() != 2 && members.iter().filter(|member| member.voter).count() == 2;
-        let joined = match change {
-            Change::Promote(id) if unsettled => Some(id),
+        let changed = match change {
+            Change::Promote(id) | Change::Demote(id) if unsettled => Some(id),
             _ => None,
         };
-        Some(Self { index, members, unsettled, joined }).filter(Self::is_sound)
+        Some(Self { index, members, unsettled, changed }).filter(Self::is_sound)
     }
 }

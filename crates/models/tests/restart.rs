@@ -174,6 +174,13 @@ fn so_does_one_in_which_another_coordinator_goes_on_from_that_change() {
 }
 
 #[test]
+fn the_demoted_third_voter_may_confirm_one_of_the_pair_only_if_no_other_third_can_have_voted() {
+    const ANOTHER_THIRD: Restarts = small_world(&[THREE, TWO, Members::of(&[0, 1, 3])]);
+    verify(ANOTHER_THIRD);
+    needs(Guard::SameThird, ANOTHER_THIRD, NOTHING_LOST);
+}
+
+#[test]
 fn a_dead_entry_of_a_later_epoch_replaces_nothing_committed() {
     verify(FIGURE_EIGHT);
 }

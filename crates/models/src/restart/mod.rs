@@ -66,9 +66,11 @@ pub enum Guard {
     EntryBetweenChanges,
     /// Neither of two voters goes ahead, but back to what they were, if they have committed no other change since.
     PairsStayBehind,
+    /// Two who were three go back only to the same three.
+    SameThird,
     /// A known copy is not confirmed while it may be the only voter. Without this, the rollback guard has been deceived.
     NoCopyAlone,
-    /// Nor by the other of two voters who were three, until they have committed another change.
+    /// Nor by the other of two voters who were three, without the third, until they have committed another change.
     NoCopyInNewPair,
 }
 

@@ -65,7 +65,8 @@ impl Restarts {
     /// The logged configuration, if it may go by that.
     fn ahead(&self, process: &Process) -> Option<Members> {
         let [applied, logged] = self.configurations_of(process)[..] else { return None };
-        let goes_back = self.before(process).is_some_and(|it| it == logged || it.len() == 3 && logged.len() == 3);
+        let to_any_three = |before: Members| before.len() == 3 && logged.len() == 3 && !self.has(Guard::SameThird);
+        let goes_back = self.before(process).is_some_and(|it| it == logged || to_any_three(it));
         (applied.len() > 2 || goes_back || !self.has(Guard::PairsStayBehind)).then_some(logged)
     }
 
@@ -241,7 +242,8 @@ impl Restarts {
         require(by_all || by_logged)?;
         require(!in_force.contains(&Members::of(&[X])) || !self.has(Guard::NoCopyAlone))?;
         let before = usize::from(new.committed().last().configuration).checked_sub(1);
-        let is_unsettled = applied.len() == 2 && before.is_some_and(|before| self.configurations[before].len() == 3);
+        let lacks_third = |before: Members| before.len() == 3 && answers(before) < 2;
+        let is_unsettled = applied.len() == 2 && before.is_some_and(|before| lacks_third(self.configurations[before]));
         require(!(is_unsettled && applied.contains(X) && self.has(Guard::NoCopyInNewPair)))?;
         require(new.log.position() >= best || !self.has(Guard::AdoptLog))?;
         let epoch = if self.has(Guard::AdoptEpoch) { epoch } else { new.log.last().epoch };
