@@ -39,6 +39,8 @@ pub struct Group {
     /// Messages that leave once everything written before them is durable.
     pub(crate) outbox: Vec<(Contact, Message)>,
     pub(crate) held: VecDeque<Held>,
+    /// Raft's number for entries that are durable, and wait for the next write to [seal](crate::ready) them.
+    pub(crate) unsealed: Option<u64>,
     pub(crate) outputs: Vec<Output>,
     strangers: Vec<(MemberId, Contact)>,
     /// The first to say that this member has been removed.
@@ -80,6 +82,7 @@ impl Group {
             pledged: pledges,
             outbox: Vec::new(),
             held: VecDeque::new(),
+            unsealed: None,
             outputs: Vec::new(),
             strangers: Vec::new(),
             dismissed_by: None,
@@ -249,7 +252,7 @@ impl Group {
     /// Frees the memory that only a busy replica needs. It changes nothing else, but the next message costs more.
     pub fn park(&mut self) {
         // A write that is under way is known by a number that only this node can take back.
-        if self.held.is_empty() {
+        if self.held.is_empty() && self.unsealed.is_none() {
             self.held = VecDeque::new();
             self.node.park();
         }
@@ -375,7 +378,8 @@ impl Group {
         self.outputs.extend([Output::Reset, Output::RosterChanged]);
         (self.pledged, self.vacated, self.unconfirmed) = (stored.pledges, 0, 0);
         self.node = Node::new(self.me, stored.image, epoch, vote);
-        self.held.iter_mut().for_each(|held| held.ready = None);
+        self.held.iter_mut().for_each(|held| (held.ready, held.seals) = (None, None));
+        self.unsealed = None;
     }
 
     pub(crate) fn vote(&self) -> Option<MemberId> {

@@ -1,17 +1,22 @@
 //! Turning Raft's progress into writes, messages and committed entries, with nothing said before it is durable.
+//!
+//! A disk's last write, if damaged, looks like one that a power cut has torn, and is dropped. Other voters make up for that. A
+//! coordinator that may have none counts its entries only once a later write *seals* them, by which their loss would show.
 
 use wire::{Bug, Contact, Index, MemberId, Time, encode};
 
 use crate::message::Body;
 use crate::node::Outgoing;
 use crate::records::{self, Pledges};
-use crate::{Entry, Group, Message, Notable, Output, Payload};
+use crate::{Entry, Group, Message, Notable, Output, Payload, Roster};
 
 /// What waits for one write.
 pub(crate) struct Held {
     write: u64,
     /// Raft's number for the entries in it.
     pub ready: Option<u64>,
+    /// The same for the entries that it seals.
+    pub seals: Option<u64>,
     /// It changed the epoch, the vote or the lives, so not even a coordinator may speak before it is durable.
     solemn: bool,
     pub messages: Vec<(Contact, Message)>,
@@ -22,7 +27,8 @@ impl Group {
     pub fn has_news(&self) -> bool {
         let is_ready =
             || self.node.has_ready() && self.unrecorded_roster().is_none_or(|it| self.pledged.committed < it.index);
-        !self.outputs.is_empty() || !self.outbox.is_empty() || is_ready() || self.has_new_pledges()
+        let has_output = !self.outputs.is_empty() || !self.outbox.is_empty();
+        has_output || self.unsealed.is_some() || is_ready() || self.has_new_pledges()
     }
 
     /// A higher commit index alone is not worth an fsync.
@@ -45,12 +51,13 @@ impl Group {
             ready = Some(self.take_ready(now, &mut prompt));
         }
 
-        let solemn = self.has_new_pledges();
-        let writes = solemn || self.outputs.iter().any(|out| matches!(out, Output::Put(..) | Output::Erase(_)));
+        let (solemn, seals) = (self.has_new_pledges(), self.unsealed.take());
+        let edits = self.outputs.iter().any(|out| matches!(out, Output::Put(..) | Output::Erase(_)));
+        let writes = solemn || edits || seals.is_some();
         if writes {
             self.pledged = self.pledges();
             self.outputs.push(Output::Put(records::PLEDGES, encode(&self.pledged)));
-            self.held.push_back(Held { write, ready: None, solemn, messages: Vec::new() });
+            self.held.push_back(Held { write, ready: None, seals, solemn, messages: Vec::new() });
         }
 
         // A coordinator sends entries while it writes them.
@@ -86,12 +93,23 @@ impl Group {
     /// The owner's writes up to number `write` are durable.
     pub fn written(&mut self, write: u64) {
         while let Some(held) = self.held.pop_front_if(|held| held.write <= write) {
-            held.ready.inspect(|&ready| self.node.on_written(ready));
+            held.seals.inspect(|&ready| self.node.on_written(ready));
+            match held.ready {
+                Some(ready) if self.may_be_sole_witness() => self.unsealed = Some(ready),
+                Some(ready) => self.node.on_written(ready),
+                None => {}
+            }
             self.outputs.extend(held.messages.into_iter().map(|(to, message)| Output::Send(to, message)));
         }
         if self.planted.has(Bug::AckBeforeMajority) && self.node.is_leader() {
             self.node.commit_without_majority();
         }
+    }
+
+    /// Whether it may commit an entry that none of those has who would confirm it after a reboot.
+    fn may_be_sole_witness(&self) -> bool {
+        let has_too_few = |roster: &Roster| roster.voters().count() == 1 || roster.unsettled;
+        self.node.is_leader() && self.roster().voters().count() <= 3 && self.rosters().iter().any(has_too_few)
     }
 
     pub(crate) fn pledges(&self) -> Pledges {

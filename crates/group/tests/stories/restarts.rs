@@ -383,12 +383,10 @@ fn a_copy_is_not_confirmed_by_a_friend_who_has_left_without_hearing_so() {
     assert_eq!(crew.role('A'), Role::Unconfirmed);
 }
 
-#[test]
-fn a_copy_is_not_confirmed_by_one_other_voter_just_as_three_become_two() {
-    let mut crew = Crew::of("ABC");
-    let yesterday = crew.backup('A');
+/// A and C save an entry that B lacks, just behind the change that takes C's vote. Then both crash.
+fn three_become_two(crew: &mut Crew, change: Change) {
     crew.hold(|letter| letter.from == 'C' || letter.from == 'B');
-    crew.log('A', Change::Remove(seat('C')));
+    crew.log('A', change);
     crew.run_for(Duration::from_millis(30));
     let held = crew.release();
     crew.hold(|letter| letter.from == 'C' || letter.to == 'B' && letter.is("Append"));
@@ -402,8 +400,35 @@ fn a_copy_is_not_confirmed_by_one_other_voter_just_as_three_become_two() {
 
     crew.crash("AC");
     crew.release();
-    restore_a_known_copy(&mut crew, 'A', yesterday);
-    assert_eq!(crew.role('A'), Role::Unconfirmed);
+}
+
+#[test]
+fn a_copy_is_not_confirmed_by_one_other_voter_just_as_three_become_two() {
+    for change in [Change::Remove, Change::Demote] {
+        let mut crew = Crew::of("ABC");
+        let yesterday = crew.backup('A');
+        three_become_two(&mut crew, change(seat('C')));
+        restore_a_known_copy(&mut crew, 'A', yesterday);
+        assert_eq!(crew.role('A'), Role::Unconfirmed);
+    }
+}
+
+#[test]
+fn it_is_confirmed_once_the_third_has_answered_too_unless_that_is_a_copy_as_well() {
+    for is_third_a_copy in [false, true] {
+        let mut crew = Crew::of("ABC");
+        let [of_a, of_c] = ['A', 'C'].map(|name| crew.backup(name));
+        three_become_two(&mut crew, Change::Demote(seat('C')));
+        restore_a_known_copy(&mut crew, 'A', of_a);
+        if is_third_a_copy {
+            restore_a_known_copy(&mut crew, 'C', of_c);
+            assert_eq!(crew.role('A'), Role::Unconfirmed);
+        } else {
+            crew.restart("C");
+            crew.rest();
+            crew.assert_agreed("ABC");
+        }
+    }
 }
 
 #[test]
@@ -509,11 +534,13 @@ fn a_copy_is_not_confirmed_by_the_other_voter_just_as_one_becomes_two() {
     crew.hold(|letter| letter.to == 'B');
     crew.log('A', Change::Promote(seat('B')));
     crew.propose('A', "on A alone");
-    // One fsync ends both writes.
-    while !crew.home('A').writing.is_empty() {
-        crew.home('A').finish_write();
+    // One fsync ends both writes, and one more seals them.
+    for _ in 0..2 {
+        while !crew.home('A').writing.is_empty() {
+            crew.home('A').finish_write();
+        }
+        crew.drive('A');
     }
-    crew.drive('A');
     crew.until("it is saved", |crew| crew.is_saved("on A alone"));
     let promotion = crew.release().remove(0);
     crew.hold(|letter| letter.is("Append"));
@@ -524,4 +551,26 @@ fn a_copy_is_not_confirmed_by_the_other_voter_just_as_one_becomes_two() {
     crew.release();
     restore_alone(&mut crew, 'A', yesterday, Doubt::Copied);
     assert_eq!(crew.role('A'), Role::Unconfirmed);
+}
+
+#[test]
+fn a_lone_voter_loses_nothing_that_is_saved_if_its_last_write_is_damaged_and_looks_torn() {
+    for entries in 1..=4 {
+        let mut crew = Crew::of("A");
+        crew.save("A", "first");
+        crew.rest();
+        let texts = Vec::from_iter((0..entries).map(|entry| format!("entry {entry}")));
+        texts.iter().for_each(|text| _ = crew.propose('A', text));
+        let mut without_last_write = crew.backup('A');
+        while !crew.is_saved(&texts[entries - 1]) {
+            without_last_write = crew.backup('A');
+            crew.home('A').finish_write();
+            crew.drive('A');
+        }
+        let saved = crew.group('A').applied();
+        crew.crash("A");
+        crew.restore('A', without_last_write);
+        assert!(crew.group('A').last_index() >= saved, "a saved entry is gone");
+        crew.save("A", "last");
+    }
 }
