@@ -116,6 +116,11 @@ pub fn is_settled_pair(shelf: &[(Key, Bytes)]) -> bool {
     read(shelf).is_some_and(|stored| stored.image.roster.voters().count() == 2 && !stored.image.roster.unsettled)
 }
 
+/// Whose vote was taken to leave the two voters that a replica knows of, unless they have settled.
+pub fn demoted(shelf: &[(Key, Bytes)]) -> Option<PeerId> {
+    Some(read(shelf)?.image.roster.demoted()?.contact.id)
+}
+
 /// The chunks that a replica needs, given the records on its shelf.
 pub fn chunks(shelf: &[(Key, Bytes)]) -> Option<Vec<ChunkRef>> {
     Some(read(shelf)?.image.checkpoint.chunks.to_vec())

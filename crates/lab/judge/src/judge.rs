@@ -1,6 +1,8 @@
 //! The judge's round: facts in, through the hosts, the players and the cells, and back to the players.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rayon::prelude::*;
 use rules::Place;
@@ -153,6 +155,11 @@ impl Judge {
     /// The running coordinators of cells with players.
     pub fn coordinators(&self) -> Vec<PeerId> {
         sorted(self.cells_with_players().into_iter().filter_map(|cell| self.coordinator(cell)))
+    }
+
+    /// Whether a peer has had `span` between these times, by its own clock if that is far too slow.
+    pub fn has_had(&self, peer: PeerId, span: Duration, between: Range<Time>) -> bool {
+        self.hosts.deadline(peer.into(), between.start.into(), span) <= between.end.into()
     }
 
     pub fn is_frozen(&self, cell: CellId) -> bool {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use peer::stored::{self, Group};
 use sim::Sim;
 use stage::scenario::DiskFate;
-use stage::{Conditions, CutId, Order, PeerNo};
+use stage::{Arrival, Conditions, CutId, Order, PeerNo};
 use wire::{CellId, MemberId, PeerId, Time};
 
 /// Nobody can know at once that a peer has gone, so a vote that it is given within this long counts as one that it had.
@@ -35,6 +35,8 @@ pub(crate) struct Blows {
     troubled_at: Vec<Time>,
     /// When each peer was last started, unless it has run from the beginning.
     started: BTreeMap<PeerNo, Time>,
+    /// By newcomer, the peers that its inviter must have known to be online.
+    known_to_inviter: BTreeMap<PeerNo, Vec<PeerNo>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,12 +108,16 @@ impl Blows {
     }
 
     /// Takes an order that is about to be carried out.
-    fn note(&mut self, sim: &Sim, order: &Order) {
+    pub fn note(&mut self, sim: &Sim, order: &Order) {
         let (trouble, begins) = match *order {
             Order::Terminate(peer) => return self.strike(sim, peer, DiskFate::Kept, true),
             Order::Vanish(peer) => return self.strike(sim, peer, DiskFate::Kept, false),
             Order::Crash { peer, disk } => return self.strike(sim, peer, disk, false),
-            Order::Start { peer, .. } => return self.started.extend([(peer, sim.now())]),
+            Order::Start { peer, arrival, inviter } => {
+                let known = (arrival == Arrival::New).then(|| self.surely_known(sim, inviter));
+                self.known_to_inviter.extend(known.map(|known| (peer, known)));
+                return self.started.extend([(peer, sim.now())]);
+            }
             Order::Cut(ref cut) => (Trouble::Cut(cut.id), true),
             Order::Mend(id) => (Trouble::Cut(id), false),
             Order::Pause(peer) => (Trouble::Paused(peer), true),
@@ -160,6 +166,18 @@ impl Blows {
             sound: sound.map(|(cell, _)| *cell).collect(),
             others: sim.peers().filter(|peer| sim.is_running(*peer)).filter(is_settled).filter(is_inside).collect(),
         }
+    }
+
+    /// Those who are staying, if nothing has gone wrong for a while.
+    fn surely_known(&self, sim: &Sim, inviter: PeerNo) -> Vec<PeerNo> {
+        let is_calm = self.troubles.is_empty() && self.troubled_at.last().is_none_or(|at| *at + CALM <= sim.now());
+        let mut staying = self.goodbye(sim).others;
+        staying.retain(|peer| sim.peer(*peer).is_some_and(|it| !it.is_leaving()));
+        if is_calm && staying.contains(&inviter) { staying } else { Vec::new() }
+    }
+
+    pub fn known_to_inviter_of(&self, newcomer: PeerNo) -> &[PeerNo] {
+        self.known_to_inviter.get(&newcomer).map_or(&[], Vec::as_slice)
     }
 
     fn note_late_votes(&mut self, sim: &Sim) {

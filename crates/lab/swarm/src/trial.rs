@@ -27,6 +27,8 @@ const RECOVERY_S: u32 = 70;
 const ANSWER: Duration = Duration::from_secs(15);
 /// For the last actions to reach every voter's disk before the audit.
 const REST: Duration = Duration::from_secs(10);
+/// The places in an invite that go first to open peers, online or not.
+const OPEN_IN_AN_INVITE: usize = 3;
 
 #[derive(Clone, Debug)]
 pub enum Failure {
@@ -130,11 +132,14 @@ fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
     let mut players: Vec<_> = sim.players().filter(|peer| sim.is_running(*peer)).collect();
     // It lost its disk while nobody was there to invite it again.
     let is_uninvited =
-        |peer: &PeerNo| blows.took_disk_of(*peer) && sim.lineage(*peer).is_none() && !sim.has_invite(*peer);
+        |peer: &PeerNo| blows.took_disk_of(*peer) && sim.lineage(*peer).is_none() && sim.invite_of(*peer).is_none();
     let mut outsiders: Vec<_> = running.iter().copied().filter(is_uninvited).collect();
     if let Some(&inviter) = running.iter().find(|peer| is_inside(sim, **peer) && !outsiders.contains(peer)) {
         outsiders.retain(|peer| is_inside(sim, *peer));
         outsiders.extend(marooned(sim, &running));
+        if running.iter().any(|peer| !outsiders.contains(peer) && has_outlived_a_good_invite(sim, blows, *peer)) {
+            sim.open_rendezvous();
+        }
         outsiders.into_iter().for_each(|peer| sim.rejoin(peer, inviter));
     }
     for _ in 0..RECOVERY_S {
@@ -193,6 +198,21 @@ fn marooned(sim: &mut Sim, running: &[PeerNo]) -> Vec<PeerNo> {
         inside.push(outside.remove(led).0);
     }
     outside.into_iter().map(|(peer, _)| peer).collect()
+}
+
+/// Whether a newcomer has heard from nobody, since the open peers that its invite rightly named have all left for good. A real
+/// one then has the DHT. An invite that passed over open peers is the peer's fault, and its guest gets no such help.
+fn has_outlived_a_good_invite(sim: &Sim, blows: &Blows, newcomer: PeerNo) -> bool {
+    let is_open = |peer: &PeerNo| sim.population().traits(*peer).nat == Nat::Open;
+    let named = sim.invite_of(newcomer).into_iter().flat_map(|invite| &invite.contacts);
+    let named: Vec<_> = named.map(|contact| sim.number(contact.id)).filter(is_open).collect();
+    let online: Vec<_> = blows.known_to_inviter_of(newcomer).iter().copied().filter(is_open).collect();
+    let was_good =
+        named.len() >= OPEN_IN_AN_INVITE && (online.is_empty() || online.iter().any(|it| named.contains(it)));
+    was_good
+        && named.iter().all(|peer| !sim.is_running(*peer))
+        && !is_inside(sim, newcomer)
+        && sim.peer(newcomer).is_some_and(|peer| peer.status().contacts == 0)
 }
 
 fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
@@ -283,6 +303,30 @@ mod tests {
         sim.run_for(30 * SECOND);
         assert!(!sim.is_in_play(unlucky));
         assert_eq!(recover(&mut sim, &Blows::default()), (Waiver::default(), Ok(())));
+    }
+
+    #[test]
+    fn a_newcomer_is_given_the_dht_only_if_its_invite_named_the_open_peers_that_it_should_have() {
+        let keys = "peers.online = 16\npeers.nat = [[0.7, 'open'], [0.3, 'cone']]\nworld.cells_per_peer = 0.1";
+        // How many open peers it names, and whether they had left long before it was made.
+        for (named, were_gone, is_good) in [(3, false, true), (2, false, false), (3, true, false)] {
+            let (mut sim, mut blows) = (Sim::story(keys), Blows::default());
+            let (open, hidden): (Vec<_>, Vec<_>) =
+                sim.peers().partition(|peer| sim.population().traits(*peer).nat == Nat::Open);
+            let contacts = [&hidden[..1], &open[..named]].concat().into_iter().map(|it| sim.contact(it)).collect();
+            let invite = wire::Invite { contacts, ..sim.invite(hidden[0]) };
+            let newcomer = PeerNo(16);
+            let leave = |sim: &mut Sim| open[..named].iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+            if were_gone {
+                leave(&mut sim);
+                sim.run_for(20 * SECOND);
+            }
+            blows.note(&sim, &Order::Start { peer: newcomer, arrival: stage::Arrival::New, inviter: hidden[0] });
+            leave(&mut sim);
+            assert_eq!(sim.join_with(invite), newcomer);
+            sim.run_for(20 * SECOND);
+            assert_eq!(recover(&mut sim, &blows).1.is_ok(), is_good);
+        }
     }
 
     #[test]
@@ -396,6 +440,23 @@ mod tests {
             voters[..5].iter().for_each(|&peer| blows.deal(&mut sim, Order::Terminate(peer)));
             // As if they did not wait to hand anything on.
             voters[..5].iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+            assert_eq!(excuse(sim, &blows), expected);
+        }
+    }
+
+    #[test]
+    fn a_pair_is_not_excused_for_one_lost_log() {
+        for (both, expected) in [(true, Some(Excuse::MajorityLost)), (false, None)] {
+            let keys = "peers.online = 3\npeers.always_on = 2\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10";
+            let (mut sim, mut blows) = (Sim::story(keys), Blows::default());
+            sim.leave(PeerNo(2));
+            sim.run_for(10 * SECOND);
+            // As if by a bug of their own, the first never hears from the second again.
+            sim.partition(&[PeerNo(0)], Direction::Both);
+            for peer in [PeerNo(0), PeerNo(1)].into_iter().take(1 + usize::from(both)) {
+                blows.deal(&mut sim, Order::Crash { peer, disk: DiskFate::Empty });
+                sim.restart(peer);
+            }
             assert_eq!(excuse(sim, &blows), expected);
         }
     }

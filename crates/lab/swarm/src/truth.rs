@@ -34,13 +34,17 @@ struct Shown {
 }
 
 impl Watch {
-    /// Call it about once a second. It changes nothing in the run.
+    /// Call it about once a second. It changes nothing in the run while everybody is told in time.
     pub fn glance(&mut self, sim: &mut Sim) {
         for player in sim.players() {
-            let held_for = self.held_for(sim, player);
-            if held_for >= Some(TOLD_WITHIN) && self.lie.is_none() && advice(sim, player).is_none() {
-                self.lie =
-                    Some(format!("at {:?} {player} has been held up for {held_for:?}, and is not told", sim.now()));
+            self.held_for(sim, player);
+            let (now, since) = (sim.now(), self.players[&player].held_since);
+            if let Some(since) = since.filter(|_| self.lie.is_none())
+                && now - since >= TOLD_WITHIN
+                && advice(sim, player).is_none()
+                && has_had_its_time(sim, player, since)
+            {
+                self.lie = Some(format!("at {now:?} {player} has been held up for {:?}, and is not told", now - since));
             }
         }
     }
@@ -65,6 +69,12 @@ impl Watch {
         shown.held_since = is_held.then(|| shown.held_since.unwrap_or(sim.now()));
         shown.held_since.map(|since| sim.now() - since)
     }
+}
+
+/// A peer can keep a deadline only by its own clock.
+fn has_had_its_time(sim: &mut Sim, peer: PeerNo, since: Time) -> bool {
+    let (id, now) = (sim.id(peer), sim.now());
+    sim.judge().has_had(id, TOLD_WITHIN, since..now)
 }
 
 fn status(sim: &Sim, peer: PeerNo) -> Status {
@@ -148,5 +158,23 @@ fn scatter(sim: &mut Sim, rng: &mut Rng) {
     for peer in rng.choose_multiple(gone, returning) {
         sim.crash(peer, if rng.bool() { DiskFate::UnsyncedLost } else { DiskFate::Kept });
         sim.restart(peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_clock_that_is_far_too_slow_gives_a_peer_longer_to_tell() {
+        for (rate, is_due_after_s) in [(2.0, 10), (1.0, 10), (0.9, 10), (0.5, 20)] {
+            let (mut sim, peer) = (Sim::story("peers.online = 2\nworld.cell_kb = 10"), PeerNo(0));
+            sim.condition(peer, |it| it.clock_rate = rate);
+            let since = sim.now();
+            sim.run_for((is_due_after_s - 1) * SECOND);
+            assert!(!has_had_its_time(&mut sim, peer, since));
+            sim.run_for(SECOND + SECOND / 100);
+            assert!(has_had_its_time(&mut sim, peer, since));
+        }
     }
 }

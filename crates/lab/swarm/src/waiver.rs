@@ -66,13 +66,21 @@ fn dependants(sim: &Sim, lost: &[CellId], players: &[PeerNo]) -> Vec<PeerNo> {
         replicas.max_by_key(|(committed, _)| *committed).map(|(_, leads)| leads)
     };
     let leads: Vec<_> = (0..world.cells).map(CellId).map(leads_of).collect();
+    // A home may hear where an avatar went before it has arrived, and only the cell that it left can deliver it.
+    let outbound = |cell: &CellId| {
+        let replicas = sim.peers().filter_map(|peer| stored::audit(&rules::Driftmoor, world, &sim.shelf(peer, *cell)));
+        replicas.max_by_key(|(committed, _)| *committed).map_or(Vec::new(), |(_, audit)| audit.outbound)
+    };
+    let undelivered: Vec<_> = lost.iter().flat_map(outbound).map(|it| it.player).collect();
     let is_dependant = |peer: &PeerNo| {
         let player = sim.id(*peer);
         let lead = |cell: CellId| leads[cell.0 as usize].as_ref()?(player);
         let way = |from| std::iter::successors(from, |cell| lead(*cell)).take(leads.len() + 1);
         let is_barred = |from| way(from).any(|cell| is_out_of_reach(sim, lost, cell));
         let arrives = |from| !is_barred(from) && way(from).any(|cell| lead(cell) == Some(cell));
+        let has_landed = (0..world.cells).map(CellId).any(|cell| !lost.contains(&cell) && lead(cell) == Some(cell));
         is_barred(Some(genesis::home_of(world, player))) && !arrives(sim.last_played_in(*peer))
+            || undelivered.contains(&player) && !has_landed
     };
     players.iter().copied().filter(is_dependant).collect()
 }
@@ -103,6 +111,11 @@ pub(crate) fn serving(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
 fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     let (voters, serving) = (sim.voters(cell), serving(sim, cell));
     let majority = voters.len() / 2 + 1;
+    // One of two takes its seat back from the other.
+    let is_running_pair = voters.len() == 2 && voters.iter().all(|voter| sim.is_running(*voter));
+    if is_running_pair && matches!(serving[..], [other] if !blows.took_disk_of(other)) {
+        return None;
+    }
     // A seat that was lost with its disk and filled again counts for nothing until the others confirm it. One other can.
     let is_refilled = |voter: &PeerNo| blows.took_disk_of(*voter) && stored::is_outdated(&sim.shelf(*voter, cell));
     let intact: Vec<_> = serving.iter().copied().filter(|voter| !is_refilled(voter)).collect();
@@ -127,21 +140,17 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         let is_left_alone = |group: stored::Group| matches!(group.voters[..], [(_, last)] if last == sim.id(*voter));
         is_refilled(voter) && voters.iter().all(|it| logged(it).is_some_and(is_left_alone))
     };
+    // What two who were just three may lack, the third has.
+    let is_sound = |third: PeerNo| sim.is_running(third) && !blows.took_disk_of(third);
+    let lacks_third = |voter: &PeerNo| {
+        let shelf = sim.shelf(*voter, cell);
+        !stored::is_settled_pair(&shelf) && !stored::demoted(&shelf).is_some_and(|third| is_sound(sim.number(third)))
+    };
     let has_no_witness = match voters.len() {
         1 => true,
-        2 => voters.iter().all(|it| !stored::is_settled_pair(&sim.shelf(*it, cell))) || voters.iter().any(may_be_alone),
+        2 => voters.iter().all(lacks_third) || voters.iter().any(may_be_alone),
         _ => false,
     };
-    // An emptied disk cannot confirm a rebooted one, nor catch up from one that is unconfirmed.
-    if let ([a, b], 2) = (&serving[..], voters.len()) {
-        let met = |voter, fate| losses.ever_left_with(voter, fate, |_, all| all == 2);
-        let is_stuck = |(a, b)| met(a, |disk| disk == DiskFate::Empty) && met(b, |disk| disk != DiskFate::Kept);
-        if [(*a, *b), (*b, *a)].into_iter().any(is_stuck)
-            && serving.iter().all(|it| unconfirmed(sim, *it, cell).is_some())
-        {
-            return Some(Excuse::AwaitsOwner);
-        }
-    }
     serving.iter().find_map(|&voter| {
         let status = (is_bare || has_no_witness).then(|| unconfirmed(sim, voter, cell))??;
         let left_bare = |left, all| left < all && left <= all / 2 + 1;
@@ -151,7 +160,9 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         }
         let set_back = |disk| matches!(disk, DiskFate::Old | DiskFate::Corrupt | DiskFate::Empty);
         let is_alone = has_no_witness && status.restored.is_some();
-        (is_alone && losses.ever_left_with(voter, set_back, |_, all| all <= 2)).then_some(Excuse::AwaitsOwner)
+        let was_few = losses.ever_left_with(voter, set_back, |_, all| all <= 2)
+            || voters.len() == 2 && losses.ever_left_with(voter, set_back, |left, all| all == 3 && left < all);
+        (is_alone && was_few).then_some(Excuse::AwaitsOwner)
     })
 }
 

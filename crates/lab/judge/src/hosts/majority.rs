@@ -75,7 +75,7 @@ impl Hosts {
         let Some(group) = self.groups.get(&cell) else { return };
         let overdue = |(lack, _): &Lack, since: At| {
             let since = since.max(awake);
-            let noticed = self.hosts.get(&who).map_or(since + NOTICE, |host| host.pace.after(since, NOTICE));
+            let noticed = self.deadline(who, since, NOTICE);
             let overdue = shown.start.max(noticed) + BLUR;
             (overdue <= shown.end && overdue.max(answered) + BLUR < lack.end).then_some(overdue)
         };

@@ -183,6 +183,10 @@ impl Hosts {
             && !self.coordinator(cell).is_some_and(|who| self.is_running(who))
     }
 
+    pub fn deadline(&self, who: Who, since: At, span: Duration) -> At {
+        self.hosts.get(&who).map_or(since + span, |host| host.pace.after(since, span))
+    }
+
     pub fn key(&self, who: Who) -> Option<PeerId> {
         self.hosts.get(&who).map(|host| host.key)
     }

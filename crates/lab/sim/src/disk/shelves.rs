@@ -13,7 +13,7 @@ use super::contents::{Contents, Undo};
 #[derive(Debug)]
 struct Unfinished {
     cell: CellId,
-    /// Empty while its records do not even say which chunks it needs.
+    /// Empty while its records do not even say which chunks it needs, or if it lacks only confirmation.
     missing: Vec<Hash>,
 }
 
@@ -69,10 +69,12 @@ impl Shelves {
         let Some((member, group)) = contents.records.get(key).and_then(|value| stored::group(key, value)) else {
             return recorder.replica_gone(now, cell);
         };
-        let needed = stored::chunks(&contents.shelf(shelf));
+        let records = contents.shelf(shelf);
+        let needed = stored::chunks(&records);
         let hashes = needed.iter().flatten().map(|chunk| chunk.hash);
         let missing: Vec<_> = hashes.filter(|hash| !contents.has_intact(*hash)).collect();
-        let whole = needed.is_some() && missing.is_empty();
+        // A seat that was lost and filled again may lack entries until it is confirmed.
+        let whole = needed.is_some() && missing.is_empty() && !stored::is_outdated(&records);
         let bytes = needed.iter().flatten().map(|chunk| u64::from(chunk.len)).sum();
         recorder.replica(now, Replica { member, group, bytes, whole });
         if !whole {

@@ -41,8 +41,11 @@ impl Rendezvous {
     pub fn new(population: &Population) -> Option<Self> {
         let scenario = population.scenario();
         let is_wanted = scenario.week.as_ref().map_or(scenario.network.rendezvous, |week| week.rendezvous);
-        let rng = population.rng("rendezvous", PeerNo(0));
-        is_wanted.then(|| Self { record: Vec::new(), searchers: BTreeMap::new(), rng })
+        is_wanted.then(|| Self::empty(population))
+    }
+
+    pub fn empty(population: &Population) -> Self {
+        Self { record: Vec::new(), searchers: BTreeMap::new(), rng: population.rng("rendezvous", PeerNo(0)) }
     }
 
     pub fn on_start(&mut self, now: Time, peer: PeerNo) {

@@ -23,7 +23,7 @@ use stage::{
 };
 use wire::{ActionId, Bytes, CellId, Contact, Hash, Invite, MemberId, Packet, PeerId, Planted, Time};
 
-use super::{Options, Sim};
+use super::{Options, Rendezvous, Sim};
 use crate::{Transcript, Verdict, address};
 
 /// How often a condition is looked at.
@@ -200,6 +200,15 @@ impl Sim {
         self.obey(Order::Mend(cut));
     }
 
+    /// Gives the world the model of the DHT from now on, if its scenario has none.
+    pub fn open_rendezvous(&mut self) {
+        if self.rendezvous.is_none() {
+            let mut rendezvous = Rendezvous::empty(&self.population);
+            self.peers().for_each(|peer| rendezvous.on_start(self.now(), peer));
+            self.rendezvous = Some(rendezvous);
+        }
+    }
+
     /// Shows every packet to `see` from now on, in place of any earlier one.
     pub fn intercept(&mut self, see: impl Fn(Time, PeerNo, PeerNo, &Packet) -> Verdict + Send + Sync + 'static) {
         self.engine.network.intercept = Some(std::sync::Arc::new(see));
@@ -296,9 +305,9 @@ impl Sim {
         invites.into_iter().flatten().flat_map(|invite| invite.contacts).map(|it| self.number(it.id)).collect()
     }
 
-    /// Whether it has ever been started with one.
-    pub fn has_invite(&self, peer: PeerNo) -> bool {
-        self.engine.host(peer).invite.is_some()
+    /// The last that it was started with.
+    pub fn invite_of(&self, peer: PeerNo) -> Option<&Invite> {
+        self.engine.host(peer).invite.as_ref()
     }
 
     /// `None` unless it has a process.
