@@ -67,7 +67,12 @@ fn friends_whom_the_groups_dropped_while_the_world_was_large_soon_vote_again() {
         sim.run_for(secs(5));
     }
     [ADA, BEN].into_iter().for_each(|friend| sim.restart(friend));
-    until_the_voters_are(&mut sim, &[SPARE, ADA, BEN]);
+    // Nine of the ten seconds go to copying, so the judge must not be a second behind.
+    sim.within(10, "all three vote", |sim| {
+        sim.judge();
+        cells(sim).all(|cell| [SPARE, ADA, BEN].iter().all(|it| sim.voters(cell).contains(it)))
+            && cells(sim).all(|cell| sim.voters(cell).len() == 3)
+    });
     sim.assert_promises_kept();
 }
 

@@ -5,6 +5,7 @@ use driftmoor_sim::{Sim, Verdict};
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
+use wire::CellId;
 
 use crate::small_worlds::world_of;
 use crate::telling::{Telling, is_saved, secs};
@@ -83,9 +84,14 @@ fn a_stall_that_nobody_has_foreseen_is_reported_within_ten_seconds_and_only_whil
     sim.run_for(secs(10));
     sim.peers().for_each(|peer| assert_eq!(told(&mut sim, peer).cause, Cause::Unknown));
     sim.intercept(|_, _, _, _| Verdict::Pass);
-    sim.peers().for_each(|peer| sim.gets_through(20, peer));
-    sim.run_for(secs(5));
+    // A voter whose campaigns have long failed stands again after up to eight seconds.
+    sim.within(9, "every cell has a coordinator", |sim| {
+        let born = (0..9).map(CellId).filter(|cell| !sim.voters(*cell).is_empty());
+        Vec::from_iter(born).into_iter().all(|cell| sim.coordinator(cell).is_some())
+    });
+    sim.run_for(secs(1));
     sim.peers().for_each(|peer| assert_eq!(sim.status(peer).waiting, []));
+    sim.peers().for_each(|peer| sim.gets_through(10, peer));
 }
 
 #[test]
