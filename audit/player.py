@@ -43,7 +43,7 @@ class Player:
         self.floods = None  # The cell whose logbook it is to fill.
         self.chats = None  # The cell in which it is to do nothing but talk.
         self.fetching = set()  # The murals that came empty, and are being read.
-        self.playing = self.restless = True
+        self.playing = self.restless = self.roams = True
         self.lure = []  # Cells that the driver has just frozen, and wants players to try for.
         self.tasks = [asyncio.create_task(self._stay_connected()), asyncio.create_task(self._play())]
 
@@ -232,9 +232,9 @@ class Player:
             return {"to": {"x": rng.randrange(80, 176), "y": rng.randrange(80, 176)}}
         if name in ("write", "paint"):
             return {"data": encode(marker(action_id) + rng.randbytes(rng.choice((0, 100, 3000))))}
-        if name == "cross":
+        if name == "cross" and self.roams:
             return {"direction": rng.choice(("north", "east", "south", "west"))}
-        if name == "sail":
+        if name == "sail" and self.roams:
             cell = rng.randrange(self.world["cells"] if rng.random() < 0.15 else HOT_CELLS)
             cell = rng.choice(self.lure) if self.lure and rng.random() < 0.5 else cell
             return {"cell": cell} if cell != self.at[0] else None

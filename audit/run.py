@@ -104,6 +104,17 @@ async def read_back(players, recorder, cells):
     await asyncio.gather(*map(audit, range(cells)))
 
 
+async def calm(world, roams=True):
+    """A while without faults. What a player does just after a crossing is not timed, and among quick players that is nearly all."""
+    for peer in world.peers:
+        peer.player.roams = roams
+    world.recorder.note("calm")
+    await asyncio.sleep(CALM_S)
+    world.recorder.note("calm_over")
+    for peer in world.peers:
+        peer.player.roams = True
+
+
 async def play(world, options):
     faults = small.FAULTS if world.is_small else FAULTS
     schedule = options.faults or sorted(random.Random(options.seed).sample(list(faults), len(faults)), key=LAST.__contains__)
@@ -115,9 +126,8 @@ async def play(world, options):
             await world.add()
         await world.settle()
         await knock(world)
-        world.recorder.note("calm")
-        await asyncio.sleep(CALM_S)
-        world.recorder.note("calm_over")
+        await calm(world)
+        await calm(world, roams=False)
         await world.settle()
         for number, name in enumerate(schedule):
             print(f"{world.recorder.now():7.1f} s  {name}", flush=True)

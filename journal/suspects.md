@@ -26,3 +26,8 @@ The same command and seed now has none. The old one was never traced, and every 
 
 Seed 2000000057 failed so once, on a tree between two commits, and passes on those. No promise was broken. The player's home pointed to a running cell that had no trace of the avatar, and the cell that it had
 left was frozen and excused. By reading, the avatar was still among that cell's outbound: a new coordinator tells the home of a trail before it is delivered, and the swarm's waiver follows only trails. That was not confirmed.
+
+
+## A build from before bug 132 calls a newer folder "damaged beyond repair"
+
+It does, since it cannot find the version in the new layout of `profile` and `key`. It still refuses the folder and changes nothing, as G20 demands. That build was never released, and every later one reads the version in either layout.

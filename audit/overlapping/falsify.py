@@ -57,6 +57,7 @@ def doctor(path):
             request.reply["m"]["outcome"]["saved"].update(cell=0, version=1)
 
     stuck = {"0": {"a": {"role": "follower", "voters": ["a"]}}}
+    nameless = {"stops_play": True, "needed": 0, "absent": [], "thaw": None, "cause": "unknown", "cells": [0]}
     lies = [
         (safety.saved_means_saved, "an acknowledgment names another version", lambda h: ack(h).update(version=10**9)),
         (safety.logbooks_hold_what_was_written, "the open pages are lost", lambda h: [e["m"]["audit"]["ledger"].update(open_page="") for e in h.final.values()]),
@@ -77,6 +78,7 @@ def doctor(path):
         (progress.groups_are_whole_again, "a group stays short", lambda h: h.notes["recovery"][0].update(whole=None)),
         (progress.majorities_resume, "a majority is silent", lambda h: plateau(h, silent=[0], replicas=stuck)),
         (progress.nobody_is_left_guessing, "a player is told nothing", lambda h: plateau(h, held={"a": None})),
+        (progress.nobody_is_left_guessing, "a player is told no name", lambda h: plateau(h, held={"a": None}, advice={"a": [nameless]})),
         (answers.no_alarms_and_one_coordinator, "an epoch has two coordinators", lambda h: add(h, "survey", coordinators=[(0, 0, "a"), (0, 0, "b")], thaws={})),
         (answers.the_expelled_do_not_play, "the expelled play", expel_all),
         (answers.backups_hold_the_world, "a backup is empty", empty_backup),

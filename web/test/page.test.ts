@@ -1,6 +1,6 @@
 /** What the page shows at each moment of an action's life, and of a hostile player's words. */
 
-import { limits, toData } from "@driftmoor/client";
+import { limits, type Reply, toData } from "@driftmoor/client";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, beforeEach, expect, onTestFinished, test } from "vitest";
 import { button, launch, newPage, satchel, staleMark } from "./browser";
@@ -184,6 +184,19 @@ test("the mailbox is marked stale, and says why while it cannot be read", async 
   await mark("newest letters may be missing").waitFor();
 });
 
+test("an island that the player has left is shown as they left it, and not as it was glimpsed before", async () => {
+  const [home, west] = [structuredClone(peer.scene), page.getByRole("button", { name: "Cross west" })];
+  const homeWith = (present: number, version: number) => ({ ...home, version, view: { ...home.view, present } });
+  const next = { ...home, cell: home.cell + 1, view: { ...home.view, cell: home.cell + 1 } };
+  peer.afar.set(home.cell, homeWith(3, 10));
+  peer.show(next);
+  await west.getByText("3 there").waitFor();
+  peer.afar.set(home.cell, "its hosts do not answer");
+  peer.show(homeWith(5, 20));
+  peer.show(next);
+  await west.getByText("5 there").waitFor();
+});
+
 test("keys walk, and with Shift they cross", async () => {
   await page.keyboard.down("d");
   await expect.poll(() => peer.actions[0]?.action).toEqual({ walk: { to: { x: 142, y: 128 } } });
@@ -218,6 +231,26 @@ test("names, chat and writing are shown as text, never as markup", async () => {
   const { tag } = peer.requests.at(-1) as { tag: number };
   peer.say({ type: "audit", tag, audit: { ...peer.scene, ledger, outbound: [] } });
   for (const words of [name, text]) await shown(".logbook", words);
+});
+
+test("the open logbook shows what a friend writes meanwhile, and is read again after an error", async () => {
+  const answer = async (count: number, reply: (tag: number) => Reply) => {
+    const audits = () => peer.requests.filter((request) => request.type === "audit");
+    await expect.poll(audits, { timeout: 10_000 }).toHaveLength(count);
+    peer.say(reply(audits().at(-1)!.tag));
+  };
+  const pageOf = (open_page: string) => (tag: number) => {
+    const ledger = { avatars: [], items: [], pages: [], open_page, mural: null, terrain: [] };
+    return { type: "audit" as const, tag, audit: { ...peer.scene, ledger, outbound: [] } };
+  };
+  await page.keyboard.press("l");
+  await answer(1, (tag) => ({ type: "error", tag, message: "the hosts did not answer" }));
+  await answer(2, pageOf(""));
+  await page.locator(".logbook").getByText("This page is blank").waitFor();
+  peer.arrive("2".repeat(64), "Bob");
+  peer.commit([{ wrote: { who: 1, len: 5, sealed: null } }]);
+  await answer(3, pageOf(toData("\0\x03Bob\0\x05Hello")));
+  await page.locator(".logbook").getByText("Hello").waitFor();
 });
 
 test("at night it is dark, the pufflings hide and the moths come out", async () => {

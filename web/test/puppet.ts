@@ -121,6 +121,12 @@ export class Puppet {
     this.sockets.clients.forEach((socket) => this.proven.has(socket) && socket.send(JSON.stringify(reply)));
   }
 
+  /** Puts the player there. */
+  show(scene: Scene): void {
+    this.sight.scene = scene;
+    this.say({ type: "view", scene });
+  }
+
   commit(events: Event[], { tick = this.scene.tick, action = null as number | null } = {}): void {
     const { cell, epoch, version } = this.scene;
     const committed = events.map((event, index) => ({ version: version + 1 + index, tick, action, event }));

@@ -15,6 +15,8 @@ pub struct Sight<D: Dialect> {
     pub scene: Option<D::Scene>,
     pub waiting: Option<Wait>,
     seen: VecDeque<Position>,
+    /// After a resumption, the version at which the scene will have caught up.
+    current_at: Option<Version>,
 }
 
 /// A reply that does not follow from what came before. The subscription must be made again.
@@ -23,7 +25,7 @@ pub(crate) struct OutOfStep;
 
 impl<D: Dialect> Default for Sight<D> {
     fn default() -> Self {
-        Self { scene: None, waiting: None, seen: VecDeque::new() }
+        Self { scene: None, waiting: None, seen: VecDeque::new(), current_at: None }
     }
 }
 
@@ -46,6 +48,7 @@ impl<D: Dialect> Sight<D> {
     }
 
     pub(crate) fn lose_touch(&mut self) {
+        self.current_at = None;
         if let Some(scene) = &mut self.scene {
             scene.stale().get_or_insert(Staleness::OutOfTouch);
         }
@@ -56,11 +59,12 @@ impl<D: Dialect> Sight<D> {
         match reply {
             Reply::View { scene } => self.replace(scene)?,
             Reply::Waiting { why } => self.waiting = Some(*why),
-            Reply::Resumed { cell, version } => {
-                let here =
-                    self.scene.as_mut().filter(|scene| scene.position() == Position { cell: *cell, version: *version });
-                *here.ok_or(OutOfStep)?.stale() = None;
-                self.waiting = None;
+            Reply::Resumed { cell, version, through } => {
+                if self.scene.as_ref().map(Progress::position) != Some(Position { cell: *cell, version: *version }) {
+                    return Err(OutOfStep);
+                }
+                self.lose_touch();
+                (self.waiting, self.current_at) = (None, Some(*through));
             }
             Reply::Stale { cell, why } => {
                 self.scene
@@ -81,6 +85,11 @@ impl<D: Dialect> Sight<D> {
             }
             _ => {}
         }
+        if let Some(scene) = &mut self.scene
+            && self.current_at.take_if(|through| scene.position().version >= *through).is_some()
+        {
+            *scene.stale() = None;
+        }
         Ok(())
     }
 
@@ -92,7 +101,7 @@ impl<D: Dialect> Sight<D> {
         self.seen.extend(old);
         self.seen.retain(|seen| seen.cell != new.cell);
         self.seen.drain(..self.seen.len().saturating_sub(REMEMBERED));
-        (self.scene, self.waiting) = (Some(scene.clone()), None);
+        (self.scene, self.waiting, self.current_at) = (Some(scene.clone()), None, None);
         Ok(())
     }
 }
@@ -151,7 +160,20 @@ mod tests {
         sight.follow(ME, &view(1, 5)).unwrap();
         sight.lose_touch();
         assert_eq!(sight.in_play().unwrap().stale, Some(Staleness::OutOfTouch));
-        sight.follow(ME, &Reply::Resumed { cell: CellId(1), version: Version(5) }).unwrap();
+        sight.follow(ME, &Reply::Resumed { cell: CellId(1), version: Version(5), through: Version(5) }).unwrap();
         assert_eq!(sight.in_play().unwrap().stale, None);
+    }
+
+    #[test]
+    fn a_resumed_scene_is_stale_until_it_has_the_events_that_it_missed() {
+        let mut sight = Sight::<Driftmoor>::default();
+        sight.follow(ME, &view(1, 5)).unwrap();
+        sight.lose_touch();
+        let resumed = Reply::Resumed { cell: CellId(1), version: Version(5), through: Version(8) };
+        for reply in [resumed, events(1, &[6]), events(1, &[7, 8])] {
+            assert!(!sight.is_current());
+            sight.follow(ME, &reply).unwrap();
+        }
+        assert!(sight.is_current());
     }
 }

@@ -85,9 +85,7 @@ impl Group {
     /// Proposes a change that is due: the one that settles a new pair, or one whose roll call is over. Returns when to
     /// look again.
     pub(crate) fn resume_change(&mut self, now: Time, peers: &impl Liveness) -> Time {
-        if self.reign().is_some_and(|it| it.spacing.undo.is_some()) && self.is_borne_out() {
-            self.spacing().into_iter().for_each(|spacing| spacing.undo = None);
-        }
+        self.bear_out();
         if self.roster().unsettled {
             self.change(Change::Settle);
         }
@@ -129,9 +127,22 @@ impl Group {
         self.reign().is_some_and(|it| it.spacing.undo.is_some()) && !self.is_borne_out()
     }
 
-    /// Whether a majority of the voters has acknowledged the change that made them so.
+    /// Drops an undo that will not be needed. A seat that was vacant may be filled again, which only a new entry shows.
+    fn bear_out(&mut self) {
+        let Some(fence) = self.reign().filter(|it| it.spacing.undo.is_some()).map(|it| it.spacing.fence) else {
+            return;
+        };
+        if self.is_borne_out() {
+            self.spacing().into_iter().for_each(|spacing| spacing.undo = None);
+        } else if self.tip().index == fence && self.roster().voters().any(|it| self.is_vacant(it.id)) {
+            self.node.propose(Bytes::new());
+        }
+    }
+
+    /// Whether a majority of the voters has acknowledged the change that made them so, or has committed an entry since.
     fn is_borne_out(&self) -> bool {
         self.majority_has_acknowledged(self.roster(), self.roster().index)
+            || self.reign().is_some_and(|it| self.committed().index > it.spacing.fence)
     }
 
     fn majority_has_acknowledged(&self, roster: &Roster, index: Index) -> bool {

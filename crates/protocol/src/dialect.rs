@@ -146,7 +146,7 @@ impl Reply {
             Self::Outcome { id, outcome } => Reply::Outcome { id, outcome: outcome.decode()? },
             Self::Posted { tag, breach } => Reply::Posted { tag, breach: decode(&encode(&breach))? },
             Self::Hello { api, player, world } => Reply::Hello { api, player, world },
-            Self::Resumed { cell, version } => Reply::Resumed { cell, version },
+            Self::Resumed { cell, version, through } => Reply::Resumed { cell, version, through },
             Self::Stale { cell, why } => Reply::Stale { cell, why },
             Self::Waiting { why } => Reply::Waiting { why },
             Self::Read { tag, data } => Reply::Read { tag, data },

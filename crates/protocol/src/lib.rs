@@ -25,7 +25,7 @@ use ts_rs::TS;
 use wire::{ActionId, Branch, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
 
 /// Raised whenever a request or reply changes its form or meaning.
-pub const API_VERSION: u16 = 1;
+pub const API_VERSION: u16 = 2;
 
 /// Ids are below this, so that JavaScript can count them.
 pub const ID_LIMIT: u64 = 1 << 53;
@@ -184,6 +184,8 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
     Resumed {
         cell: CellId,
         version: Version,
+        /// The view is current only once the events up to this one have been applied.
+        through: Version,
     },
     /// The next committed events, without a gap; none if only time has passed.
     Events {

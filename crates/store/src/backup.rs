@@ -19,6 +19,7 @@ use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, Hash, Index, RulesId, World};
 
 use crate::error::{At, Error};
 use crate::log::salvage::{self, Remains};
+use crate::{CHUNKS_DIR, COPIES_DIR, DAMAGED_DIR, KEY_FILE, LOCK_FILE, LOG_FILE, PROFILE_FILE};
 use crate::{Chunks, Copies, Records, files, log, read_profile};
 
 const MAGIC: [u8; 8] = *b"driftbak";
@@ -26,6 +27,21 @@ const HEADER: usize = MAGIC.len() + 2;
 const TRAILER: usize = 8 + 32;
 /// More than any system follows, so a ring of links fails when it is opened.
 const MAX_LINKS: usize = 100;
+/// How the names begin that a peer uses in its folder.
+const OWN_NAMES: [&str; 12] = [
+    KEY_FILE,
+    PROFILE_FILE,
+    LOG_FILE,
+    LOCK_FILE,
+    CHUNKS_DIR,
+    COPIES_DIR,
+    DAMAGED_DIR,
+    "anchor",
+    "api",
+    "config",
+    "invite",
+    "title",
+];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -168,6 +184,9 @@ impl Draft {
     pub fn create(path: &Path) -> Result<Self, Error> {
         let follow = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
         let path = &std::iter::successors(Some(path.to_owned()), follow).take(MAX_LINKS).last().unwrap_or_default();
+        if is_for_a_peer(path).at(path)? {
+            return Err(Error::InDataFolder(path.to_owned()));
+        }
         let is_backup = |old: File| read_at(&old, 0, MAGIC.len() as u64).is_ok_and(|magic| magic == MAGIC);
         // A device or a pipe has no length either, and to open one may be to wait for ever.
         if let Some(old) = files::if_found(path.metadata()).at(path)?
@@ -240,6 +259,17 @@ impl Drop for Draft {
     }
 }
 
+/// Whether a peer might write, erase or lock a file of this name.
+fn is_for_a_peer(path: &Path) -> io::Result<bool> {
+    let folder = folder_of(path)?.canonicalize()?;
+    let is_data_folder = |it: &Path| it.join(LOCK_FILE).is_file() && it.join(KEY_FILE).is_file();
+    let Some(data) = folder.ancestors().find(|it| is_data_folder(it)) else { return Ok(false) };
+    let inside = folder.join(path.file_name().unwrap_or_default());
+    let first = inside.strip_prefix(data).ok().and_then(|it| it.iter().next()).unwrap_or_default();
+    let first = first.to_string_lossy().to_lowercase();
+    Ok(OWN_NAMES.contains(&first.split(['.', '-']).next().unwrap_or_default()))
+}
+
 fn folder_of(file: &Path) -> io::Result<PathBuf> {
     Ok(std::path::absolute(file)?.parent().unwrap_or(Path::new("/")).to_owned())
 }
@@ -282,6 +312,18 @@ mod tests {
             assert!(slow.finish(rules::id(), World::new([1; 32], 2, 2), Vec::new()).is_err());
             assert_eq!(Source::open(&path, rules::id()).unwrap().world, newer);
         }
+    }
+
+    #[test]
+    fn a_backup_takes_no_name_that_a_peer_uses_in_its_folder() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = crate::Folder::lock(dir.path()).unwrap();
+        folder.save_identity(&wire::Identity::from_secret([1; 32])).unwrap();
+        fs::create_dir(dir.path().join(COPIES_DIR)).unwrap();
+        for name in ["lock", "log.draft", "config.toml", "profile.founding", "copies/2027", "copies/../lock"] {
+            assert!(matches!(Draft::create(&dir.path().join(name)), Err(Error::InDataFolder(_))), "{name}");
+        }
+        assert!(Draft::create(&dir.path().join("world.backup")).is_ok());
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use peer::{Batch, Edit, Guard, Input, Key, Limits};
 use wire::{Blob, Bytes, ChunkRef, Hash, Set};
@@ -20,6 +20,8 @@ use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, DAMAGED_LOG_FILE, Folder, LO
 
 /// Soon enough that a disk with room again is back before its seats are missed for long.
 const RETRY: Duration = Duration::from_millis(200);
+/// Between readings of the whole log, which take a few milliseconds. Damage that is found before the peer ends costs nothing.
+const SCRUB: Duration = Duration::from_secs(5);
 
 /// What a folder held at the start: the parts of a [`peer::Boot`].
 #[derive(Debug)]
@@ -115,7 +117,17 @@ impl Disk {
 }
 
 fn keep_log(mut log: Log, mut witnesses: Witnesses, waiting: &Receiver<Vec<Batch>>, done: impl Fn(Input)) {
-    while let Ok(mut batches) = waiting.recv() {
+    let mut scrubbed = Instant::now();
+    loop {
+        if scrubbed.elapsed() >= SCRUB {
+            log.scrub().unwrap_or_else(|error| tracing::error!(%error, "cannot mend the log; make room on the disk"));
+            scrubbed = Instant::now();
+        }
+        let mut batches = match waiting.recv_timeout(SCRUB.saturating_sub(scrubbed.elapsed())) {
+            Ok(batches) => batches,
+            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Disconnected) => return,
+        };
         batches.extend(waiting.try_iter().flatten());
         let Some(&Batch { seq, mark, counter, .. }) = batches.last() else { continue };
         let edits: Vec<_> = batches.into_iter().flat_map(|batch| batch.edits).chain(witnesses.edit()).collect();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::{HostName, Identity, Invite, RulesId, World};
 
 use crate::error::{At, Error};
-use crate::{KEY_FILE, LOG_FILE, PROFILE_FILE, files, guard};
+use crate::{KEY_FILE, LOCK_FILE, LOG_FILE, PROFILE_FILE, files, guard};
 
 /// The profile, until the world has cells.
 const FOUNDING_FILE: &str = "profile.founding";
@@ -65,7 +65,7 @@ impl Folder {
     pub fn lock(path: &Path) -> Result<Self, Error> {
         os::create_private_dir(path).at(path)?;
         let path = path.canonicalize().at(path)?;
-        let lock = os::open_private(&path.join("lock")).at(&path)?;
+        let lock = os::open_private(&path.join(LOCK_FILE)).at(&path)?;
         match lock.try_lock() {
             Ok(()) => Ok(Self { path, _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse(path)),

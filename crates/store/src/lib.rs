@@ -6,7 +6,7 @@
 //! | `profile` | the world, the invite, the name and the addresses | the same |
 //! | `profile.founding` | the profile, until a new world has cells; the folder holds no world meanwhile | |
 //! | `invite.new` | an invite that has yet to admit this peer, or be refused | ignored |
-//! | `log` | every record ([`Log`]) | set aside as `log.damaged`, whose chunks stay; the peer starts with no replicas |
+//! | `log` | every record ([`Log`]) | written again by a running peer; else set aside as `log.damaged`, whose chunks stay; the peer starts with no replicas |
 //! | `damaged/` | any damaged log that was set aside before that one | |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
@@ -46,6 +46,7 @@ pub use seed::Seed;
 pub const KEY_FILE: &str = "key";
 pub const PROFILE_FILE: &str = "profile";
 pub const LOG_FILE: &str = "log";
+pub const LOCK_FILE: &str = "lock";
 pub const DAMAGED_LOG_FILE: &str = "log.damaged";
 pub const DAMAGED_DIR: &str = "damaged";
 pub const CHUNKS_DIR: &str = "chunks";

@@ -249,3 +249,18 @@ fn a_mark_that_a_crash_left_behind_the_log_catches_up_at_the_next_start() {
     open(dir.path(), marks.path());
     assert_eq!(file.read(), Some(of_another_life));
 }
+
+#[test]
+fn an_idle_peer_mends_its_log() {
+    let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
+    seed(dir.path(), marks.path());
+    let _running = open(dir.path(), marks.path());
+    let log = fs::File::options().write(true).open(dir.path().join("log")).unwrap();
+    std::io::Write::write_all(&mut &log, &[0xff; 60]).unwrap();
+    drop(log);
+    let is_mended = (0..600).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        driftmoor_store::read_whole(dir.path()).is_ok_and(|records| records.0.contains_key(&KEY))
+    });
+    assert!(is_mended);
+}

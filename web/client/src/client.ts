@@ -158,7 +158,8 @@ export class Client {
     const nonce = drawNonce();
     for (const deadline = performance.now() + patienceMs; !this.closed && performance.now() < deadline;) {
       const tag = ++this.lastTag;
-      const reply = await this.ask(`question ${tag}`, { type: "post", tag, to, action, nonce }, PATIENCE_MS);
+      const request = { type: "post" as const, tag, to, action, nonce };
+      const reply = await this.ask(`question ${tag}`, request, Math.min(PATIENCE_MS, deadline - performance.now()));
       if (reply?.type === "posted") return reply.breach ? { against_rules: { why: reply.breach } } : "posted";
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }

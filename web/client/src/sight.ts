@@ -11,6 +11,8 @@ export class Sight {
   scene: Scene | null = null;
   waiting: Wait | null = null;
   private seen: Map<CellId, Version>;
+  /** After a resumption, the version at which the scene will have caught up. */
+  private currentAt = Infinity;
 
   /** `seen` is what an earlier client's {@link positions} gave, such as before a page was reloaded. */
   constructor(seen: [CellId, Version][] = []) {
@@ -34,6 +36,7 @@ export class Sight {
   }
 
   loseTouch(): void {
+    this.currentAt = Infinity;
     if (this.scene) this.scene.stale ??= "out_of_touch";
   }
 
@@ -44,14 +47,15 @@ export class Sight {
       case "view":
         if (this.positions().some(([cell, seen]) => cell === reply.scene.cell && seen > reply.scene.version))
           return false;
-        [this.scene, this.waiting] = [reply.scene, null];
+        [this.scene, this.waiting, this.currentAt] = [reply.scene, null, Infinity];
         break;
       case "waiting":
         this.waiting = reply.why;
         break;
       case "resumed":
         if (here?.version !== reply.version) return false;
-        [here.stale, this.waiting] = [null, null];
+        this.loseTouch();
+        [this.waiting, this.currentAt] = [null, reply.through];
         break;
       case "stale":
         if (here) here.stale = reply.why;
@@ -64,6 +68,7 @@ export class Sight {
         }
         [here.epoch, here.tick] = [Math.max(here.epoch, reply.epoch), Math.max(here.tick, reply.tick)];
     }
+    if (here && here.version >= this.currentAt) [here.stale, this.currentAt] = [null, Infinity];
     return true;
   }
 }

@@ -24,6 +24,12 @@ export class Afar {
     setTimeout(() => this.seen.get(cell)?.scene ?? this.seen.delete(cell), CROSSING_MS);
   }
 
+  /** The player's own island, which must not fall back to an earlier glimpse once they have left it. */
+  keep(scene: Scene): void {
+    const known = this.seen.get(scene.cell) ?? { asking: false };
+    this.seen.set(scene.cell, Object.assign(known, { scene, heard: performance.now() }));
+  }
+
   /** The island as it was last seen, and its time, run on since. */
   of(cell: CellId): { view: View; tick: number } | undefined {
     const { game } = this;
@@ -39,8 +45,8 @@ export class Afar {
     this.seen.set(cell, Object.assign(known, { asking: true }));
     const scene = await this.game.client.peek(cell).catch(() => undefined);
     Object.assign(known, { asking: false, heard: performance.now() });
-    // Another host may answer each time, and may be behind the last.
-    if (!scene || scene.version >= (known.scene?.version ?? 0)) known.scene = scene;
+    // The player may have been there while the answer was on its way.
+    if (scene && scene.version >= (known.scene?.version ?? 0)) known.scene = scene;
   }
 
   private lookAround(): void {

@@ -59,6 +59,8 @@ export class Game {
   readonly attempts: Attempts;
   readonly errands = new Errands(this);
   readonly afar = new Afar(this);
+  /** Rises whenever the logbook may have changed. */
+  writings = 0;
   readonly mail = new Mail(this);
   readonly ground: Ground;
   readonly player: PeerId;
@@ -87,6 +89,7 @@ export class Game {
     this.attempts = new Attempts(client, () => this.changed());
     this.ground = new Ground(this);
     client.on("event", ({ event }) => this.note(flat(event)));
+    client.on("view", () => this.writings++);
     client.on("change", () => this.follow());
     this.follow();
     if (this.name === null) this.panel = { name: "name" };
@@ -208,6 +211,7 @@ export class Game {
 
   private note(event: Flat<Event>): void {
     if (event.type === "departed") this.afar.expect(event.to);
+    if (event.type === "wrote" || event.type === "built") this.writings++;
     if (this.me === null) return;
     if (event.type === "traded" && event.with === this.me) {
       this.attempts.offerTaken(this.scene.view.avatars[event.who]?.name ?? "Somebody", this.me, event.offer);
@@ -223,6 +227,7 @@ export class Game {
       this.open(null);
     }
     this.ground.follow();
+    this.afar.keep(this.scene);
     if (view.avatars[this.me ?? -1]?.player !== this.player) this.me = slotOf(view, this.player);
     this.fetchMural();
     this.changed();

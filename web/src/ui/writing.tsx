@@ -8,6 +8,9 @@ import { HEADINGS } from "../game/keys";
 import { designInfo, sentence } from "../game/names";
 import { type Props, Window } from "./parts";
 
+/** The least time between two readings of the open page. */
+const REREAD_MS = 250;
+
 /** The rules take any bytes, and some players are programs. */
 function legible(data: Data): string | null {
   try {
@@ -19,24 +22,33 @@ function legible(data: Data): string | null {
 
 export function Logbook({ game }: Props) {
   const { cell, view } = game.scene;
-  const [[back, turn], [written, setWritten], [draft, setDraft]] = [useState(0), useState(0), useState("")];
+  // Sealed pages have numbers. The open one has none, since it may be sealed while it is read.
+  const [[number, turn], [draft, setDraft]] = [useState<number | null>(null), useState("")];
   const [page, setPage] = useState<Inscription[] | string>("Turning the pages…");
   useEffect(() => {
     let wanted = true;
-    const sealed = back > 0 && view.pages.at(-back);
-    const data = sealed
-      ? game.client.read(cell, sealed.hash)
-      : game.client.audit(cell).then(({ ledger }) => ledger.open_page);
-    data.then(readPage, (error: Error) => sentence(error.message)).then((page) => wanted && setPage(page));
+    const sealed = number !== null && view.pages[number];
+    const read = async () =>
+      sealed ? await game.client.read(cell, sealed.hash) : (await game.client.audit(cell)).ledger.open_page;
+    const keepUp = async () => {
+      for (let shown: number | null = null; wanted; await new Promise((resolve) => setTimeout(resolve, REREAD_MS))) {
+        const latest = sealed ? 0 : game.writings;
+        if (shown === latest) continue;
+        const page = await read().then(readPage, (error: Error) => sentence(error.message));
+        if (wanted) setPage(page);
+        shown = typeof page === "string" ? null : latest;
+      }
+    };
+    void keepUp();
     return () => void (wanted = false);
-  }, [back, written]);
+  }, [number]);
+  const place = number ?? view.pages.length;
 
   const write = async (event: SubmitEvent) => {
     event.preventDefault();
     setDraft("");
     // Words that were not saved go back to the writer.
-    if (await game.act({ write: { data: toData(draft.trim()) } })) setWritten((count) => count + 1);
-    else setDraft((since) => since || draft);
+    if (!(await game.act({ write: { data: toData(draft.trim()) } }))) setDraft((since) => since || draft);
   };
   const entry = ({ by, on, data }: Inscription) => {
     const design = view.buildings.find(({ id }) => id === on)?.design;
@@ -72,10 +84,15 @@ export function Logbook({ game }: Props) {
         <button class="primary" disabled={!draft.trim()}>
           Write
         </button>
-        <button type="button" class="plain" disabled={back >= view.pages.length} onClick={() => turn(back + 1)}>
+        <button type="button" class="plain" disabled={place === 0} onClick={() => turn(place - 1)}>
           Older
         </button>
-        <button type="button" class="plain" disabled={back === 0} onClick={() => turn(back - 1)}>
+        <button
+          type="button"
+          class="plain"
+          disabled={number === null}
+          onClick={() => turn(place + 1 < view.pages.length ? place + 1 : null)}
+        >
           Newer
         </button>
       </form>

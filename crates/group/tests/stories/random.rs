@@ -88,7 +88,7 @@ fn run(seed: u64) -> Crew {
     crew
 }
 
-fn seat_on(disk: &Disk) -> Option<MemberId> {
+pub fn seat_on(disk: &Disk) -> Option<MemberId> {
     use driftmoor_group::records::{ROSTER, read_roster};
     read_roster(disk.get(&ROSTER)?).map(|(me, _)| me)
 }

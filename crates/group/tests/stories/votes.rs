@@ -130,3 +130,20 @@ fn a_lone_voter_takes_back_a_vote_that_its_holder_never_acknowledged() {
         crew.assert_agreed("AB");
     }
 }
+
+/// B says that its seat is vacant, and after a restart has it again. Without B the new voters have no majority.
+#[test]
+fn a_change_is_borne_out_by_a_voter_that_is_back_in_its_seat() {
+    for (voters, dead) in [("ABCDE", "E"), ("ABCDEFG", "FG")] {
+        let mut crew = Crew::of(voters);
+        crew.log('A', Change::Demote(seat('C')));
+        crew.crash(dead);
+        let now = crew.now;
+        crew.with_group('B', |group| group.halt(now));
+        crew.crash("B");
+        crew.restart("B");
+        crew.run_for(A_WHILE);
+        assert!(!crew.voters('A').contains('C') && crew.group('A').is_vacant(seat('B')), "{}", crew.describe());
+        assert!(crew.group('A').can_change(), "the dead can never be shed");
+    }
+}

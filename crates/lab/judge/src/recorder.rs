@@ -55,7 +55,7 @@ impl Recorder {
             Reply::Outcome { id, outcome } => ClientFact::Answered { id: *id, outcome: *outcome },
             Reply::View { scene } => ClientFact::Viewed(trimmed(scene)),
             Reply::Look { tag, scene } => ClientFact::Shown { tag: *tag, scene: trimmed(scene) },
-            Reply::Resumed { cell, version } => ClientFact::Resumed(Position { cell: *cell, version: *version }),
+            Reply::Resumed { cell, version, .. } => ClientFact::Resumed(Position { cell: *cell, version: *version }),
             Reply::Stale { cell, why } => ClientFact::Marked { cell: *cell, stale: why.is_some() },
             Reply::Waiting { .. } => ClientFact::Waiting,
             _ => return,

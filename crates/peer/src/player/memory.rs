@@ -25,6 +25,13 @@ impl Player {
 
     /// A change to what the player owns is noted at once. Any other only if `thorough`, since a view is kilobytes long.
     pub fn remember(&mut self, env: &mut Env, thorough: bool) {
+        // The mirror moves as packets come in, and the visit only once the turn is over.
+        if let Place::In(visit) = &self.place
+            && env.feeds.mirror(visit.cell).is_some_and(|mirror| mirror.version != visit.version)
+        {
+            self.follow_events(env);
+            self.wake = env.net.now;
+        }
         if thorough {
             self.viewers.shown.write(&mut env.disk);
         }

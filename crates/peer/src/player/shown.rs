@@ -1,7 +1,8 @@
 //! How far this peer's clients have been shown each cell, so that none is shown less, even after a crash.
 //!
 //! A subscriber says what it has seen when it comes back. A client that only looks cannot, since it may be a new process
-//! each time. So its answer waits until the disk knows how far it went. So does every `peek`: `seen` cannot speak of a mailbox.
+//! each time. So its answer waits until the disk knows how far it went. So does every `peek`, since `seen` cannot speak of a mailbox,
+//! and every stale look.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, VecDeque};

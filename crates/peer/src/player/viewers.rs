@@ -237,9 +237,11 @@ impl Viewers {
                     return true;
                 }
             };
-            match subscriber {
-                Some(_) => net.reply(client, answer),
-                None => self.shown.hold(net, client, answer),
+            // A subscription shows as much as a current look, but may stay behind a stale one.
+            if subscriber.is_some() && !matches!(&answer, Reply::Look { scene, .. } if scene.stale.is_some()) {
+                net.reply(client, answer);
+            } else {
+                self.shown.hold(net, client, answer);
             }
             false
         });
@@ -267,7 +269,7 @@ impl Viewers {
                         .filter(|(from, history, _)| *from >= history.since)
                     {
                         Some((version, History { mirror, .. }, missed)) => {
-                            net.reply(client, Reply::Resumed { cell, version });
+                            net.reply(client, Reply::Resumed { cell, version, through: showing.position.version });
                             for recent in missed {
                                 net.reply(
                                     client,

@@ -10,9 +10,11 @@
 //! records is safe, and one with a hole in them is not. The file is set aside, and a new world can be made of what is left
 //! in it ([`salvage`]).
 //!
-//! **Compaction.** A thread of its own turns the frames so far into the snapshot of a new file. The next commit copies
-//! the few frames that came meanwhile, and renames the new file over the old. Under a limit on the disk the log pays for
+//! **Compaction.** A thread of its own writes the records, from memory, as the snapshot of a new file. The next commit adds
+//! the few edits that came meanwhile, and renames the new file over the old. Under a limit on the disk the log pays for
 //! that second file in advance, since compacting is its way out when there is no room.
+//!
+//! It never reads the old file. So damage that a running peer [finds](Log::scrub) costs nothing: it compacts at once.
 
 mod format;
 mod read;
@@ -48,8 +50,10 @@ pub(crate) const OVERHEAD: u64 = share(SLACK + ROOM_AHEAD as u64);
 pub struct Log {
     folder: PathBuf,
     segment: Segment,
+    /// All that is committed.
+    records: Records,
     compact_at: u64,
-    compaction: Option<JoinHandle<io::Result<Compacted>>>,
+    compaction: Option<Compaction>,
     name: Name,
     quota: Quota,
     /// What it has taken of the quota.
@@ -76,10 +80,16 @@ struct Segment {
     room: u64,
 }
 
-/// A new file that holds what the old one held before `rest`.
-struct Compacted {
-    segment: Segment,
-    rest: Cursor,
+/// A new file that is being written, and what has been committed since it was begun.
+struct Compaction {
+    thread: JoinHandle<io::Result<Segment>>,
+    edits: Vec<Edit>,
+}
+
+impl Compaction {
+    fn is_finished(&self) -> bool {
+        self.thread.is_finished()
+    }
 }
 
 impl Log {
@@ -113,6 +123,7 @@ impl Log {
             folder: folder.to_owned(),
             share: share(segment.file.metadata().at(&path)?.len()),
             segment,
+            records: records.clone(),
             compact_at,
             compaction: None,
             name: Name::Durable,
@@ -132,14 +143,29 @@ impl Log {
     pub fn commit(&mut self, edits: &[Edit]) -> io::Result<()> {
         if let Err(error) = self.compact() {
             tracing::warn!(%error, "could not compact the log; will try again later");
-            let _ = fs::remove_file(draft_path(&self.folder));
-            self.has_waste = true;
         }
         self.settle_name()?;
         let body = wire::encode(edits);
         self.take_room(body.len())?;
         self.has_waste = true;
-        self.segment.append(&body)
+        self.segment.append(&body)?;
+        self.records.extend(edits.iter().cloned());
+        self.compaction.iter_mut().for_each(|compaction| compaction.edits.extend_from_slice(edits));
+        Ok(())
+    }
+
+    /// Reads the file back, and writes it afresh if the disk has damaged it.
+    pub fn scrub(&mut self) -> io::Result<()> {
+        if self.segment.is_sound().unwrap_or(false) {
+            return Ok(());
+        }
+        tracing::error!("the disk has damaged the log, which is now written again from memory; think of replacing it");
+        self.settle_name()?;
+        if self.compaction.is_none() {
+            self.begin_compaction()?;
+        }
+        self.finish_compaction()?;
+        self.settle_name()
     }
 
     fn settle_name(&mut self) -> io::Result<()> {
@@ -188,32 +214,42 @@ impl Log {
 
     /// Begins a compaction that is due, or finishes one that is ready.
     fn compact(&mut self) -> io::Result<()> {
-        if let Some(compaction) = self.compaction.take_if(|compaction| compaction.is_finished()) {
-            let Compacted { mut segment, mut rest } = compaction.join().map_err(|_| io::ErrorKind::Other)??;
-            let mut edits = Vec::new();
-            read_exactly(&mut rest, &self.segment.file, self.segment.end, &mut edits)?;
+        match &self.compaction {
+            Some(compaction) if compaction.is_finished() => self.finish_compaction(),
+            None if self.name != Name::Draft && self.segment.end >= self.compact_at => self.begin_compaction(),
+            _ => Ok(()),
+        }
+    }
+
+    fn begin_compaction(&mut self) -> io::Result<()> {
+        let (folder, records) = (self.folder.clone(), self.records.clone());
+        self.compact_at = self.segment.end + SLACK;
+        let thread = thread::Builder::new().name("compaction".into()).spawn(move || Segment::draft(&folder, records));
+        self.has_waste |= thread.is_err();
+        self.compaction = Some(Compaction { thread: thread?, edits: Vec::new() });
+        Ok(())
+    }
+
+    fn finish_compaction(&mut self) -> io::Result<()> {
+        let Some(Compaction { thread, edits }) = self.compaction.take() else { return Ok(()) };
+        let finish = || {
+            let mut segment = thread.join().map_err(|_| io::ErrorKind::Other)??;
             if !edits.is_empty() {
                 segment.append(&wire::encode(&edits))?;
             }
-            self.switch_to(segment)?;
-        } else if self.compaction.is_none() && self.name != Name::Draft && self.segment.end >= self.compact_at {
-            let (folder, end) = (self.folder.clone(), self.segment.end);
-            self.compact_at = end + SLACK;
-            let (file, mut rest) = (self.segment.file.try_clone()?, Cursor::start(self.segment.salt));
-            self.compaction = Some(thread::Builder::new().name("compaction".into()).spawn(move || {
-                let mut records = Records::default();
-                read_exactly(&mut rest, &file, end, &mut records)?;
-                Ok(Compacted { segment: Segment::draft(&folder, records)?, rest })
-            })?);
-        }
-        Ok(())
+            self.switch_to(segment)
+        };
+        finish().inspect_err(|_| {
+            let _ = fs::remove_file(draft_path(&self.folder));
+            self.has_waste = true;
+        })
     }
 }
 
 impl Drop for Log {
     /// The next user of the folder must not meet a compaction of ours.
     fn drop(&mut self) {
-        let _ = self.compaction.take().map(JoinHandle::join);
+        let _ = self.compaction.take().map(|compaction| compaction.thread.join());
     }
 }
 
@@ -242,6 +278,17 @@ impl Segment {
             segment.append(&body)?;
         }
         Ok(Some((segment, records)))
+    }
+
+    /// Whether a start would find all that has been committed.
+    fn is_sound(&self) -> io::Result<bool> {
+        let mut next = START;
+        while next < self.end
+            && let Some(body) = self.salt.body_at(&self.file, next)?
+        {
+            next += (HEAD + body.len()) as u64;
+        }
+        Ok(next == self.end && matches!(Header::read(&self.file)?, Header::Sound(salt) if salt == self.salt))
     }
 
     /// Writes at the same place after a failure, because a failed fsync forgets what it was asked to write.
@@ -274,15 +321,6 @@ pub(crate) fn image(records: Vec<(Key, Bytes)>) -> io::Result<Vec<u8>> {
 fn snapshot(salt: Salt, records: impl IntoIterator<Item = (Key, Bytes)>) -> io::Result<Vec<u8>> {
     let body = wire::encode(&records.into_iter().map(|(key, value)| Edit::Put(key, value)).collect::<Vec<_>>());
     Ok([salt.header(), salt.frame(START, &body)?].concat())
-}
-
-/// Reads frames that are known to be durable.
-fn read_exactly(cursor: &mut Cursor, file: &File, end: u64, into: &mut impl Extend<Edit>) -> io::Result<()> {
-    cursor.read(file, end, into)?;
-    if cursor.next != end {
-        return Err(io::Error::other("the disk has damaged it; restart this peer to set it aside and catch up"));
-    }
-    Ok(())
 }
 
 fn draft_path(folder: &Path) -> PathBuf {

@@ -1,4 +1,4 @@
-//! Reading a log: at a start, for a compaction, or from outside while its peer writes.
+//! Reading a log: at a start, or from outside while its peer writes.
 
 use std::fs::File;
 use std::io;

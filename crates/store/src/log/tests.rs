@@ -179,6 +179,29 @@ fn compaction_shrinks_the_file_and_keeps_what_was_committed_meanwhile() {
 }
 
 #[test]
+fn damage_to_an_open_log_costs_nothing_once_it_is_scrubbed_or_compacted() {
+    let (_, bytes, last) = three_commits();
+    for (at, is_compacted) in (0..last.end).step_by(7).flat_map(|at| [(at, false), (at, at % 5 == 0)]) {
+        let dir = tempdir().unwrap();
+        let (mut log, _) = reopen_with(&dir, &bytes);
+        log.segment.file.write_all_at(&[!bytes[at]], at as u64).unwrap();
+        if is_compacted {
+            log.compact_at = 0;
+        }
+        log.commit(&[put(4, 10)]).unwrap();
+        await_compaction(&log);
+        if !is_compacted {
+            log.scrub().unwrap();
+        }
+        log.commit(&[put(5, 10)]).unwrap();
+        let salt = log.segment.salt;
+        assert_eq!(slots(&read_whole(dir.path()).unwrap()), [0, 1, 2, 3, 4, 5], "damage at {at}");
+        log.scrub().unwrap();
+        assert_eq!(log.segment.salt, salt, "a sound log is left alone");
+    }
+}
+
+#[test]
 fn a_tail_notices_an_old_copy_of_the_same_file() {
     let (dir, bytes, last) = three_commits();
     let mut tail = Tail::of(dir.path());

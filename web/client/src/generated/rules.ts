@@ -2,7 +2,7 @@
 
 import type { Breach, Catalog, Refusal, Staleness, Trouble } from "./types";
 
-export const API_VERSION = 1;
+export const API_VERSION = 2;
 
 export const FREE_IDS = 6755399441055744;
 

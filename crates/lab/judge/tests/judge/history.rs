@@ -128,7 +128,7 @@ fn a_subscription_resumes_exactly_where_it_was() {
     twins(&[WentBackward], |lab, wrong| {
         lab.act(ADA, &WALK);
         let version = Version(lab.cell(HERE).version.0 - u64::from(wrong));
-        lab.reply(BOB, Reply::Resumed { cell: HERE, version });
+        lab.reply(BOB, Reply::Resumed { cell: HERE, version, through: version });
     });
 }
 

@@ -182,6 +182,12 @@ impl Host {
         self.react(context);
     }
 
+    /// The same for several, and in the same turn tells it to leave.
+    pub fn terminate_after(&mut self, context: &mut Context, packets: Vec<(Contact, Packet)>) {
+        self.inputs.extend(packets.into_iter().map(|(from, packet)| Input::Packet { from, packet }));
+        self.terminate(context);
+    }
+
     /// Shows the network's intercept, if it has one, every packet that this peer sends from now on.
     pub fn install_intercept(&mut self, network: &Network) {
         let Some((process, see)) = self.process.as_mut().zip(network.intercept.clone()) else { return };

@@ -228,6 +228,12 @@ impl Sim {
         let from = self.contact(from);
         self.engine.with(to, |host, context| host.inject(context, from, packet));
     }
+
+    /// Hands a peer these packets and the signal to leave all in one turn, as when it has been held up.
+    pub fn terminate_after(&mut self, peer: PeerNo, packets: Vec<(PeerNo, Packet)>) {
+        let packets = packets.into_iter().map(|(from, packet)| (self.contact(from), packet)).collect();
+        self.engine.with(peer, |host, context| host.terminate_after(context, packets));
+    }
 }
 
 /// Playing.

@@ -22,7 +22,7 @@ fn assert_only_forward(sim: &Sim, player: PeerNo) {
             Reply::View { scene } => {
                 assert!(seen.insert(scene.cell, scene.version) <= Some(scene.version), "at {at:?}")
             }
-            Reply::Resumed { cell, version } => assert_eq!(seen[cell], *version, "at {at:?}"),
+            Reply::Resumed { cell, version, .. } => assert_eq!(seen[cell], *version, "at {at:?}"),
             Reply::Events { cell, events, .. } => {
                 for event in events.iter() {
                     assert_eq!(seen.insert(*cell, event.version).map(|it| it.next()), Some(event.version), "at {at:?}");

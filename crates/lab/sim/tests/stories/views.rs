@@ -138,6 +138,63 @@ fn a_look_after_a_power_cut_shows_no_less_than_the_last_one_before_it() {
     assert!(Some(look(&mut sim).version) >= before);
 }
 
+/// Its subscription is still at an earlier version, and so is all that the client says it has seen.
+#[test]
+fn nor_does_a_subscribers_stale_look() {
+    let (mut sim, friend) = (world(), PeerNo(4));
+    let api::Scene { cell, version, .. } = look(&mut sim);
+    let look_again = |sim: &mut Sim| {
+        tell(sim, 0, [subscribe(Some(Position { cell, version }), None), Request::Look { tag: 1 }]);
+        let mut shown = None;
+        let _ = sim.run_until(secs(12), |sim| {
+            let version = |reply| if let Reply::Look { scene, .. } = reply { Some(scene.version) } else { None };
+            shown = tell(sim, 0, []).into_iter().find_map(version);
+            shown.is_some()
+        });
+        shown
+    };
+    sim.crash(PLAYER, DiskFate::Kept);
+    for (id, action) in [(1, Action::Sail { cell }), (2, Action::Say { text: "hello".into() })] {
+        sim.tell(friend, Request::act(ActionId(id), action, false).encode());
+        sim.run_for(secs(3));
+    }
+    sim.all_but(&[friend, PLAYER]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(10));
+    sim.restart(PLAYER);
+    let before = (0..4).find_map(|_| look_again(&mut sim).filter(|it| *it > version)).expect("the friend shows more");
+    sim.crash(friend, DiskFate::Kept);
+    restart(&mut sim);
+    assert!(look_again(&mut sim).is_none_or(|after| after >= before));
+}
+
+#[test]
+fn what_is_remembered_at_a_goodbye_is_the_cell_as_it_was_at_one_version() {
+    let (mut sim, friend) = (world(), PeerNo(4));
+    let cell = look(&mut sim).cell;
+    sim.tell(friend, Request::act(ActionId(1), Action::Sail { cell }, false).encode());
+    sim.run_for(secs(3));
+    tell(&mut sim, 1, [subscribe(None, None)]);
+    let (before, (hold, held)) = (look(&mut sim), std::sync::mpsc::channel());
+    let say = |sim: &mut Sim, id| {
+        sim.tell(friend, Request::act(ActionId(id), Action::Say { text: "hello".into() }, false).encode());
+        sim.run_for(secs(1) / 2);
+    };
+    say(&mut sim, 2);
+    sim.intercept(move |_, from, to, packet| match to {
+        PLAYER => hold.send((from, packet.clone())).map_or(Verdict::Pass, |()| Verdict::Drop),
+        _ => Verdict::Pass,
+    });
+    say(&mut sim, 3);
+    sim.terminate_after(PLAYER, held.try_iter().collect());
+    sim.all_but(&[PLAYER]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(1));
+    sim.crash(PLAYER, DiskFate::UnsyncedLost);
+    sim.restart(PLAYER);
+    sim.run_for(secs(1));
+    let after = look(&mut sim);
+    assert_eq!((after.version.0 - before.version.0, after.view.chat.len()), (2, 2));
+}
+
 #[test]
 fn a_peek_shows_no_less_than_the_events_that_came_before_it() {
     let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 0.2");

@@ -76,7 +76,7 @@ fn after_a_restart_it_resumes_names_the_cells_that_it_saw_and_retries_what_was_u
     let at = |cell| Position { cell: CellId(cell), version: Version(7) };
     let request = Request::Subscribe { resume: Some(at(2)), seen: vec![at(1)] };
     assert_eq!(moves, [Move::Send { due: second(1), request }]);
-    player.hear(second(2), &Reply::Resumed { cell: CellId(2), version: Version(7) }, &mut moves);
+    player.hear(second(2), &Reply::Resumed { cell: CellId(2), version: Version(7), through: Version(7) }, &mut moves);
     assert_eq!(acts(&mut player, second(2)), [(41, true)]);
 }
 

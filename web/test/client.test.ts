@@ -1,0 +1,40 @@
+/** What the client library makes of a peer's words, and of its silence. */
+
+import { API_VERSION, Client, type Reply, type Scene, type Socket, type WorldInfo } from "@driftmoor/client";
+import { expect, onTestFinished, test, vi } from "vitest";
+
+const ME = "1".repeat(64);
+
+/** A client in virtual time, and the mouth of its peer. */
+function scripted() {
+  vi.useFakeTimers();
+  const socket = { send() {}, close() {} } as unknown as Socket;
+  const client = new Client({ open: () => socket });
+  onTestFinished(() => void (client.close(), vi.useRealTimers()));
+  const say = (reply: Reply) =>
+    socket.onmessage!.call(socket as WebSocket, { data: JSON.stringify(reply) } as MessageEvent);
+  say({ type: "hello", api: API_VERSION, player: ME, world: {} as WorldInfo });
+  return { client, say };
+}
+
+test("a resumed scene is stale until it has the events that it missed", () => {
+  const { client, say } = scripted();
+  const view = { avatars: [], chat: [] } as unknown as Scene["view"];
+  say({ type: "view", scene: { cell: 6, epoch: 1, tick: 0, version: 5, stale: null, view } as Scene });
+  client.sight.loseTouch();
+  say({ type: "resumed", cell: 6, version: 5, through: 7 });
+  for (const version of [6, 7]) {
+    expect(client.scene!.stale).toBe("out_of_touch");
+    const event = { returned: { slot: version - 6, player: String(version), name: "Bob", at: { x: 128, y: 128 } } };
+    say({ type: "events", cell: 6, epoch: 1, tick: 0, events: [{ version, tick: 0, action: null, event }] });
+  }
+  expect(client.scene!.stale).toBeNull();
+});
+
+test("a post that is not answered ends with its patience", async () => {
+  const { client } = scripted();
+  const ended = vi.fn();
+  void client.post(ME, { forget: { friend: ME } }, { patienceMs: 1000 }).then(ended);
+  await vi.advanceTimersByTimeAsync(1500);
+  expect(ended).toHaveBeenCalledWith("unknown");
+});
