@@ -1,6 +1,14 @@
 /** What the client library makes of a peer's words, and of its silence. */
 
-import { API_VERSION, Client, type Reply, type Scene, type Socket, type WorldInfo } from "@driftmoor/client";
+import {
+  API_VERSION,
+  Client,
+  type Reply,
+  type Request,
+  type Scene,
+  type Socket,
+  type WorldInfo,
+} from "@driftmoor/client";
 import { expect, onTestFinished, test, vi } from "vitest";
 
 const ME = "1".repeat(64);
@@ -8,17 +16,19 @@ const ME = "1".repeat(64);
 /** A client in virtual time, and the mouth of its peer. */
 function scripted() {
   vi.useFakeTimers();
-  const socket = { send() {}, close() {} } as unknown as Socket;
+  const sent: Request[] = [];
+  const socket = { send: (json: string) => sent.push(JSON.parse(json)), close() {} } as unknown as Socket;
   const client = new Client({ open: () => socket });
   onTestFinished(() => void (client.close(), vi.useRealTimers()));
   const say = (reply: Reply) =>
     socket.onmessage!.call(socket as WebSocket, { data: JSON.stringify(reply) } as MessageEvent);
-  say({ type: "hello", api: API_VERSION, player: ME, world: {} as WorldInfo });
-  return { client, say };
+  const greet = () => say({ type: "hello", api: API_VERSION, player: ME, world: {} as WorldInfo });
+  return { client, say, greet, sent };
 }
 
 test("a resumed scene is stale until it has the events that it missed", () => {
-  const { client, say } = scripted();
+  const { client, say, greet } = scripted();
+  greet();
   const view = { avatars: [], chat: [] } as unknown as Scene["view"];
   say({ type: "view", scene: { cell: 6, epoch: 1, tick: 0, version: 5, stale: null, view } as Scene });
   client.sight.loseTouch();
@@ -32,9 +42,18 @@ test("a resumed scene is stale until it has the events that it missed", () => {
 });
 
 test("a post that is not answered ends with its patience", async () => {
-  const { client } = scripted();
+  const { client, greet } = scripted();
+  greet();
   const ended = vi.fn();
   void client.post(ME, { forget: { friend: ME } }, { patienceMs: 1000 }).then(ended);
   await vi.advanceTimersByTimeAsync(1500);
   expect(ended).toHaveBeenCalledWith("unknown");
+});
+
+test("an action is called a retry only once it has been sent", () => {
+  const { client, greet, sent } = scripted();
+  void client.act({ say: { text: "hello" } });
+  greet();
+  greet();
+  expect(sent.flatMap((request) => (request.type === "act" ? request.retry : []))).toEqual([false, true]);
 });

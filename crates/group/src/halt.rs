@@ -37,7 +37,11 @@ impl Group {
         if self.halted.is_some_and(|due| now >= due) {
             self.halted = Some(now + ASK_AGAIN);
             let committed = self.committed();
-            self.others().into_iter().for_each(|member| self.tell(member, Body::Hail { committed }));
+            for member in self.others() {
+                // The first may have been lost, or have overtaken entries that made this member the coordinator again.
+                self.tell(member, Body::Vacant);
+                self.tell(member, Body::Hail { committed });
+            }
         }
     }
 }

@@ -59,7 +59,7 @@ pub fn triplicate<T: Serialize>(value: &T) -> Vec<u8> {
 }
 
 /// A file's contents, with zeros for any sector that cannot be read, and the error that one gave.
-fn read_sectors(file: &File) -> io::Result<(Vec<u8>, Option<io::Error>)> {
+pub fn read_sectors(file: &File) -> io::Result<(Vec<u8>, Option<io::Error>)> {
     let (mut bytes, mut failure) = (vec![0; file.metadata()?.len() as usize], None);
     for (sector, offset) in bytes.chunks_mut(SECTOR).zip((0..).step_by(SECTOR)) {
         failure = file.read_exact_at(sector, offset).err().or(failure);

@@ -227,9 +227,16 @@ export class Client {
         resolve(reply);
       };
       const timer = setTimeout(answer, patienceMs, null);
-      this.unanswered.set(ticket, { request, answer });
-      if (this.connected) this.send(request);
+      const asked = { request, answer };
+      this.unanswered.set(ticket, asked);
+      if (this.connected) this.put(asked);
     });
+  }
+
+  /** An action is a retry from its second sending on. */
+  private put(asked: { request: Request }): void {
+    this.send(asked.request);
+    if (asked.request.type === "act") asked.request = { ...asked.request, retry: true };
   }
 
   private send(request: Request): void {
@@ -284,7 +291,7 @@ export class Client {
     if (this.trouble) return this.close();
     [this.hello, this.connected] = [hello, true];
     this.send(this.sight.subscription());
-    this.unanswered.forEach(({ request }) => this.send(request.type === "act" ? { ...request, retry: true } : request));
+    this.unanswered.forEach((asked) => this.put(asked));
   }
 }
 

@@ -31,3 +31,21 @@ fn a_halted_coordinator_is_succeeded_and_goes_once_it_has_been_removed() {
     crew.until("it is gone", |crew| crew.group_of('A').is_none());
     crew.assert_agreed("BC");
 }
+
+#[test]
+fn it_is_succeeded_though_its_last_entries_arrive_after_the_news_or_the_news_is_lost() {
+    for is_lost in [false, true] {
+        let mut crew = Crew::of("ABC");
+        crew.hold(|letter| letter.from == 'A');
+        crew.propose('A', "last words");
+        crew.run_for(Duration::from_millis(50));
+        let entries = crew.release();
+        crew.hold(move |letter| is_lost && letter.from == 'A');
+        halt(&mut crew, 'A');
+        crew.run_for(Duration::from_millis(50));
+        crew.release();
+        entries.into_iter().for_each(|letter| crew.deliver(letter));
+        crew.run_for(Duration::from_secs(10));
+        crew.assert_agreed("BC");
+    }
+}

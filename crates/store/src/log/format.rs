@@ -1,7 +1,8 @@
 //! The bytes of a log. Numbers are little-endian, and checksums are XXH3.
 //!
 //! ```text
-//! file   "driftlog" | version u16 | salt u64 | checksum u64 | frame...
+//! file   "driftlog" | version u16 | salt u64 | checksum u64 | frame... | seal
+//! seal   an empty frame | the file's first four fields again
 //! frame  length u32 | check u32 of (salt, offset, length) | checksum u64 of the body | body: edits, in postcard, masked
 //! ```
 //!
@@ -55,14 +56,22 @@ impl Salt {
         getrandom::u64().map(Self).map_err(|error| io::Error::other(error.to_string()))
     }
 
-    /// That of a file whose header may be damaged. A flipped bit in the salt itself is found by the header's checksum.
+    /// That of a file whose header may be damaged. A flipped bit in the salt itself is found by the header's checksum,
+    /// and for worse there is the copy behind the seal.
     pub fn salvage(file: &File) -> io::Result<Self> {
-        let bytes = read_array::<{ START as usize }>(file, 0)?.unwrap_or_default();
-        let read = u64::from_le_bytes(std::array::from_fn(|i| bytes[10 + i]));
-        Ok((0..u64::BITS)
-            .map(|bit| Self(read ^ 1 << bit))
-            .find(|salt| salt.header().ends_with(&bytes[18..]))
-            .unwrap_or(Self(read)))
+        let (bytes, _) = crate::files::read_sectors(file)?;
+        let in_header = |header: &[u8; START as usize]| u64::from_le_bytes(std::array::from_fn(|i| header[10 + i]));
+        let first = bytes.first_chunk().copied().unwrap_or_default();
+        let flips = (0..u64::BITS).map(|bit| Self(in_header(&first) ^ 1 << bit));
+        let mended = flips.filter(|salt| salt.header().ends_with(&first[18..]));
+        let headers = bytes.array_windows().filter(|it| it.starts_with(&MAGIC));
+        let copies = headers.filter_map(|it| Some(Self(in_header(it))).filter(|salt| salt.header() == it));
+        Ok(mended.chain(copies).next().unwrap_or(Self(in_header(&first))))
+    }
+
+    /// What vouches for the frames before `offset`.
+    pub fn seal(self, offset: u64) -> io::Result<Vec<u8>> {
+        Ok([self.frame(offset, &[])?, self.header()].concat())
     }
 
     pub fn header(self) -> Vec<u8> {

@@ -295,7 +295,7 @@ impl Segment {
     fn append(&mut self, body: &[u8]) -> io::Result<()> {
         let mut frame = self.salt.frame(self.end, body)?;
         let end = self.end + frame.len() as u64;
-        if end + HEAD as u64 > self.room {
+        if end + HEAD as u64 + START > self.room {
             frame.resize(frame.len() + ROOM_AHEAD, 0);
         }
         self.file.write_all_at(&frame, self.end)?;
@@ -303,7 +303,7 @@ impl Segment {
         self.room = self.room.max(self.end + frame.len() as u64);
         self.end = end;
         // The commit is durable whether or not this works.
-        let _ = self.file.write_all_at(&self.salt.frame(end, &[])?, end);
+        let _ = self.file.write_all_at(&self.salt.seal(end)?, end);
         Ok(())
     }
 }

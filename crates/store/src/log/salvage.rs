@@ -26,8 +26,8 @@ impl Remains {
         let salt = Salt::salvage(&file)?;
         let (mut runs, mut run, mut next, mut unreadable) = (Vec::new(), Vec::new(), START, 0);
         loop {
-            match salt.body_at(&file, next).or_else(nothing_if_bad)? {
-                Some(body) if body.is_empty() => break,
+            // A seal with frames behind it is what a lost write has left.
+            match salt.body_at(&file, next).or_else(nothing_if_bad)?.filter(|body| !body.is_empty()) {
                 Some(body) => {
                     next += (HEAD + body.len()) as u64;
                     run.extend(wire::decode::<Vec<Edit>>(&body).unwrap_or_default());

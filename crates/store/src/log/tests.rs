@@ -74,6 +74,25 @@ fn one_flipped_bit_costs_at_most_its_own_commit_and_no_damaged_log_replaces_anot
 }
 
 #[test]
+fn a_lost_write_or_a_lost_header_costs_no_later_commit() {
+    let dir = tempdir().unwrap();
+    let (path, (mut log, _)) = (dir.path().join(LOG_FILE), Log::open(dir.path()).unwrap());
+    log.commit(&[put(0, 10)]).unwrap();
+    let (earlier, start) = (fs::read(&path).unwrap(), log.segment.end as usize);
+    log.commit(&[put(1, 100)]).unwrap();
+    let lost = start..log.segment.end as usize;
+    log.commit(&[put(2, 10)]).unwrap();
+    drop(log);
+    let sound = fs::read(&path).unwrap();
+    for (place, bytes, kept) in [(lost.clone(), &earlier[lost], [0, 2]), (0..start, &vec![0; start], [1, 2])] {
+        fs::write(&path, [&sound[..place.start], bytes, &sound[place.end..]].concat()).unwrap();
+        let remains = salvage::Remains::of(&path).unwrap();
+        assert_eq!(slots(&remains.records()), kept);
+        assert!(remains.unreadable > 0);
+    }
+}
+
+#[test]
 fn what_a_player_wrote_is_not_in_the_file_as_it_was_written() {
     let (dir, signature) = (tempdir().unwrap(), b"what a scanner looks for");
     let record = (Key { shelf: 1, slot: 0 }, Bytes::from_static(signature));
