@@ -12,3 +12,4 @@ but nothing was saved until a member of the old group came.
 **Test.** `old_folders::one_of_two_voters_gets_its_seats_back_from_a_stranger_to_its_original_folder`.
 
 **Cost.** Such a pair waits for those 30 s. In a small world, any admitted peer can have a replica set aside in this way too, once it has been without a coordinator for so long.
+That is no new power. Such a world believes everybody who is admitted, and at `ac880b5` the same peer's word had the same replica erased, without the wait.

@@ -32,6 +32,7 @@ const fn scene(configurations: &'static [Members], opening: &'static [Step], las
         promises: Promises::AtOnce,
         loses_logs: false,
         cedes: false,
+        keeps_claims: false,
         without: None,
     }
 }
@@ -68,6 +69,8 @@ const TWO_CUSTODIANS: Thaws = Thaws { custodians: 2, ..sound_disks(releasing(1, 
 const TWO_CUSTODIANS_AND_AN_OLD_DISK: Thaws = Thaws { custodians: 2, ..releasing(0, scene(&[THREE], &[vote(2)], 1)) };
 const CESSION: Thaws = Thaws { cedes: true, custodians: 2, ..sound_disks(releasing(1, scene(&[THREE], &[], 1))) };
 const CESSION_WITH_AN_OLD_DISK: Thaws = Thaws { cedes: true, ..TWO_CUSTODIANS_AND_AN_OLD_DISK };
+const CLAIMS: Thaws = Thaws { keeps_claims: true, ..sound_disks(releasing(1, scene(&[THREE], &[], 2))) };
+const CLAIMS_WITH_AN_OLD_DISK: Thaws = Thaws { keeps_claims: true, ..releasing(1, scene(&[THREE], &[vote(2)], 1)) };
 const LOST_LOGS: Thaws =
     Thaws { loses_logs: true, ..sound_disks(releasing(0, scene(&[FIVE], &[vote(2), vote(3)], 1))) };
 
@@ -107,6 +110,12 @@ fn one_custodian_may_cede_its_promises_to_the_other() {
 fn a_lesser_log_may_stand_in_for_one_that_is_lost() {
     verify(LOST_LOGS);
     needs(Guard::NoneHadBetter, LOST_LOGS, NOTHING_LOST);
+}
+
+#[test]
+fn a_promise_may_be_kept_as_a_claim_and_counted_in_a_later_round() {
+    [CLAIMS, CLAIMS_WITH_AN_OLD_DISK].into_iter().for_each(verify);
+    needs(Guard::Claimed, releasing(2, CLAIMS), NOTHING_LOST);
 }
 
 fn needs(guard: Guard, scene: Thaws, promise: &'static str) {

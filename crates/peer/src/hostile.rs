@@ -214,7 +214,7 @@ impl Peer {
             }
             Lie::Succeed(ward) => {
                 let contents = Contents { image: Vec::new(), chunks: Vec::new() };
-                let talk = Box::new(DepositTalk::Hold { contents, sources: Vec::new(), seat: true });
+                let talk = Box::new(DepositTalk::Hold { contents, sources: Vec::new(), seat: true, is_claimed: false });
                 Message::Deposit { ward, custodian: cell, talk }
             }
             Lie::Ahead(nonce) => Message::Poll(nonce, PollTalk::Answer(vec![(cell, Known::Hosted(Index(1 << 40)))])),

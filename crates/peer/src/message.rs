@@ -279,7 +279,7 @@ impl Petition {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
                 ThawTalk::Cede(..) => Needs::Seat,
                 ThawTalk::Ask | ThawTalk::Copying | ThawTalk::Held { .. } => Needs::Admission,
-                ThawTalk::Running | ThawTalk::Woken => Needs::Admission,
+                ThawTalk::Running | ThawTalk::Woken | ThawTalk::Claim(..) => Needs::Admission,
             },
             Self::Enter(_) | Self::Act { .. } | Self::Stay | Self::Goodbye | Self::Starved(_) => Needs::Admission,
             Self::Audit(_) | Self::Beget(_) | Self::Gauged(_) | Self::Snapshot(_) => Needs::Admission,
@@ -314,6 +314,9 @@ pub(crate) enum ThawTalk {
     /// I host the ward, and it has a coordinator.
     Running,
     Woken,
+
+    /// What a `Begin` or a `Promise` comes to if its sender is not known to be a voter: the roster that it claims, and the promise.
+    Claim(Index, Option<Box<Promise>>),
 }
 
 /// What a custodian asks of a ward's voters just now.
@@ -326,8 +329,9 @@ pub(crate) struct Wants {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DepositTalk {
-    /// Copy this, and keep it for a few minutes. With `seat`, also keep a seat on disk in the ward's successor.
-    Hold { contents: Contents, sources: Vec<Contact>, seat: bool },
+    /// Copy this, and keep it for a few minutes. With `seat`, also keep a seat on disk in the ward's successor. A log that
+    /// `is_claimed` is held beside the best, not in its place.
+    Hold { contents: Contents, sources: Vec<Contact>, seat: bool, is_claimed: bool },
     /// The custodian has committed this successor.
     Wake { founding: Founding, sources: Vec<Contact> },
 }

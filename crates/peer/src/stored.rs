@@ -165,7 +165,8 @@ pub fn leads(
 
 /// The cells that this one is thawing and how many promises it holds for each, as far as a replica knows its log to be committed.
 pub fn wards(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<Vec<(CellId, usize)>> {
-    Some(replay(rules, world, shelf)?.1.custody.thaws.into_iter().map(|(ward, it)| (ward, it.promised.len())).collect())
+    let begun = replay(rules, world, shelf)?.1.custody.thaws.into_iter().filter(|(_, thaw)| thaw.is_begun);
+    Some(begun.map(|(ward, it)| (ward, it.promised.len())).collect())
 }
 
 fn replay(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, State)> {

@@ -42,6 +42,8 @@ pub enum Guard {
     Ceded,
     /// Ceded promises count only in the round that they were ceded for.
     RoundOfCession,
+    /// A custodian frees nobody whose promise it keeps as a claim, since that may count in a later round.
+    Claimed,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +58,8 @@ pub struct Thaws {
     pub loses_logs: bool,
     /// Whether the second custodian may once cede its promises to the first.
     pub cedes: bool,
+    /// Whether a promise may be kept as a claim, to be counted or discarded later.
+    pub keeps_claims: bool,
     pub without: Option<Guard>,
 }
 
@@ -76,6 +80,10 @@ pub enum Step {
     },
     /// The last promise of this process reaches its custodian.
     Accept(ProcessId),
+    /// The same, but it is only kept as a claim, in the place of any other.
+    Claim(ProcessId),
+    Believe(usize),
+    Discard(usize),
     Withdraw {
         custodian: usize,
         member: MemberId,
@@ -118,6 +126,7 @@ struct Custodian {
     /// What each had. It is kept only where logs are lost.
     copies: [Option<Replica>; MEMBERS],
     best: Option<Replica>,
+    claim: Option<(MemberId, Replica)>,
     has_thawed: bool,
 }
 
@@ -146,7 +155,10 @@ pub struct State {
 
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let held = |member| self.custodians.map(|custodian| (custodian.held[member], custodian.copies[member]));
+        let held = |member| {
+            self.custodians
+                .map(|custodian| (custodian.held[member], custodian.copies[member], custodian.claim_of(member)))
+        };
         let ceded = |member| self.cession.map(|it| it.from.held[member]);
         let tag = |member| fingerprint((self.voters[member], held(member), ceded(member)));
         self.cession.map(|it| (it.round, it.from.round, it.from.best)).hash(hasher);
@@ -213,6 +225,15 @@ impl Thaws {
             }
             Step::Promise { process, custodian } => self.promise(state, process, custodian)?,
             Step::Accept(process) => self.accept(state, process)?,
+            Step::Claim(process) => {
+                let (custodian, copy) = self.receive(state, process)?;
+                custodian.claim = Some((member(process), copy));
+            }
+            Step::Believe(custodian) => {
+                let (member, copy) = state.custodians[custodian].claim.take()?;
+                self.hold(&mut state.custodians[custodian], member, copy);
+            }
+            Step::Discard(custodian) => state.custodians[custodian].claim = None,
             Step::Withdraw { custodian, member } => {
                 let custodian = self.next_round(state, custodian)?;
                 (custodian.held[member], custodian.copies[member]) = (false, None);
@@ -224,6 +245,7 @@ impl Thaws {
                 let custodian = state.custodians[custodian];
                 let is_let_go = custodian.round > round && !custodian.held[member(process)];
                 require(is_let_go || !self.has(Guard::CommittedRelease))?;
+                require(custodian.claim_of(member(process)).is_none() || !self.has(Guard::Claimed))?;
                 require(!custodian.has_thawed || !self.has(Guard::Superseded))?;
             }
             Step::Decide(custodian) => self.decide(state, custodian)?,
@@ -268,16 +290,22 @@ impl Thaws {
         Some(())
     }
 
-    fn accept(&self, state: &mut State, process: ProcessId) -> Option<()> {
+    fn receive<'a>(&self, state: &'a mut State, process: ProcessId) -> Option<(&'a mut Custodian, Replica)> {
         let Promise { custodian, round, copy } = state.voters[process].sent.take()?;
         let custodian = &mut state.custodians[custodian];
-        require(round == custodian.round || !self.has(Guard::Rounds))?;
-        custodian.held[member(process)] = true;
-        custodian.copies[member(process)] = self.loses_logs.then_some(copy);
+        (round == custodian.round || !self.has(Guard::Rounds)).then_some((custodian, copy))
+    }
+
+    fn accept(&self, state: &mut State, process: ProcessId) -> Option<()> {
+        self.receive(state, process).map(|(custodian, copy)| self.hold(custodian, member(process), copy))
+    }
+
+    fn hold(&self, custodian: &mut Custodian, member: MemberId, copy: Replica) {
+        custodian.held[member] = true;
+        custodian.copies[member] = self.loses_logs.then_some(copy);
         if custodian.best.is_none_or(|best| rank(copy) > rank(best) && self.has(Guard::BestLog)) {
             custodian.best = Some(copy);
         }
-        Some(())
     }
 
     fn next_round<'a>(&self, state: &'a mut State, custodian: usize) -> Option<&'a mut Custodian> {
@@ -309,7 +337,11 @@ impl Thaws {
 
 impl Custodian {
     fn close(&mut self) {
-        (self.held, self.copies, self.best) = Default::default();
+        (self.held, self.copies, self.best, self.claim) = Default::default();
+    }
+
+    fn claim_of(&self, member: MemberId) -> Option<Replica> {
+        self.claim.filter(|&(claimant, _)| claimant == member).map(|(_, copy)| copy)
     }
 }
 
@@ -351,6 +383,10 @@ impl Model for Thaws {
             steps.extend([Step::CallOff(custodian), Step::Decide(custodian)]);
         }
         steps.extend((0..=NEW).flat_map(|process| [Step::Accept(process), Step::GoOn(process)]));
+        if self.keeps_claims {
+            steps.extend((0..=NEW).map(Step::Claim));
+            steps.extend((0..self.custodians).flat_map(|it| [Step::Believe(it), Step::Discard(it)]));
+        }
         if self.cedes {
             steps.extend((0..=NEW).map(Step::Follow).chain([Step::Cede, Step::TakeOver]));
         }

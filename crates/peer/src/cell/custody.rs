@@ -7,6 +7,8 @@
 //! Two custodians may each hold too few promises. The later in line then *cedes* its own to the other: it commits that it
 //! will never count or release them, and passes them on as if their voters had sent them in the other's current round.
 //!
+//! The promise of a peer that is not known to be a voter is only a *claim*. It binds that peer, and counts once it is believed.
+//!
 //! Nothing here rests on the ward's really being frozen. `crates/models` checks the rule, and each of its parts.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,6 +65,16 @@ pub(crate) struct Thaw {
     epoch: Epoch,
     /// The best log, unless that was lost. Only the promises of those who had no better count for it.
     pub best: Option<Manifest>,
+    /// By a known voter. Until then it is reported to nobody, and is only a place for a claim.
+    pub is_begun: bool,
+    /// Its log has been deposited.
+    pub claim: Option<Box<Claim>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub voter: Contact,
+    pub promise: Promise,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -159,6 +171,13 @@ pub(crate) enum ThawCommand {
     Settle(Index),
     /// It changes nothing. Whoever acknowledges it is not bound by a promise of its own.
     Muster,
+    /// Makes a place for a claim.
+    Open,
+    Claim(Box<Claim>),
+    /// This peer's claim counts as its promise.
+    Believe(PeerId),
+    /// The log of this peer's claim is lost.
+    Discard(PeerId),
 }
 
 /// A custodian's committed state of one ward. However late it is heard, it frees nobody who is not free.
@@ -168,6 +187,8 @@ pub(crate) struct Report {
     /// Members of earlier rosters than this have been superseded.
     pub successor: Index,
     pub thaw: Option<Progress>,
+    /// Whose claim is kept.
+    pub claimant: Option<PeerId>,
     pub moves: Vec<Move>,
     pub has_room: bool,
 }
@@ -199,6 +220,12 @@ impl Manifest {
     }
 }
 
+impl Claim {
+    pub fn names(&self, other: &Self) -> bool {
+        self.promise.manifest.voters.contains(&(other.promise.member, other.voter.id))
+    }
+}
+
 impl Parcel {
     /// Whether, by this report of the custodian that it is for, it has been adopted or never will be.
     pub fn is_delivered(&self, report: &Report) -> bool {
@@ -207,6 +234,24 @@ impl Parcel {
 }
 
 impl Thaw {
+    fn new(round: Round, is_begun: bool) -> Self {
+        Self { round, promised: Vec::new(), epoch: Epoch(0), best: None, is_begun, claim: None }
+    }
+
+    pub fn would_keep(&self, claim: &Claim) -> bool {
+        let Claim { voter, promise } = claim;
+        let is_better = self.claim.as_ref().is_none_or(|kept| promise.manifest.rank > kept.promise.manifest.rank);
+        is_better && claim.names(claim) && !self.knows(voter.id) && self.takes(voter.id, promise)
+    }
+
+    pub fn has_only_the_claim_of(&self, peer: PeerId) -> bool {
+        !self.is_begun && self.claim.as_ref().is_some_and(|claim| claim.voter.id == peer)
+    }
+
+    fn take_claim(&mut self, voter: PeerId) -> Option<Box<Claim>> {
+        self.claim.take_if(|claim| claim.voter.id == voter)
+    }
+
     pub fn round(&self) -> Round {
         self.round
     }
@@ -249,6 +294,8 @@ impl Thaw {
     fn hold(&mut self, promiser: Promiser) {
         self.promised.retain(|it| it.voter != promiser.voter);
         self.promised.push(promiser);
+        self.take_claim(promiser.voter.1);
+        self.is_begun = true;
     }
 
     fn progress(&self, planted: Planted) -> Progress {
@@ -266,7 +313,8 @@ impl Custody {
         Report {
             round: thaw.map_or(self.next_round, Thaw::round),
             successor: self.successor(ward),
-            thaw: thaw.map(|thaw| thaw.progress(planted)),
+            thaw: thaw.filter(|thaw| thaw.is_begun).map(|thaw| thaw.progress(planted)),
+            claimant: thaw.and_then(|thaw| Some(thaw.claim.as_ref()?.voter.id)),
             moves: self.moves.get(&ward).cloned().unwrap_or_default(),
             has_room: self.thaws.len() < MAX_THAWS,
         }
@@ -302,10 +350,27 @@ impl Custody {
         let (fresh, superseded) = (self.next_round, self.successor(ward));
         self.next_round.0 = fresh.0.saturating_add(1);
         let (has_room, may_cede) = (self.thaws.len() < MAX_THAWS, self.may_cede(ward));
+        // Strangers must leave room for those who are known.
+        let has_room_to_spare = self.thaws.len() < MAX_THAWS / 2;
         match (command, self.thaws.get_mut(&ward)) {
-            (ThawCommand::Begin, None) if has_room => {
-                self.thaws.insert(ward, Thaw { round: fresh, promised: Vec::new(), epoch: Epoch(0), best: None });
+            (ThawCommand::Begin, None) if has_room => _ = self.thaws.insert(ward, Thaw::new(fresh, true)),
+            (ThawCommand::Begin, Some(thaw)) => thaw.is_begun = true,
+            (ThawCommand::Open, None) if has_room_to_spare => _ = self.thaws.insert(ward, Thaw::new(fresh, false)),
+            (ThawCommand::Claim(claim), Some(thaw))
+                if thaw.would_keep(&claim) && claim.promise.manifest.rank.roster >= superseded =>
+            {
+                thaw.claim = Some(claim);
             }
+            (ThawCommand::Believe(voter), Some(thaw)) => {
+                let Some(claim) = thaw.take_claim(voter).filter(|_| thaw.promised.len() < MAX_PROMISES) else { return };
+                let Promise { member, epoch, manifest, .. } = claim.promise;
+                thaw.epoch = thaw.epoch.max(epoch);
+                thaw.hold(Promiser { voter: (member, voter), rank: manifest.rank });
+                if thaw.best.as_ref().is_none_or(|best| manifest.rank > best.rank) {
+                    thaw.best = Some(manifest);
+                }
+            }
+            (ThawCommand::Discard(voter), Some(thaw)) => _ = thaw.take_claim(voter),
             (ThawCommand::Promise { voter, promise, is_deposited }, Some(thaw))
                 if thaw.takes(voter, &promise) && promise.manifest.rank.roster >= superseded =>
             {
@@ -346,7 +411,8 @@ impl Custody {
             }
             (ThawCommand::Release { round, voter }, Some(thaw)) => {
                 let released = thaw.promised.extract_if(.., |it| it.voter == voter).count();
-                if released > 0 && thaw.promised.is_empty() {
+                let released = released + usize::from(thaw.take_claim(voter.1).is_some());
+                if released > 0 && thaw.promised.is_empty() && thaw.claim.is_none() {
                     self.thaws.remove(&ward);
                 } else if released > 0 || round == thaw.round {
                     thaw.round = fresh;
@@ -370,8 +436,9 @@ impl Custody {
 
 impl Report {
     /// Whether a member of `roster` that promised in `round` may take part in its group again.
-    pub fn frees(&self, member: MemberId, roster: Index, round: Round) -> bool {
-        self.round > round && !self.holds(member) && roster >= self.successor && self.moved(member, round).is_none()
+    pub fn frees(&self, (member, peer): (MemberId, PeerId), roster: Index, round: Round) -> bool {
+        let is_held = self.holds(member) || self.claimant == Some(peer);
+        self.round > round && !is_held && roster >= self.successor && self.moved(member, round).is_none()
     }
 
     /// Where that promise has gone, if it has been ceded.
@@ -417,6 +484,25 @@ mod tests {
         assert!(!has_won(&[three[0]; 3], &three[..1]));
         let one_key = three.map(|(member, _)| (member, three[0].1));
         assert!(!has_won(&one_key, &one_key));
+    }
+
+    #[test]
+    fn a_claim_binds_its_voter_through_later_rounds_and_counts_only_once_it_is_believed() {
+        let three = [1, 2, 3].map(|n| (MemberId(n.into()), PeerId([n; 32])));
+        let (mut custody, planted) = (after(&three[..2], &three[..2]), Planted::default());
+        let manifest = Manifest { voters: three.into(), ..custody.thaws[&WARD].best.clone().unwrap() };
+        let (roster, (member, peer)) = (manifest.rank.roster, three[2]);
+        let promise = Promise { round: Round(0), member, epoch: Epoch(1), manifest };
+        let claim = Claim { voter: Contact::new(peer, crate::cell::NOWHERE), promise };
+        custody.obey(WARD, ThawCommand::Claim(Box::new(claim)), planted);
+        for &voter in &three[..2] {
+            custody.obey(WARD, ThawCommand::Release { round: Round(0), voter }, planted);
+        }
+        let report = custody.report(WARD, planted);
+        assert_eq!(three.map(|voter| report.frees(voter, roster, Round(0))), [true, true, false]);
+        assert!(!report.holds(member));
+        custody.obey(WARD, ThawCommand::Believe(peer), planted);
+        assert!(custody.report(WARD, planted).holds(member));
     }
 
     #[test]

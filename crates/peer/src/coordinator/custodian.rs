@@ -11,14 +11,17 @@
 //! them asks for another's promises only just after a *muster*: a new entry that all its own voters have acknowledged,
 //! which none that has promised can. Whoever promises last would close a ring, and its custodian fails that muster.
 
+mod claimants;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wire::{CellId, Contact, Index, MemberId, PeerId, Time};
 
+use self::claimants::Claimants;
 use super::Desk;
 use crate::Rare;
-use crate::cell::{Bond, Command, Contents, Founding, Promise, Report, Thaw, ThawCommand, tree};
+use crate::cell::{Bond, Claim, Command, Contents, Founding, Promise, Report, Thaw, ThawCommand, tree};
 use crate::env::{Net, Quest};
 use crate::message::{Answer, DepositTalk, Message, Petition, ThawTalk, Wants};
 use crate::placement::Spread;
@@ -73,6 +76,7 @@ struct Ward {
     offer: Option<(PeerId, Promise)>,
     /// The last visit found nobody who has the best log, so an equal one will do, or a lesser that has enough promises.
     is_lost: bool,
+    claimants: Claimants,
     waking: Waking,
 }
 
@@ -119,11 +123,17 @@ enum Purpose {
     Found,
     /// A successor cannot be taken back, so it is committed only in the moment in which all its founders have answered.
     RollCall,
+    Claim(Box<Claim>),
+    KeepClaim(PeerId),
 }
 
 impl Purpose {
     fn wants_seats(&self) -> bool {
         matches!(self, Self::Found | Self::RollCall)
+    }
+
+    fn is_for_a_claim(&self) -> bool {
+        matches!(self, Self::Claim(_) | Self::KeepClaim(_))
     }
 }
 
@@ -141,14 +151,17 @@ impl Custodian {
         self.commands.push(Command::Thaw(ward, command));
     }
 
+    fn ward(&mut self, now: Time, cell: CellId) -> &mut Ward {
+        self.wards.entry(cell).or_insert_with(|| Ward { due: now + VISIT_EVERY, ..Ward::default() })
+    }
+
     pub fn on_talk(&mut self, desk: &mut Desk, from: Contact, cell: CellId, talk: ThawTalk) {
         let (now, thaw) = (desk.env.net.now, desk.state.custody.thaws.get(&cell));
         let line = tree::custodians(&desk.env.net.world, cell);
         let Some(place) = line.iter().position(|&it| it == desk.state.id()) else { return };
         let is_voter = matches!(talk, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. });
         if is_voter || matches!(talk, ThawTalk::Ask) && thaw.is_some_and(|thaw| thaw.knows(from.id)) {
-            let fresh = || Ward { due: now + VISIT_EVERY, ..Ward::default() };
-            let callers = &mut self.wards.entry(cell).or_insert_with(fresh).callers;
+            let callers = &mut self.ward(now, cell).callers;
             callers.retain(|&(caller, at)| caller.id != from.id && now - at < CALLER_LASTS);
             callers.truncate(group::Roster::MAX);
             callers.insert(0, (from, now));
@@ -158,12 +171,13 @@ impl Custodian {
                 self.muster(desk, cell, from);
                 self.report(desk, cell, &[from]);
             }
-            ThawTalk::Begin(_) if thaw.is_none() => self.submit(cell, ThawCommand::Begin),
+            ThawTalk::Begin(_) if thaw.is_none_or(|thaw| !thaw.is_begun) => self.submit(cell, ThawCommand::Begin),
             ThawTalk::Begin(_) => {}
             ThawTalk::Promise(promise) => {
                 thaw.filter(|thaw| thaw.takes(from.id, &promise))
                     .inspect(|it| self.on_promise(desk, cell, it, from.id, promise));
             }
+            ThawTalk::Claim(roster, promise) => self.on_claim(desk, from, cell, roster, promise.map(|it| *it)),
             ThawTalk::Release { round, member } if thaw.is_some() => {
                 self.submit(cell, ThawCommand::Release { round, voter: (member, from.id) })
             }
@@ -215,6 +229,7 @@ impl Custodian {
         if rank > best || ward.is_lost && would_serve {
             // The voter may not stay until a vain search has ended.
             ward.visit.take_if(|it| ward.is_lost && it.held.is_empty() && !matches!(it.purpose, Purpose::Offer(..)));
+            ward.visit.take_if(|it| it.purpose.is_for_a_claim());
             if ward.visit.is_none() && ward.offer.as_ref().is_none_or(|(_, it)| rank > Some(it.manifest.rank)) {
                 ward.offer = Some((voter, *promise));
             }
@@ -261,7 +276,7 @@ impl Custodian {
     pub fn on_applied(&mut self, desk: &mut Desk, cell: CellId) {
         let (now, thaw) = (desk.env.net.now, desk.state.custody.thaws.get(&cell));
         tracing::debug!(cell = cell.0, report = ?desk.state.custody.report(cell, desk.env.planted), "custody");
-        let ward = self.wards.entry(cell).or_insert_with(|| Ward { due: now + VISIT_EVERY, ..Ward::default() });
+        let ward = self.ward(now, cell);
         if thaw.is_some_and(|thaw| thaw.winner(desk.env.planted).is_some()) {
             ward.due = now;
         }
@@ -305,7 +320,7 @@ impl Custodian {
             }
             wake = wake.min(ward.compare(desk, cell)).min(ward.end_muster(desk, cell));
             let Some(thaw) = custody.thaws.get(&cell) else {
-                (ward.visit, ward.offer, ward.is_lost) = (None, None, false);
+                (ward.visit, ward.offer, ward.claimants.offer, ward.is_lost) = (None, None, None, false);
                 (ward.check_at, ward.hosts, ward.witnesses) = Default::default();
                 if founding.is_some() || custody.parcels.contains_key(&cell) {
                     ward.due = now + VISIT_EVERY;
@@ -320,8 +335,11 @@ impl Custodian {
             let may_visit = visits < if is_routine { VISITS_AT_ONCE / 3 } else { VISITS_AT_ONCE };
             let was_idle = ward.visit.is_none();
             submit(ward.tend_thaw(desk, cell, thaw, may_visit));
+            submit(ward.tend_claim(desk, cell, thaw, may_visit));
             visits += usize::from(was_idle && ward.visit.is_some());
-            let due = if ward.offer.is_some() || ward.due <= now { now + ASK_AGAIN } else { ward.due };
+            let due = if thaw.claim.is_some() { ward.due.min(ward.claimants.due) } else { ward.due };
+            let is_waiting = ward.offer.is_some() || ward.claimants.offer.is_some();
+            let due = if is_waiting || due <= now { now + ASK_AGAIN } else { due };
             wake = wake.min(ward.visit.as_ref().map_or(due, |visit| visit.next.min(visit.until)));
             wake = wake.min(ward.check_at.unwrap_or(Time::NEVER));
             true
@@ -337,15 +355,19 @@ fn founding<'a>(desk: &Desk<'a>, ward: CellId) -> Option<&'a Founding> {
 
 impl Ward {
     fn callers(&self, now: Time) -> Vec<Contact> {
-        self.callers.iter().filter(|&&(_, at)| now - at < CALLER_LASTS).map(|&(caller, _)| caller).collect()
+        let known = self.callers.iter().filter(|&&(_, at)| now - at < CALLER_LASTS).map(|&(caller, _)| caller);
+        known.chain(self.claimants.callers(now)).collect()
     }
 
     fn report(&self, desk: &mut Desk, ward: CellId, askers: &[Contact]) {
         let (report, own) = (desk.state.custody.report(ward, desk.env.planted), desk.state.id());
         let may_be_waited_for = !tree::is_in_a_ring(&desk.env.net.world, ward, own)
             || self.muster.as_ref().is_some_and(|muster| muster.is_complete(desk));
-        let wants = Wants { promises: report.thaw.is_some() && may_be_waited_for, log: self.is_lost };
+        let is_open = desk.state.custody.thaws.contains_key(&ward);
         for asker in askers {
+            let is_claimant = self.claimants.callers(desk.env.net.now).any(|it| it.id == asker.id);
+            let promises = (report.thaw.is_some() || is_open && is_claimant) && may_be_waited_for;
+            let wants = Wants { promises, log: self.is_lost };
             desk.env.net.answer(asker, own, Answer::Thaw { ward, report: report.clone(), wants });
         }
     }
@@ -364,6 +386,12 @@ impl Ward {
         }
     }
 
+    fn check_soon(&mut self, desk: &mut Desk, cell: CellId) {
+        (self.hosts, self.witnesses) = Default::default();
+        desk.env.routes.warm(&mut desk.env.net, cell);
+        self.check_at = Some(desk.env.net.now + FIND_HOSTS);
+    }
+
     /// Calls off the thaw of a ward that runs. Its voters need not be among the holders, so they are asked besides.
     fn check(&mut self, desk: &mut Desk, cell: CellId, thaw: &Thaw) -> Option<ThawCommand> {
         let (now, custodian) = (desk.env.net.now, desk.state.id());
@@ -374,8 +402,9 @@ impl Ward {
         self.check_at.take_if(|at| now >= *at)?;
         let route = desk.env.routes.vouched(now, cell).filter(|hint| hint.coordinator.is_some())?;
         self.hosts = route.voters.clone();
-        let (contents, sources) = (thaw.best.as_ref()?.contents.clone(), self.holders.clone());
-        let hold = DepositTalk::Hold { contents, sources, seat: false };
+        let log = thaw.best.as_ref().or(thaw.claim.as_ref().map(|claim| &claim.promise.manifest))?;
+        let (contents, sources) = (log.contents.clone(), self.holders.clone());
+        let hold = DepositTalk::Hold { contents, sources, seat: false, is_claimed: thaw.best.is_none() };
         for host in &self.hosts {
             desk.env.net.send(host, Message::Deposit { ward: cell, custodian, talk: Box::new(hold.clone()) });
         }
@@ -402,6 +431,7 @@ impl Ward {
 
     fn tend_thaw(&mut self, desk: &mut Desk, cell: CellId, thaw: &Thaw, may_visit: bool) -> Option<ThawCommand> {
         let (now, has_won) = (desk.env.net.now, thaw.winner(desk.env.planted).is_some());
+        self.visit.take_if(|visit| has_won && visit.purpose.is_for_a_claim());
         if self.visit.is_some() {
             return self.continue_visit(desk, cell, thaw);
         }
@@ -414,13 +444,13 @@ impl Ward {
                 (promise.manifest.contents.clone(), Purpose::Offer(voter, Box::new(promise)))
             }
             (_, Some(best)) => (best.contents.clone(), if has_won { Purpose::Found } else { Purpose::Keep }),
+            (_, None) if thaw.claim.is_some() => return None,
             // Whoever asked for this thaw never promised.
             (_, None) => return Some(ThawCommand::CallOff(thaw.round())),
         };
         (self.hosts, self.witnesses) = Default::default();
         if matches!(purpose, Purpose::Keep) {
-            desk.env.routes.warm(&mut desk.env.net, cell);
-            self.check_at = Some(now + FIND_HOSTS);
+            self.check_soon(desk, cell);
         }
         desk.env.net.look_up(Quest::Founders { parent: desk.state.id(), child: cell });
         self.visit = Some(Visit::new(purpose, contents, now + LONGEST_VISIT));
@@ -441,10 +471,10 @@ impl Ward {
         let Visit { purpose, contents, held, .. } = self.visit.take()?;
         tracing::debug!(cell = cell.0, holders = held.len(), "visited a deposit");
         let is_held = !held.is_empty();
-        if is_held {
+        if is_held && !purpose.is_for_a_claim() {
             self.holders = held.iter().map(|&(holder, _)| holder).collect();
         }
-        if !is_enough {
+        if !is_enough && !purpose.is_for_a_claim() {
             // A log that is lost comes back only with a voter, which offers it.
             self.due = now + if self.is_lost && !is_held { VISIT_EVERY * 10 } else { ASK_AGAIN };
         }
@@ -472,6 +502,8 @@ impl Ward {
                 None
             }
             Purpose::RollCall => None,
+            Purpose::Claim(claim) => is_enough.then_some(ThawCommand::Claim(claim)),
+            Purpose::KeepClaim(voter) => (!is_held).then_some(ThawCommand::Discard(voter)),
             Purpose::Found | Purpose::Keep => {
                 // The last promise may have come during the visit.
                 if is_enough && thaw.winner(desk.env.planted).is_some() {
@@ -522,7 +554,7 @@ impl Visit {
 
     fn wanted(&self) -> usize {
         match self.purpose {
-            Purpose::Offer(..) | Purpose::Keep => HOLDERS,
+            Purpose::Offer(..) | Purpose::Keep | Purpose::Claim(_) | Purpose::KeepClaim(_) => HOLDERS,
             Purpose::Found => GROUP_SIZE,
             Purpose::RollCall => self.near.len(),
         }
@@ -538,9 +570,10 @@ impl Visit {
         sources.extend(if self.rounds > 0 || sources.is_empty() { &self.near[..] } else { &[] });
         sources.sort_by_key(|source| source.id);
         sources.dedup_by_key(|source| source.id);
-        let seat = self.purpose.wants_seats();
+        let (seat, is_claimed) = (self.purpose.wants_seats(), self.purpose.is_for_a_claim());
         for holder in asked.iter().filter(|near| self.held.iter().all(|(holder, _)| holder.id != near.id)) {
-            let hold = DepositTalk::Hold { contents: self.contents.clone(), sources: sources.clone(), seat };
+            let hold =
+                DepositTalk::Hold { contents: self.contents.clone(), sources: sources.clone(), seat, is_claimed };
             net.send(holder, Message::Deposit { ward, custodian, talk: Box::new(hold) });
         }
         (self.rounds, self.next) = (self.rounds + 1, net.now + ASK_AGAIN);

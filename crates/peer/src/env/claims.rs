@@ -34,13 +34,6 @@ impl Claims {
         self.0.iter().filter(|claim| claim.from.id == sender).count()
     }
 
-    /// Whether somebody who claims a seat in `cell` wants it thawed.
-    pub fn is_any_about_a_thaw(&self, now: Time, cell: CellId) -> bool {
-        let held = self.0.iter().filter(|claim| claim.cell == cell && now < claim.until);
-        held.filter_map(|claim| claim.message.as_deref())
-            .any(|it| matches!(it, Message::Petition(_, Petition::Thaw(_, ThawTalk::Begin(_) | ThawTalk::Promise(_)))))
-    }
-
     /// Returns whether there was room.
     pub fn hold(&mut self, now: Time, cell: CellId, from: Contact, message: Option<Message>) -> bool {
         let room = self.of(now, from.id) < MAX_OF_ONE_SENDER;
@@ -69,4 +62,15 @@ impl Claims {
         self.0.retain(|claim| now < claim.until);
         self.0.shrink_to(2 * self.0.len());
     }
+}
+
+/// What a custodian may make of a message meanwhile, since a frozen cell's voter may be gone before anybody can name it.
+pub(super) fn for_a_custodian(message: &Message) -> Option<Message> {
+    let Message::Petition(custodian, Petition::Thaw(ward, talk)) = message else { return None };
+    let claim = match talk {
+        ThawTalk::Begin(hint) => ThawTalk::Claim(hint.roster, None),
+        ThawTalk::Promise(promise) => ThawTalk::Claim(promise.manifest.rank.roster, Some(promise.clone())),
+        _ => return None,
+    };
+    Some(Message::Petition(*custodian, Petition::Thaw(*ward, claim)))
 }

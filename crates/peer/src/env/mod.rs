@@ -36,6 +36,7 @@ pub(crate) use net::{EXPELLED_COST, Net, Peers, Quest, Signal};
 pub(crate) use providers::Providers;
 pub(crate) use routes::Routes;
 use wire::{Blob, CellId, Hash, Planted, Secrets};
+pub(crate) use witnesses::may_second;
 
 use crate::message::Petition;
 

@@ -13,7 +13,7 @@ use group::Standing;
 use overlay::LookupId;
 use wire::{CellId, Contact, Epoch, Index, Map, PeerId, Time};
 
-use super::claims::Claims;
+use super::claims::{self, Claims};
 use super::crowd::{Company, Crowd};
 use super::witnesses::{self, Testimony, Witnesses};
 use super::{Net, Quest, Signal};
@@ -36,8 +36,8 @@ const UNBORN: Duration = Duration::from_secs(120);
 const TRUST: Duration = Duration::from_millis(1500);
 /// A roster is believed for this long, and so a voter that has left it.
 const VOUCHED_FOR: Duration = Duration::from_secs(300);
-/// A custodian does not wait that long for voters that are all silent: the one who is online may stay for only half a minute.
-const SILENT_FOR: Duration = Duration::from_secs(10);
+/// A cell counts as without a coordinator for this long after a lookup has found none. A frozen cell's voter asks more often.
+const UNLED_FOR: Duration = Duration::from_secs(30);
 /// A crowd asks for its roster this often, so that it knows the heir before it is called.
 const RENEW_IN_CROWD: Duration = Duration::from_secs(20);
 /// Asked to second a witness. The quicker will do.
@@ -68,6 +68,7 @@ struct Route {
     trusted_until: Time,
     /// When a lookup last ended without a trace of the cell.
     missed: Option<Time>,
+    unled_until: Time,
     search: Option<Search>,
     /// Why it saves nothing, by the word of a member, and until when that holds. It is only for telling people.
     stall: Option<Box<(Stall, Time)>>,
@@ -133,6 +134,15 @@ impl Routes {
         peer == net.me.id || self.vouched(net.now, cell).is_some_and(|hint| hint.names(peer))
     }
 
+    fn is_unled(&self, now: Time, cell: CellId) -> bool {
+        self.routes.get(&cell).is_some_and(|route| now < route.unled_until)
+    }
+
+    /// Whether the cell has lately been searched for a coordinator in vain, and `roster` is later than any that is known.
+    pub fn may_have_frozen_at(&self, now: Time, cell: CellId, roster: Index) -> bool {
+        self.is_unled(now, cell) && self.vouched(now, cell).is_none_or(|known| roster > known.roster)
+    }
+
     /// Gives back a message that speaks for `cell` if its sender may. Otherwise it asks around, and the message comes
     /// back as [`Signal::Proven`] if the sender turns out to be a voter.
     pub fn screen(&mut self, net: &mut Net, cell: CellId, from: Contact, message: Message) -> Option<Message> {
@@ -151,7 +161,8 @@ impl Routes {
         let (held, passed) = if offer && is_admitted && first && known.is_none() {
             (None, Some(message))
         } else {
-            (Some(message), None)
+            let meanwhile = claims::for_a_custodian(&message).filter(|_| is_admitted && self.is_unled(net.now, cell));
+            (Some(message), meanwhile)
         };
         if !net.world.contains(cell) || !self.claims.hold(net.now, cell, from, held) {
             return None;
@@ -262,10 +273,7 @@ impl Routes {
             return self.vouch(net, cell, teller.id, hint);
         }
         let hearsay = known.is_none();
-        // Those who were shed while away must not gainsay a frozen cell's only voter that is online.
-        let is_outdated =
-            known.is_some_and(|known| hint.roster < known.roster) && self.claims.is_any_about_a_thaw(net.now, cell);
-        if !own && !is_outdated && hint.roster > Index(0) && !hint.voters.is_empty() {
+        if !own && hint.roster > Index(0) && !hint.voters.is_empty() {
             let witnesses = self.route(net, cell).witnesses.get_or_insert_default();
             let sound = witnesses.hear(net, cell, teller, hint.clone());
             if !sound.is_empty() {
@@ -367,7 +375,9 @@ impl Routes {
         }
 
         let confirmed = vouched && firsthand && known.epoch == hint.epoch;
-        route.stall.take_if(|_| confirmed);
+        if confirmed {
+            (route.stall, route.unled_until) = (None, Time(0));
+        }
         if confirmed && route.search.as_ref().is_some_and(|search| search.needed) {
             route.trusted_until = net.now + TRUST;
         }
@@ -405,11 +415,7 @@ impl Routes {
     /// A lookup for the cell has ended. `met` says whether anybody at all answered it.
     pub fn weigh_lone_witnesses(&mut self, net: &mut Net, cell: CellId, met: bool) {
         let Some(route) = self.routes.get_mut(&cell) else { return };
-        let is_silent = net.now + VOUCHED_FOR >= route.vouched_until + SILENT_FOR;
-        let is_open = net.now >= route.vouched_until
-            || route.hint.is_defunct()
-            || route.hint.voters.is_empty()
-            || is_silent && self.claims.is_any_about_a_thaw(net.now, cell);
+        let is_open = net.now >= route.vouched_until || route.hint.is_defunct() || route.hint.voters.is_empty();
         if let Some(witnesses) = route.witnesses.as_mut().filter(|_| met && is_open) {
             let (sound, expelled): (Vec<_>, Vec<_>) =
                 witnesses.unopposed(net).into_iter().partition(|it| net.lineages.is_admitted(it.teller.id));
@@ -433,6 +439,9 @@ impl Routes {
         let Some(route) = self.routes.get_mut(&cell) else { return };
         let Some(search) = &mut route.search else { return };
         search.lookup = Lookup::NotBefore(net.now + LOOK_AGAIN);
+        if met {
+            route.unled_until = net.now + UNLED_FOR;
+        }
         if search.answered == 0 {
             route.missed = Some(net.now);
             if search.needed { self.ask_parent(net, cell) } else { self.end_search(net, cell) }

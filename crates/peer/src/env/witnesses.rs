@@ -107,6 +107,13 @@ impl Testimony {
     }
 }
 
+/// Whether these could be two witnesses, of whom the `second` names the `first`.
+pub(crate) fn may_second(net: &Net, cell: CellId, second: Contact, first: Contact) -> bool {
+    let admission = net.world.admission;
+    let is_fit = |it: Contact| is_near(net, cell, it.id) && admission.admits(it.id) && net.lineages.is_admitted(it.id);
+    second.id != first.id && !admission.is_one_home(second.addr, first.addr) && is_fit(second) && is_fit(first)
+}
+
 pub(super) fn is_near(net: &Net, cell: CellId, peer: PeerId) -> bool {
     let distance = net.key(cell).distance(Key::of_peer(peer));
     net.overlay.radius().is_none_or(|radius| distance.0 / NEAR <= radius.0)

@@ -24,8 +24,9 @@ const MISSED_VISITS: u32 = 4;
 const MAX_DEPOSITS: usize = 1024;
 const MAX_SOURCES: usize = 48;
 
+/// By ward, and by whether the log is only claimed.
 #[derive(Default)]
-pub(super) struct Deposits(BTreeMap<CellId, Deposit>);
+pub(super) struct Deposits(BTreeMap<(CellId, bool), Deposit>);
 
 struct Deposit {
     contents: Contents,
@@ -61,6 +62,7 @@ impl Host {
             return;
         }
         let group = self.replicas.get(&ward).map(|replica| &replica.group);
+        let key = (ward, matches!(talk, DepositTalk::Hold { is_claimed: true, .. }));
         let (contents, mut sources, errand) = match talk {
             DepositTalk::Hold { .. }
                 if group.is_some_and(|it| {
@@ -70,7 +72,7 @@ impl Host {
                 return answer(env, from, custodian, ward, ThawTalk::Running);
             }
             DepositTalk::Hold { contents, .. } if !self.may_copy(env, ward, &contents.all()) => return,
-            DepositTalk::Hold { contents, sources, seat } => (contents, sources, Errand::Hold { seat }),
+            DepositTalk::Hold { contents, sources, seat, .. } => (contents, sources, Errand::Hold { seat }),
             DepositTalk::Wake { founding, .. } if self.founders_seat(ward, &founding).is_none() => {
                 return answer(env, from, custodian, ward, ThawTalk::Woken);
             }
@@ -78,14 +80,14 @@ impl Host {
                 (founding.contents.clone(), sources, Errand::Wake(founding, BTreeMap::new()))
             }
         };
-        if self.deposits.0.len() >= MAX_DEPOSITS && !self.deposits.0.contains_key(&ward) {
+        if self.deposits.0.len() >= MAX_DEPOSITS && !self.deposits.0.contains_key(&key) {
             return;
         }
         answer(env, from, custodian, ward, ThawTalk::Copying);
         let (now, all) = (env.net.now, contents.all());
         env.chunks.pin(&all);
         let deposit = Deposit { contents, until: now + COPY_PATIENCE, errand: Some((from, custodian, errand)) };
-        self.deposits.0.insert(ward, deposit).inspect(|earlier| env.chunks.unpin(now, &earlier.contents.all()));
+        self.deposits.0.insert(key, deposit).inspect(|earlier| env.chunks.unpin(now, &earlier.contents.all()));
         sources.truncate(MAX_SOURCES);
         // Its source may not stay, but a live group that is about to freeze comes first.
         env.chunks.fetch(&mut env.net, ward, &all, Source { holders: sources, ahead: ENDANGERED - 1 });
@@ -98,7 +100,13 @@ impl Host {
     }
 
     pub(super) fn on_deposit_copied(&mut self, env: &mut Env, ward: CellId) {
-        let Some(deposit) = self.deposits.0.get_mut(&ward).filter(|it| env.chunks.has_all(&it.contents.all())) else {
+        [false, true].into_iter().for_each(|is_claimed| self.run_errand(env, ward, is_claimed));
+    }
+
+    fn run_errand(&mut self, env: &mut Env, ward: CellId, is_claimed: bool) {
+        let Some(deposit) =
+            self.deposits.0.get_mut(&(ward, is_claimed)).filter(|it| env.chunks.has_all(&it.contents.all()))
+        else {
             return;
         };
         deposit.until = env.net.now + VISIT_EVERY * MISSED_VISITS;
@@ -121,7 +129,7 @@ impl Host {
 
     /// Whatever fails here is tried again when the custodian next asks.
     pub fn on_image_read(&mut self, env: &mut Env, ward: CellId, hash: Hash, contents: Blob) {
-        let Some(deposit) = self.deposits.0.get_mut(&ward) else { return };
+        let Some(deposit) = self.deposits.0.get_mut(&(ward, false)) else { return };
         let (Some((asker, custodian, Errand::Wake(founding, parts))), Blob::Bytes(part)) =
             (&mut deposit.errand, contents)
         else {

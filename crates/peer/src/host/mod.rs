@@ -48,7 +48,7 @@ pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, Instance, State, tree};
 use crate::env::{Disk, Env, Net, Quest, Reader, Source, Waiter};
-use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, Word};
+use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, ThawTalk, Word};
 use crate::sizes::{ENDANGERED, GROUP_SIZE};
 use crate::{Key, Unreadable};
 
@@ -240,10 +240,11 @@ impl Host {
 
     /// Whether this is about a thaw of ours that already knows its sender. A frozen cell has no witnesses to spare.
     pub fn knows_promiser(&self, from: PeerId, message: &Message) -> bool {
-        let Message::Petition(custodian, Petition::Thaw(ward, _)) = message else { return false };
+        let Message::Petition(custodian, Petition::Thaw(ward, talk)) = message else { return false };
         let state = self.replicas.get(custodian).and_then(|replica| replica.state());
         let thaw = state.and_then(|state| state.custody.thaws.get(ward));
-        message.speaks_for() == Some(*ward) && thaw.is_some_and(|thaw| thaw.knows(from))
+        let Some(thaw) = thaw.filter(|_| message.speaks_for() == Some(*ward)) else { return false };
+        thaw.knows(from) || matches!(talk, ThawTalk::Release { .. }) && thaw.has_only_the_claim_of(from)
     }
 
     pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {

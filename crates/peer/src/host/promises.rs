@@ -172,7 +172,7 @@ impl Host {
                 (bound.bond, bound.written, bound.is_held) = (to, env.disk.next(), false);
                 (inquiry.since, inquiry.next) = (now, now);
             }
-            Some(bound) if report.frees(group.me(), group.roster().index, bound.bond.round) => {
+            Some(bound) if report.frees((group.me(), env.net.me.id), group.roster().index, bound.bond.round) => {
                 let slot = bond_key(cell).slot;
                 env.disk.edit(Edit::Erase { shelf: cell.0, slots: slot..slot + 1 });
                 env.chunks.unpin(now, &bound.manifest.contents.all());

@@ -458,3 +458,62 @@ fn thaws_with_a_recruit_first(do_the_shed_return: bool, is_the_shedding_known: b
     sim.assert_promises_kept();
     has_thawed
 }
+
+/// Three voters are replaced, and are online throughout. So the roster that the custodian knows never lapses. Six voters
+/// then come in these turns, and the first three of the nine are the recruits.
+fn thaws_beside_the_shed(turns: &[&[usize]]) {
+    let (mut sim, cell) = world();
+    let (before, custodian) = (sim.voters(cell), sim.coordinator(ROOT).unwrap());
+    let mut shed = before.clone();
+    shed.sort_by_key(|voter| sim.voters(ROOT).contains(voter));
+    shed.truncate(3);
+    sim.audit_of(custodian, cell);
+    kill(&mut sim, &shed);
+    sim.run_for(secs(15));
+    sim.judge();
+    let mut voters = sim.voters(cell);
+    voters.sort_by_key(|voter| before.contains(voter));
+    assert!(voters.len() == 9 && sim.coordinator(ROOT) == Some(custodian), "the scene is not set");
+    kill(&mut sim, &voters);
+    restart(&mut sim, &shed);
+
+    for turn in turns {
+        sim.run_for(secs(10));
+        assert!(!runs(&mut sim, cell), "the scene is not set");
+        let turn = Vec::from_iter(turn.iter().map(|&place| voters[place]));
+        restart(&mut sim, &turn);
+        sim.run_for(secs(35));
+        kill(&mut sim, &turn);
+    }
+    sim.within(30, "the cell is thawed", |sim| runs(sim, cell));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_recruit_that_came_alone_is_counted_once_a_known_voter_names_it() {
+    thaws_beside_the_shed(&[&[0], &[3, 4, 5], &[6, 7]]);
+}
+
+#[test]
+fn recruits_that_come_one_by_one_bear_each_other_out() {
+    thaws_beside_the_shed(&[&[0], &[1], &[2], &[3], &[4], &[5]]);
+}
+
+/// The root knows the roster, and hears from none of it.
+#[test]
+fn a_stranger_does_not_pass_for_a_cell_that_has_gone_silent_by_asking_for_its_thaw() {
+    let (mut sim, cell) = world();
+    let (voters, custodian) = (sim.voters(cell), sim.coordinator(ROOT).unwrap());
+    let liar = sim.peers().find(|it| !voters.contains(it) && !sim.voters(ROOT).contains(it)).unwrap();
+    let (victim, player) = (sim.contact(custodian), wire::PeerId([7; 32]));
+    sim.audit_of(custodian, cell);
+    kill(&mut sim, &voters);
+    for _ in 0..90 {
+        for lie in [Lie::Frozen(ROOT), Lie::Coordinating { with: Vec::new() }, Lie::Deliver { to: ROOT, player }] {
+            sim.tamper(liar, |peer| peer.lie(victim, cell, lie));
+        }
+        sim.run_for(secs(1));
+        assert!(!has_in_care(&mut sim, ROOT, cell));
+    }
+    assert!(!sim.audit_of(custodian, ROOT).ledger.avatars.contains(&player));
+}
