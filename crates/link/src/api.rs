@@ -179,6 +179,8 @@ pub enum Output {
     },
     /// The peer has booted again since we last heard from it.
     Restarted(PeerId),
+    /// The peer had forgotten our session, so whatever we last sent it is lost, though we never saw it as down.
+    Reset(PeerId),
     /// A peer, perhaps this one, has another address or another go-between.
     Moved(Contact),
     /// This hidden peer does not answer through its go-between. Somebody may know of a newer one.

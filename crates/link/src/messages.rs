@@ -82,6 +82,9 @@ impl Links {
         while let Some(arrival) = self.transport.arrivals.pop_front() {
             self.arrive(now, arrival);
         }
+        for peer in std::mem::take(&mut self.transport.reset_by) {
+            self.outputs.push_back(Output::Reset(peer));
+        }
     }
 
     /// For tests: takes a packet that no session has carried, on the caller's word that it is from this peer.

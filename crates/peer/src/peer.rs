@@ -551,6 +551,7 @@ impl Peer {
                     }
                     self.host.on_peer(peer, condition == Condition::Well);
                 }
+                link::Output::Reset(peer) => self.host.on_peer(peer, true),
                 link::Output::Restarted(peer) => {
                     self.friends.on_restart(peer);
                     net.lineages.has_forgotten_ours(peer);

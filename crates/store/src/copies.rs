@@ -146,8 +146,8 @@ impl Copies {
 
     fn remove(&self, path: &Path) -> io::Result<()> {
         let size = taken_by(path);
-        files::if_found(fs::remove_file(path))?;
-        self.quota.resize(size, 0)
+        // Another thread may have been first, and have given its room back.
+        files::if_found(fs::remove_file(path))?.map_or(Ok(()), |()| self.quota.resize(size, 0))
     }
 
     /// Removes the chunks that no copy names. Then gives way to the replicas if room is short: chunks first, since what

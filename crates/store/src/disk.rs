@@ -22,6 +22,8 @@ use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, DAMAGED_LOG_FILE, Folder, LO
 const RETRY: Duration = Duration::from_millis(200);
 /// Between readings of the whole log, which take a few milliseconds. Damage that is found before the peer ends costs nothing.
 const SCRUB: Duration = Duration::from_secs(5);
+/// How often the copies of the world are trimmed, while the replicas want their room.
+const GIVE_WAY: Duration = Duration::from_secs(5);
 
 /// What a folder held at the start: the parts of a [`peer::Boot`].
 #[derive(Debug)]
@@ -151,11 +153,16 @@ fn insist(what: &str, mut write: impl FnMut() -> io::Result<()>) {
 fn keep_chunks(chunks: &Chunks, copies: &Copies, quota: &Quota, jobs: &Receiver<(Hash, Job)>, done: impl Fn(Input)) {
     let mut queue = VecDeque::new();
     let mut failed = Set::default();
-    let mut complained = false;
+    let (mut complained, mut tidied) = (false, Instant::now());
     loop {
+        // Whoever renews the copies may be held up, or have stopped since the world has outgrown them.
+        if tidied.elapsed() >= GIVE_WAY && !quota.has_slack_for(0) {
+            copies.tidy().unwrap_or_else(|error| tracing::debug!(%error, "the copies keep their room"));
+            tidied = Instant::now();
+        }
         queue.extend(jobs.try_iter());
         let Some((hash, job)) = next_job(&queue, &failed).and_then(|at| queue.remove(at)) else {
-            match jobs.recv_timeout(if failed.is_empty() { Duration::MAX } else { RETRY }) {
+            match jobs.recv_timeout(if failed.is_empty() { GIVE_WAY } else { RETRY }) {
                 Ok(job) => queue.push_back(job),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,

@@ -264,3 +264,17 @@ fn an_idle_peer_mends_its_log() {
     });
     assert!(is_mended);
 }
+
+/// As in a world that has outgrown its copies, where nobody renews them.
+#[test]
+fn copies_give_way_to_the_replicas_unasked() {
+    let (dir, (sender, done)) = (tempdir().unwrap(), channel());
+    let folder = Folder::lock(dir.path()).unwrap();
+    let (disk, _) = Disk::open(&folder, Outside::default(), Some(8_000_000), move |it| drop(sender.send(it))).unwrap();
+    let [copied, hosted @ ..] = [1, 2, 3].map(|number| Bytes::from(vec![number; 3_000_000]));
+    disk.copies().keep_chunk(Hash::of(&copied), &copied).unwrap();
+    hosted.iter().for_each(|chunk| disk.store_chunk(Hash::of(chunk), chunk.clone()));
+    for _ in hosted {
+        assert!(matches!(done.recv_timeout(std::time::Duration::from_secs(60)), Ok(Input::ChunkStored(_))));
+    }
+}

@@ -110,6 +110,8 @@ pub struct Transport {
     pub stand_ins: bool,
     pub endpoint: Box<dyn Endpoint>,
     pub arrivals: VecDeque<Arrival>,
+    /// Those who have just reset an open session.
+    pub reset_by: Vec<PeerId>,
     pub outgoing: Vec<(SocketAddr, Vec<u8>)>,
     /// When a peer of this world last called, or answered a call that we had given up.
     pub stray_at: Time,
@@ -152,6 +154,7 @@ impl Transport {
             meter: Meter::default(),
             usage: Usage::default(),
             arrivals: VecDeque::new(),
+            reset_by: Vec::new(),
             outgoing: Vec::new(),
             stray_at: Time(0),
             me: identity.id(),
@@ -361,6 +364,7 @@ impl Transport {
                 Stage::Open(_) => session.path == source.path,
                 _ => !session.quic.is_dialler(),
             };
+            self.reset_by.extend(session.peer.filter(|_| is_believed && session.is_open()));
             is_believed.then(|| self.forget(id));
             return;
         }

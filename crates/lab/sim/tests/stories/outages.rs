@@ -139,3 +139,20 @@ fn a_stale_host_whose_fellows_never_come_back_does_not_keep_a_lone_voter_from_re
         sim.assert_promises_kept();
     }
 }
+
+/// Its partners have forgotten their sessions with it, so what it says on waking is lost.
+#[test]
+fn a_peer_that_was_paused_soon_gives_up_the_seats_that_it_has_lost() {
+    for pause in [8, 40] {
+        let (mut sim, sleeper) = (Sim::story("peers.online = 16\nworld.cells_per_peer = 2"), PeerNo(5));
+        sim.run_for(secs(30));
+        sim.pause(sleeper);
+        sim.run_for(secs(pause));
+        sim.resume(sleeper);
+        sim.run_for(secs(15));
+        let me = sim.id(sleeper);
+        let mut claimed = sim.status(sleeper).hosted;
+        claimed.retain(|it| it.voters.contains(&me) && !sim.voters(it.cell).contains(&sleeper));
+        assert!(claimed.is_empty(), "{} false seats after {pause} s", claimed.len());
+    }
+}
