@@ -27,19 +27,25 @@ pub(crate) struct Expulsion {
 
 type Target = (Branch, Option<PeerId>);
 
-/// Names an expulsion by whom it expels, so that two of the same peer are one.
+/// Names an expulsion by whom it expels, and by how far below the founder its signer is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct ExpulsionId([u8; 16]);
 
 impl ExpulsionId {
-    fn of(target: Target) -> Self {
-        Self(Hash::of(&encode(&target)).0.as_chunks().0[0])
+    fn of(target: Target, depth: usize) -> Self {
+        Self(Hash::of(&encode(&(target, depth))).0.as_chunks().0[0])
     }
+}
 
-    /// Its part of a [filter](Expulsions::filter).
-    fn bits(self) -> u64 {
-        self.0[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
-    }
+/// Its part of a [filter](Expulsions::filter).
+fn bits_of(target: &Target) -> u64 {
+    Hash::of(&encode(target)).0[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
+}
+
+/// Each expulsion that would take this peer.
+fn targets_of(lineage: &Lineage) -> impl Iterator<Item = Target> {
+    let links = lineage.ancestry().filter_map(|it| Some((it.branch()?, it.peer())));
+    links.flat_map(|(branch, guest)| [(branch, None), (branch, Some(guest))])
 }
 
 struct Verified {
@@ -68,10 +74,10 @@ impl Expulsion {
         let Self { invite, guest, by, signature, .. } = *self;
         let maker = self.maker.verify(world)?;
         let target = (maker.branch_of(invite), guest);
-        let id = ExpulsionId::of(target);
         let signer = maker.ancestry().filter(|lineage| lineage.peer() == by).last()?;
         let mut signer: Vec<_> = signer.branches().collect();
         signer.reverse();
+        let id = ExpulsionId::of(target, signer.len());
         let verified = Verified { id, maker, signer, weight: encoded_len(self).max(SHARE), signed: self.clone() };
         by.signed(PURPOSE, &encode(&target), &signature).then_some((target, verified))
     }
@@ -100,14 +106,12 @@ impl Expulsions {
 
     /// A Bloom filter, short enough for an invite. With ten in it, it takes one in twenty others for its own.
     pub fn filter(&self) -> u64 {
-        self.all.values().fold(0, |bits, it| bits | it.id.bits())
+        self.all.keys().fold(0, |bits, target| bits | bits_of(target))
     }
 
     /// Whether whoever made `filter` may have known this lineage to be expelled.
     pub fn may_be_in(filter: u64, lineage: &Lineage) -> bool {
-        let links = lineage.ancestry().filter_map(|it| Some((it.branch()?, it.peer())));
-        let targets = links.flat_map(|(branch, guest)| [(branch, None), (branch, Some(guest))]);
-        targets.map(|target| ExpulsionId::of(target).bits()).any(|bits| filter & bits == bits)
+        targets_of(lineage).map(|target| bits_of(&target)).any(|bits| filter & bits == bits)
     }
 
     pub fn ids(&self) -> Vec<ExpulsionId> {
@@ -130,12 +134,16 @@ impl Expulsions {
     pub fn merge(&mut self, world: &World, expulsions: &[Expulsion]) -> Vec<Expulsion> {
         let before = self.ids();
         for (target, verified) in expulsions.iter().map_while(|expulsion| expulsion.verify(world)) {
-            self.all.entry(target).or_insert(verified);
+            if self.all.get(&target).is_none_or(|known| verified.signer.len() < known.signer.len()) {
+                self.all.insert(target, verified);
+            }
         }
-        // An expulsion inside a branch that has been expelled says nothing more.
+        // An expulsion inside a branch that has been expelled says nothing more. But a signer can push out its own, so
+        // it must not stand in for that of anybody above it.
         self.digest = self.digest.or((!self.all.is_empty()).then_some(Hash([0; 32])));
         let is_moot = |(branch, guest): &Target, it: &Verified| {
-            self.expeller(&it.maker).is_some() || guest.is_some() && self.all.contains_key(&(*branch, None))
+            let wider = targets_of(&it.maker).chain(guest.map(|_| (*branch, None)));
+            wider.filter_map(|target| self.all.get(&target)).any(|wider| wider.signer.len() <= it.signer.len())
         };
         let moot: Vec<_> = self.all.iter().filter(|(target, it)| is_moot(target, it)).map(|(it, _)| *it).collect();
         moot.iter().for_each(|target| _ = self.all.remove(target));
@@ -258,6 +266,26 @@ mod tests {
         let spam = (0..2 * MAX_EXPULSIONS as u32).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
         set.merge(&family.0, &Vec::from_iter(spam));
         assert!(guests.iter().all(|&guest| set.expeller(&family.line(&[1, guest])).is_some()));
+    }
+
+    #[test]
+    fn a_guest_cannot_undo_an_expulsion_by_covering_it_and_then_pushing_out_its_own() {
+        let family = Family::new();
+        let (guest, key) = (family.line(&[1]), identity(1));
+        let covers = [family.expel(1, &[1, 2]), Expulsion::sign(&key, &guest, identity(1001).id(), None)];
+        let spam =
+            (0..MAX_EXPULSIONS as u32 + 20).map(|n| Expulsion::sign(&key, &guest, identity(5000 + n).id(), None));
+        let spam = Vec::from_iter(spam);
+        for (expelled, is_first) in [(&[1, 2][..], true), (&[1, 2], false), (&[1, 2, 3], true), (&[1, 2, 3], false)] {
+            let (mut set, mut others) = (Expulsions::default(), Expulsions::default());
+            let founders = [family.expel(0, expelled)];
+            set.merge(&family.0, if is_first { &founders } else { &covers });
+            others.merge(&family.0, if is_first { &covers } else { &founders });
+            set.merge(&family.0, &Vec::from_iter(others.except(&set.ids())));
+            set.merge(&family.0, &spam);
+            assert!(set.all.values().any(|it| it.signed.by == identity(0).id()), "{expelled:?}, first: {is_first}");
+            assert!(set.expeller(&family.line(expelled)).is_some());
+        }
     }
 
     #[test]
