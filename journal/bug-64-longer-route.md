@@ -12,3 +12,6 @@ An upload either backs off again and again, or keeps the router full. To forget 
 **Tests.** `uplink::a_longer_route_is_not_taken_…`. That uploads of five minutes are still noticed: `uplink::an_upload_of_many_minutes_…` and `homes::an_upload_that_lasts_five_minutes_…`.
 
 **Cost.** For a minute and a half the longer route still passes for an upload. An upload that holds a level queue and loses nothing passes for distance after as long.
+
+**With jitter** it stayed, as a tester of the clients found on real processes: what counted as level went by the noise of the old route. It now goes by the steps between
+samples too, up to 20 ms (`uplink::nor_is_one_that_has_more_jitter_too`). So an upload that loses nothing, and swings its queue quickly by under 50 ms, may pass for distance.

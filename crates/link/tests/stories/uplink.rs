@@ -218,6 +218,21 @@ fn a_longer_route_is_not_taken_for_somebody_elses_upload_for_good() {
 }
 
 #[test]
+fn nor_is_one_that_has_more_jitter_too() {
+    for (longer_ms, jitter_ms, count) in [(30.0, 20, 3), (30.0, 25, 9), (100.0, 30, 2), (100.0, 25, 20)] {
+        let mut net = with_uplink(10_000, count);
+        net.nodes[0].last_mile += longer_ms;
+        net.jitter = ms(jitter_ms);
+        net.run(ms(240_000));
+        let is_shared = |_: &u32| {
+            net.run(ms(2000));
+            net.nodes[0].links.is_uplink_shared()
+        };
+        assert!((0..30).filter(is_shared).count() < 5, "{longer_ms} ms and {jitter_ms} among {count}");
+    }
+}
+
+#[test]
 fn an_upload_of_many_minutes_is_not_taken_for_a_longer_route() {
     let mut net = with_uplink(10_000, 9);
     net.nodes[0].other_kbit = 10_500;
