@@ -9,14 +9,14 @@
 **Fix.** A copy notes who lacks what, and asks that holder for the next chunk. It goes on without a chunk once every running holder has said that it lacks it, *and* the peer that named the chunk has. So a
 partition gives up nothing. The chunk stays pinned, is asked for again every half minute or so, and raises the alarm `chunk_lost` for as long as it is missed (`env/losses.rs`).
 
-**Still open: a thaw.** A deposit waits for every chunk, so a frozen cell with a lost chunk does not thaw (`thaws::a_cell_thaws_though_nobody_has_one_of_its_chunks`). Letting a voter
-leave out what it lacks was considered, and not built: it is often online alone, so it cannot tell a chunk that nobody has from one that eight absent voters have. The custodian would
-have to collect that from the promises.
+**In a thaw** a deposit waited for every chunk too. A voter that is online alone cannot tell a chunk that nobody has from one that eight absent voters have, so the custodian collects that.
+A promise names its voter's *gaps*, and counts only once it has filled all those of the best log that it can. The successor starts without what all six lack. One of the other three may have it,
+so a superseded replica is kept for as long as it has a chunk that the successor lacks, and is asked for it at once.
 
-That was then tried: each promise names what its voter lacks, and a chunk is left out once *every* voter has named it. Its story still ended frozen, for a reason that was not traced, and it was
-dropped. It would also have taken nine voters, not six. Six cannot show that the other three lack the chunk, and one of those erases its replica when it meets the successor. To go on after six, a
-superseded voter would have to keep its chunks until the successor says that it has them.
+An earlier attempt was dropped because its story ended frozen. That story could not pass: it asked the judge, to whom a cell is frozen while its voters lack a chunk.
 
-**Test.** `chunks::a_cell_with_chunks_that_nobody_has_is_replicated_without_them_and_raises_an_alarm`.
+**Tests.** `chunks::a_cell_with_chunks_that_nobody_has_is_replicated_without_them_and_raises_an_alarm`. In `thaws`: `a_cell_thaws_though_nobody_has_one_of_its_chunks`,
+`a_successor_has_a_chunk_that_only_one_of_those_who_promised_had` and `a_voter_that_comes_after_the_thaw_keeps_its_replica_until_the_successor_has_its_chunk`.
 
-**Cost.** A new value of `trouble`. If the only holder is offline, the group may replace it, and gets the chunk only if that peer returns while it still has it.
+**Cost.** A new value of `trouble`. If the only holder is offline, the group may replace it, or be thawed without it, and gets the chunk only if that peer returns while it still has it.
+The formats of messages and of a cell's state have changed.

@@ -9,7 +9,8 @@ use std::time::Duration;
 use wire::{Map, PeerId, Time};
 
 use crate::message::{
-    AdmissionTalk, CopyTalk, DepositTalk, FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk, ThawTalk,
+    AdmissionTalk, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk,
+    ThawTalk,
 };
 
 /// Enough for a peer that begins every lookup that it may at once.
@@ -63,10 +64,12 @@ impl Allowances {
 fn chunks_named(message: &Message) -> usize {
     match message {
         Message::Group(_, message) => message.image().map_or(0, |image| image.checkpoint.chunks.to_vec().len()),
-        Message::Seat(_, SeatTalk::Invite { chunks, .. }) => chunks.len(),
+        Message::Seat(_, SeatTalk::Invite { chunks, .. }) | Message::Compare(_, Comparison::Compatible(chunks)) => {
+            chunks.len()
+        }
         Message::Deposit { talk, .. } => match &**talk {
-            DepositTalk::Hold { contents, .. } => contents.all().len(),
-            DepositTalk::Wake { founding, .. } => founding.contents.all().len(),
+            DepositTalk::Hold { contents, .. } => contents.all().len() + contents.gaps.len(),
+            DepositTalk::Wake { founding, .. } => founding.contents.all().len() + founding.contents.gaps.len(),
         },
         _ => 0,
     }

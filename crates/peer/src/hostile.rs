@@ -203,7 +203,7 @@ impl Peer {
                 return self.env.net.send_with(&victim, Message::Chunk(body.name().hash, ChunkTalk::Have), body);
             }
             Lie::Reject => Message::Answer(cell, Answer::Admission(Err(protocol::Rejection::Unknown))),
-            Lie::Superseded => Message::Compare(cell, Comparison::Compatible),
+            Lie::Superseded => Message::Compare(cell, Comparison::Compatible(Vec::new())),
             Lie::Invite => {
                 Message::Seat(cell, SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], ahead: 1, tick: Tick(0) })
             }
@@ -213,7 +213,7 @@ impl Peer {
                 Message::Petition(custodian, Petition::Thaw(cell, ThawTalk::Begin(hint(vec![me]))))
             }
             Lie::Succeed(ward) => {
-                let contents = Contents { image: Vec::new(), chunks: Vec::new() };
+                let contents = Contents::default();
                 let talk = Box::new(DepositTalk::Hold { contents, sources: Vec::new(), seat: true, is_claimed: false });
                 Message::Deposit { ward, custodian: cell, talk }
             }

@@ -120,7 +120,7 @@ impl Message {
             Self::Compare(cell, comparison) => match comparison {
                 Comparison::State(_) => Needs::Seat,
                 Comparison::History(_) | Comparison::Forked => Needs::Fellowship(*cell),
-                Comparison::Compatible => Needs::Admission,
+                Comparison::Compatible(_) => Needs::Admission,
             },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
@@ -626,13 +626,14 @@ pub(crate) enum ChunkTalk {
 }
 
 /// Between two peers that hold replicas of one cell.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Comparison {
     /// Between members: this was my state.
     State(Digest),
     /// From outside the receiver's group: is this on the way to where you are? One who is behind asks back.
     History(Position),
-    Compatible,
+    /// It is. But keep your replica if it has any of these chunks, which I lack.
+    Compatible(Vec<ChunkRef>),
     Forked,
 }
 

@@ -108,12 +108,14 @@ pub(crate) struct Manifest {
     pub contents: Contents,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Contents {
     /// The encoded image, in order.
     pub image: Vec<ChunkRef>,
-    /// Those that its checkpoint names.
+    /// Those that its checkpoint names, but for the `gaps`.
     pub chunks: Vec<ChunkRef>,
+    /// Those that nobody who has promised has. A successor starts without them, and goes on asking for them.
+    pub gaps: Vec<ChunkRef>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -178,6 +180,8 @@ pub(crate) enum ThawCommand {
     Believe(PeerId),
     /// The log of this peer's claim is lost.
     Discard(PeerId),
+    /// The best log has been deposited again, with fewer gaps.
+    Fill(Box<Contents>),
 }
 
 /// A custodian's committed state of one ward. However late it is heard, it frees nobody who is not free.
@@ -209,6 +213,13 @@ pub(crate) fn quorum(voters: usize, planted: Planted) -> usize {
 impl Contents {
     pub fn all(&self) -> Vec<ChunkRef> {
         [&self.image[..], &self.chunks].concat()
+    }
+
+    /// These contents, with each gap filled that `other` has the chunk for.
+    pub fn filled_from(&self, other: &Self) -> Self {
+        let (mut filled, offered) = (self.clone(), BTreeSet::from_iter(&other.chunks));
+        filled.chunks.extend(filled.gaps.extract_if(.., |gap| offered.contains(gap)));
+        filled
     }
 }
 
@@ -366,9 +377,12 @@ impl Custody {
                 let Promise { member, epoch, manifest, .. } = claim.promise;
                 thaw.epoch = thaw.epoch.max(epoch);
                 thaw.hold(Promiser { voter: (member, voter), rank: manifest.rank });
-                if thaw.best.as_ref().is_none_or(|best| manifest.rank > best.rank) {
-                    thaw.best = Some(manifest);
-                }
+                let (mut better, other) = match thaw.best.take() {
+                    Some(best) if best.rank >= manifest.rank => (best, Some(manifest)),
+                    best => (manifest, best),
+                };
+                other.inspect(|other| better.contents = better.contents.filled_from(&other.contents));
+                thaw.best = Some(better);
             }
             (ThawCommand::Discard(voter), Some(thaw)) => _ = thaw.take_claim(voter),
             (ThawCommand::Promise { voter, promise, is_deposited }, Some(thaw))
@@ -383,6 +397,9 @@ impl Custody {
                 }
                 thaw.epoch = thaw.epoch.max(epoch);
                 thaw.hold(Promiser { voter: (member, voter), rank });
+            }
+            (ThawCommand::Fill(contents), Some(Thaw { best: Some(best), .. })) => {
+                best.contents = best.contents.filled_from(&contents)
             }
             (ThawCommand::FallBack(log), Some(thaw))
                 if log.is_sound() && log.rank.roster >= superseded && thaw.is_enough_for(&log, planted) =>
@@ -465,7 +482,7 @@ mod tests {
         let (mut custody, planted) = (Custody::default(), Planted::default());
         custody.obey(WARD, ThawCommand::Begin, planted);
         let rank = Image::first(Roster::of_voters(&[]), wire::Bytes::new(), ChunkList::default()).rank();
-        let manifest = Manifest { rank, voters: voters.into(), contents: Contents { image: vec![], chunks: vec![] } };
+        let manifest = Manifest { rank, voters: voters.into(), contents: Contents::default() };
         for &(member, voter) in promisers {
             let promise = Box::new(Promise { round: Round(0), member, epoch: Epoch(1), manifest: manifest.clone() });
             custody.obey(WARD, ThawCommand::Promise { voter, promise, is_deposited: true }, planted);

@@ -74,6 +74,8 @@ struct Ward {
     holders: Vec<Contact>,
     /// A promise that waits for its log to be deposited.
     offer: Option<(PeerId, Promise)>,
+    /// The best log with the gaps filled that this voter has chunks for. Its promise counts only once that is deposited.
+    fill: Option<(PeerId, Contents)>,
     /// The last visit found nobody who has the best log, so an equal one will do, or a lesser that has enough promises.
     is_lost: bool,
     claimants: Claimants,
@@ -119,6 +121,7 @@ struct Visit {
 
 enum Purpose {
     Offer(PeerId, Box<Promise>),
+    Fill(PeerId),
     Keep,
     Found,
     /// A successor cannot be taken back, so it is committed only in the moment in which all its founders have answered.
@@ -130,6 +133,15 @@ enum Purpose {
 impl Purpose {
     fn wants_seats(&self) -> bool {
         matches!(self, Self::Found | Self::RollCall)
+    }
+
+    /// Whose chunks are wanted.
+    fn voter(&self) -> Option<PeerId> {
+        match self {
+            Self::Offer(voter, _) | Self::Fill(voter) => Some(*voter),
+            Self::Claim(claim) => Some(claim.voter.id),
+            Self::Keep | Self::Found | Self::RollCall | Self::KeepClaim(_) => None,
+        }
     }
 
     fn is_for_a_claim(&self) -> bool {
@@ -222,17 +234,28 @@ impl Custodian {
     }
 
     /// Its voter repeats it until it is held, and for as long as the best log is lost.
-    fn on_promise(&mut self, desk: &Desk, cell: CellId, thaw: &Thaw, voter: PeerId, promise: Box<Promise>) {
+    fn on_promise(&mut self, desk: &Desk, cell: CellId, thaw: &Thaw, voter: PeerId, mut promise: Box<Promise>) {
         let Some(ward) = self.wards.get_mut(&cell) else { return };
         let (rank, best) = (Some(promise.manifest.rank), thaw.best.as_ref().map(|best| best.rank));
         let would_serve = rank == best || thaw.is_enough_for(&promise.manifest, desk.env.planted);
+        let deposited = thaw.best.as_ref().filter(|_| !ward.is_lost).map(|best| &best.contents);
+        let offered = &mut promise.manifest.contents;
         if rank > best || ward.is_lost && would_serve {
+            deposited.inspect(|deposited| *offered = offered.filled_from(deposited));
+            ward.drop_outdated_visit(voter, Some(offered));
             // The voter may not stay until a vain search has ended.
             ward.visit.take_if(|it| ward.is_lost && it.held.is_empty() && !matches!(it.purpose, Purpose::Offer(..)));
             ward.visit.take_if(|it| it.purpose.is_for_a_claim());
             if ward.visit.is_none() && ward.offer.as_ref().is_none_or(|(_, it)| rank > Some(it.manifest.rank)) {
                 ward.offer = Some((voter, *promise));
             }
+            return;
+        }
+        let filled = deposited.map(|it| it.filled_from(offered)).filter(|filled| Some(filled) != deposited);
+        ward.drop_outdated_visit(voter, filled.as_ref());
+        if let Some(filled) = filled {
+            ward.visit.take_if(|it| it.purpose.is_for_a_claim());
+            ward.fill = ward.visit.is_none().then_some((voter, filled));
         } else if !thaw.holds((promise.member, voter)) {
             self.submit(cell, ThawCommand::Promise { voter, promise, is_deposited: false });
         }
@@ -320,7 +343,7 @@ impl Custodian {
             }
             wake = wake.min(ward.compare(desk, cell)).min(ward.end_muster(desk, cell));
             let Some(thaw) = custody.thaws.get(&cell) else {
-                (ward.visit, ward.offer, ward.claimants.offer, ward.is_lost) = (None, None, None, false);
+                (ward.visit, ward.offer, ward.fill, ward.claimants.offer, ward.is_lost) = Default::default();
                 (ward.check_at, ward.hosts, ward.witnesses) = Default::default();
                 if founding.is_some() || custody.parcels.contains_key(&cell) {
                     ward.due = now + VISIT_EVERY;
@@ -331,14 +354,14 @@ impl Custodian {
             };
             submit(ward.check(desk, cell, thaw));
             // Somebody is waiting for the others, and will not stay for long.
-            let is_routine = ward.offer.is_none() && thaw.winner(desk.env.planted).is_none();
+            let is_routine = !ward.has_offer() && thaw.winner(desk.env.planted).is_none();
             let may_visit = visits < if is_routine { VISITS_AT_ONCE / 3 } else { VISITS_AT_ONCE };
             let was_idle = ward.visit.is_none();
             submit(ward.tend_thaw(desk, cell, thaw, may_visit));
             submit(ward.tend_claim(desk, cell, thaw, may_visit));
             visits += usize::from(was_idle && ward.visit.is_some());
             let due = if thaw.claim.is_some() { ward.due.min(ward.claimants.due) } else { ward.due };
-            let is_waiting = ward.offer.is_some() || ward.claimants.offer.is_some();
+            let is_waiting = ward.has_offer() || ward.claimants.offer.is_some();
             let due = if is_waiting || due <= now { now + ASK_AGAIN } else { due };
             wake = wake.min(ward.visit.as_ref().map_or(due, |visit| visit.next.min(visit.until)));
             wake = wake.min(ward.check_at.unwrap_or(Time::NEVER));
@@ -357,6 +380,15 @@ impl Ward {
     fn callers(&self, now: Time) -> Vec<Contact> {
         let known = self.callers.iter().filter(|&&(_, at)| now - at < CALLER_LASTS).map(|&(caller, _)| caller);
         known.chain(self.claimants.callers(now)).collect()
+    }
+
+    fn has_offer(&self) -> bool {
+        self.offer.is_some() || self.fill.is_some()
+    }
+
+    /// A visit would wait in vain for a chunk that its voter has since found damaged.
+    fn drop_outdated_visit(&mut self, voter: PeerId, wanted: Option<&Contents>) {
+        self.visit.take_if(|visit| visit.purpose.voter() == Some(voter) && Some(&visit.contents) != wanted);
     }
 
     fn report(&self, desk: &mut Desk, ward: CellId, askers: &[Contact]) {
@@ -435,13 +467,17 @@ impl Ward {
         if self.visit.is_some() {
             return self.continue_visit(desk, cell, thaw);
         }
-        if !may_visit || self.offer.is_none() && now < self.due {
+        if !may_visit || !self.has_offer() && now < self.due {
             return None;
         }
         self.due = now + VISIT_EVERY;
+        let fill = self.fill.take();
         let (contents, purpose) = match (self.offer.take(), &thaw.best) {
             (Some((voter, promise)), _) if !has_won || self.is_lost => {
                 (promise.manifest.contents.clone(), Purpose::Offer(voter, Box::new(promise)))
+            }
+            (_, Some(best)) if let Some((voter, filled)) = fill.filter(|it| it.1.image == best.contents.image) => {
+                (filled, Purpose::Fill(voter))
             }
             (_, Some(best)) => (best.contents.clone(), if has_won { Purpose::Found } else { Purpose::Keep }),
             (_, None) if thaw.claim.is_some() => return None,
@@ -502,6 +538,7 @@ impl Ward {
                 None
             }
             Purpose::RollCall => None,
+            Purpose::Fill(_) => is_enough.then(|| ThawCommand::Fill(Box::new(contents))),
             Purpose::Claim(claim) => is_enough.then_some(ThawCommand::Claim(claim)),
             Purpose::KeepClaim(voter) => (!is_held).then_some(ThawCommand::Discard(voter)),
             Purpose::Found | Purpose::Keep => {
@@ -554,7 +591,9 @@ impl Visit {
 
     fn wanted(&self) -> usize {
         match self.purpose {
-            Purpose::Offer(..) | Purpose::Keep | Purpose::Claim(_) | Purpose::KeepClaim(_) => HOLDERS,
+            Purpose::Offer(..) | Purpose::Fill(_) | Purpose::Keep | Purpose::Claim(_) | Purpose::KeepClaim(_) => {
+                HOLDERS
+            }
             Purpose::Found => GROUP_SIZE,
             Purpose::RollCall => self.near.len(),
         }

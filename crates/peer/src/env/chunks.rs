@@ -368,6 +368,22 @@ impl Chunks {
         self.copy(net, cell, &Vec::from_iter(wanted.copied()), source, Some(witness));
     }
 
+    /// Puts these among the [`Losses`], if the cell's copy waits for them. They would hold up all else that it is to fetch.
+    pub fn go_without(&mut self, now: Time, cell: CellId, lost: &[ChunkRef]) {
+        for copy in self.copies.iter_mut().filter(|copy| copy.cell == cell) {
+            let lost = copy.missing.extract_if(.., |chunk| lost.contains(chunk));
+            lost.for_each(|chunk| self.losses.note(now, cell, chunk.hash));
+        }
+    }
+
+    /// Asks again at once for those of `chunks` that are among the [`Losses`], since one of these holders is new.
+    pub fn recover(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], source: Source) {
+        let lost = Vec::from_iter(chunks.iter().copied().filter(|chunk| self.losses.has(cell, chunk.hash)));
+        if !lost.is_empty() {
+            self.copy(net, cell, &lost, source, Some(net.me.id));
+        }
+    }
+
     fn copy(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], source: Source, witness: Option<PeerId>) {
         let Source { mut holders, ahead } = source;
         self.store_held(net, chunks);

@@ -85,6 +85,7 @@ impl Host {
         }
         answer(env, from, custodian, ward, ThawTalk::Copying);
         let (now, all) = (env.net.now, contents.all());
+        env.chunks.go_without(now, ward, &contents.gaps);
         env.chunks.pin(&all);
         let deposit = Deposit { contents, until: now + COPY_PATIENCE, errand: Some((from, custodian, errand)) };
         self.deposits.0.insert(key, deposit).inspect(|earlier| env.chunks.unpin(now, &earlier.contents.all()));
@@ -142,8 +143,9 @@ impl Host {
         deposit.errand = None;
 
         let image = decode::<Image>(&encoded).ok().and_then(|it| it.succeeded_by(&founding.founders, founding.after));
+        let is_here = |chunk: &_| founding.contents.gaps.contains(chunk) || env.chunks.has_all(&[*chunk]);
         let image =
-            image.filter(|it| it.roster.index == founding.roster && env.chunks.has_all(&it.checkpoint.chunks.to_vec()));
+            image.filter(|it| it.roster.index == founding.roster && it.checkpoint.chunks.to_vec().iter().all(is_here));
         let Some((image, member)) = image.zip(self.founders_seat(ward, &founding)) else { return };
         if self.replicas.get(&ward).is_some_and(|old| !old.group.is_succeeded_by(&image)) {
             env.raise(ward, Trouble::Forked, Some(asker.id));

@@ -3,7 +3,7 @@
 //! Those who say so may be strangers to the replica, and nothing in its log can prove them right. So one peer's word
 //! erases nothing: the replica runs on, and is only *set aside* on disk when its place is needed for a new seat. It is
 //! taken up again if that seat is lost. It is erased on the word of two, and not even then among a few friends, where
-//! the first liar could have seated the second witness.
+//! the first liar could have seated the second witness. Nor is it given up while it has a chunk that its successor lacks.
 
 use std::time::Duration;
 
@@ -80,13 +80,20 @@ impl Host {
         match comparison {
             Comparison::State(digest) => replica.on_digest(env, from.id, digest),
             Comparison::History(theirs) if replica.group.contradicts(&theirs) => env.report_fork(cell, from),
-            Comparison::History(theirs) => {
-                let answer =
-                    if theirs.index <= ours.index { Comparison::Compatible } else { Comparison::History(ours) };
-                env.net.send(&from, Message::Compare(cell, answer));
+            Comparison::History(theirs) if theirs.index > ours.index => {
+                env.net.send(&from, Message::Compare(cell, Comparison::History(ours)))
             }
-            Comparison::Compatible if is_successor => self.on_superseded(env, cell, from),
-            Comparison::Compatible => {}
+            Comparison::History(_) => {
+                let lacked = Vec::from_iter(replica.chunks().into_iter().filter(|chunk| !env.chunks.has(chunk.hash)));
+                env.chunks.recover(&mut env.net, cell, &lacked, replica.members().chain([from]).collect());
+                env.net.send(&from, Message::Compare(cell, Comparison::Compatible(lacked)));
+            }
+            Comparison::Compatible(lacked) => {
+                let is_needed = lacked.iter().any(|chunk| env.chunks.has(chunk.hash));
+                if is_successor && !is_needed {
+                    self.on_superseded(env, cell, from);
+                }
+            }
             Comparison::Forked => {
                 replica.group.shun(from.id);
                 env.raise(cell, Trouble::Forked, Some(from.id));
@@ -99,7 +106,7 @@ impl Host {
     pub fn on_kin_found(&mut self, env: &mut Env, cell: CellId) {
         let Some(voters) = self.successor(env, cell).map(|hint| hint.voters.clone()) else { return };
         let question = Comparison::History(self.replicas[&cell].group.position());
-        voters.iter().for_each(|voter| env.net.send(voter, Message::Compare(cell, question)));
+        voters.iter().for_each(|voter| env.net.send(voter, Message::Compare(cell, question.clone())));
     }
 
     /// The group that is said to have gone on without our replica.

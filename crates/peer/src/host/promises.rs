@@ -74,8 +74,8 @@ impl Bound {
         let encoded = encode(&image);
         let parts = encoded.chunks(ChunkRef::MAX_LEN as usize).map(|part| Blob::Bytes(encoded.slice_ref(part)));
         let parts: Vec<_> = parts.map(|part| (part.name(), part)).collect();
-        let contents =
-            Contents { image: parts.iter().map(|it| it.0).collect(), chunks: image.checkpoint.chunks.to_vec() };
+        let chunks = image.checkpoint.chunks.to_vec();
+        let contents = Contents { image: parts.iter().map(|it| it.0).collect(), chunks, gaps: Vec::new() };
         env.chunks.pin(&contents.all());
         parts.into_iter().for_each(|(name, part)| env.chunks.store(&mut env.net, name, part));
         let voters = image.roster.voters().map(|voter| (voter.id, voter.contact.id)).collect();
@@ -312,7 +312,10 @@ impl Inquiry {
         } else if *is_held && !wants_log {
             return false;
         } else if env.disk.durable() >= *written {
-            let (round, member, epoch, manifest) = (bond.round, group.me(), group.epoch(), manifest.clone());
+            let (round, member, epoch, mut manifest) = (bond.round, group.me(), group.epoch(), manifest.clone());
+            // Damage may show only when a holder asks for the chunk.
+            let Contents { chunks, gaps, .. } = &mut manifest.contents;
+            gaps.extend(chunks.extract_if(.., |chunk| !env.chunks.has(chunk.hash)));
             ThawTalk::Promise(Box::new(Promise { round, member, epoch, manifest }))
         } else {
             return true;

@@ -56,6 +56,7 @@ impl Custodian {
             Some(kept) if seconds(&new, kept) => self.submit(cell, ThawCommand::Believe(kept.voter.id)),
             _ if thaw.would_keep(&new) => {
                 let ward = self.ward(net.now, cell);
+                ward.drop_outdated_visit(from.id, Some(&new.promise.manifest.contents));
                 if ward.visit.is_none() {
                     ward.claimants.offer = Some(Box::new(new));
                 }
