@@ -180,6 +180,7 @@ impl Group {
             }
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
             Body::Reclaim => self.on_reclaim(from),
+            Body::Vouch { tip, committed, is_witness } if self.is_better_unheard(from, tip, committed, is_witness) => {}
             Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
             Body::Fetched(image) => self.on_fetched(now, from, message.epoch, *image),
             Body::Vacant => self.on_vacant(from),

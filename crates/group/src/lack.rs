@@ -150,6 +150,8 @@ impl Group {
         let lacks: Vec<_> = self.rosters().iter().map(lack_of).collect();
         let needed = |lack: &Lack| if let Lack::Voters(needed) = lack { *needed } else { absent };
         match &lacks[0] {
+            // The change that ruined it may be undone.
+            Some(Lack::Replicas) if self.roster_ahead().is_some() => lacks[1].clone(),
             Some(Lack::Voters(_)) | None => {
                 lacks.iter().flatten().map(needed).max().filter(|&it| it > 0).map(Lack::Voters)
             }

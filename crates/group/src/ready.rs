@@ -17,7 +17,7 @@ pub(crate) struct Held {
     pub ready: Option<u64>,
     /// The same for the entries that it seals.
     pub seals: Option<u64>,
-    /// It changed the epoch, the vote or the lives, so not even a coordinator may speak before it is durable.
+    /// It changed the epoch, the vote or the lives, or left one voter, so not even a coordinator may speak before it is durable.
     solemn: bool,
     pub messages: Vec<(Contact, Message)>,
 }
@@ -51,7 +51,10 @@ impl Group {
             ready = Some(self.take_ready(now, &mut prompt));
         }
 
-        let (solemn, seals) = (self.has_new_pledges(), self.unsealed.take());
+        // The other of two leaves once it hears that we vote alone, and without it we could never learn that again.
+        let is_left_alone =
+            self.outputs.iter().any(|out| matches!(out, Output::RosterChanged)) && self.roster().has_only(self.me);
+        let (solemn, seals) = (self.has_new_pledges() || is_left_alone, self.unsealed.take());
         let edits = self.outputs.iter().any(|out| matches!(out, Output::Put(..) | Output::Erase(_)));
         let writes = solemn || edits || seals.is_some();
         if writes {

@@ -443,6 +443,18 @@ impl Group {
         }
     }
 
+    /// That one of a settled pair lacks a change shows it not to be in force, and the other may need that to be confirmed.
+    /// So while nothing is known against its disk, it takes uncommitted entries only from a voter who is a witness.
+    pub(crate) fn is_better_unheard(&self, member: MemberId, tip: Tip, committed: Tip, is_witness: bool) -> bool {
+        let rosters = self.rosters();
+        let known = rosters.iter().rfind(|roster| roster.index <= committed.index).unwrap_or(&rosters[0]);
+        let is_pair = known.voters().count() == 2 && known.depends_on(self.me) && !known.unsettled;
+        let counts = is_witness && rosters.iter().any(|roster| roster.get(member).is_some_and(|it| it.voter));
+        let adds_only_uncommitted =
+            tip > self.tip() && (committed.index <= self.applied() || self.node.has_entry(committed));
+        is_pair && !counts && adds_only_uncommitted && self.doubt() == Some(Doubt::Unproven)
+    }
+
     pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip, is_witness: bool) {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.answers.retain(|answer| answer.member != message.from);

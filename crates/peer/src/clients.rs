@@ -121,7 +121,8 @@ impl Peer {
         // the likelier it is open.
         let served = |peer| all.iter().filter(|other| other.via.is_some_and(|via| via.id == peer)).count();
         let rank = |(place, contact): (usize, &Contact)| {
-            let (reach, is_absent) = (net.vitals(contact.id).reach, place >= net.overlay.len());
+            let link::Vitals { reach, condition, .. } = net.vitals(contact.id);
+            let is_absent = place >= net.overlay.len() || condition == Condition::Leaving;
             let doubt = (reach != Reach::Open).then(|| Reverse(served(contact.id)));
             ((contact.via.is_some() || reach.is_hidden(), is_absent, doubt), *contact)
         };

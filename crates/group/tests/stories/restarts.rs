@@ -574,3 +574,19 @@ fn a_lone_voter_loses_nothing_that_is_saved_if_its_last_write_is_damaged_and_loo
         crew.save("A", "last");
     }
 }
+
+#[test]
+fn a_rebooted_one_of_two_confirms_a_copy_that_alone_has_logged_its_demotion() {
+    let mut crew = Crew::of("AB");
+    crew.hold(|letter| letter.to == 'B');
+    crew.log('A', Change::Demote(seat('B')));
+    crew.run_for(Duration::from_millis(100));
+    crew.crash("AB");
+    crew.release();
+    crew.hold(|letter| letter.from == 'B' && letter.is("Vouch"));
+    crew.reboot("B");
+    let copy = crew.backup('A');
+    restore_a_known_copy(&mut crew, 'A', copy);
+    crew.release();
+    crew.save("AB", "together");
+}

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use driftmoor_group::Change;
+use driftmoor_group::{Change, Lack, Presence};
 
-use crate::crew::{Crew, seat};
+use crate::crew::{Crew, name, seat};
 
 const A_WHILE: Duration = Duration::from_secs(20);
 
@@ -146,4 +146,40 @@ fn a_change_is_borne_out_by_a_voter_that_is_back_in_its_seat() {
         assert!(!crew.voters('A').contains('C') && crew.group('A').is_vacant(seat('B')), "{}", crew.describe());
         assert!(crew.group('A').can_change(), "the dead can never be shed");
     }
+}
+
+#[test]
+fn the_other_of_two_hears_that_it_has_no_vote_only_once_the_last_voter_cannot_forget_that() {
+    let mut crew = Crew::of("AB");
+    crew.hold(|letter| letter.from == 'B');
+    crew.log('A', Change::Demote(seat('B')));
+    crew.run_for(Duration::from_millis(100));
+    let acknowledgments = crew.release();
+    crew.hold(|letter| letter.from == 'A');
+    acknowledgments.into_iter().for_each(|letter| crew.deliver(letter));
+    assert_eq!(crew.voters('A'), "A");
+    crew.crash("A");
+    crew.release().into_iter().for_each(|letter| crew.deliver(letter));
+    crew.run_for(A_WHILE);
+    let known_to_b = crew.voters('B');
+    crew.crash("B");
+    crew.restart("A");
+    assert_eq!(crew.voters('A'), known_to_b);
+}
+
+#[test]
+fn a_group_that_can_undo_a_ruinous_demotion_asks_for_the_demoted_and_is_not_given_up() {
+    let mut crew = Crew::of("ABCDE");
+    crew.hold(|letter| letter.to == 'C' || letter.to == 'D');
+    crew.log('A', Change::Demote(seat('E')));
+    crew.until("E has no vote", |crew| crew.voters('A') == "ABCD");
+    crew.crash("CDE");
+    crew.release();
+    crew.run_for(A_WHILE);
+    "CD".chars().for_each(|name| crew.restore(name, Default::default()));
+    crew.run_for(A_WHILE);
+    let presence = |peer| if name(peer) == 'E' { Presence::Absent } else { Presence::Online };
+    assert_eq!(crew.group('A').lack(crew.now, presence), Some(Lack::Voters(1)));
+    crew.restart("E");
+    crew.save("ABE", "with the demoted");
 }

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use peer::stored::{self, Group};
 use sim::Sim;
-use stage::scenario::DiskFate;
+use stage::scenario::{DiskFate, Nat};
 use stage::{Arrival, Conditions, CutId, Order, PeerNo};
-use wire::{CellId, MemberId, PeerId, Time};
+use wire::{CellId, Lineage, MemberId, PeerId, Time};
 
 /// Nobody can know at once that a peer has gone, so a vote that it is given within this long counts as one that it had.
 const UNNOTICED: Duration = Duration::from_millis(1500);
@@ -37,6 +37,8 @@ pub(crate) struct Blows {
     started: BTreeMap<PeerNo, Time>,
     /// By newcomer, the peers that its inviter must have known to be online.
     known_to_inviter: BTreeMap<PeerNo, Vec<PeerNo>>,
+    /// What each peer had when it first lost its disk. It may be admitted again, and others still know it by this.
+    pub first_lineages: BTreeMap<PeerNo, Lineage>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -137,6 +139,9 @@ impl Blows {
             return;
         }
         self.read(sim);
+        if let Some(lineage) = (disk != DiskFate::Kept).then(|| sim.lineage(peer)).flatten() {
+            self.first_lineages.entry(peer).or_insert(lineage);
+        }
         let goodbye = (is_goodbye && self.troubles.is_empty()).then(|| self.goodbye(sim));
         if !is_goodbye {
             self.troubles.remove(&Trouble::Paused(peer));
@@ -234,7 +239,8 @@ impl Blows {
         Losses { cell, lost, blows: &self.blows }
     }
 
-    /// Whether this was a goodbye that no fault disturbed, with somebody staying who could have taken its vote.
+    /// Whether this was a goodbye that no fault disturbed, with somebody staying who could have taken its vote. Peers behind
+    /// routers may lose each other when the last open one goes.
     fn should_have_handed_on(&self, sim: &Sim, blow: &Blow, cell: CellId) -> bool {
         let Some(goodbye) = &blow.goodbye else { return false };
         let over = blow.at + sim.population().scenario().churn.grace.0;
@@ -242,7 +248,7 @@ impl Blows {
         let stays = |other: &PeerNo| !self.blows.iter().any(|it| it.peer == *other && is_near(it.at));
         goodbye.sound.contains(&cell)
             && !self.troubled_at.iter().copied().any(is_near)
-            && goodbye.others.iter().any(stays)
+            && goodbye.others.iter().any(|other| stays(other) && sim.population().traits(*other).nat == Nat::Open)
     }
 }
 
@@ -275,6 +281,10 @@ impl Losses<'_> {
         let had_vote = |blow: &Blow| blow.rosters(self.cell).flatten().any(|(_, peer)| *peer == blow.id);
         let mut struck = self.blows.iter().filter(|blow| blow.peer == voter && fate(blow.disk) && had_vote(blow));
         struck.any(|blow| self.left(blow, is_few) || self.ever_left(is_few))
+    }
+
+    pub fn rebooted_one_of_a_bare_majority(&self, voter: PeerNo) -> bool {
+        self.ever_left_with(voter, |disk| disk != DiskFate::Kept, |left, all| left < all && left <= all / 2 + 1)
     }
 
     fn left(&self, blow: &Blow, is_few: impl Fn(usize, usize) -> bool) -> bool {

@@ -1,6 +1,7 @@
 //! One run, and what is demanded of it.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
@@ -14,7 +15,7 @@ use rules::Action;
 use sim::{Options, Sim};
 use stage::scenario::Nat;
 use stage::{PeerNo, Scenario, judging};
-use wire::{CellId, Planted};
+use wire::{CellId, Lineage, Planted};
 
 use crate::blows::Blows;
 use crate::truth::{self, Watch};
@@ -143,7 +144,7 @@ fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
         outsiders.into_iter().for_each(|peer| sim.rejoin(peer, inviter));
     }
     for _ in 0..RECOVERY_S {
-        if is_mended(sim, &[], &players).is_ok() {
+        if is_mended(sim, blows, &[], &players).is_ok() {
             break;
         }
         sim.run_for(SECOND);
@@ -152,7 +153,7 @@ fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
     players.retain(|peer| !waiver.players.contains(peer));
     let lost = Vec::from_iter(waiver.cells.keys().copied());
     let recovered =
-        is_mended(sim, &lost, &players).and_then(|()| can_act(sim, &players)).and_then(|()| are_kept_out(sim));
+        is_mended(sim, blows, &lost, &players).and_then(|()| can_act(sim, &players)).and_then(|()| are_kept_out(sim));
     (waiver, recovered.map_err(|why| why + &routers(sim)))
 }
 
@@ -221,27 +222,29 @@ fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
         || cells(sim).any(|cell| !sim.shelf(peer, cell).is_empty())
 }
 
-fn is_mended(sim: &Sim, lost: &[CellId], running: &[PeerNo]) -> Result<(), String> {
-    cells(sim).filter(|cell| !lost.contains(cell)).try_for_each(|cell| is_whole(sim, cell))?;
+fn is_mended(sim: &Sim, blows: &Blows, lost: &[CellId], running: &[PeerNo]) -> Result<(), String> {
+    cells(sim).filter(|cell| !lost.contains(cell)).try_for_each(|cell| is_whole(sim, blows, cell))?;
     running.iter().find(|peer| !sim.is_in_play(**peer)).map_or(Ok(()), |peer| Err(format!("{peer} is not in play")))
 }
 
-fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
+fn is_whole(sim: &Sim, blows: &Blows, cell: CellId) -> Result<(), String> {
     let (voters, serving) = (sim.voters(cell), serving(sim, cell).len());
     let running = welcome(sim).count();
     // Of two, one may vote alone, unless both are always on.
     let has_player = welcome(sim).any(|peer| !sim.population().is_always_on(peer));
     let seats = GROUP_SIZE.min(if running == 2 && has_player { 1 } else { running });
-    if serving < voters.len() || serving < seats && !rightly_withholds_votes(sim, cell, seats) {
+    let is_right = |lineages: &BTreeMap<_, _>| rightly_withholds_votes(sim, lineages, cell, seats);
+    if serving < voters.len() || serving < seats && !is_right(&BTreeMap::new()) && !is_right(&blows.first_lineages) {
         return Err(format!("cell {cell} has only {serving} voters that run with its data, of {voters:?}"));
     }
     Ok(())
 }
 
 /// Whether a group of five or more has a running member with a replica for each of its `seats`, and votes for any other
-/// running peers, one or several, would end the minority of a branch.
-fn rightly_withholds_votes(sim: &Sim, cell: CellId, seats: usize) -> bool {
-    let branches = |peer: &PeerNo| sim.lineage(*peer).map_or(Vec::new(), |lineage| lineage.branches().collect());
+/// running peers, one or several, would end the minority of a branch. Some may be known by `former` lineages.
+fn rightly_withholds_votes(sim: &Sim, former: &BTreeMap<PeerNo, Lineage>, cell: CellId, seats: usize) -> bool {
+    let lineage = |peer: &PeerNo| former.get(peer).cloned().or_else(|| sim.lineage(*peer));
+    let branches = |peer: &PeerNo| lineage(peer).map_or(Vec::new(), |lineage| lineage.branches().collect());
     let voters = sim.voters(cell);
     let others: Vec<_> = welcome(sim).filter(|peer| !voters.contains(peer)).map(|peer| branches(&peer)).collect();
     let voters: Vec<_> = voters.iter().map(branches).collect();

@@ -11,7 +11,7 @@ use peer::{genesis, stored};
 use sim::Sim;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
-use wire::{CellId, MemberId};
+use wire::{CellId, MemberId, PeerId};
 
 use crate::blows::Blows;
 
@@ -122,10 +122,19 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     if intact.len() < majority && (voters.len() > 2 || serving.len() < majority) {
         let is_lost = blows.losses(sim, cell, &intact).ever_left(|left, all| left <= all / 2);
         if is_lost || serving.len() < majority {
-            return is_lost.then_some(Excuse::MajorityLost);
+            return is_lost.then_some(Excuse::MajorityLost).or_else(|| rebooted_ahead(sim, blows, cell, &serving));
         }
     }
     let losses = blows.losses(sim, cell, &serving);
+    // The last of two may never have heard that the other gave up its vote.
+    let knows_of_another = |voter: PeerNo| {
+        let known = sim.shelf(voter, cell).iter().find_map(|(key, value)| stored::group(*key, value));
+        known
+            .is_some_and(|(_, it)| it.voters.len() == 2 && it.voters.iter().any(|it| !sim.is_running(sim.number(it.1))))
+    };
+    if matches!(voters[..], [last] if knows_of_another(last)) && losses.ever_left(|left, all| left <= all / 2) {
+        return Some(Excuse::MajorityLost);
+    }
     // Two of two need nobody else, unless they had agreed on a third: then they may be two of three.
     let counts_on_more = |voter: &PeerNo| {
         let is_gone = |peer| !serving.contains(&peer) && (!sim.is_running(peer) || sim.shelf(peer, cell).is_empty());
@@ -153,9 +162,7 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     };
     serving.iter().find_map(|&voter| {
         let status = (is_bare || has_no_witness).then(|| unconfirmed(sim, voter, cell))??;
-        let left_bare = |left, all| left < all && left <= all / 2 + 1;
-        let rebooted = |disk| disk != DiskFate::Kept;
-        if is_bare && losses.ever_left_with(voter, rebooted, left_bare) {
+        if is_bare && losses.rebooted_one_of_a_bare_majority(voter) {
             return Some(Excuse::Rebooted);
         }
         let set_back = |disk| matches!(disk, DiskFate::Old | DiskFate::Corrupt | DiskFate::Empty);
@@ -164,6 +171,22 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
             || voters.len() == 2 && losses.ever_left_with(voter, set_back, |left, all| all == 3 && left < all);
         (is_alone && was_few).then_some(Excuse::AwaitsOwner)
     })
+}
+
+/// A group that has too few voters left may have logged the change back to one of which a bare majority is left.
+fn rebooted_ahead(sim: &mut Sim, blows: &Blows, cell: CellId, serving: &[PeerNo]) -> Option<Excuse> {
+    let logged = serving.iter().filter_map(|voter| stored::logged_group(&sim.shelf(*voter, cell)));
+    let voters = logged.max_by_key(|group| group.index)?.voters;
+    let holder = |&(seat, id): &(MemberId, PeerId)| {
+        let peer = sim.number(id);
+        let (member, _) = sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value))?;
+        (member == seat && sim.is_running(peer)).then_some(peer)
+    };
+    let left: Vec<_> = voters.iter().filter_map(holder).collect();
+    let losses = blows.losses(sim, cell, &left);
+    let waits =
+        |voter: &PeerNo| losses.rebooted_one_of_a_bare_majority(*voter) && unconfirmed(sim, *voter, cell).is_some();
+    (left.len() == voters.len() / 2 + 1 && left.iter().any(waits)).then_some(Excuse::Rebooted)
 }
 
 /// Whether its majority needs voters that only an excused cell can release.

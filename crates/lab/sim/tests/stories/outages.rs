@@ -115,29 +115,53 @@ fn a_world_that_has_drained_mends_without_a_fresh_invite_in_whatever_order_its_p
     }
 }
 
+/// So many voters miss that all their fellows leave for good, and that the cell's only vote goes to a peer whom they never knew.
+fn stale_hosts_meet_a_lone_voter(seed: u64, hosts: usize) -> (Sim, Vec<PeerNo>) {
+    let mut sim =
+        Sim::story(&format!("seed = {seed}\npeers.online = 14\nworld.cells_per_peer = 0.3\nworld.cell_kb = 10"));
+    sim.run_for(secs(10));
+    let voters = sim.voters(CellId(0));
+    let (stale, last) = (&voters[..hosts], sim.all_but(&voters)[0]);
+    stale.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
+    sim.run_for(secs(5));
+    sim.all_but(&[stale, &[last]].concat()).into_iter().for_each(|peer| sim.leave(peer));
+    assert_eq!(sim.voters(CellId(0)), [last]);
+
+    let invites: Vec<_> = (0..14).map(|_| sim.invite(last)).collect();
+    sim.pause(last);
+    stale.iter().for_each(|peer| sim.restart(*peer));
+    let newcomers: Vec<_> = invites.into_iter().map(|invite| sim.join_with(invite)).collect();
+    sim.run_for(secs(5));
+    sim.resume(last);
+    (sim, [&newcomers, stale].concat())
+}
+
 #[test]
 fn a_stale_host_whose_fellows_never_come_back_does_not_keep_a_lone_voter_from_recruiting() {
     for seed in 1..=3 {
-        let mut sim =
-            Sim::story(&format!("seed = {seed}\npeers.online = 14\nworld.cells_per_peer = 0.3\nworld.cell_kb = 10"));
-        sim.run_for(secs(10));
-        let (stale, voters) = (sim.voters(CellId(0))[0], sim.voters(CellId(0)));
-        let last = sim.all_but(&voters)[0];
-        sim.crash(stale, DiskFate::Kept);
-        sim.run_for(secs(5));
-        sim.all_but(&[stale, last]).into_iter().for_each(|peer| sim.leave(peer));
-        assert_eq!(sim.voters(CellId(0)), [last]);
-
-        let invites: Vec<_> = (0..14).map(|_| sim.invite(last)).collect();
-        sim.pause(last);
-        sim.restart(stale);
-        let newcomers: Vec<_> = invites.into_iter().map(|invite| sim.join_with(invite)).collect();
-        sim.run_for(secs(5));
-        sim.resume(last);
+        let (mut sim, players) = stale_hosts_meet_a_lone_voter(seed, 1);
         sim.within(60, "every group is whole", |sim| (0..4).all(|cell| sim.voters(CellId(cell)).len() == 9));
-        newcomers.iter().chain([&stale]).for_each(|player| sim.gets_through(60, *player));
+        players.into_iter().for_each(|player| sim.gets_through(60, player));
         sim.assert_promises_kept();
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 155")]
+fn nor_do_two() {
+    for seed in 1..=8 {
+        let (mut sim, _) = stale_hosts_meet_a_lone_voter(seed, 2);
+        let recruits = sim.run_until(secs(60), |sim| sim.voters(CellId(0)).len() == 9);
+        assert!(recruits, "known issue 155: two stale hosts keep a lone voter from recruiting");
+    }
+}
+
+#[test]
+fn it_recruits_once_they_have_been_stopped_and_their_word_has_lapsed() {
+    let (mut sim, players) = stale_hosts_meet_a_lone_voter(1, 2);
+    sim.run_for(secs(40));
+    players[players.len() - 2..].iter().for_each(|stale| sim.crash(*stale, DiskFate::Kept));
+    sim.within(400, "the group is whole", |sim| sim.voters(CellId(0)).len() == 9);
 }
 
 /// Its partners have forgotten their sessions with it, so what it says on waking is lost.

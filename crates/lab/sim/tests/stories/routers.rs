@@ -139,6 +139,21 @@ fn an_invite_that_was_made_while_the_open_peers_were_down_works_once_some_are_ba
 
 /// Swarm seed 2020270668.
 #[test]
+fn an_invite_names_open_peers_that_stay_before_those_who_are_saying_goodbye() {
+    for stayer in 0..4 {
+        let keys = "peers.online = 16\npeers.nat = [[0.75, 'open'], [0.25, 'cone']]\nworld.cell_kb = 10";
+        let mut sim = Sim::story(keys);
+        sim.run_for(secs(20));
+        let inviter = behind(&sim, Nat::Cone);
+        let mut leavers = Vec::from_iter(sim.peers().filter(|peer| nat(&sim, *peer) == Nat::Open));
+        let stayer = leavers.remove(stayer);
+        leavers.into_iter().for_each(|peer| sim.obey(stage::Order::Terminate(peer)));
+        sim.run_for(secs(1) / 2);
+        assert!(sim.invite(inviter).contacts.iter().any(|named| named.id == sim.id(stayer)), "{stayer} is not named");
+    }
+}
+
+#[test]
 fn an_invite_names_open_peers_that_are_away_before_newcomers_who_may_be_hidden() {
     let mut sim = Sim::story(&format!("{HOMES}\npeers.online = 24\nworld.cell_kb = 10"));
     sim.run_for(secs(20));
