@@ -15,7 +15,7 @@ impl Host {
     pub(super) fn ask_for_lost_seat(&self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
         if let Some(request) = message.reclaim()
             && self.may_have_lost(env.net.now, from.id, cell, message, message.roster())
-            && may_return_seats(env, cell, from)
+            && self.may_return_seats(env, cell, from)
         {
             env.net.send(&from, Message::Group(cell, request));
         }
@@ -32,7 +32,7 @@ impl Host {
         message.reclaimed_by(env.net.me.id).filter(|image| {
             self.may_have_lost(env.net.now, from.id, cell, message, image.roster.index)
                 && image.roster.on_peer(from.id).is_some()
-                && may_return_seats(env, cell, from)
+                && self.may_return_seats(env, cell, from)
         })
     }
 
@@ -67,16 +67,25 @@ impl Host {
             && !self.seats.is_unfilled(cell, message.addressee())
             && self.former.applied(cell).is_none_or(|applied| applied < roster)
     }
-}
 
-/// In a small world anybody who is admitted may offer any seat, and the only member left may have no vote.
-fn may_return_seats(env: &mut Env, cell: CellId, from: Contact) -> bool {
-    if !env.net.world.contains(cell) || !env.net.is_small_world() && !env.routes.is_voter(&env.net, cell, from.id) {
-        return false;
+    /// In a small world anybody who is admitted may offer any seat, and the only member left may have no vote. But a stranger
+    /// to a replica needs the same proof as one who says that its group has gone on.
+    fn may_return_seats(&self, env: &mut Env, cell: CellId, from: Contact) -> bool {
+        if !env.net.world.contains(cell) {
+            return false;
+        }
+        let is_stranger = self.replicas.contains_key(&cell) && !self.has_member(cell, from.id);
+        let needs_proof = !env.net.is_small_world() || is_stranger && !env.net.is_tiny_world();
+        if needs_proof && !env.routes.is_voter(&env.net, cell, from.id) {
+            if env.net.is_small_world() {
+                env.routes.warm(&mut env.net, cell);
+            }
+            return false;
+        }
+        let is_admitted = env.net.lineages.is_admitted(from.id);
+        if !is_admitted {
+            env.net.ask_lineage(&from);
+        }
+        is_admitted
     }
-    let is_admitted = env.net.lineages.is_admitted(from.id);
-    if !is_admitted {
-        env.net.ask_lineage(&from);
-    }
-    is_admitted
 }

@@ -438,6 +438,37 @@ fn one_of_two_voters_gets_its_seats_back_from_a_stranger_to_its_original_folder(
     }
 }
 
+/// Bo's original remembers so many that it does not believe everybody, and so has to look for witnesses against Cy.
+#[test]
+fn so_it_does_in_a_world_that_has_shrunk() {
+    let mut sim = world_of(2);
+    let guests = Vec::from_iter((0..36).map(|_| sim.join(ANN)));
+    sim.run_for(secs(90));
+    for guest in guests {
+        sim.leave(guest);
+        sim.run_for(secs(6));
+    }
+    until_every_group_has(&mut sim, 2);
+    sim.crash(BO, DiskFate::Kept);
+    let desktop = move_folder(&mut sim, BO);
+    sim.run_for(secs(20));
+    sim.leave(BO);
+    sim.crash(BO, DiskFate::Empty);
+    sim.rejoin(BO, ANN);
+    sim.gets_through(20, BO);
+    let cy = sim.join(ANN);
+    until_every_group_has(&mut sim, 3);
+    sim.leave(ANN);
+    until_every_group_has(&mut sim, 2);
+    sim.gets_through(20, cy);
+    assert!(is_saved(sim.say(cy, "beside a new seat")));
+
+    start_the_original(&mut sim, BO, desktop);
+    [cy, BO].into_iter().for_each(|peer| sim.gets_through(90, peer));
+    assert!(has_heard(&mut sim, BO, "beside a new seat"));
+    sim.assert_promises_kept();
+}
+
 fn recorded_invite(sim: &mut Sim) -> Invite {
     match sim.ask(ANN, |tag| Request::Invite { tag, options: Default::default() }) {
         Reply::Invite { invite, .. } => invite.parse().unwrap(),

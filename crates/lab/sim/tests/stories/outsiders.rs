@@ -1,7 +1,11 @@
 //! Peers that have the world's secret and altered code, but were never admitted, have been expelled, or hold no seat.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use api::{Admission, Reply, Request};
-use driftmoor_sim::Sim;
+use driftmoor_sim::{Sim, Verdict};
 use peer::hostile::Lie;
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
@@ -176,4 +180,32 @@ fn an_image_of_more_chunks_than_a_cell_can_have_is_not_looked_at_whoever_sends_i
         sim.status(FOUNDER).chunk_bytes > before
     };
     assert_eq!([20_000, 1_000].map(|count| fetches(&mut sim, count)), [false, true]);
+}
+
+/// So few are online that the world is small. It was not always, so not everybody who is admitted is believed.
+#[test]
+fn a_peer_without_a_seat_is_not_asked_for_a_later_one_in_a_world_that_has_shrunk() {
+    let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 0.1");
+    sim.run_for(secs(30));
+    let cell = CellId(0);
+    let voters = sim.voters(cell);
+    let (victim, liar) = (voters[0], sim.peers().find(|peer| !voters.contains(peer)).unwrap());
+    let gone = Vec::from_iter(sim.peers().filter(|peer| *peer != liar && !voters[..3].contains(peer)));
+    gone.into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(240));
+
+    let is_asked = Arc::new(AtomicBool::new(false));
+    let seen = is_asked.clone();
+    sim.intercept(move |_, _, to, packet| {
+        let kinds = peer::hostile::kinds_of(&packet.head[1..]).map(|it| it.0).unwrap_or_default();
+        seen.fetch_or(to == liar && kinds.iter().any(|kind| kind == "Body Reclaim"), Relaxed);
+        Verdict::Pass
+    });
+    let (victim, lineage) = (sim.contact(victim), sim.lineage(liar).unwrap().chain());
+    for _ in 0..45 {
+        let lies = [Lie::Lineage(lineage.clone()), Lie::Coordinating { with: Vec::new() }, Lie::Usurp(MemberId(7))];
+        sim.tamper(liar, |peer| lies.into_iter().for_each(|lie| peer.lie(victim, cell, lie)));
+        sim.run_for(secs(1));
+    }
+    assert!(!is_asked.load(Relaxed));
 }
