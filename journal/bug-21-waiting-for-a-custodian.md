@@ -21,9 +21,9 @@ all peers of a world agree on it. Without it `tree::custodians` is empty, and ev
 without the custodian. It now tells what its log holds, which is neither a vote nor an acknowledgment. The model's guard `Silence` allows just that, and
 every scene holds, in up to three times as many states. Test: `custodians::a_majority_that_never_promised_needs_no_custodian_though_it_has_rebooted`.
 
-**Not built: durable refusals.** Enough voters that refuse ever to promise would prove that no thaw can happen. But one of them may be an old disk or a twin whose other copy
-has promised, so it takes five of nine, and those are a majority that now goes on by itself. Refusals would help only where exactly half of an even number have
-promised, as four of eight.
+**Unavoidable in a group of nine,** or of any odd size: a majority that needs a voter that has promised waits for the custodian. Durable refusals cannot help there. See [the argument](unavoidable.md#with-thaws-a-majority-that-needs-a-promiser-waits).
 
-**Open.** A majority that needs a voter that has promised still waits for the custodian. For all it can tell, the absent have promised too, and there is a successor.
-Test, expected to fail: `custodians::with_thaws_a_bare_majority_resumes_without_the_custodian_that_some_of_it_promised_to`.
+**Open in a group of even size,** of which exactly half have promised. A group has such a size for a moment while it replaces a voter. Four of eight that refused for good would leave five promises at most, and a thaw needs six.
+That was designed and not built. The four who went on would leave their promises at a custodian that has not heard of it, where they would count, with outdated logs, in any later thaw. So the group's log would have
+to void them, across cessions and changes of roster, and a mistake there loses saved actions to save a wait.
+Test, expected to fail: `custodians::an_even_group_resumes_without_the_custodian_that_half_of_it_promised_to`.

@@ -55,3 +55,16 @@ which begins an era after B's.
 
 `given_up::so_it_does_on_another_machine_with_nobody_in_reach` shows the earlier era, and is expected to fail.
 `a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_knows` shows the way on.
+
+## With thaws, a majority that needs a promiser waits
+
+Five of nine voters are online, and the custodian is out of reach. One of the five has promised. The other four never have, and would refuse for good.
+
+- In one past, nobody else has promised. Promise 4 wants the cell to resume.
+- In the other, the four absent voters have promised too. So has a later copy of one of the four who are online, whose folder is the original. That makes six, and the successor has saved actions. Resuming begins a second history.
+
+A promise is given alone, so it leaves no trace on the other voters, nor on another copy of the folder. To rule out the second past a thaw would need seven promises, and then the same holds
+with two promisers among the five. Even if it needed all nine, five who had all promised could not tell. Five who have not promised do rule it out, and they are a majority that goes on by itself.
+So the founder chooses, and a world without thaws has no such wait.
+
+`custodians::with_thaws_a_bare_majority_resumes_without_the_custodian_that_some_of_it_promised_to` shows the wait, and is expected to fail.

@@ -132,6 +132,26 @@ fn with_thaws_a_bare_majority_resumes_without_the_custodian_that_some_of_it_prom
     assert!(sim.run_until(secs(60), |sim| runs(sim, cell)), "known issue 21: a majority waits for its custodian");
 }
 
+/// Four of eight have promised. The other four could show that there is no successor, if they could refuse for good.
+#[test]
+#[should_panic(expected = "known issue 21: all eight voters wait for their custodian")]
+fn an_even_group_resumes_without_the_custodian_that_half_of_it_promised_to() {
+    let (mut sim, cell) = world();
+    let coordinator = sim.coordinator(cell).unwrap();
+    let mut followers = voters_at(&sim, coordinator, cell);
+    followers.retain(|voter| *voter != coordinator);
+    kill(&mut sim, &followers[..1]);
+    sim.within(10, "one is shed", |sim| voters_at(sim, coordinator, cell).len() == 8);
+    kill(&mut sim, &followers[1..5]);
+    sim.run_for(secs(40));
+    assert!(wards_of_root(&mut sim).contains(&(cell, 4)), "the scene is not set");
+    lose_custodians(&mut sim, cell);
+    assert!(voters_at(&sim, coordinator, cell).len() == 8, "the scene is not set");
+    restart(&mut sim, &followers[1..5]);
+    let has_resumed = sim.run_until(secs(60), |sim| runs(sim, cell));
+    assert!(has_resumed, "known issue 21: all eight voters wait for their custodian");
+}
+
 /// Most founders lose power just before they are woken, and the rest promise. Then all come back but one that had woken.
 #[test]
 fn founders_are_woken_however_late_they_come_back() {
