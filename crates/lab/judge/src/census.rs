@@ -169,7 +169,9 @@ impl<'a> Census<'a> {
             let violation = Violation::new(Kind::Duplicated, second.cell(), "an avatar is in two cells");
             tally.violated(violation.given(first.at, fact(first)).given(second.at, fact(second)));
         }
-        for &(source, to) in found.sent.iter().filter(|(_, to)| !self.frozen.contains(to)) {
+        let could_end =
+            |(source, to): &&(&Holdings, CellId)| [source.cell(), *to].iter().all(|it| !self.frozen.contains(it));
+        for &(source, to) in found.sent.iter().filter(could_end) {
             let violation = Violation::new(Kind::StuckTransfer, source.cell(), "a transfer outlasted the settling");
             let landed = found.held.first().map_or("no cell".to_owned(), |(audit, _)| format!("cell {}", audit.cell()));
             let fact = format!("the audit has {who} on the way to cell {to}, which is not frozen; {landed} holds it");

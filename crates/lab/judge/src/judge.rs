@@ -55,6 +55,8 @@ pub struct Judge {
     tally: Tally,
     marks: Vec<Mark>,
     unreadable: Vec<(At, CellId)>,
+    /// Frozen by promises, which the disks' rosters do not show.
+    promised: Vec<CellId>,
     pages_read: u64,
     /// What the other machines' judges need to hear, if there are any.
     sample: Option<Sample>,
@@ -81,6 +83,7 @@ impl Judge {
             tally: tally(),
             marks: Vec::new(),
             unreadable: Vec::new(),
+            promised: Vec::new(),
             pages_read: 0,
             recording,
             failure: None,
@@ -160,6 +163,11 @@ impl Judge {
     /// Whether a peer has had `span` between these times, by its own clock if that is far too slow.
     pub fn has_had(&self, peer: PeerId, span: Duration, between: Range<Time>) -> bool {
         self.hosts.deadline(peer.into(), between.start.into(), span) <= between.end.into()
+    }
+
+    /// The cell's majority runs, but is bound to a custodian that is lost. So its transfers may hang. This is not recorded.
+    pub fn note_promised(&mut self, cell: CellId) {
+        self.promised.push(cell);
     }
 
     pub fn is_frozen(&self, cell: CellId) -> bool {
@@ -308,6 +316,8 @@ impl Judge {
     fn conclude(mut self, now: At, machine: Machine) -> Part {
         self.judge_cells(At::NEVER, Vec::new());
         let (mut frozen_ever, mut frozen_at_end) = self.hosts.finish(&mut self.tally);
+        frozen_ever.extend(&self.promised);
+        frozen_at_end.extend(&self.promised);
         for &(at, cell) in &self.unreadable {
             if self.hosts.must_answer(cell) {
                 let violation = Violation::new(Kind::Vanished, cell, "a cell with a running majority does not answer");

@@ -61,6 +61,9 @@ struct Blow {
     groups: Rc<BTreeMap<CellId, Reading>>,
     /// The groups in which it was about to get a vote.
     joining: Vec<(CellId, Voters)>,
+    is_goodbye: bool,
+    /// If it was a goodbye and nobody stayed, the groups as it left them: the last to quit keep the votes.
+    deserted: Rc<BTreeMap<CellId, Reading>>,
 }
 
 /// One that began with no fault in force.
@@ -99,6 +102,7 @@ impl Blows {
             let next = sim.now() + GLANCE;
             sim.run_watched(if sim.now() < end { next.min(end) } else { next }, |sim, order| self.note(sim, order));
             self.note_late_votes(sim);
+            self.note_desertion(sim);
             glance(sim);
         }
     }
@@ -158,6 +162,8 @@ impl Blows {
             goodbye,
             groups,
             joining: Vec::new(),
+            is_goodbye,
+            deserted: Rc::default(),
         });
         self.note_late_votes(sim);
     }
@@ -199,6 +205,19 @@ impl Blows {
                 let joined = groups.find(|group| is_news && votes(&group.voters));
                 blow.joining.extend(joined.map(|group| (cell, group.voters.clone())));
             }
+        }
+    }
+
+    fn note_desertion(&mut self, sim: &Sim) {
+        let stays = |peer| !sim.population().is_turned_away(peer) && sim.peer(peer).is_some_and(|it| !it.is_leaving());
+        if sim.peers().any(stays) {
+            return;
+        }
+        self.read(sim);
+        let (grace, last_start) = (sim.population().scenario().churn.grace.0, self.started.values().max().copied());
+        let is_recent = |blow: &Blow| sim.now() <= blow.at + grace + GLANCE && last_start <= Some(blow.at);
+        for blow in self.blows.iter_mut().filter(|blow| blow.is_goodbye && is_recent(blow)) {
+            blow.deserted = self.groups.clone();
         }
     }
 
@@ -258,9 +277,13 @@ impl Blow {
     }
 
     /// The cell's voters when it struck, before and after a change that was all but committed, and with its victim if that was about to be one of them.
+    /// A change that a lost disk had written down counts too: its acknowledgment may be on the way.
     fn rosters(&self, cell: CellId) -> impl Iterator<Item = &Voters> {
         let joining = self.joining.iter().filter(move |(joined, _)| *joined == cell).map(|(_, voters)| voters);
-        self.groups.get(&cell).into_iter().flat_map(|it| [&it.committed.voters, it.voters()]).chain(joining)
+        let readings = self.groups.get(&cell).into_iter().chain(self.deserted.get(&cell));
+        let logged = self.groups.get(&cell).into_iter().flat_map(|it| &it.logged);
+        let acknowledged = logged.filter(|(peer, _)| *peer == self.id && self.takes_disk()).map(|(_, it)| &it.voters);
+        readings.flat_map(|it| [&it.committed.voters, it.voters()]).chain(joining).chain(acknowledged)
     }
 }
 

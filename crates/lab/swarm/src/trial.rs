@@ -19,7 +19,7 @@ use wire::{CellId, Lineage, Planted};
 
 use crate::blows::Blows;
 use crate::truth::{self, Watch};
-use crate::waiver::{Waiver, cells, serving};
+use crate::waiver::{Excuse, Waiver, cells, serving};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// After the scenario's own settling, every group must be whole and every player in play within this many seconds.
@@ -109,7 +109,9 @@ fn live_through(scenario: &Scenario, planted: Planted) -> (Sim, Waiver, Result<(
 }
 
 fn play(scenario: &Scenario, planted: Planted) -> Trial {
-    let (sim, waiver, recovered, lie) = live_through(scenario, planted);
+    let (mut sim, waiver, recovered, lie) = live_through(scenario, planted);
+    let promised = waiver.cells.iter().filter(|(_, excuse)| **excuse == Excuse::AwaitsCustodian);
+    promised.for_each(|(cell, _)| sim.note_promised(*cell));
     let sound: Vec<_> = welcome(&sim).filter(|_| waiver.cells.is_empty() && recovered.is_ok()).collect();
     let is_tidy = truth::complaint(&sim, &sound).is_none();
     let report = sim.finish().expect("nothing is recorded");
@@ -285,7 +287,6 @@ mod tests {
     use stage::scenario::{Direction, DiskFate};
 
     use super::*;
-    use crate::Excuse;
 
     #[test]
     fn only_a_newcomer_whose_invite_leads_to_nobody_gets_another() {
@@ -444,6 +445,52 @@ mod tests {
             // As if they did not wait to hand anything on.
             voters[..5].iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
             assert_eq!(excuse(sim, &blows), expected);
+        }
+    }
+
+    #[test]
+    fn goodbyes_that_keep_their_votes_are_excused_if_only_hidden_peers_stay() {
+        for (open_stayers, expected) in [(0, Some(Excuse::MajorityLost)), (1, None)] {
+            let keys = "peers.online = 9\npeers.nat = [[0.8, 'open'], [0.2, 'cone']]\nworld.cells_per_peer = 0.1";
+            let (mut sim, mut blows) = (Sim::story(keys), Blows::default());
+            sim.run_for(15 * SECOND);
+            let open = sim.peers().filter(|peer| sim.population().traits(*peer).nat == Nat::Open);
+            let leavers = Vec::from_iter(open.skip(open_stayers));
+            assert!((5..9 - open_stayers).contains(&leavers.len()));
+            leavers.iter().for_each(|&peer| blows.deal(&mut sim, Order::Terminate(peer)));
+            // As if they did not wait to hand anything on.
+            leavers.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+            assert_eq!(excuse(sim, &blows), expected);
+        }
+    }
+
+    #[test]
+    fn the_same_end_excuses_nothing_if_no_fault_led_to_it() {
+        for seed in [401082, 1000101107, 1000400879, 1000600132, 1000600140] {
+            let path = format!("{}/tests/failed/{seed}.toml", env!("CARGO_MANIFEST_DIR"));
+            let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap(), Default::default()).unwrap();
+            let (mut sim, ..) = live_through(&scenario, Planted::default());
+            assert_eq!(Waiver::of(&mut sim, &Blows::default(), &[]), Waiver::default());
+        }
+    }
+
+    #[test]
+    fn a_peer_that_was_admitted_anew_counts_as_an_outsider_unless_a_fault_had_taken_its_first_lineage() {
+        for is_fault in [true, false] {
+            let keys = "peers.online = 17\npeers.invites = 'chained'\nworld.cells_per_peer = 0.05\nworld.cell_kb = 10";
+            let (mut sim, mut blows) = (Sim::story(keys), Blows::default());
+            sim.run_for(40 * SECOND);
+            assert_eq!(is_whole(&sim, &blows, CellId(0)), Ok(()));
+            let peer = sim.peers().filter(|peer| sim.shelf(*peer, CellId(0)).is_empty()).last().unwrap();
+            let loss = Order::Crash { peer, disk: DiskFate::Empty };
+            if is_fault {
+                blows.deal(&mut sim, loss)
+            } else {
+                sim.obey(loss)
+            }
+            sim.restart(peer);
+            assert!(sim.run_until(10 * SECOND, |sim| sim.lineage(peer).is_some()));
+            assert_eq!(is_whole(&sim, &blows, CellId(0)).is_ok(), is_fault);
         }
     }
 

@@ -117,6 +117,18 @@ fn an_avatar_that_departed_is_somewhere_unless_its_destination_is_frozen() {
 }
 
 #[test]
+fn a_transfer_may_hang_if_either_end_is_bound_by_promises() {
+    for end in [HERE, THERE] {
+        twins(&[StuckTransfer], |lab, wrong| {
+            lab.depart(ADA, THERE);
+            lab.cell(HERE).outbound.push(Outbound { player: key(ADA), to: THERE, items: Vec::new() });
+            let promised = if wrong { wire::CellId(9) } else { end };
+            lab.judges.iter_mut().for_each(|judge| judge.note_promised(promised));
+        });
+    }
+}
+
+#[test]
 fn a_transfer_hangs_only_while_its_destination_is_frozen() {
     twins(&[StuckTransfer], |lab, wrong| {
         lab.depart(ADA, THERE);

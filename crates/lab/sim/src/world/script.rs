@@ -374,6 +374,10 @@ impl Sim {
         &self.judge
     }
 
+    pub fn note_promised(&mut self, cell: CellId) {
+        self.judge.note_promised(cell);
+    }
+
     pub fn coordinator(&mut self, cell: CellId) -> Option<PeerNo> {
         self.judge().coordinator(cell).map(|id| self.number(id))
     }
