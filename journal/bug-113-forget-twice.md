@@ -16,5 +16,5 @@ a letter that was refused is no longer filed by its second copy either.
 request.
 
 **Attacked.** A second tester pushed the mark of a `forget` out with a flood of other mail. A full cell now forgets the oldest mark of whoever has most
-(`mail::tests::a_flood_of_mail_…`), at four more bytes a mark.
+(`mail::tests::a_flood_of_mail_…`), at four more bytes a mark. That test was seen to fail when the oldest mark goes, whoever sent it.
 That left a busy sender too few, as a third tester showed. So the last 512 are always kept, and that rule applies to as many before them.

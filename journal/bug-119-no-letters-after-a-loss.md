@@ -8,7 +8,7 @@
 
 **Fix.** What was shown in an earlier era does not bind a later one, and a run's record is kept apart from earlier runs'.
 
-**Test.** `shown::tests::what_was_shown_of_a_history_that_was_given_up_does_not_hold_up_the_next`, which is of the new type and so could not be run without the
-fix. The tester's script failed before it and passes after.
+**Test.** `shown::tests::what_was_shown_of_a_history_that_was_given_up_does_not_hold_up_the_next`, which was seen to fail when eras are not compared.
+The tester's script failed before it and passes after.
 
 **Cost.** None.

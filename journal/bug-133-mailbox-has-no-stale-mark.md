@@ -8,6 +8,6 @@
 
 **Fix.** The panel is marked stale, and says why: the mailbox has not answered yet, most of its hosts are away, it could not be read, or only that the newest letters may be missing.
 
-**Test.** "the mailbox is marked stale…" in `web/test/page.test.ts`.
+**Test.** "the mailbox is marked stale…" in `web/test/page.test.ts`. It was seen to fail without the fix.
 
 **Cost.** A line in the panel.

@@ -6,6 +6,6 @@
 
 **Fix.** With a key, it goes back only to a folder that holds that key, and else makes a new one.
 
-**Test.** "a pasted key is played with…" in `web/test/launcher.test.ts`.
+**Test.** "a pasted key is played with…" in `web/test/launcher.test.ts`. It was seen to fail without the fix.
 
 **Cost.** The world is then listed twice.

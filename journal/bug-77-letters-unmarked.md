@@ -9,6 +9,6 @@ too.
 
 **Fix.** Its last line says that the mailbox may be stale, or that it is and why.
 
-**Test.** `client_api::the_command_line_gives_no_verdict_by_a_stale_view_…`.
+**Test.** `client_api::the_command_line_gives_no_verdict_by_a_stale_view_…`. It was seen to fail without the fix.
 
 **Cost.** None.

@@ -8,6 +8,7 @@
 
 **Fix.** The world's card shows each loss in the report, until that peer next starts.
 
-**Test.** `the_launcher_finds_every_loss_in_a_report_and_nothing_else`. It tests the reading of the report, and not the page.
+**Test.** `the_launcher_finds_every_loss_in_a_report_and_nothing_else`. That tests only the reading of the report, and passed with the fix undone.
+So "a backup is downloaded…" in `web/test/launcher.test.ts` now looks for a loss on the card, and was seen to fail without the fix.
 
 **Cost.** Nothing.

@@ -215,6 +215,12 @@ test("a backup is downloaded, and founds a second world in which the player has 
   expect(await ada.say("I do", "-2")).toEqual({ player, chat: ["remember me", "I do"] });
   await ada.card("New Skyhaven").getByText("alone").waitFor();
   await ada.screenshot("worlds");
+  // This backup was whole. Another's report would have begun so.
+  const out = join(ada.folder("-launcher"), "peer-2.out");
+  const report = "Founded    world 1234\nMissing    Cells 7 are in no copy, and begin again.\n\n";
+  expect(await ada.card("New Skyhaven").getByText("was not whole").count()).toBe(0);
+  writeFileSync(out, report + readFileSync(out, "utf8"));
+  await ada.card("New Skyhaven").getByText("The backup was not whole. Cells 7 are in no copy").waitFor();
   await ada.press("New Skyhaven", "Check-up");
   await ada.page.locator("dialog pre", { hasText: "Disk" }).waitFor();
   await ada.screenshot("check-up");

@@ -237,6 +237,35 @@ fn read_beside(laggard: PeerNo) {
     }
 }
 
+/// Nobody stands in the mailbox's cell, so its version does not move. And the reader has no replica of it to ask.
+#[test]
+fn nor_when_only_a_host_that_missed_the_letter_is_in_reach() {
+    let mut sim = Sim::story("peers.online = 20\nworld.cells_per_peer = 2");
+    let (world, all) = (*sim.population().world(), sim.all_but(&[]));
+    let mailboxes = Vec::from_iter(all.iter().map(|&it| (it, peer::genesis::home_of(&world, sim.id(it)))));
+    let is_remote = |&(reader, home): &(PeerNo, CellId)| {
+        !sim.voters(home).contains(&reader) && all.iter().all(|&it| sim.cell_of(it) != Some(home))
+    };
+    let (reader, home) = mailboxes.into_iter().find(is_remote).unwrap();
+    let laggard = sim.voters(home).into_iter().find(|&it| Some(it) != sim.coordinator(home)).unwrap();
+    let writer = sim.all_but(&[reader, laggard])[0];
+    let letters = |sim: &mut Sim| match sim.ask(reader, |tag| Request::Peek { tag, cell: None }) {
+        Reply::Peek { scene, .. } => Some(scene.friends.len()),
+        _ => None,
+    };
+    assert_eq!(letters(&mut sim), Some(0));
+    sim.run_for(secs(3));
+
+    let cut = sim.partition(&[laggard], Direction::Both);
+    let letter = Letter { sent: 1, text: "hello".into(), home: None, festival: None };
+    let (to, action) = (sim.id(reader), Action::Letter { name: "Ada".into(), letter, nonce: None });
+    sim.ask(writer, |tag| Request::Post { tag, to, action, nonce: None });
+    assert_eq!(letters(&mut sim), Some(1));
+    sim.mend(cut);
+    sim.partition(&[laggard, reader], Direction::Both);
+    assert_eq!(letters(&mut sim), None);
+}
+
 fn write(sim: &mut Sim, writer: PeerNo, text: &str) {
     let letter = Letter { sent: 1, text: text.into(), home: None, festival: None };
     let (to, action) = (sim.id(PLAYER), Action::Letter { name: "Ada".into(), letter, nonce: None });
