@@ -20,8 +20,21 @@ its refusal got out, and waited the whole five seconds for it. Now a chunk is as
 came 8.9 s after the fall, not 12.8, and the story passed. It costs a chunk sent twice now and then. No cheaper test shows it, and the story's own seed passed before too.
 
 With the round's other fixes it failed on two seeds of six again. The fingerprints of [bug 1](bug-01-shared-ids.md) had made the crowd's image 165 KB, from 129, and it took four to seven seconds
-to pass the overrun line. That image now gets three quarters of the line, not half, and five seeds of six pass, with relief after 7.1 to 8.7 s. **The sixth still fails:** its coordinator's
-queue is full of entries, and relief comes after 11.7 s. Proposing fewer meanwhile was tried, and was worse, since it brought needless elections.
+to pass the overrun line. Proposing fewer entries meanwhile was tried, and was worse, since it brought needless elections. Of sixteen seeds two still failed, and
+any on which the relief comes later than about ten seconds does. Tracing the slow ones showed six causes.
+
+| cause | fix |
+| --- | --- |
+| **The line was full of copies, not of new entries.** After one lost append, Raft answered each rejection and each reply to a heartbeat with the same 8 KB, up to six times in one instant. What waited behind them was dropped as stale, which began it again. | Entries that cannot have left yet are not queued again (`group/src/repeats.rs`). |
+| The image was meant to get three quarters of the line, and got half. A turn comes only between two datagrams, and the lateness was never made up. | A bucket keeps its share. It yields to half while many entries wait: with three quarters throughout, nothing was committed for three seconds, and the coordinator lost its place. |
+| Up to 120 KB of the image was the log since the checkpoint. | A coordinator that awaits relief takes its checkpoints eight times as often. |
+| It handed the crowd to a voter that it knew to be as weak, which began the recruiting or the image again. | It holds out, if a much stronger recruit is coming and no voter is much stronger. |
+| A successor that had not heard of the fall called its roll at ten times its line's pace. | A crowd's voter measures its line when it may soon take over. |
+| The recruit asked the overrun former coordinator for a chunk, and heard only 3.6 s later that it was overrun. | A crowd's invitation leaves out the strained holders, if most are not. |
+
+Seeds 1 to 16 then passed with the story's limits unchanged, with relief after 5.7 to 9.9 s, where it had been 6.9 to 11.7. The margin is thin on the slowest.
+`thrift::a_repair_that_waits_…` and `pace::a_hurried_image_…` test the first two. The other four have only the story, and were not measured apart.
+It costs a crowd a bandwidth probe at a failover, and a few more checkpoints while it awaits relief.
 
 **The two stories of a relay's failure** could not be made to fail. In 90 draws of a relay that dies, stalls or drops, the longest silence was 877 ms of the second that is allowed, and in
 all but two it was under 820. The draws that failed were from before the network layer was rebuilt, or soon after. Nothing was changed for them.

@@ -266,7 +266,7 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
 
 ## Open
 
-- **A coordinator whose line cannot carry its crowd fills it with entries,** which starve the events and slow the image for its relief. See `stalls.md`.
+- **A coordinator whose line cannot carry its crowd fills it with entries,** which starve the events until its relief has come. See `stalls.md` and `bug-68-weak-and-lucky-tests.md`.
 - **A failed relay's children have too little slack under their second.** With 30 orphans on 2 Mbit/s lines most wait 0.8 s, of which 0.4 s is noticing, and in one draw the last waited
   1.02 s. A shorter queue at the new relay did not help it (1.03 s). The two stories that failed on that draw pass now only because a change to the game gave them another. One of them has since failed on one more draw, on the new network layer.
 - **A hidden peer passes for open until it has found out,** so an invite may name nobody who can be called. Invites now prefer those who serve as go-betweens, which mends swarm seed 5404.

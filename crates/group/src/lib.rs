@@ -37,6 +37,7 @@ mod node;
 mod ready;
 mod reclaim;
 pub mod records;
+mod repeats;
 mod replication;
 mod restart;
 mod roster;

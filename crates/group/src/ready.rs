@@ -155,7 +155,9 @@ impl Group {
 
     fn address(&mut self, now: Time, Outgoing { to, epoch, body }: Outgoing) -> Option<(Contact, Message)> {
         let body = match body {
-            Some(body) if epoch == self.epoch() => self.batch(now, to, body)?,
+            Some(body) if epoch == self.epoch() => {
+                self.batch(now, to, body).and_then(|body| self.without_repeats(now, to, body))?
+            }
             Some(body) => body,
             // We may have been deposed since Raft asked, and then our log is no longer that epoch's.
             None if !self.node.is_leader() || epoch != self.epoch() => return None,

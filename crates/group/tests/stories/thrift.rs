@@ -82,3 +82,23 @@ fn a_follower_that_waits_for_its_batch_can_be_handed_the_group() {
     crew.run_for(A_MOMENT);
     assert_eq!(crew.role(successor), Role::Coordinator);
 }
+
+#[test]
+fn a_repair_that_waits_for_the_uplink_is_not_queued_again() {
+    let repairs = |queue| {
+        let mut crew = Crew::of("ABC");
+        crew.save("A", "first");
+        crew.rest();
+        crew.hold(|letter| letter.to == 'C' && !letter.message.entries().is_empty());
+        crew.save("A", "lost");
+        crew.held.clear();
+        crew.home('A').peers.queue = Duration::from_secs(queue);
+        crew.run_for(Duration::from_secs(3));
+        let repairs = crew.release().len();
+        crew.home('A').peers.queue = Duration::ZERO;
+        crew.until("C has caught up", |crew| has_all(crew, 'C'));
+        repairs
+    };
+    assert!(repairs(0) > 1);
+    assert_eq!(repairs(3), 1);
+}

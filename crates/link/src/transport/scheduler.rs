@@ -27,6 +27,8 @@ const TRICKLE: u32 = 12;
 const VIEW_TRICKLE: u32 = 2;
 /// The image for a peer that is to relieve us of that game leaves the game only one datagram in so many.
 const LEFT_BY_RELIEF: u32 = 4;
+/// But it leaves half while the entries that wait would take longer than this. The members would else give up on their coordinator.
+const ENTRIES_BESIDE_RELIEF: Duration = Duration::from_millis(150);
 /// Copies make way for a burst of other traffic for no longer than this.
 const LONGEST_DEBT: Duration = Duration::from_secs(1);
 
@@ -46,6 +48,8 @@ pub struct Scheduler<T> {
     draining_until: Time,
     /// How many of the next turns in the views' lane are for such an image.
     hurried: usize,
+    /// Drains at that image's share. A turn comes only between two datagrams, so a mere pause after each could give it no more than half.
+    relief: Bucket,
     lanes: [Lane<T>; LANES],
 }
 
@@ -60,7 +64,8 @@ struct Lane<T> {
 impl<T> Scheduler<T> {
     pub fn new(pace: Pace) -> Self {
         let lanes = std::array::from_fn(|_| Lane { turns: VecDeque::new(), bytes: 0, since: Time(0) });
-        Self { pace, router: Bucket::default(), budget: Bucket::default(), draining_until: Time(0), hurried: 0, lanes }
+        let (router, budget, relief) = Default::default();
+        Self { pace, router, budget, draining_until: Time(0), hurried: 0, relief, lanes }
     }
 
     /// The front is for one that is in the middle of a message, or that holds up something more urgent.
@@ -99,9 +104,12 @@ impl<T> Scheduler<T> {
         let waiting = Class::ALL.into_iter().filter(|&class| self.turns(class) > 0);
         let starved = waiting.clone().find(|&class| self.trickles_at(class) <= now);
         let class = starved.or_else(|| waiting.clone().find(|&class| self.opens_at(class, Duration::ZERO) <= now))?;
+        if let Some(kbit) = self.trickle_kbit(class).filter(|_| self.is_hurried(class)) {
+            self.relief.pour(now, time_to_send(MTU.into(), kbit), 2 * time_to_send(MTU.into(), kbit));
+            self.hurried -= 1;
+        }
         let lane = &mut self.lanes[class as usize];
         lane.since = now;
-        self.hurried = self.hurried.saturating_sub(usize::from(class == Class::View));
         Some((class, lane.turns.pop_front()?.1))
     }
 
@@ -127,11 +135,21 @@ impl<T> Scheduler<T> {
         }
     }
 
+    fn is_hurried(&self, class: Class) -> bool {
+        class == Class::View && self.hurried > 0
+    }
+
+    fn has_many_entries(&self) -> bool {
+        time_to_send(self.backlog(Class::Commit), self.pace.kbit) > ENTRIES_BESIDE_RELIEF
+    }
+
     fn trickle_kbit(&self, class: Class) -> Option<u32> {
         let kbit = match class {
             Class::Vote | Class::Commit | Class::Event => 0,
             Class::Lookup => self.pace.kbit / TRICKLE,
-            Class::View if self.hurried > 0 => self.pace.kbit - self.pace.kbit / LEFT_BY_RELIEF,
+            Class::View if self.hurried > 0 && !self.has_many_entries() => {
+                self.pace.kbit - self.pace.kbit / LEFT_BY_RELIEF
+            }
             Class::View => self.pace.kbit / VIEW_TRICKLE,
             // It comes on top of the game's traffic, so it must stay well within a share that has been cut.
             Class::Rescue | Class::Repair => (self.pace.kbit / TRICKLE).min(self.pace.copying_kbit / 2),
@@ -141,7 +159,9 @@ impl<T> Scheduler<T> {
 
     fn trickles_at(&self, class: Class) -> Time {
         let Some(kbit) = self.trickle_kbit(class) else { return Time::NEVER };
-        let due = self.lanes[class as usize].since + time_to_send(MTU.into(), kbit);
+        let pause = time_to_send(MTU.into(), kbit);
+        let due =
+            if self.is_hurried(class) { self.relief.falls_to(pause) } else { self.lanes[class as usize].since + pause };
         due.max(self.opens_at(Class::Commit, Duration::ZERO))
     }
 
@@ -175,7 +195,11 @@ impl<T> Scheduler<T> {
 
     /// How long a message of this class would wait here.
     pub fn wait(&self, now: Time, class: Class) -> Duration {
-        let ahead = Class::ALL.into_iter().filter(|&other| other <= class).map(|other| self.backlog(other)).sum();
+        let ahead =
+            Class::ALL.into_iter().filter(|&other| other <= class).map(|other| self.backlog(other)).sum::<usize>();
+        // A hurried image takes at least as much of the line as the game does.
+        let is_passed = self.hurried > 0 && (Class::Commit..Class::View).contains(&class);
+        let ahead = ahead + if is_passed { self.backlog(Class::View).min(ahead) } else { 0 };
         let kbit = if class.is_copy() { self.pace.copying_kbit.max(self.pace.kbit / TRICKLE) } else { self.pace.kbit };
         // However much is ahead of it, a view gets its share.
         let trickling = self.trickle_kbit(class).filter(|_| class == Class::View);

@@ -96,3 +96,23 @@ fn the_owners_cap_holds_for_acknowledgments_and_forwarding() {
     assert!(net.nodes[0].links.usage().forwarded > forwarded + 100_000);
     assert_within_cap(&net, CAP_KBIT / 2);
 }
+
+#[test]
+fn a_hurried_image_gets_most_of_a_line_that_entries_fill_and_half_of_one_that_they_flood() {
+    const IMAGE: usize = 200_000;
+    for (entries, expected_kbit) in [(8, 520..700), (40, 300..450)] {
+        let mut net = capped(5);
+        let (began, mut sent) = (net.now, 0);
+        net.with(0, |links, _| links.hurry_views(IMAGE));
+        net.send(0, 4, Class::View, "image", Blob::Bytes(vec![0; IMAGE].into()));
+        while net.inbox(4).is_empty() {
+            while sent < entries + net.inbox(1).len() {
+                net.send(0, 1, Class::Commit, "entry", Blob::Bytes(vec![0; 1500].into()));
+                sent += 1;
+            }
+            net.run(ms(5));
+        }
+        let kbit = IMAGE as u128 * 8 / (net.now - began).as_millis();
+        assert!(expected_kbit.contains(&kbit), "{kbit} beside {entries}");
+    }
+}

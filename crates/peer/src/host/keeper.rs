@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use group::{Change, Group, Liveness, Member, Standing};
 use link::Condition;
-use wire::{CellId, Contact, Epoch, MemberId, Tick, Time};
+use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
 use super::leaving;
 use super::recruiting::{RECRUIT_SILENCE, Recruiter};
@@ -132,7 +132,7 @@ impl Keeper {
         let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
         if let Some((_, contact)) = best.filter(|(cost, _)| cost + margin(coordinator.crowd()) + WORTH_A_SEAT < to_beat)
         {
-            self.recruiter.recruit(net, contact);
+            self.recruiter.recruit_for_crowd(net, contact);
         }
     }
 
@@ -196,7 +196,9 @@ impl Keeper {
                         .filter(|_| !is_strained)
                         .map(|it| Peers { net, crowd }.cost(it));
                     let to_beat = awaited.fold(own_cost, u32::min).max(own_cost / 2);
-                    self.seek_relief(net, group, (watchers, crowd), to_beat);
+                    if crowd < CROWD || !self.had_better_hold_out(net, group) {
+                        self.seek_relief(net, group, (watchers, crowd), to_beat);
+                    }
                     self.compare = false;
                     if group.is_handing_over() && watchers == 0 {
                         env.empty_handover_at = net.now + EMPTY_HANDOVER_GAP;
@@ -236,8 +238,15 @@ impl Keeper {
 
     /// Whether a crowd is about to get a coordinator with several times our uplink.
     pub fn expects_relief(&self, net: &Net, group: &Group) -> bool {
-        let uplink = |peer| net.vitals(peer).uplink_kbit;
-        self.recruiter.coming(net, group).any(|peer| uplink(peer) / MUCH_STRONGER >= uplink(net.me.id).max(1))
+        self.recruiter.coming(net, group).any(|peer| is_much_stronger(net, peer))
+    }
+
+    /// A voter with a line like ours would be overrun in its turn, and would have to begin the relief again.
+    fn had_better_hold_out(&self, net: &Net, group: &Group) -> bool {
+        self.expects_relief(net, group)
+            && net.links.own_vitals().is_strained()
+            && !net.links.is_uplink_shared()
+            && !group.roster().voters().any(|voter| is_much_stronger(net, voter.contact.id))
     }
 
     /// Hands over if somebody's cost is well under `to_beat`.
@@ -318,6 +327,10 @@ impl Keeper {
         let (peer, _) = self.strained.last_to_retire().filter(|&(_, asked)| net.now - asked < RECRUIT_SILENCE)?;
         group.roster().on_peer(peer).map(|member| member.id)
     }
+}
+
+fn is_much_stronger(net: &Net, peer: PeerId) -> bool {
+    net.vitals(peer).uplink_kbit / MUCH_STRONGER >= net.vitals(net.me.id).uplink_kbit.max(1)
 }
 
 /// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its heirs'.

@@ -78,6 +78,7 @@ struct Recruit {
     /// It lacks the chunks, in a world that may have only one holder. No more such recruits copy at once than there are
     /// holders, so that the later ones copy from the earlier and not all through one uplink.
     takes_turns: bool,
+    is_for_crowd: bool,
     /// Once it has every chunk.
     seat: Option<MemberId>,
 }
@@ -399,7 +400,12 @@ impl Recruiter {
             && net.world.admission.has_room(net.freshen(contact), members.chain(recruits))
     }
 
-    pub fn recruit(&mut self, net: &mut Net, contact: Contact) {
+    pub fn recruit_for_crowd(&mut self, net: &mut Net, contact: Contact) {
+        self.recruit(net, contact);
+        self.recruits.last_mut().into_iter().for_each(|it| it.is_for_crowd = true);
+    }
+
+    fn recruit(&mut self, net: &mut Net, contact: Contact) {
         tracing::debug!(cell = self.cell.0, vitals = ?net.vitals(contact.id), "recruiting");
         net.hold(contact);
         self.recruits.push(Recruit {
@@ -408,6 +414,7 @@ impl Recruiter {
             heard: net.now,
             invite_at: net.now,
             takes_turns: false,
+            is_for_crowd: false,
             seat: None,
         });
     }
@@ -431,7 +438,12 @@ impl Recruiter {
                 net.release(recruit.contact.id);
             } else if now >= recruit.invite_at {
                 recruit.invite_at = now + INVITE_AGAIN;
-                let (voters, ahead) = (holders(net, group), serving(net, group) + place);
+                let (mut voters, ahead) = (holders(net, group), serving(net, group) + place);
+                // The recruit may be the last to hear of an overrun line, and would wait for it while the crowd does.
+                let is_free = |holder: &Contact| holder.id == net.me.id || !net.vitals(holder.id).is_strained();
+                if recruit.is_for_crowd && voters.iter().filter(|it| is_free(it)).count() > voters.len() / 2 {
+                    voters.retain(is_free);
+                }
                 let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick };
                 net.send(&recruit.contact, Message::Seat(self.cell, invite));
             }

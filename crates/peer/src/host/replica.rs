@@ -26,6 +26,8 @@ const DOZE: Duration = Duration::from_secs(5);
 /// each entry's own record too.
 const MIN_LOG_BYTES: usize = 10 << 10;
 const ENTRY_OVERHEAD: usize = 64;
+/// An image is a checkpoint and the log since. A coordinator that must pass one through an overrun line keeps its log so much shorter.
+const SOONER_FOR_RELIEF: usize = 8;
 /// A log that has grown this much more, while its checkpoint waits for chunks, is given no more bulk.
 const MAX_OVERDUE: usize = 8 << 20;
 /// Entries kept in memory from before the checkpoint, so that after an election nobody needs an image. A coordinator
@@ -450,11 +452,12 @@ impl Replica {
     /// Opens sessions to the players while the election runs, and not after it. A crowd's standby has them open already.
     fn call_players_ahead(&mut self, env: &mut Env) {
         let (crowd, epoch) = (self.crowd(), self.group.epoch());
-        if (1..CROWD).contains(&crowd)
-            && self.called_in < epoch
-            && self.group.may_soon_take_over(&Peers { net: &env.net, crowd })
-        {
+        if crowd > 0 && self.called_in < epoch && self.group.may_soon_take_over(&Peers { net: &env.net, crowd }) {
             self.called_in = epoch;
+            if crowd >= CROWD {
+                // Calling its roll at a pace that the line has since lost would overflow the router for seconds.
+                return env.net.links.probe_soon(env.net.now);
+            }
             let Some(awake) = self.rouse(env, self.group.applied()) else { return };
             awake.state.present().for_each(|player| env.net.check(player));
         }
@@ -489,6 +492,8 @@ impl Replica {
             awake.active = now;
         }
         let idle = now >= awake.active + DOZE;
+        let awaits_relief = awake.coordinator.as_ref().is_some_and(|coordinator| coordinator.awaits_relief);
+        let most = if awaits_relief { most / SOONER_FOR_RELIEF } else { most };
         let long = awake.log_bytes >= most || awake.sealed.want_a_checkpoint(now);
         if (idle || long) && env.net.condition() != Condition::Sick {
             if awake.log_bytes > 0

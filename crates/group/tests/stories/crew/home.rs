@@ -1,6 +1,7 @@
 //! One peer's part in the group: a replica while it runs, and a disk that outlasts it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use driftmoor_group::records::Stored;
 use driftmoor_group::{Group, Liveness, Output, Standing};
@@ -61,6 +62,7 @@ impl Home {
 #[derive(Default)]
 pub struct Peers {
     pub down: Vec<char>,
+    pub queue: Duration,
 }
 
 impl Liveness for Peers {
@@ -71,5 +73,9 @@ impl Liveness for Peers {
     /// The alphabet is the order of succession.
     fn cost(&self, peer: PeerId) -> u32 {
         name(peer).into()
+    }
+
+    fn queue(&self) -> Duration {
+        self.queue
     }
 }
