@@ -15,3 +15,4 @@ An upload either backs off again and again, or keeps the router full. To forget 
 
 **With jitter** it stayed, as a tester of the clients found on real processes: what counted as level went by the noise of the old route. It now goes by the steps between
 samples too, up to 20 ms (`uplink::nor_is_one_that_has_more_jitter_too`). So an upload that loses nothing, and swings its queue quickly by under 50 ms, may pass for distance.
+Only samples within half a second of each other count. With all of them, a CUBIC upload behind a 200 ms queue passed for distance on ten seeds of twelve of `homes::an_upload_that_lasts_five_minutes_…`, and now on none.

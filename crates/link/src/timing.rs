@@ -14,8 +14,10 @@ const PLATEAU_SPAN: Duration = Duration::from_secs(90);
 /// Level is within this of the least, and twice the noise. An upload that makes us late swings its queue by more.
 const LEVEL: Duration = Duration::from_millis(8);
 /// A new route may have more noise than the old one taught. It is told from an upload's swings, which are slow, by how far
-/// each sample is from the last. Those may be far apart in time, so no more than this is believed.
+/// each sample is from the last. No more than this is believed.
 const MAX_JITTER: Duration = Duration::from_millis(20);
+/// Between samples that are further apart than this, an upload's swing looks like jitter.
+const SUCCESSIVE: Duration = Duration::from_millis(500);
 /// No sample counts as longer than twice the mean and this. One answer from a peer that was paused must not make us
 /// patient with it for minutes.
 const MAX_SURPRISE: Duration = Duration::from_millis(200);
@@ -51,7 +53,7 @@ struct Plateau {
     least: Floor,
     samples: u16,
     level: u16,
-    last: Stamp,
+    last: (Time, Stamp),
     /// The mean step from one sample to the next.
     jitter: Duration,
 }
@@ -100,10 +102,13 @@ impl Timing {
         if !is_late {
             return;
         }
-        let first = Plateau { since: now, least: seen, samples: 0, level: 0, last: seen.outward, jitter: noise };
+        let first =
+            Plateau { since: now, least: seen, samples: 0, level: 0, last: (Time(0), seen.outward), jitter: noise };
         let plateau = self.plateau.get_or_insert(first);
-        let step = seen.outward.since(plateau.last).max(plateau.last.since(seen.outward));
-        (plateau.last, plateau.jitter) = (seen.outward, (7 * plateau.jitter + step) / 8);
+        let (then, last) = std::mem::replace(&mut plateau.last, (now, seen.outward));
+        if now - then <= SUCCESSIVE {
+            plateau.jitter = (7 * plateau.jitter + seen.outward.since(last).max(last.since(seen.outward))) / 8;
+        }
         let band = LEVEL + 2 * noise.max(plateau.jitter.min(MAX_JITTER));
         if plateau.least.outward.since(seen.outward) > band {
             plateau.level = 0;
