@@ -241,7 +241,7 @@ impl Draft {
                 return Ok(None);
             }
             if self.replaces_damaged {
-                files::if_found(os::rename(&self.path, &self.path.with_added_extension(files::DAMAGED)))?;
+                keep_damaged(&self.path)?;
             }
             if files::if_found(os::rename(&self.draft, &self.path))?.is_none() {
                 return Ok(None);
@@ -257,6 +257,15 @@ impl Drop for Draft {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.draft);
     }
+}
+
+/// Gives a file a second name that is free. It keeps its own, since by now that may be a rival's sound backup.
+fn keep_damaged(path: &Path) -> io::Result<()> {
+    let numbered = (2..).map(|number| format!("{}.{number}", files::DAMAGED));
+    let mut names = [files::DAMAGED.to_owned()].into_iter().chain(numbered).map(|it| path.with_added_extension(it));
+    let free = names.find(|name| name.symlink_metadata().is_err()).unwrap_or_default();
+    let copy = |_| fs::copy(path, &free).and_then(|_| File::options().write(true).open(&free)?.sync_all());
+    files::if_found(fs::hard_link(path, &free).or_else(copy)).map(drop)
 }
 
 /// Whether a peer might write, erase or lock a file of this name.
@@ -312,6 +321,25 @@ mod tests {
             assert!(slow.finish(rules::id(), World::new([1; 32], 2, 2), Vec::new()).is_err());
             assert_eq!(Source::open(&path, rules::id()).unwrap().world, newer);
         }
+    }
+
+    #[test]
+    fn each_damaged_backup_is_kept_and_the_name_is_never_without_a_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, damaged) = (dir.path().join("backup"), |number| [header(), vec![number; 100]].concat());
+        // The second loses its draft to a rival after it has set the damaged file aside.
+        for number in [1, 2] {
+            fs::write(&path, damaged(number)).unwrap();
+            let mut draft = Draft::create(&path).unwrap();
+            assert!(draft.predecessor(rules::id()).unwrap().is_none());
+            if number == 2 {
+                draft.draft.set_file_name("gone");
+            }
+            assert_eq!(draft.finish(rules::id(), World::new([1; 32], 2, 3), Vec::new()).is_ok(), number == 1);
+            assert!(path.exists());
+        }
+        let kept = ["backup.damaged", "backup.damaged.2"].map(|name| fs::read(dir.path().join(name)).unwrap());
+        assert_eq!(kept, [1, 2].map(damaged));
     }
 
     #[test]

@@ -4,12 +4,12 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
-use os::Positioned;
 use serde::{Serialize, de::DeserializeOwned};
 use wire::DISK_VERSION;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{At, Error};
+use crate::medium::{SECTOR, Sectors};
 
 /// Ends the name of a file that is still being written.
 pub const DRAFT: &str = "draft";
@@ -18,8 +18,6 @@ pub const DAMAGED: &str = "damaged";
 
 /// Far more than a profile takes, even with a long invite.
 const LONGEST_COPY: usize = 16 << 10;
-/// The most that a disk loses at one stroke.
-const SECTOR: usize = 4096;
 
 /// Writes a file without waiting for the disk.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<File> {
@@ -58,15 +56,6 @@ pub fn triplicate<T: Serialize>(value: &T) -> Vec<u8> {
     copy.repeat(3)
 }
 
-/// A file's contents, with zeros for any sector that cannot be read, and the error that one gave.
-pub fn read_sectors(file: &File) -> io::Result<(Vec<u8>, Option<io::Error>)> {
-    let (mut bytes, mut failure) = (vec![0; file.metadata()?.len() as usize], None);
-    for (sector, offset) in bytes.chunks_mut(SECTOR).zip((0..).step_by(SECTOR)) {
-        failure = file.read_exact_at(sector, offset).err().or(failure);
-    }
-    Ok((bytes, failure))
-}
-
 /// Any sound copy in a [`triplicate`], or else what most copies say of each bit. It comes without its checksum.
 fn sound_copy(bytes: &[u8]) -> Option<Vec<u8>> {
     let (a, rest) = bytes.split_at(bytes.len() / 3);
@@ -84,10 +73,10 @@ fn sound_copy(bytes: &[u8]) -> Option<Vec<u8>> {
 /// Reads what [`redundant`] wrote, or a bare [`triplicate`].
 pub fn read_triplicate<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
     let Some(file) = if_found(File::open(path)).at(path)? else { return Ok(None) };
-    let (bytes, failure) = read_sectors(&file).at(path)?;
+    let Sectors { bytes, mut failures } = Sectors::read(&file).at(path)?;
     let half = bytes.len().saturating_sub(SECTOR) / 2;
     let sound = [&bytes[..half], &bytes[bytes.len() - half..], &bytes].into_iter().find_map(sound_copy);
-    if let (None, Some(failure)) = (&sound, failure) {
+    if let (None, Some((_, failure))) = (&sound, failures.pop()) {
         return Err(failure).at(path);
     }
     let damaged = || Error::Damaged(path.to_owned());

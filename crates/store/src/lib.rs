@@ -28,6 +28,7 @@ mod files;
 mod folder;
 mod guard;
 mod log;
+mod medium;
 mod quota;
 mod records;
 mod seed;

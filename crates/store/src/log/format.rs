@@ -12,12 +12,12 @@
 //! The mask differs from file to file. Without it a player could have the same bytes written into every voter's log, and
 //! with a virus's signature have them all quarantined at once. It keeps nothing secret.
 
-use std::fs::File;
 use std::io;
 
-use os::Positioned;
 use wire::DISK_VERSION;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::medium::Medium;
 
 const MAGIC: [u8; 8] = *b"driftlog";
 /// Where the first frame begins.
@@ -39,7 +39,7 @@ pub enum Header {
 }
 
 impl Header {
-    pub fn read(file: &File) -> io::Result<Self> {
+    pub fn read(file: &impl Medium) -> io::Result<Self> {
         let Some(bytes) = read_array::<{ START as usize }>(file, 0)? else { return Ok(Self::Damaged) };
         let version = u16::from_le_bytes([bytes[8], bytes[9]]);
         let salt = Salt(u64::from_le_bytes(std::array::from_fn(|i| bytes[10 + i])));
@@ -58,15 +58,14 @@ impl Salt {
 
     /// That of a file whose header may be damaged. A flipped bit in the salt itself is found by the header's checksum,
     /// and for worse there is the copy behind the seal.
-    pub fn salvage(file: &File) -> io::Result<Self> {
-        let (bytes, _) = crate::files::read_sectors(file)?;
+    pub fn salvage(bytes: &[u8]) -> Self {
         let in_header = |header: &[u8; START as usize]| u64::from_le_bytes(std::array::from_fn(|i| header[10 + i]));
         let first = bytes.first_chunk().copied().unwrap_or_default();
         let flips = (0..u64::BITS).map(|bit| Self(in_header(&first) ^ 1 << bit));
         let mended = flips.filter(|salt| salt.header().ends_with(&first[18..]));
         let headers = bytes.array_windows().filter(|it| it.starts_with(&MAGIC));
         let copies = headers.filter_map(|it| Some(Self(in_header(it))).filter(|salt| salt.header() == it));
-        Ok(mended.chain(copies).next().unwrap_or(Self(in_header(&first))))
+        mended.chain(copies).next().unwrap_or(Self(in_header(&first)))
     }
 
     /// What vouches for the frames before `offset`.
@@ -93,11 +92,11 @@ impl Salt {
     }
 
     /// The body of the frame at `offset`, if a sound one is there.
-    pub fn body_at(self, file: &File, offset: u64) -> io::Result<Option<Vec<u8>>> {
+    pub fn body_at(self, file: &impl Medium, offset: u64) -> io::Result<Option<Vec<u8>>> {
         let Some(head) = read_array::<HEAD>(file, offset)? else { return Ok(None) };
         let Some(len) = self.length(offset, &head) else { return Ok(None) };
         // A check can match by chance, and must not make us allocate gigabytes.
-        if len > WINDOW && len as u64 > file.metadata()?.len() {
+        if len > WINDOW && len as u64 > file.size()? {
             return Ok(None);
         }
         let mut body = vec![0; len];
@@ -106,11 +105,11 @@ impl Salt {
     }
 
     /// Where the first sound frame after `offset` begins.
-    pub fn frame_after(self, file: &File, offset: u64) -> io::Result<Option<u64>> {
-        let end = file.metadata()?.len();
+    pub fn frame_after(self, file: &impl Medium, offset: u64) -> io::Result<Option<u64>> {
+        let end = file.size()?;
         for start in (offset + 1..end).step_by(WINDOW) {
             let mut window = vec![0; (end - start).min((WINDOW + HEAD) as u64) as usize];
-            file.read_exact_at(&mut window, start)?;
+            file.read_at(&mut window, start)?;
             for (at, head) in (start..).zip(window.array_windows::<HEAD>()) {
                 if *head != [0; HEAD] && self.length(at, head).is_some() && self.body_at(file, at)?.is_some() {
                     return Ok(Some(at));
@@ -141,13 +140,13 @@ impl Salt {
 }
 
 /// `None` if the file ends too soon.
-pub fn read_array<const N: usize>(file: &File, offset: u64) -> io::Result<Option<[u8; N]>> {
+pub fn read_array<const N: usize>(file: &impl Medium, offset: u64) -> io::Result<Option<[u8; N]>> {
     let mut bytes = [0; N];
     Ok(fill(file, &mut bytes, offset)?.then_some(bytes))
 }
 
-fn fill(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<bool> {
-    match file.read_exact_at(bytes, offset) {
+fn fill(file: &impl Medium, bytes: &mut [u8], offset: u64) -> io::Result<bool> {
+    match file.read_at(bytes, offset) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
         other => other.map(|()| true),
     }

@@ -37,7 +37,7 @@ use wire::Bytes;
 
 use crate::error::{At, Error};
 use crate::quota::Quota;
-use crate::{LOG_FILE, Records, files};
+use crate::{LOG_FILE, Records, files, medium};
 
 /// Zeros are written this far ahead, so that most fsyncs change no metadata and skip the file system's own journal.
 const ROOM_AHEAD: usize = 128 << 10;
@@ -99,10 +99,17 @@ impl Log {
         files::if_found(fs::remove_file(draft_path(folder))).at(folder)?;
         let mut found = None;
         if let Some(file) = files::if_found(File::options().read(true).write(true).open(&path)).at(&path)? {
-            found = match Header::read(&file).at(&path)? {
-                Header::Sound(salt) => Segment::recover(file, salt).at(&path)?,
-                Header::OtherVersion(version) => return Err(Error::OtherVersion { path, version }),
-                Header::Damaged => None,
+            let recovered = match Header::read(&file) {
+                Ok(Header::Sound(salt)) => Segment::recover(file, salt),
+                Ok(Header::OtherVersion(version)) => return Err(Error::OtherVersion { path, version }),
+                other => {
+                    drop(file);
+                    other.map(|_| None)
+                }
+            };
+            found = match recovered {
+                Err(error) if has_lost_sectors(&path, &error) => None,
+                recovered => recovered.at(&path)?,
             };
             if found.is_none() {
                 let aside = salvage::set_aside(folder).at(&path)?;
@@ -321,6 +328,10 @@ pub(crate) fn image(records: Vec<(Key, Bytes)>) -> io::Result<Vec<u8>> {
 fn snapshot(salt: Salt, records: impl IntoIterator<Item = (Key, Bytes)>) -> io::Result<Vec<u8>> {
     let body = wire::encode(&records.into_iter().map(|(key, value)| Edit::Put(key, value)).collect::<Vec<_>>());
     Ok([salt.header(), salt.frame(START, &body)?].concat())
+}
+
+fn has_lost_sectors(path: &Path, error: &io::Error) -> bool {
+    File::open(path).is_ok_and(|file| medium::is_damage(error, &file))
 }
 
 fn draft_path(folder: &Path) -> PathBuf {

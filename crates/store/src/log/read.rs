@@ -39,6 +39,13 @@ impl Cursor {
 
 /// All records of a peer that may be running. Unlike a [`Tail`], it takes damage for an error.
 pub fn read_whole(folder: &Path) -> Result<Records, Error> {
+    read_frames(folder).map_err(|error| match error {
+        Error::Io { path, cause } if super::has_lost_sectors(&path, &cause) => Error::DamagedSource(path),
+        other => other,
+    })
+}
+
+fn read_frames(folder: &Path) -> Result<Records, Error> {
     let (path, mut records) = (folder.join(LOG_FILE), Records::default());
     let Some(file) = files::if_found(File::open(&path)).at(&path)? else { return Ok(records) };
     let mut cursor = match Header::read(&file).at(&path)? {

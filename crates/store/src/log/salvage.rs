@@ -10,6 +10,7 @@ use peer::{Edit, Key, stored};
 use wire::{Bytes, ChunkRef};
 
 use super::format::{HEAD, START, Salt};
+use crate::medium::{Medium, SECTOR, Sectors};
 use crate::{DAMAGED_DIR, DAMAGED_LOG_FILE, LOG_FILE, Records, files};
 
 /// Every sound frame of a log file.
@@ -22,25 +23,34 @@ pub struct Remains {
 
 impl Remains {
     pub fn of(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
-        let salt = Salt::salvage(&file)?;
+        Self::read(&File::open(path)?)
+    }
+
+    pub(super) fn read(file: &impl Medium) -> io::Result<Self> {
+        let mut file = Sectors::read(file)?;
+        if let Some(passing) = file.failures.iter().position(|(_, error)| !os::is_bad_medium(error)) {
+            return Err(file.failures.swap_remove(passing).1);
+        }
+        let salt = Salt::salvage(&file.bytes);
         let (mut runs, mut run, mut next, mut unreadable) = (Vec::new(), Vec::new(), START, 0);
         loop {
             // A seal with frames behind it is what a lost write has left.
-            match salt.body_at(&file, next).or_else(nothing_if_bad)?.filter(|body| !body.is_empty()) {
+            match salt.body_at(&file, next)?.filter(|body| !body.is_empty()) {
                 Some(body) => {
                     next += (HEAD + body.len()) as u64;
                     run.extend(wire::decode::<Vec<Edit>>(&body).unwrap_or_default());
                 }
                 None => {
-                    let Some(sound) = salt.frame_after(&file, next).or_else(nothing_if_bad)? else { break };
+                    let Some(sound) = salt.frame_after(&file, next)? else { break };
                     runs.push(std::mem::take(&mut run));
                     (unreadable, next) = (unreadable + sound - next, sound);
                 }
             }
         }
+        // Nothing vouches that a sector at the end held only zeros.
+        unreadable += (SECTOR * file.failures.iter().filter(|&&(at, _)| at + SECTOR as u64 > next).count()) as u64;
         if next == START {
-            unreadable = file.metadata()?.len();
+            unreadable = file.size()?;
         }
         runs.push(run);
         Ok(Self { runs, unreadable })
@@ -70,10 +80,6 @@ impl Remains {
         });
         snapshots.iter().flat_map(Snapshot::chunks).collect()
     }
-}
-
-fn nothing_if_bad<T>(error: io::Error) -> io::Result<Option<T>> {
-    if os::is_bad_medium(&error) { Ok(None) } else { Err(error) }
 }
 
 /// Those of the `stored` chunks that must stay for as long as the logs that were set aside do. Of one that cannot be

@@ -92,6 +92,24 @@ fn a_lost_write_or_a_lost_header_costs_no_later_commit() {
     }
 }
 
+#[cfg(unix)]
+#[test]
+fn a_sector_that_cannot_be_read_is_damage_and_costs_only_its_own_commits() {
+    use crate::medium::{Medium, Scratched};
+    let dir = tempdir().unwrap();
+    let (mut log, _) = Log::open(dir.path()).unwrap();
+    (0..10).for_each(|slot| log.commit(&[put(slot, 10_000)]).unwrap());
+    let scratched = |place| Scratched(File::open(dir.path().join(LOG_FILE)).unwrap(), place);
+    let error = scratched(0..1).read_at(&mut [0], 0).unwrap_err();
+    for (at, lost) in [(0, 0), (45_500, 4), (log.segment.end - 5_000, 9)] {
+        let remains = salvage::Remains::read(&scratched(at..at + 1)).unwrap();
+        assert_eq!(slots(&remains.records()), Vec::from_iter((0..10).filter(|&slot| slot != lost)));
+        assert!(remains.unreadable > 0 && medium::is_damage(&error, &scratched(at..at + 1)));
+    }
+    // A fault that has passed, and a disk that reads nothing at all, say nothing of the file.
+    assert!(!medium::is_damage(&error, &scratched(0..0)) && !medium::is_damage(&error, &scratched(0..u64::MAX)));
+}
+
 #[test]
 fn what_a_player_wrote_is_not_in_the_file_as_it_was_written() {
     let (dir, signature) = (tempdir().unwrap(), b"what a scanner looks for");
