@@ -32,7 +32,7 @@ any on which the relief comes later than about ten seconds does. Tracing the slo
 | A successor that had not heard of the fall called its roll at ten times its line's pace. | A crowd's voter measures its line when it may soon take over. |
 | The recruit asked the overrun former coordinator for a chunk, and heard only 3.6 s later that it was overrun. | A crowd's invitation leaves out the strained holders, if most are not. |
 
-Seeds 1 to 16 then passed with the story's limits unchanged, with relief after 5.7 to 9.9 s, where it had been 6.9 to 11.7. The margin is thin on the slowest.
+Seeds 1 to 28 then passed with the story's limits unchanged, with relief after 5.5 to 9.9 s, where it had been 6.9 to 11.7. The margin is thin on the slowest.
 `thrift::a_repair_that_waits_…` and `pace::a_hurried_image_…` test the first two. The other four have only the story, and were not measured apart.
 It costs a crowd a bandwidth probe at a failover, and a few more checkpoints while it awaits relief.
 
