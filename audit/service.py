@@ -13,6 +13,7 @@ STALE_S = 5
 REFUSAL_S = 5
 REMEMBERED = 40
 FEWEST_VOTERS = 5
+GROUP_SIZE = 9
 OWN_CROSSING_S = 2  # docs/SCENARIOS.md does not time what a player does this soon after setting out.
 
 
@@ -155,18 +156,24 @@ def goodbyes_hand_over(h):
 
 
 def groups_keep_five(h):
-    """While peers only crash, no group that was whole shrinks below five voters, or below the peers that still run."""
+    """While peers only crash, no group that was whole shrinks below five voters, or below the peers that still run.
+
+    With under nine running the world is small, and there a dead voter loses its vote before the next is recruited. No other may.
+    """
     for begin, end in h.spans("dwindle"):
-        before = [len(note["peers"]) for note in h.notes["healed"] if note["i"] < begin["i"]]
-        for q in h.questions.values():
-            if q.reply and "status" in q.reply["m"] and begin["i"] < q.reply["i"] < end["i"]:
-                ended = sum(begin["i"] < note["i"] < q.reply["i"] for note in h.notes["ended"])
-                fewest = min(FEWEST_VOTERS, before[-1] - ended) if before else FEWEST_VOTERS
-                for cell in q.reply["m"]["status"]["hosted"]:
-                    if cell["role"] == "coordinator" and cell["cell"] in begin["cells"]:
-                        h.examined["groups_keep_five"] += len(cell["voters"]) <= FEWEST_VOTERS
-                        if len(cell["voters"]) < fewest:
-                            yield f"cell {cell['cell']} is down to {len(cell['voters'])} voters", begin, q.reply
+        before, last = [len(note["peers"]) for note in h.notes["healed"] if note["i"] < begin["i"]], {}
+        replies = [q.reply for q in h.questions.values() if q.reply and "status" in q.reply["m"]]
+        for reply in sorted((it for it in replies if begin["i"] < it["i"] < end["i"]), key=lambda it: it["i"]):
+            ended = [h.players.get(note.get("peer")) for note in h.notes["ended"] if begin["i"] < note["i"] < reply["i"]]
+            running = before[-1] - len(ended) if before else GROUP_SIZE
+            for cell in reply["m"]["status"]["hosted"]:
+                if cell["role"] == "coordinator" and cell["cell"] in begin["cells"]:
+                    voters, earlier = set(cell["voters"]), last.get(cell["cell"])
+                    h.examined["groups_keep_five"] += len(voters) <= FEWEST_VOTERS
+                    sheds_only_the_dead = running < GROUP_SIZE and earlier and earlier - voters <= set(ended) and earlier != voters
+                    if len(voters) < min(FEWEST_VOTERS, running) and not sheds_only_the_dead:
+                        yield f"cell {cell['cell']} is down to {len(voters)} voters", begin, reply
+                    last[cell["cell"]] = voters
 
 
 def recovers(h):

@@ -298,6 +298,19 @@ class Checks(unittest.TestCase):
             story.note("disk_limit_over")
             self.assertEqual(len(story.found("short_actions_pass_full_hosts")), complaints)
 
+    def test_only_in_a_small_world_and_only_for_a_moment_may_a_group_of_five_shed_a_dead_voter(self):
+        for running, groups, complaints in ((9, ["ACDE"], 0), (9, ["ABCD"], 1), (10, ["ACDE"], 1), (9, ["ACDE", "ACDE"], 1)):
+            story = Story()
+            story.note("healed", peers=list(range(running)))
+            story.note("dwindle", cells=[0])
+            for voters in ["ABCDE", *groups]:
+                hosted = {"cell": 0, "role": "coordinator", "epoch": 1, "coordinator": "A", "voters": list(voters)}
+                story.ask(1, "status", None, status={"hosted": [hosted]})
+                if len(voters) == 5:
+                    story.note("ended", peer="p2")
+            story.note("dwindle_over")
+            self.assertEqual(len(story.found("groups_keep_five")), complaints)
+
     def test_what_could_not_be_checked_is_said(self):
         story = Story()
         story.note("not_checked", what="the page's policy")
