@@ -190,6 +190,11 @@ impl Message {
         }
     }
 
+    /// The same, as if it had been asked for to fill a lost seat.
+    pub fn forged_return(to: MemberId, image: Image) -> Self {
+        Self { body: Body::Fetched(Box::new(image)), ..Self::forged(to, false) }
+    }
+
     /// What a peer would answer if it took an empty disk for a member's. Only for the planted bug.
     pub fn answer_from_nothing(&self) -> Option<Self> {
         let nothing = Tip { epoch: Epoch(0), index: Index(0) };

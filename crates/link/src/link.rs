@@ -26,7 +26,7 @@ pub struct Link {
     pub rumour: Option<SocketAddr>,
     /// It is a partner while this is above zero.
     pub holds: u32,
-    /// The link began with its call, and not with ours.
+    /// The link began with its call, and not with ours, or it has been expelled since.
     pub is_caller: bool,
     /// The layers above say that it belongs to the world.
     pub is_admitted: bool,

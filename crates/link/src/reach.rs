@@ -126,6 +126,13 @@ impl Links {
         self.table.find(peer).inspect(|&slot| self.table[slot].is_admitted = is_admitted);
     }
 
+    /// Says that a peer has been put out of the world. It then counts as a caller, whoever began the link.
+    pub fn set_expelled(&mut self, peer: PeerId) {
+        if let Some(slot) = self.table.find(peer) {
+            (self.table[slot].is_admitted, self.table[slot].is_caller) = (false, true);
+        }
+    }
+
     /// Names the partner through which strangers are to call.
     pub fn set_go_between(&mut self, now: Time, via: Option<GoBetween>) {
         self.move_to(now, self.outside.addr, via);

@@ -25,6 +25,10 @@ const MAX_PETITION: usize = 16 << 10;
 /// What goes with an action: a signature, and the voters of the cell that it leads to.
 const MAX_WRAPPING: usize = 4 << 10;
 
+/// A list of more chunks than this is charged for each, so that the longest can come about once a second.
+const LONG_LIST: usize = 2048;
+const LISTED_CHUNK: Duration = Duration::from_micros(60);
+
 /// When each sender's debt will be paid.
 #[derive(Default)]
 pub(crate) struct Allowances(Map<PeerId, Time>);
@@ -39,10 +43,12 @@ impl Allowances {
             Message::Petition(..) | Message::Admission(_) => MAX_PETITION,
             _ => link::MAX_MESSAGE,
         };
-        if len > longest || chunks_named(message) > game::MAX_CHUNKS {
+        let chunks = chunks_named(message);
+        if len > longest || chunks > game::MAX_CHUNKS {
             return false;
         }
-        let Some(cost) = cost_of(message) else { return true };
+        let listing = (chunks > LONG_LIST).then(|| LISTED_CHUNK * chunks as u32);
+        let Some(cost) = cost_of(message).max(listing) else { return true };
         if self.0.len() >= MAX_DEBTORS && !self.0.contains_key(&from) {
             return true;
         }
@@ -60,7 +66,7 @@ impl Allowances {
     }
 }
 
-/// How many chunks its receiver would keep track of. The time that takes grows with their square.
+/// How many chunks its receiver would keep track of.
 fn chunks_named(message: &Message) -> usize {
     match message {
         Message::Group(_, message) => message.image().map_or(0, |image| image.checkpoint.chunks.to_vec().len()),

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 
 use group::{Doubt, OwnersWord, Standing};
 use link::{Class, Condition};
-use protocol::{API_VERSION, Alarm, InviteOptions, Reply, Request, Restored, Status, Trouble, Uplink, WorldInfo};
+use protocol::{
+    API_VERSION, Admission, Alarm, InviteOptions, Reply, Request, Restored, Status, Trouble, Uplink, WorldInfo,
+};
 use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 
 use crate::admission::Task;
@@ -35,6 +37,11 @@ impl Peer {
     }
 
     pub(crate) fn on_request(&mut self, client: ClientId, request: Request) {
+        if let Request::Peek { tag, .. } | Request::Post { tag, .. } = request
+            && let admission @ (Admission::Expelled { .. } | Admission::Rejected { .. }) = self.admission()
+        {
+            return self.env.net.reply(client, Reply::Error { tag: Some(tag), message: admission.to_string() });
+        }
         let env = &mut self.env;
         match request {
             Request::Subscribe { resume, seen } => self.player.subscribe(env.net.now, client, resume, seen),

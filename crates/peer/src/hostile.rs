@@ -59,6 +59,12 @@ pub enum Lie {
     Succeed(CellId),
     /// To the poll with this nonce: I host far more of it than you do.
     Ahead(u64),
+    /// I host it, and these are its voters, of whom the first coordinates. The number is of the epoch and the roster.
+    Hosts(Vec<Contact>, u64),
+    /// Take a seat in my group, and copy these.
+    Copy(Vec<wire::ChunkRef>),
+    /// You have lost your seat beside me. Here is the log, with these chunks.
+    LostSeat(Vec<wire::ChunkRef>),
     /// This is my lineage.
     Lineage(wire::Chain),
 }
@@ -127,6 +133,10 @@ pub fn shows_a_cell(head: &[u8]) -> bool {
 /// The nonce of a poll's question.
 pub fn poll_in(head: &[u8]) -> Option<u64> {
     if let Message::Poll(nonce, PollTalk::Ask(_)) = message_in(head)? { Some(nonce) } else { None }
+}
+
+pub fn is_a_permit(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Petition(_, Petition::Invites(_, InviteRequest::Record(_)))))
 }
 
 pub fn is_of_a_group(head: &[u8]) -> bool {
@@ -218,6 +228,18 @@ impl Peer {
                 Message::Deposit { ward, custodian: cell, talk }
             }
             Lie::Ahead(nonce) => Message::Poll(nonce, PollTalk::Answer(vec![(cell, Known::Hosted(Index(1 << 40)))])),
+            Lie::Hosts(voters, number) => {
+                let (epoch, roster, coordinator) = (Epoch(number), Index(number), voters.first().copied());
+                Message::Route(cell, RouteTalk::Here(Hint { epoch, coordinator, roster, voters, ..Hint::default() }))
+            }
+            Lie::Copy(chunks) => {
+                Message::Seat(cell, SeatTalk::Invite { chunks, voters: vec![me], ahead: 1, tick: Tick(0) })
+            }
+            Lie::LostSeat(chunks) => {
+                let roster = group::Roster::of_voters(&[(MemberId(1), me), (MemberId(2), victim)]);
+                let image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());
+                Message::Group(cell, group::Message::forged_return(MemberId(2), image))
+            }
             Lie::Lineage(chain) => Message::Admission(AdmissionTalk::Lineage(chain, None)),
         };
         self.env.net.shout(&victim, &message);

@@ -4,6 +4,8 @@ use crate::Hash;
 
 /// How far from its guess a key is looked for, before the whole list is.
 const NEAR: usize = 6;
+/// Up to so many entries are quicker put in or taken out one by one.
+const FEW: usize = 32;
 
 /// A key that is usually a hash, so that its value tells about where it stands among others.
 pub trait Spread: Ord {
@@ -54,6 +56,25 @@ impl<K: Spread, V> PackedMap<K, V> {
             self.0.shrink_to(self.0.len() + self.slack());
         }
         Some(value)
+    }
+
+    /// Adds those whose keys are new, in one pass however many they are.
+    pub fn insert_all(&mut self, entries: impl Iterator<Item = (K, V)>) {
+        let new = Vec::from_iter(entries.filter(|(key, _)| self.find(key).is_err()));
+        if new.len() <= FEW {
+            return new.into_iter().for_each(|(key, value)| _ = self.get_or_insert(key, value));
+        }
+        *self = std::mem::take(&mut self.0).into_iter().chain(new).collect();
+    }
+
+    /// Likewise.
+    pub fn remove_all(&mut self, mut keys: Vec<K>) {
+        if keys.len() <= FEW {
+            return keys.iter().for_each(|key| _ = self.remove(key));
+        }
+        keys.sort();
+        self.0.retain(|(key, _)| keys.binary_search(key).is_err());
+        self.0.shrink_to(self.0.len() + self.slack());
     }
 
     /// In the order of the keys.
@@ -116,6 +137,18 @@ mod tests {
     #[test]
     fn keys_that_are_huddled_together_are_found_too() {
         agrees_with_a_tree(|n| [(n % 2) as u8 * 200, 0, 0, 0, 0, 0, (n >> 8) as u8, n as u8]);
+    }
+
+    #[test]
+    fn many_entries_come_and_go_at_once() {
+        let key = |n: u32| Hash::of(&n.to_le_bytes());
+        for count in [3, 3000] {
+            let mut packed = PackedMap::from_iter((0..count).map(|n| (key(n), "old")));
+            packed.insert_all((0..2 * count).chain(0..2 * count).map(|n| (key(n), "new")));
+            packed.remove_all((0..2 * count).step_by(2).map(key).collect());
+            let left = (1..2 * count).step_by(2).map(|n| (key(n), if n < count { "old" } else { "new" }));
+            assert!(packed.iter().eq(&BTreeMap::from_iter(left)));
+        }
     }
 
     fn agrees_with_a_tree(key: impl Fn(u16) -> [u8; 8]) {

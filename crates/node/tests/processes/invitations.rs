@@ -130,6 +130,15 @@ async fn wait_until_expelled(world: &World, peer: usize) {
 }
 
 #[tokio::test]
+async fn an_expelled_player_who_acts_or_reads_its_letters_is_told_why_it_cannot() {
+    let world = World::of(2).await;
+    assert_eq!(world.cli(0, &["expel", "P1", "--yes"]).await.code, 0);
+    wait_until_expelled(&world, 1).await;
+    assert_fails(world.cli(1, &["act", "say", "why?"]).await, 3, "has expelled you");
+    assert_fails(world.cli(1, &["letters"]).await, 1, "has expelled you");
+}
+
+#[tokio::test]
 async fn an_invite_that_a_member_joined_with_for_its_addresses_does_not_undo_its_expulsion() {
     let mut world = World::of(2).await;
     let spare = invite(&world, 0, &[]).await;

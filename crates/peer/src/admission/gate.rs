@@ -102,6 +102,12 @@ pub(crate) fn is_trusted(net: &mut Net, contact: Contact) -> bool {
     is_admitted
 }
 
+/// Tells the layers below, which keep their own note of who is admitted, that a peer has been expelled.
+pub(super) fn shut_out(net: &mut Net, peer: PeerId) {
+    net.overlay.remove(peer);
+    net.links.set_expelled(peer);
+}
+
 /// Tells the routing table that a peer is alive, if it may have it.
 pub(crate) fn heard(net: &mut Net, contact: Contact) {
     if is_trusted(net, contact) {

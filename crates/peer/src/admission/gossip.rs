@@ -109,7 +109,7 @@ impl Gossip {
 
         // The expelled are told too, so that their players know, and their coordinators hand over.
         let expelled: Vec<_> = admitted.into_iter().filter(|&peer| net.lineages.is_expelled(peer)).collect();
-        expelled.iter().for_each(|&peer| net.overlay.remove(peer));
+        expelled.iter().for_each(|&peer| super::gate::shut_out(net, peer));
         let warm = expelled.into_iter().filter(|&peer| peer != from.id && net.links.is_warm(net.now, peer));
         for contact in Vec::from_iter(warm.filter_map(|peer| net.links.contact(peer)).take(FANOUT)) {
             send(net, &contact, AdmissionTalk::Expulsions { expulsions: news.clone(), is_news: true });

@@ -22,7 +22,7 @@ impl Peer {
                 match net.lineages.is_admitted(from.id) {
                     true if net.links.state(from.id).1 == link::Condition::Leaving => {}
                     true => net.overlay.heard(net.now, from),
-                    false => net.overlay.remove(from.id),
+                    false => super::gate::shut_out(net, from.id),
                 }
                 is_news.then(|| self.host.on_peer(from.id, false));
                 for (from, message) in self.gate.release(from.id) {

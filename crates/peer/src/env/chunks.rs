@@ -196,8 +196,10 @@ impl Chunks {
 
     /// Keeps these chunks, present or not, until as many calls of `unpin`.
     pub fn pin(&mut self, chunks: &[ChunkRef]) {
+        let absent = |len| Chunk { len, pins: 0, presence: Presence::Absent, spared: 0 };
+        self.known.insert_all(chunks.iter().map(|chunk| (chunk.hash, absent(chunk.len))));
         for &ChunkRef { hash, len } in chunks {
-            let chunk = self.known.get_or_insert(hash, Chunk { len, pins: 0, presence: Presence::Absent, spared: 0 });
+            let chunk = self.known.get_or_insert(hash, absent(len));
             if chunk.pins == 0 && chunk.spared > 0 && chunk.presence == Presence::Stored {
                 self.spare_bytes = self.spare_bytes.saturating_sub(chunk.room());
             }
@@ -207,30 +209,30 @@ impl Chunks {
 
     pub fn unpin(&mut self, now: Time, chunks: &[ChunkRef]) {
         self.recount |= !chunks.is_empty();
+        let mut forgotten = Vec::new();
         for ChunkRef { hash, .. } in chunks {
             // A count that has hit its ceiling is no longer known, so it never falls.
             if let Some(chunk) = self.known.get_mut(hash).filter(|chunk| chunk.pins < u16::MAX) {
                 chunk.pins -= 1;
-                self.set_aside(now, *hash);
+                forgotten.extend(self.set_aside(now, *hash).then_some(*hash));
             }
         }
+        self.known.remove_all(forgotten);
         self.losses.retain(|hash| self.known.get(hash).is_some_and(|chunk| chunk.pins > 0));
     }
 
-    fn set_aside(&mut self, now: Time, hash: Hash) {
-        let Some(chunk) = self.known.get_mut(&hash).filter(|chunk| chunk.pins == 0) else { return };
+    /// Returns whether nothing is left to know of the chunk, which is never so of one that is stored.
+    fn set_aside(&mut self, now: Time, hash: Hash) -> bool {
+        let Some(chunk) = self.known.get_mut(&hash).filter(|chunk| chunk.pins == 0) else { return false };
         if self.held.remove(&hash).is_some() {
             chunk.presence = Presence::Absent;
         }
-        match chunk.presence {
-            Presence::Absent if chunk.spared == 0 => _ = self.known.remove(&hash),
-            Presence::Stored if chunk.spared < u8::MAX => {
-                chunk.spared += 1;
-                self.spare_bytes += chunk.room();
-                self.spare.push_back((now, hash));
-            }
-            _ => {}
+        if chunk.presence == Presence::Stored && chunk.spared < u8::MAX {
+            chunk.spared += 1;
+            self.spare_bytes += chunk.room();
+            self.spare.push_back((now, hash));
         }
+        chunk.presence == Presence::Absent && chunk.spared == 0
     }
 
     /// Erases spare chunks that are too old, too many, or more than there is `room` for. One that was unpinned since

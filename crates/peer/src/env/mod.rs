@@ -18,6 +18,7 @@ mod mirror;
 mod net;
 mod providers;
 mod routes;
+mod tellers;
 mod witnesses;
 
 pub(crate) use backlog::Backlog;

@@ -6,6 +6,8 @@
 //! costs a round trip, since only a real coordinator can commit. It is *vouched for* once two witnesses agree (see
 //! `witnesses`). From then on only the voters that it names can change it, or two witnesses of a later roster. A
 //! message from anybody else is held (see `claims`) while the cell is asked about its sender.
+//!
+//! Even hearsay is dialled and sent petitions, so it is not taken from everybody, nor without end (see `tellers`).
 
 use std::time::Duration;
 
@@ -15,10 +17,11 @@ use wire::{CellId, Contact, Epoch, Index, Map, PeerId, Time};
 
 use super::claims::{self, Claims};
 use super::crowd::{Company, Crowd};
+use super::tellers::Tellers;
 use super::witnesses::{self, Testimony, Witnesses};
 use super::{Net, Quest, Signal};
 use crate::cell::tree;
-use crate::message::{Hint, Message, Petition, RouteTalk, SeatTalk, Word};
+use crate::message::{Hint, InviteRequest, Message, Petition, RouteTalk, SeatTalk, Word};
 use crate::waiting::Stall;
 
 /// Between rounds of asking, at first. An election takes about this long.
@@ -51,6 +54,7 @@ pub(crate) struct Routes {
     routes: Map<CellId, Route>,
     searching: Vec<CellId>,
     claims: Claims,
+    tellers: Tellers,
     wake: Option<Time>,
     crowd: Option<Crowd>,
 }
@@ -64,6 +68,8 @@ struct Route {
     witnesses: Option<Box<Witnesses>>,
     /// One who has been expelled and seems to be all that hosts the cell. Until then it may invite us, and nothing else.
     expelled_host: Option<Box<(PeerId, Time)>>,
+    /// A petition has been kept back until the route is vouched for.
+    has_withheld: bool,
     used: Time,
     trusted_until: Time,
     /// When a lookup last ended without a trace of the cell.
@@ -153,6 +159,11 @@ impl Routes {
             return Some(message);
         }
         tracing::debug!(%cell, from = ?from.id, "a claim needs proof");
+        let is_heeded = self.heeds(net, cell, from.id);
+        if !is_heeded && !self.tellers.may_look_into_a_claim(net.now) {
+            net.ask_lineage(&from);
+            return None;
+        }
         let account = message.account().cloned();
         let first = self.claims.of(net.now, from.id) == 0;
         let known = self.vouched(net.now, cell);
@@ -168,6 +179,11 @@ impl Routes {
             return None;
         }
         match account {
+            // A host answers with its lineage, and is heeded from then on.
+            _ if !is_heeded => {
+                self.open_search(net, cell, false, 1);
+                net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
+            }
             Some(account) => {
                 self.open_search(net, cell, false, 1);
                 self.learn(net, cell, from, account);
@@ -175,6 +191,12 @@ impl Routes {
             None => self.ask_about(net, cell, from, first),
         }
         passed
+    }
+
+    /// Whether its word is good enough for hearsay: it has been admitted, or somebody who was heeded has named it.
+    fn heeds(&self, net: &Net, cell: CellId, peer: PeerId) -> bool {
+        let is_named = || self.hint(cell).is_some_and(|hint| hint.names(peer)) && !net.lineages.is_expelled(peer);
+        net.lineages.is_admitted(peer) || self.is_voter(net, cell, peer) || is_named()
     }
 
     fn may_hand_on(&self, now: Time, cell: CellId, peer: PeerId) -> bool {
@@ -221,6 +243,15 @@ impl Routes {
         self.renew(net, cell);
         let coordinator = self.coordinator(cell);
         match coordinator.filter(|coordinator| net.standing(coordinator.id) != Standing::Down) {
+            // A permit is half of a key to the world, and a letter is for its players. Hearsay is not good enough for them.
+            Some(coordinator)
+                if matches!(petition, Petition::Invites(_, InviteRequest::Record(_)) | Petition::Mail(..))
+                    && !self.is_voter(net, cell, coordinator.id)
+                    && !net.lineages.is_admitted(coordinator.id) =>
+            {
+                self.route(net, cell).has_withheld = true;
+                net.ask_lineage(&coordinator)
+            }
             Some(coordinator) => net.send(&coordinator, Message::Petition(cell, petition)),
             None => {
                 self.doubt(net, cell);
@@ -259,10 +290,23 @@ impl Routes {
     }
 
     /// Takes in what `teller` says of a cell, for what it is worth.
-    pub fn learn(&mut self, net: &mut Net, cell: CellId, teller: Contact, mut hint: Hint) {
+    pub fn learn(&mut self, net: &mut Net, cell: CellId, teller: Contact, hint: Hint) {
+        self.weigh(net, cell, teller, hint, self.heeds(net, cell, teller.id));
+    }
+
+    /// The same from one whom a lookup has asked, and so whom the routing tables name.
+    pub fn on_found(&mut self, net: &mut Net, cell: CellId, teller: Contact, hint: Hint) {
+        self.weigh(net, cell, teller, hint, !net.lineages.is_expelled(teller.id));
+    }
+
+    fn weigh(&mut self, net: &mut Net, cell: CellId, teller: Contact, mut hint: Hint, is_heeded: bool) {
         hint.voters.truncate(group::Roster::MAX);
         hint.voters.shrink_to(group::Roster::MAX);
         let own = teller.id == net.me.id;
+        let known = self.routes.get(&cell).map(|route| &route.hint);
+        if !own && is_heeded && !self.tellers.may_name(net, teller.id, &hint, known) {
+            return;
+        }
         // Our own replica may have been left behind, unless it has a coordinator.
         let known = self.vouched(net.now, cell);
         if own && hint.coordinator.is_some() || known.is_some_and(|known| known.names(teller.id)) {
@@ -281,10 +325,13 @@ impl Routes {
             }
             // It may have shown its lineage so long ago that we have forgotten. A coordinator has enough to do.
             if net.lineage(teller.id).is_none()
-                && (hint.coordinator != Some(teller) || hint.voters.len() < ASKED_A_ROUND)
+                && (!is_heeded || hint.coordinator != Some(teller) || hint.voters.len() < ASKED_A_ROUND)
             {
                 net.ask_lineage(&teller);
             }
+        }
+        if !is_heeded {
+            return;
         }
         self.seek_second(net, cell, teller.id, &hint);
         if hearsay {
@@ -307,6 +354,7 @@ impl Routes {
         }
         if hint.roster >= route.hint.roster && hint.roster > Index(0) {
             (route.vouched_until, route.missed) = (net.now + VOUCHED_FOR, None);
+            net.signals.extend(std::mem::take(&mut route.has_withheld).then_some(Signal::Routed(cell)));
             // After a defunct host's word, only a lookup can find where the group has gone.
             route
                 .search
@@ -391,7 +439,7 @@ impl Routes {
                     );
                 }
             }
-            None if before.1.is_some() => self.search(net, cell),
+            None if before.1.is_some() && vouched => self.search(net, cell),
             _ => {}
         }
         if confirmed {
@@ -407,7 +455,9 @@ impl Routes {
     pub fn on_not_here(&mut self, net: &mut Net, cell: CellId, teller: PeerId) {
         let Some(route) = self.routes.get_mut(&cell) else { return };
         route.hint.voters.retain(|voter| voter.id != teller);
-        if route.hint.coordinator.take_if(|coordinator| coordinator.id == teller).is_some() {
+        // Whoever wants a cell that is known only by hearsay is searching for it already.
+        let is_vouched = net.now < route.vouched_until;
+        if route.hint.coordinator.take_if(|coordinator| coordinator.id == teller).is_some() && is_vouched {
             self.search(net, cell);
         }
     }
@@ -499,7 +549,9 @@ impl Routes {
     /// Begins at `round`, if no search is under way. Round 0 is at once, and asks the coordinator.
     fn open_search(&mut self, net: &mut Net, cell: CellId, needed: bool, round: u32) {
         let now = net.now;
-        if !net.world.contains(cell) || self.searching.len() >= MAX_ROUTES {
+        // Those that others prompt must not keep out one that somebody waits for.
+        let room = if needed { 2 * MAX_ROUTES } else { MAX_ROUTES };
+        if !net.world.contains(cell) || self.searching.len() >= room {
             return;
         }
         let route = self.route(net, cell);

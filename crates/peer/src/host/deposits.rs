@@ -83,6 +83,9 @@ impl Host {
         if self.deposits.0.len() >= MAX_DEPOSITS && !self.deposits.0.contains_key(&key) {
             return;
         }
+        if !self.bequests.admit_chunks(env, from.id, &contents.all()) {
+            return;
+        }
         answer(env, from, custodian, ward, ThawTalk::Copying);
         let (now, all) = (env.net.now, contents.all());
         env.chunks.go_without(now, ward, &contents.gaps);

@@ -5,13 +5,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use group::Message;
-use wire::{CellId, ChunkRef, Contact, Time};
+use wire::{CellId, ChunkRef, Contact, PeerId, Time};
 
 use crate::Note;
 use crate::env::Env;
 
 /// After this long an image is given up. Its sender will send another.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// For all that wait: two of the longest. Beyond it, whoever has sent most loses its latest.
+const MAX_WEIGHT: usize = 2 * link::MAX_MESSAGE;
+/// What an image, and each chunk that it lacks, weigh beside its bytes. Both take time whenever a chunk comes.
+const IMAGE_WEIGHT: usize = 32 << 10;
+const CHUNK_WEIGHT: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Images(BTreeMap<CellId, Waiting>);
@@ -21,6 +26,7 @@ struct Waiting {
     message: Message,
     chunks: Vec<ChunkRef>,
     until: Time,
+    weight: usize,
 }
 
 impl Images {
@@ -35,10 +41,24 @@ impl Images {
         let holders = image.roster.voters().map(|voter| voter.contact).filter(|it| it.id != from.id);
         let holders = holders.chain([from]).collect();
         env.chunks.pin(&chunks);
-        let waiting = Waiting { from, message, chunks: chunks.clone(), until: env.net.now + PATIENCE };
+        let lacking = chunks.iter().filter(|chunk| !env.chunks.has(chunk.hash)).count();
+        let weight = IMAGE_WEIGHT + wire::encoded_len(&message) + lacking * CHUNK_WEIGHT;
+        let waiting = Waiting { from, message, chunks: chunks.clone(), until: env.net.now + PATIENCE, weight };
         self.0.insert(cell, waiting).inspect(|earlier| env.chunks.unpin(env.net.now, &earlier.chunks));
-        env.chunks.gather(&mut env.net, cell, &chunks, holders, from.id);
+        while let Some(dropped) = self.one_too_many().and_then(|cell| self.0.remove(&cell)) {
+            env.chunks.unpin(env.net.now, &dropped.chunks);
+        }
+        if self.0.contains_key(&cell) {
+            env.chunks.gather(&mut env.net, cell, &chunks, holders, from.id);
+        }
         None
+    }
+
+    fn one_too_many(&self) -> Option<CellId> {
+        let mut sent = BTreeMap::<PeerId, usize>::new();
+        self.0.values().for_each(|waiting| *sent.entry(waiting.from.id).or_default() += waiting.weight);
+        let latest = self.0.iter().max_by_key(|(_, waiting)| (sent[&waiting.from.id], waiting.until));
+        latest.map(|(&cell, _)| cell).filter(|_| sent.values().sum::<usize>() > MAX_WEIGHT)
     }
 
     /// The message that waited for this cell's chunks, if they are all there now.

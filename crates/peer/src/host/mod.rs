@@ -1,5 +1,6 @@
 //! The cells that this peer hosts: making, waking, driving and erasing their replicas.
 
+mod bequests;
 mod consistency;
 mod copies;
 mod deposits;
@@ -32,6 +33,7 @@ use overlay::LookupId;
 use protocol::Trouble;
 use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode};
 
+use self::bequests::Bequests;
 use self::deposits::Deposits;
 use self::images::Images;
 use self::limits::Allowance;
@@ -72,6 +74,7 @@ pub(crate) struct Host {
     asides: BTreeMap<CellId, Aside>,
     seats: Seats,
     images: Images,
+    bequests: Bequests,
     promises: Promises,
     deposits: Deposits,
     allowance: Allowance,
@@ -268,6 +271,9 @@ impl Host {
                     && self.has_place_for(env, cell)
             }
         };
+        if ours && !self.bequests.admit_image(env, from.id, &message) {
+            return;
+        }
         if ours {
             self.images
                 .admit(env, cell, from, message)
@@ -370,6 +376,9 @@ impl Host {
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
             }
+            SeatTalk::Invite { ahead, ref chunks, .. } if willing && !self.seats.may_list(cell, from.id, chunks) => {
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
+            }
             SeatTalk::Canvass { sample, ahead } if willing && self.may_consider(env, cell) => {
                 let lacking = sample.is_some_and(|hash| !env.chunks.has(hash))
                     && self.seats.copying().all(|copying| copying != cell);
@@ -382,7 +391,11 @@ impl Host {
                 );
             }
             SeatTalk::Canvass { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
-            SeatTalk::Invite { chunks, mut voters, ahead, tick } if willing && self.may_copy(env, cell, &chunks) => {
+            SeatTalk::Invite { chunks, mut voters, ahead, tick }
+                if willing
+                    && self.may_copy(env, cell, &chunks)
+                    && self.bequests.admit_chunks(env, from.id, &chunks) =>
+            {
                 voters.truncate(Roster::MAX);
                 self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);
             }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wire::{CellId, ChunkRef, Contact, MemberId, Tick, Time, encode};
+use wire::{CellId, ChunkRef, Contact, MemberId, PeerId, Tick, Time, encode};
 
 use crate::cell::Clock;
 use crate::env::{Env, Source, Waiter};
@@ -22,6 +22,8 @@ const INVITATION: Duration = Duration::from_secs(20);
 const MAX_COPYING: usize = 12;
 /// A seat whose copy is done costs no uplink, and may wait long: its inviter may have died. It holds up no other.
 const MAX_INVITED: usize = 256;
+/// The chunks that one peer's open invitations may name between them. Each is kept track of, here yet or not.
+const MAX_LISTED: usize = 2 * game::MAX_CHUNKS;
 
 pub(crate) fn prepared_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.start }
@@ -74,6 +76,11 @@ impl Seats {
         let shortage = (ENDANGERED + 1).saturating_sub(ahead.max(SHED_FLOOR - 1));
         let room = env.chunks.copies() < MAX_COPYING * (1 + shortage) && self.invited.len() < MAX_INVITED;
         room || self.invited.contains_key(&cell)
+    }
+
+    pub fn may_list(&self, cell: CellId, inviter: PeerId, chunks: &[ChunkRef]) -> bool {
+        let others = self.invited.iter().filter(|(other, invited)| **other != cell && invited.inviter.id == inviter);
+        others.map(|(_, invited)| invited.chunks.len()).sum::<usize>() + chunks.len() <= MAX_LISTED
     }
 
     pub fn keeps(&self, cell: CellId, seat: MemberId) -> bool {

@@ -12,9 +12,9 @@ impl Peer {
             match output {
                 overlay::Output::Send { to, message } => env.net.send(&to, Message::Overlay(message)),
                 overlay::Output::Found { lookup, from, value } => match env.net.quests.get(&lookup) {
-                    Some(&Quest::Route(cell)) => env.routes.learn(&mut env.net, cell, from, value),
+                    Some(&Quest::Route(cell)) => env.routes.on_found(&mut env.net, cell, from, value),
                     Some(&Quest::Kin(cell)) => {
-                        env.routes.learn(&mut env.net, cell, from, value);
+                        env.routes.on_found(&mut env.net, cell, from, value);
                         self.host.on_kin_found(env, cell);
                     }
                     _ => {}

@@ -9,7 +9,7 @@ use std::str::FromStr;
 use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
-use api::{Outcome, Scene, Staleness};
+use api::{Admission, Outcome, Refusal, Scene, Staleness};
 use driftmoor::cli::{complain, print};
 use rules::{
     Action, Approach, Breach, Brush, BuildingId, Design, Direction, Item, ItemId, Kind, Letter, NodeId, OfferId, Spot,
@@ -172,6 +172,7 @@ enum Unsent {
     Unreachable(client::Error),
     /// The words can be understood only by a view, and that may lack what they mean.
     Stale(Staleness),
+    TurnedAway(Admission),
 }
 
 pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
@@ -185,6 +186,11 @@ pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
         Err(Unsent::Usage(why)) => {
             complain(&why);
             return 2.into();
+        }
+        Err(Unsent::TurnedAway(_)) if json => Outcome::Refused { why: Refusal::NotInPlay },
+        Err(Unsent::TurnedAway(why)) => {
+            complain(&format!("nothing was done: {why}"));
+            return 3.into();
         }
         Err(Unsent::Stale(why)) => {
             complain(&format!("nothing was done: {why}"));
@@ -209,6 +215,10 @@ pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
 async fn attempt(dir: &Path, verb: Verb) -> Result<Option<Outcome>, Unsent> {
     let mut deadline = Instant::now() + ANSWER_WITHIN;
     let client = by(deadline, Client::in_folder(dir)).await?;
+    let admission = by(deadline, client.status()).await?.admission;
+    if matches!(admission, Admission::Expelled { .. } | Admission::Rejected { .. }) {
+        return Err(Unsent::TurnedAway(admission));
+    }
     if let Verb::Letter { player, text } = verb {
         return write(&client, deadline, &player, text.join(" ")).await;
     }

@@ -1,0 +1,54 @@
+//! What others can make this peer do by talking of cells.
+//!
+//! A hint is a few hundred bytes, and each stranger that it names may be dialled. A claim is a few bytes, and may cost a
+//! search. Both are repeated by whoever needs them, so one that is dropped here costs only time.
+
+use std::time::Duration;
+
+use wire::{Contact, Map, PeerId, Time};
+
+use super::Net;
+use crate::message::Hint;
+
+/// A teller may name two strangers a second, which is as many dials as the links let anybody ask for.
+const STRANGER: Duration = Duration::from_millis(500);
+/// A newcomer knows nobody, and may be told of a dozen groups at once.
+const STRANGERS_CREDIT: Duration = Duration::from_secs(60);
+/// Keys cost little, so all who are not heeded share four claims a second.
+const CLAIM: Duration = Duration::from_millis(250);
+const CLAIMS_CREDIT: Duration = Duration::from_secs(4);
+
+/// When each debt will be paid.
+#[derive(Default)]
+pub(super) struct Tellers {
+    strangers: Map<PeerId, Time>,
+    claims: Time,
+}
+
+impl Tellers {
+    /// Charges for those in `hint` to whom there is no link, and whom the `known` route does not name.
+    pub fn may_name(&mut self, net: &Net, teller: PeerId, hint: &Hint, known: Option<&Hint>) -> bool {
+        let is_stranger = |it: &&Contact| {
+            it.id != net.me.id && !known.is_some_and(|known| known.names(it.id)) && net.links.contact(it.id).is_none()
+        };
+        let count = hint.coordinator.iter().chain(&hint.voters).filter(is_stranger).count() as u32;
+        if count == 0 {
+            return true;
+        }
+        self.strangers.retain(|_, paid_at| net.now < *paid_at);
+        charge(self.strangers.entry(teller).or_default(), net.now, STRANGER * count, STRANGERS_CREDIT)
+    }
+
+    /// For the claim of somebody who is not heeded.
+    pub fn may_look_into_a_claim(&mut self, now: Time) -> bool {
+        charge(&mut self.claims, now, CLAIM, CLAIMS_CREDIT)
+    }
+}
+
+fn charge(paid_at: &mut Time, now: Time, cost: Duration, credit: Duration) -> bool {
+    let has_credit = *paid_at - now <= credit;
+    if has_credit {
+        *paid_at = now.max(*paid_at) + cost;
+    }
+    has_credit
+}

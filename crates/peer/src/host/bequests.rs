@@ -1,0 +1,43 @@
+//! What this peer copies on the word of the expelled.
+//!
+//! One of them may be all that hosts a cell, and must be able to hand it on. Nothing shows that the cell is real, and it can
+//! make any number of keys. So all the expelled together get a fixed amount of room in one run of this peer.
+
+use wire::{ChunkRef, PeerId};
+
+use crate::env::Env;
+
+/// Room for the largest of cells, or for a small world.
+const MAX_BYTES: u64 = 64 << 20;
+/// What a replica costs beside its image, which also bounds their number.
+const REPLICA_BYTES: u64 = 32 << 10;
+
+/// The bytes so far.
+#[derive(Default)]
+pub(super) struct Bequests(u64);
+
+impl Bequests {
+    /// Whether `from` may have these chunks copied, which are then charged for.
+    pub fn admit_chunks(&mut self, env: &Env, from: PeerId, chunks: &[ChunkRef]) -> bool {
+        !env.net.lineages.is_expelled(from) || self.charge(room_for(env, chunks))
+    }
+
+    /// The same for the image in a message, if it has one.
+    pub fn admit_image(&mut self, env: &Env, from: PeerId, message: &group::Message) -> bool {
+        message.image().filter(|_| env.net.lineages.is_expelled(from)).is_none_or(|image| {
+            let chunks = room_for(env, &image.checkpoint.chunks.to_vec());
+            self.charge(REPLICA_BYTES + wire::encoded_len(message) as u64 + chunks)
+        })
+    }
+
+    fn charge(&mut self, bytes: u64) -> bool {
+        let fits = self.0 + bytes <= MAX_BYTES;
+        self.0 += if fits { bytes } else { 0 };
+        fits
+    }
+}
+
+/// Nothing for those that are here, or are awaited already.
+fn room_for(env: &Env, chunks: &[ChunkRef]) -> u64 {
+    env.chunks.room_to_pin(&Vec::from_iter(chunks.iter().copied().filter(|chunk| !env.chunks.has(chunk.hash))))
+}
