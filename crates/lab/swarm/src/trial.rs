@@ -219,9 +219,9 @@ fn has_outlived_a_good_invite(sim: &Sim, blows: &Blows, newcomer: PeerNo) -> boo
 }
 
 fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
-    // Anybody may draw a seat for a birth. It is filled only if the parent takes the answer.
-    let hosts = |cell| sim.shelf(peer, cell).iter().any(|(key, value)| stored::group(*key, value).is_some());
-    sim.is_in_play(peer) || sim.last_played_in(peer).is_some() || cells(sim).any(hosts)
+    sim.is_in_play(peer)
+        || sim.last_played_in(peer).is_some()
+        || cells(sim).any(|cell| !sim.shelf(peer, cell).is_empty())
 }
 
 fn is_mended(sim: &Sim, blows: &Blows, lost: &[CellId], running: &[PeerNo]) -> Result<(), String> {
@@ -272,11 +272,7 @@ fn could_grow<B: PartialEq>(voters: &[Vec<B>], others: &[Vec<B>], seats: usize) 
             let more = [&chosen[..], &[other]].concat();
             let minorities = more.iter().copied().flatten().filter(|it| 2 * votes(it, &voters) < voters.len());
             let largest = minorities.map(|it| votes(it, &more)).max().unwrap_or(0);
-            // Where two branches share all the seats, it is the larger that must be the minority.
-            let all = || more.iter().copied().flatten();
-            let share = |a, b| more.iter().all(|peer| peer.contains(a) != peer.contains(b));
-            let is_shared = more.len() == seats && seats >= GROUP_SIZE && all().any(|a| all().any(|b| share(a, b)));
-            if 2 * largest < more.len() && !is_shared {
+            if 2 * largest < more.len() {
                 return true;
             }
             choices.extend((2 * largest < seats).then_some((more, &rest[at + 1..])));
@@ -343,8 +339,6 @@ mod tests {
         let could_grow = |voters, others, seats| could_grow(&peers(voters), &peers(others), seats);
         assert!(could_grow("a b c", "a b", 9) && could_grow(". x x g g", "g g x", 9));
         assert!(!could_grow(". x x g g", "g g g", 9) && !could_grow(". x x g g", "g x", 6));
-        assert!(could_grow("x x x g g", "x g", 9) && could_grow(". x x x g g g", "x g", 9));
-        assert!(!could_grow("x x x x g g g", "x g", 9));
     }
 
     #[test]
