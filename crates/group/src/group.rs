@@ -443,6 +443,12 @@ impl Group {
         message.to == self.me && message.roster > self.roster().index && self.roster().on_peer(sender).is_none()
     }
 
+    /// Whether a peer that is not in our roster shows another history.
+    pub fn is_forked_by_stranger(&self, sender: PeerId, message: &Message) -> bool {
+        let is_stranger = message.to == self.me && self.roster().on_peer(sender).is_none();
+        is_stranger && message.is_sound() && self.relation_to(message) == Relation::Forked
+    }
+
     /// False if [`step`](Self::step) will turn the sender away, whatever it has sent.
     pub fn may_listen_to(&self, sender: PeerId, message: &Message) -> bool {
         let member = self.roster().get(message.from);

@@ -115,6 +115,13 @@ pub(crate) enum Anchor {
     Committed(Position),
 }
 
+impl Anchor {
+    /// It lies in no history.
+    pub(crate) fn forged() -> Self {
+        Self::Committed(Position { index: Index(1), epoch: Epoch(1), chain: Chain([1; 8]), opening: Chain([1; 8]) })
+    }
+}
+
 /// What a message's anchor shows.
 #[derive(PartialEq)]
 pub(crate) enum Relation {

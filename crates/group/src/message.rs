@@ -195,6 +195,11 @@ impl Message {
         Self { body: Body::Fetched(Box::new(image)), ..Self::forged(to, false) }
     }
 
+    /// The same liar's claim of another history, without that of a later roster.
+    pub fn forged_fork(to: MemberId) -> Self {
+        Self { roster: Index(0), anchor: Anchor::forged(), ..Self::forged(to, false) }
+    }
+
     /// What a peer would answer if it took an empty disk for a member's. Only for the planted bug.
     pub fn answer_from_nothing(&self) -> Option<Self> {
         let nothing = Tip { epoch: Epoch(0), index: Index(0) };

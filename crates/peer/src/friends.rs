@@ -68,7 +68,8 @@ impl Friends {
 
     /// Returns whether that is news.
     fn rename(&mut self, peer: PeerId, name: &str) -> bool {
-        let name = Some(name.chars().take(MAX_NAME).collect()).filter(|name: &String| !name.is_empty());
+        let name = Some(name.chars().filter(|&c| wire::printable(c)).take(MAX_NAME).collect())
+            .filter(|name: &String| !name.is_empty());
         let is_news = name.is_some() && self.get(peer).name != name;
         if is_news {
             (self.entry(peer).name, self.is_unsaved) = (name, true);

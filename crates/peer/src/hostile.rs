@@ -41,6 +41,8 @@ pub enum Lie {
     Dismiss(MemberId),
     /// To the member with this id: here is your log, with these chunks. With `is_later`, I have joined since you last heard.
     Image { to: MemberId, chunks: Vec<wire::ChunkRef>, is_later: bool },
+    /// To the member with this id: I was your fellow, and have another history.
+    Fork(MemberId),
     /// To an applicant: I know of no such invite.
     Reject,
     /// Here is a chunk.
@@ -83,6 +85,8 @@ pub enum Demand {
     Peek,
     Audit,
     Events,
+    /// It names the cell so many times.
+    Poll(usize),
     Chunk(wire::Hash),
     /// An invite, by its maker and the id of its code.
     Withdraw(PlayerId, wire::CodeId),
@@ -209,6 +213,7 @@ impl Peer {
                 let image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());
                 Message::Group(cell, group::Message::forged_image(to, image, is_later))
             }
+            Lie::Fork(member) => Message::Group(cell, group::Message::forged_fork(member)),
             Lie::Chunk(body) => {
                 return self.env.net.send_with(&victim, Message::Chunk(body.name().hash, ChunkTalk::Have), body);
             }
@@ -277,6 +282,7 @@ impl Peer {
             Demand::Events => {
                 Message::Feed(cell, FeedTalk::Tap { have: Some(Version(1)), attachment: None, relay: true, pass: None })
             }
+            Demand::Poll(times) => Message::Poll(0, PollTalk::Ask(vec![(cell, Default::default(), Index(0)); times])),
             Demand::Chunk(hash) => Message::Chunk(hash, ChunkTalk::Want { ahead: 0 }),
             Demand::Withdraw(maker, code) => {
                 Message::Petition(cell, Petition::Invites(0, InviteRequest::Withdraw(maker, code)))

@@ -512,17 +512,19 @@ impl Peer {
                     self.host.on_strained();
                     self.env.feeds.report_uplink(net, &mut self.env.routes);
                 }
-                link::Output::Message { from, head, body } => match decode(&head) {
-                    Ok(message) if self.allowances.admit(net.now, from.id, &message, head.len()) => {
-                        // A friend who returns is needed at once, and its own lookups may be held up by all who have left.
-                        if net.is_small_world() && net.standing(from.id) == group::Standing::Up {
-                            admission::heard(net, from);
+                link::Output::Message { from, head, body } => {
+                    match admission::read(&mut self.env, &self.host, from, &head) {
+                        Some(message) if self.allowances.admit(self.env.net.now, from.id, &message, head.len()) => {
+                            // A friend who returns is needed at once, and its own lookups may be held up by all who have left.
+                            if self.env.net.is_small_world() && self.env.net.standing(from.id) == group::Standing::Up {
+                                admission::heard(&mut self.env.net, from);
+                            }
+                            self.dispatch(from, message, body)
                         }
-                        self.dispatch(from, message, body)
+                        Some(_) => tracing::debug!(from = ?from.id, "dropped a message of a flood"),
+                        None => {}
                     }
-                    Ok(_) => tracing::debug!(from = ?from.id, "dropped a message of a flood"),
-                    Err(error) => tracing::debug!(from = ?from.id, %error, "dropped a message"),
-                },
+                }
                 link::Output::Health { peer, health, firsthand } => {
                     tracing::debug!(?peer, ?health, firsthand, "health");
                     match health {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wire::{Contact, PeerId, Time};
 
-use crate::env::Net;
+use crate::env::{Env, Net};
 use crate::host::Host;
 use crate::message::{ChunkTalk, Message, Needs};
 
@@ -19,6 +19,8 @@ const MAX_HELD: usize = 1024;
 const MAX_BYTES: usize = 2 << 10;
 /// More than a newcomer meets in its first lookups.
 const MAX_ASKERS: usize = 64;
+/// Reading a message takes up to a tenth of a second for each megabyte. A caller has nothing to say that is longer than this.
+const LONGEST_OF_A_CALLER: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Gate {
@@ -67,11 +69,22 @@ impl Gate {
     }
 }
 
+/// Decodes a message, unless it is too long for its sender's standing.
+pub(crate) fn read(env: &mut Env, host: &Host, from: Contact, head: &[u8]) -> Option<Message> {
+    let is_caller =
+        || !env.net.lineages.is_admitted(from.id) && !env.routes.names(from.id) && !host.is_partner(from.id);
+    if head.len() > LONGEST_OF_A_CALLER && is_caller() {
+        env.net.ask_lineage(&from);
+        return None;
+    }
+    wire::decode(head).inspect_err(|error| tracing::debug!(from = ?from.id, %error, "dropped a message")).ok()
+}
+
 /// Whether the sender may say this at all. Whether it has the seat that it claims is for the group, or the route, to tell.
 pub(crate) fn has_standing(net: &Net, host: &Host, from: PeerId, message: &Message) -> bool {
     let needs = match message {
         // A former member knows the ids, and nothing that we have can show its claim to be false.
-        Message::Group(cell, message) if host.claims_to_have_joined(*cell, from, message) => Needs::Admission,
+        Message::Group(cell, message) if host.is_strangers_claim(*cell, from, message) => Needs::Admission,
         Message::Chunk(hash, ChunkTalk::Want { .. })
             if !net.lineages.is_admitted(from) && host.waits_for_voter_to_have(from, *hash) =>
         {

@@ -27,6 +27,6 @@ mod requests;
 mod talk;
 
 pub(crate) use applicant::Applicant;
-pub(crate) use gate::{Gate, has_standing, heard, is_trusted};
+pub(crate) use gate::{Gate, has_standing, heard, is_trusted, read};
 pub(crate) use gossip::Gossip;
 pub(crate) use requests::{Requests, Task};

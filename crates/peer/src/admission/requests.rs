@@ -2,9 +2,10 @@
 //! invites. It is repeated until that list shows it done.
 //!
 //! Only a withdrawal and a limited invite need the cell. If it does not answer, an unlimited invite carries its own permit,
-//! and lists and expulsions make do with the lineages that this peer has been shown.
+//! and lists and expulsions make do with the lineages that this peer has been shown. Only the cell knows whether a guest
+//! was the only one of its invite, so it is asked afterwards about each whom this peer has expelled alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use protocol::{Guest, Invitation, Reply, Tag};
@@ -21,6 +22,8 @@ const ASK_AGAIN: Duration = Duration::from_secs(1);
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(12));
 /// A long invite's permit is brought to its cell for this long, so that it can be listed and withdrawn before it is used.
 const KEEP_RECORDING: Duration = Duration::from_secs(3600);
+/// Nobody waits for a review, and its cell may be away for days.
+const REVIEW_AGAIN: Duration = Duration::from_secs(10);
 const MAX_OPEN: usize = 64;
 
 #[derive(Default)]
@@ -28,6 +31,8 @@ pub(crate) struct Requests {
     open: Vec<Request>,
     serial: u32,
     wake: Option<Time>,
+    /// The expulsions whose review has ended in this run.
+    reviewed: BTreeSet<(Branch, PeerId)>,
 }
 
 struct Request {
@@ -53,6 +58,8 @@ pub(crate) enum Task {
     /// With the id of its code, once that is known.
     Withdraw(Branch, Option<CodeId>),
     Expel(Branch, Option<PeerId>),
+    /// Expels the whole invite, if this expelled guest was its only one.
+    Review(Branch, PeerId),
 }
 
 /// One invite, from its cell or from the lineages of its guests.
@@ -71,9 +78,25 @@ impl Requests {
                 None => return fail(net, Some(asker), "too many requests are waiting; try again"),
             }
         }
+        self.open(net, Some(asker), maker, task);
+    }
+
+    /// It leaves room for clients. The rest follow as these end.
+    pub(super) fn begin_reviews(&mut self, net: &mut Net) {
+        let is_admitted = net.lineages.is_admitted(net.me.id);
+        for (maker, branch, guest) in Vec::from_iter(net.lineages.expulsions.of_single_guests(net.me.id)) {
+            let is_open = |it: &Request| matches!(it.task, Task::Review(of, whom) if (of, whom) == (branch, guest));
+            let is_due = !self.reviewed.contains(&(branch, guest)) && !self.open.iter().any(is_open);
+            if is_admitted && is_due && self.open.len() < MAX_OPEN / 2 {
+                self.open(net, None, maker, Task::Review(branch, guest));
+            }
+        }
+    }
+
+    fn open(&mut self, net: &mut Net, asker: Option<(ClientId, Tag)>, maker: PeerId, task: Task) {
         self.serial = self.serial.wrapping_add(1).max(net.rng.u32(..1 << 31));
         let (serial, now) = (self.serial, net.now);
-        self.open.push(Request { asker: Some(asker), serial, maker, task, tries: 0, began: now, next: now });
+        self.open.push(Request { asker, serial, maker, task, tries: 0, began: now, next: now });
         self.wake = Some(now);
     }
 
@@ -139,7 +162,9 @@ impl Peer {
             _ => InviteRequest::List(maker),
         };
         let cell = tree::home_of(&self.env.net.world, maker);
-        if waited >= if request.asker.is_some() { PATIENCE.1 } else { KEEP_RECORDING } {
+        if let Task::Review(..) = request.task {
+            request.next = now + waited.clamp(ASK_AGAIN, REVIEW_AGAIN);
+        } else if waited >= if request.asker.is_some() { PATIENCE.1 } else { KEEP_RECORDING } {
             let why = format!("the hosts of cell {cell}, which keeps these invites, did not answer; try again later");
             fail(&mut self.env.net, request.asker, &why);
             return false;
@@ -167,12 +192,28 @@ impl Peer {
                 }
                 !is_recorded && !is_full
             }
+            &Task::Review(branch, guest) => return self.review(request.maker, branch, guest, makers),
             _ => self.conclude(&mut request, Some(makers)),
         };
         if is_open {
             self.requests.wake = Some(self.requests.wake().min(request.next));
             self.requests.open.push(request);
         }
+    }
+
+    /// Keys that the cell has not recorded are no reason to spare the invite: the guest may have signed them.
+    fn review(&mut self, maker: PeerId, branch: Branch, guest: PeerId, makers: &[Maker]) {
+        self.requests.reviewed.insert((branch, guest));
+        let net = &self.env.net;
+        let has_no_other = |invite: &Found| match invite.recorded {
+            Some(recorded) => recorded.guests.iter().all(|(it, _)| *it == guest),
+            None => invite.guests == [guest],
+        };
+        if let Some(invite) = find(net, maker, makers).remove(&branch).filter(has_no_other) {
+            let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, &invite.maker, invite.key, None));
+            self.on_expulsions(me, &[expulsion], true);
+        }
+        self.requests.begin_reviews(&mut self.env.net);
     }
 
     /// Does what the cell's list allows, or without one, what the lineages that we know do. Returns whether it is still open.
@@ -273,7 +314,7 @@ fn describe(env: &Env, friends: &Friends, id: Branch, Found { maker, guests, rec
     let (net, expulsions) = (&env.net, &env.net.lineages.expulsions);
     let above = expulsions.expeller(&maker);
     let guest = |peer| {
-        let came_as = recorded.and_then(|it| it.guests.iter().find(|(guest, _)| *guest == peer)).map(|it| it.1.clone());
+        let came_as = recorded.and_then(|it| it.guests.iter().find(|(guest, _)| *guest == peer)).map(|it| plain(&it.1));
         let name = friends.get(peer).name.or(came_as).filter(|name| !name.is_empty());
         let has_moved = net.lineages.of(peer).map(|it| it.branch() != Some(id) && net.lineages.is_admitted(peer));
         Guest { peer, name, expelled_by: above.or(expulsions.expeller_of_guest(id, peer)), has_moved }
@@ -284,13 +325,18 @@ fn describe(env: &Env, friends: &Friends, id: Branch, Found { maker, guests, rec
         id,
         maker: maker.peer(),
         code: recorded.map(|it| it.stub.code),
-        label,
+        label: plain(&label),
         uses,
         expires,
         closed: closed.or(recorded.and_then(|it| it.rejection(net.date().as_secs()))),
         guests: guests.into_iter().map(guest).collect(),
         is_below_you: maker.passes_through(net.me.id),
     }
+}
+
+/// Labels and applicants' names are no actions, so no rule has looked at them.
+fn plain(text: &str) -> String {
+    text.replace(|c| !wire::printable(c), "")
 }
 
 fn reply(net: &mut Net, asker: Option<(ClientId, Tag)>, reply: impl FnOnce(Tag) -> Reply) {

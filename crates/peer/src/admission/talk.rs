@@ -105,6 +105,7 @@ impl Peer {
     pub(crate) fn mind_own_standing(&mut self) {
         let admission = self.admission();
         self.player.on_admission(self.env.net.now, admission);
+        self.requests.begin_reviews(&mut self.env.net);
     }
 
     /// Whether it still asks to be admitted, though it may have gone ahead with a long invite.

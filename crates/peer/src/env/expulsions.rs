@@ -99,6 +99,12 @@ impl Expulsions {
         self.all.range((branch, None)..).next().is_some_and(|((first, _), _)| *first == branch)
     }
 
+    /// The maker, the invite and the guest of each that `signer` has signed against one guest.
+    pub fn of_single_guests(&self, signer: PeerId) -> impl Iterator<Item = (PeerId, Branch, PeerId)> {
+        let own = self.all.iter().filter(move |(_, it)| it.signed.by == signer);
+        own.filter_map(|(&(branch, guest), it)| Some((it.maker.peer(), branch, guest?)))
+    }
+
     /// The same at any two peers that know the same. `None` in a world where nobody has been expelled.
     pub fn digest(&self) -> Option<Hash> {
         self.digest

@@ -64,6 +64,8 @@ struct Route {
     hint: Hint,
     /// After this, `hint` is hearsay.
     vouched_until: Time,
+    /// It rests on witnesses, and our own replica has not borne it out.
+    is_witnessed: bool,
     renew_at: Time,
     witnesses: Option<Box<Witnesses>>,
     /// One who has been expelled and seems to be all that hosts the cell. Until then it may invite us, and nothing else.
@@ -128,6 +130,12 @@ impl Routes {
 
     pub fn is_in_a_crowd(&self) -> bool {
         self.crowd.is_some()
+    }
+
+    /// Whether any route has this peer for a host.
+    pub fn names(&self, peer: PeerId) -> bool {
+        let hands_on = |route: &Route| route.expelled_host.as_deref().is_some_and(|(host, _)| *host == peer);
+        self.routes.values().any(|route| route.hint.names(peer) || hands_on(route))
     }
 
     /// The route, unless it is hearsay.
@@ -307,6 +315,9 @@ impl Routes {
         if !own && is_heeded && !self.tellers.may_name(net, teller.id, &hint, known) {
             return;
         }
+        if own && hint.coordinator.is_some_and(|it| net.standing(it.id) == Standing::Up) && !hint.is_stranded() {
+            self.prefer_own(net.now, cell, &hint);
+        }
         // Our own replica may have been left behind, unless it has a coordinator.
         let known = self.vouched(net.now, cell);
         if own && hint.coordinator.is_some() || known.is_some_and(|known| known.names(teller.id)) {
@@ -368,11 +379,23 @@ impl Routes {
         net.signals.extend(proven.map(|(from, message)| Signal::Proven(from, message)));
     }
 
+    /// Witnesses can claim any roster and epoch, which nothing true would ever outdo. So their word lapses against a replica
+    /// of our own whose group works. If that has been left behind after all, its coordinator will say so.
+    fn prefer_own(&mut self, now: Time, cell: CellId, own: &Hint) {
+        if let Some(route) = self.routes.get_mut(&cell).filter(|_| !own.voters.is_empty())
+            && std::mem::take(&mut route.is_witnessed)
+            && (route.hint.roster > own.roster || route.hint.epoch > own.epoch)
+        {
+            route.vouched_until = now;
+        }
+    }
+
     fn believe(&mut self, net: &mut Net, cell: CellId, sound: Vec<Testimony>) {
         self.route(net, cell).witnesses = None;
         for Testimony { teller, hint, .. } in sound {
             if self.vouched(net.now, cell).is_none_or(|known| hint.roster >= known.roster) {
                 self.vouch(net, cell, teller.id, hint);
+                self.route(net, cell).is_witnessed = true;
             }
         }
     }
@@ -584,7 +607,10 @@ impl Routes {
     }
 
     fn run_round(&mut self, net: &mut Net, cell: CellId) {
-        let Some(Route { hint, vouched_until, search: Some(search), .. }) = self.routes.get_mut(&cell) else { return };
+        let Some(Route { hint, vouched_until, is_witnessed, search: Some(search), .. }) = self.routes.get_mut(&cell)
+        else {
+            return;
+        };
         if net.now >= search.until {
             return self.end_search(net, cell);
         }
@@ -610,6 +636,7 @@ impl Routes {
             for asked in
                 hint.coordinator.iter().chain(others.filter(|&&voter| Some(voter) != hint.coordinator)).chain(&own)
             {
+                let roster = if *is_witnessed && asked.id == net.me.id { Index(0) } else { roster };
                 net.send(asked, Message::Route(cell, RouteTalk::Where { doubt, roster }));
             }
 

@@ -223,12 +223,18 @@ impl Host {
         partners
     }
 
+    pub fn is_partner(&self, peer: PeerId) -> bool {
+        self.replicas.keys().any(|&cell| self.has_member(cell, peer))
+    }
+
     pub fn has_member(&self, cell: CellId, peer: PeerId) -> bool {
         self.replicas.get(&cell).is_some_and(|replica| replica.group.roster().on_peer(peer).is_some())
     }
 
-    pub fn claims_to_have_joined(&self, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
-        self.replicas.get(&cell).is_some_and(|replica| replica.group.is_from_later_roster(sender, message))
+    /// Whether a peer outside the roster claims to have joined since, or to have another history.
+    pub fn is_strangers_claim(&self, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
+        let group = self.replicas.get(&cell).map(|replica| &replica.group);
+        group.is_some_and(|it| it.is_from_later_roster(sender, message) || it.is_forked_by_stranger(sender, message))
     }
 
     /// Whether the sender claims to have joined a group that is working well without it. A former member knows enough
@@ -282,6 +288,10 @@ impl Host {
         } else if let Some(answer) =
             if amnesiac { message.answer_from_nothing() } else { message.bounce(self.seats.keeps(cell, member)) }
         {
+            // The answer is as long as the question, and goes ahead of the game.
+            if env.net.is_backed_up() && !env.net.lineages.is_admitted(from.id) {
+                return env.net.ask_lineage(&from);
+            }
             env.net.send(&from, Message::Group(cell, answer));
             self.ask_for_lost_seat(env, from, cell, &message);
         }

@@ -184,6 +184,7 @@ fn chat_keeps_its_last_lines_and_refuses_what_could_drive_a_terminal() {
     let mut say = |text: &str| island.act(ADA, Action::Say { text: text.into() }).map(drop);
     assert_eq!(say(""), Err(Breach::Empty));
     assert_eq!(say("\u{1b}[2J"), Err(Breach::Unprintable));
+    assert_eq!([say("a\u{61c}"), say("a\u{200e}"), say("a\u{200f}")], [const { Err(Breach::Unprintable) }; 3]);
     assert_eq!(say(&"a".repeat(MAX_SAY + 1)), Err(Breach::TooLong));
     (0..100).for_each(|line| say(&format!("line {line} ☁")).unwrap());
     assert_eq!((island.view.chat.len(), island.view.chat[0].text.as_str()), (MAX_CHAT, "line 36 ☁"));

@@ -32,7 +32,7 @@ pub fn expel(sim: &mut Sim, rogue: PeerNo) {
 }
 
 /// Whose replica a peer's disk has, and its group.
-fn replica(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<(MemberId, peer::stored::Group)> {
+pub fn replica(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<(MemberId, peer::stored::Group)> {
     sim.shelf(peer, cell).iter().find_map(|(key, value)| peer::stored::group(*key, value))
 }
 
