@@ -7,7 +7,7 @@ use wire::{Bytes, Epoch, Index, MemberId, encode};
 
 use crate::checkpoint::borrow_tail;
 use crate::history::OPENINGS_KEPT;
-use crate::{Annals, Chain, Change, Checkpoint, ChunkList, Roster};
+use crate::{Annals, Chain, Change, Checkpoint, ChunkList, Era, Roster};
 
 /// No message may name an index or an epoch this high, so counting on from one cannot overflow.
 pub(crate) const NUMBER_LIMIT: u64 = u64::MAX / 4;
@@ -49,12 +49,17 @@ pub(crate) struct Tip {
 impl Image {
     /// The first state of a new group. Every founding voter must start from the same one.
     pub fn first(roster: Roster, state: Bytes, chunks: ChunkList) -> Self {
+        Self::first_in(Era::default(), roster, state, chunks)
+    }
+
+    /// The same, of a group that is founded in a history which has given up an end.
+    pub fn first_in(era: Era, roster: Roster, state: Bytes, chunks: ChunkList) -> Self {
         // A cell that is born twice has other founders the second time.
         let founders: Vec<_> = roster.members.iter().map(|member| member.id).collect();
-        let chain = Chain::default().then(&Entry { epoch: Epoch(1), payload: Payload::Data(encode(&founders)) });
+        let epoch = era.founding_epoch();
+        let chain = Chain::default().then(&Entry { epoch, payload: Payload::Data(encode(&founders)) });
         let (index, openings) = (Index(1), vec![(Index(1), chain)]);
-        let checkpoint =
-            Checkpoint { index, epoch: Epoch(1), chain, openings, annals: Default::default(), state, chunks };
+        let checkpoint = Checkpoint { index, epoch, chain, openings, annals: Default::default(), state, chunks };
         Self { checkpoint, entries: Vec::new(), committed: Index(1), roster }
     }
 

@@ -99,6 +99,11 @@ impl Message {
         self.to
     }
 
+    /// The sender's epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     /// The index of the sender's roster.
     pub fn roster(&self) -> Index {
         self.roster

@@ -77,6 +77,11 @@ impl Era {
         Self(epoch.0 / Self::EPOCHS)
     }
 
+    /// The epoch of a newborn group's first entry.
+    pub(crate) fn founding_epoch(self) -> Epoch {
+        Epoch(self.0.saturating_mul(Self::EPOCHS).saturating_add(1))
+    }
+
     /// The first epoch of a later one.
     fn leap(self, date: Duration, rng: &mut Rng) -> Epoch {
         let (known, dated) = (self.0, date.as_secs());

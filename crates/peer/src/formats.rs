@@ -22,8 +22,11 @@ fn messages_change_only_with_their_version() {
 
 #[test]
 fn records_change_only_with_their_version() {
-    let schema =
-        Schema::default().with::<Stamp>().with::<Vec<Contact>>().with::<(Whereabouts, u32)>().with::<Prepared>();
+    let schema = Schema::default()
+        .with::<Stamp>()
+        .with::<Vec<Contact>>()
+        .with::<(Whereabouts, u32, group::Era)>()
+        .with::<Prepared>();
     let schema = schema.with::<Aside>().with::<FormerCells>().with::<crate::backup::Snapshot>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<(CellId, crate::player::Extent)>>();

@@ -33,7 +33,7 @@ impl SeededCell {
         let mut state = State::new(Instance::resume(rules, cell, contents, Tick(0), []));
         residents.iter().for_each(|&player| state.issue_badge(player, Passport::new(Login::default(), NOWHERE)));
         state.homed = homed.iter().map(|&(player, cell)| (player, Whereabouts { cell, crossings: 0 })).collect();
-        state.children = tree::children(world, state.id()).map(|child| (CellId(child), Vec::new())).collect();
+        state.children = tree::children(world, state.id()).map(|child| (CellId(child), Default::default())).collect();
         // In a world that has been played in, every cell has heard of all others.
         state.border.past.departures.take_if(|_| world.cells as usize > MAX_TRACKED);
         let roster = Roster::of_voters(voters);

@@ -223,7 +223,9 @@ impl Peer {
                 Message::Seat(cell, SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], ahead: 1, tick: Tick(0) })
             }
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell }),
-            Lie::Wake(child, voters) => Message::Seat(child, SeatTalk::Wake { parent: cell, voters }),
+            Lie::Wake(child, voters) => {
+                Message::Seat(child, SeatTalk::Wake { parent: cell, era: Default::default(), voters })
+            }
             Lie::Frozen(custodian) => {
                 Message::Petition(custodian, Petition::Thaw(cell, ThawTalk::Begin(hint(vec![me]))))
             }

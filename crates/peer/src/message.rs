@@ -119,7 +119,7 @@ impl Message {
             },
             Self::Compare(cell, comparison) => match comparison {
                 Comparison::State(_) => Needs::Seat,
-                Comparison::History(_) | Comparison::Forked => Needs::Fellowship(*cell),
+                Comparison::History(_) | Comparison::Forked | Comparison::GivenUp(_) => Needs::Fellowship(*cell),
                 Comparison::Compatible(_) => Needs::Admission,
             },
             Self::Admission(talk) => match talk {
@@ -579,7 +579,7 @@ pub(crate) enum SeatTalk {
     /// Keep a seat on disk in a cell that `parent` may beget.
     Prepare { parent: CellId },
     /// The parent has committed this founding roster.
-    Wake { parent: CellId, voters: Vec<(MemberId, Contact)> },
+    Wake { parent: CellId, era: Era, voters: Vec<(MemberId, Contact)> },
 }
 
 /// The answers to [`SeatTalk`], addressed to the cell that asked.
@@ -635,6 +635,8 @@ pub(crate) enum Comparison {
     /// It is. But keep your replica if it has any of these chunks, which I lack.
     Compatible(Vec<ChunkRef>),
     Forked,
+    /// Your history was given up with a loss. The one that goes on is in this era, or a later one.
+    GivenUp(Era),
 }
 
 /// Between a lone voter that cannot prove its disk current, and whoever it remembers.

@@ -595,6 +595,9 @@ impl Peer {
             message => message.speaks_for().filter(|_| !self.host.knows_promiser(from.id, message)),
         };
         match claimed {
+            Some(cell) if message.account().is_some_and(|it| self.host.is_of_a_given_up_birth(&self.env, cell, it)) => {
+                None
+            }
             Some(cell) => self.env.routes.screen(&mut self.env.net, cell, from, message),
             None => Some(message),
         }
@@ -650,10 +653,7 @@ impl Peer {
             Message::Copies(talk) => self.on_copy_talk(from, talk),
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
             Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
-            Message::Route(cell, RouteTalk::Here(hint)) if env.routes.hint(cell).is_some() => {
-                env.routes.learn(&mut env.net, cell, from, hint)
-            }
-            Message::Route(_, RouteTalk::Here(_)) => {}
+            Message::Route(cell, RouteTalk::Here(hint)) => host.on_hint(env, from, cell, hint),
             Message::Route(cell, RouteTalk::NotHere) => env.routes.on_not_here(&mut env.net, cell, from.id),
             Message::Route(cell, RouteTalk::Stalled(stall)) => {
                 env.routes.on_stalled(env.net.now, cell, from.id, *stall)

@@ -39,7 +39,7 @@ pub fn whereabouts_key() -> Key {
 
 /// Reads the record under [`whereabouts_key`]: the cell in which the peer will first look for its avatar.
 pub fn whereabouts(value: &[u8]) -> Option<CellId> {
-    wire::decode::<(Whereabouts, u32)>(value).ok().map(|(whereabouts, _login)| whereabouts.cell)
+    wire::decode::<(Whereabouts, u32, group::Era)>(value).ok().map(|(whereabouts, ..)| whereabouts.cell)
 }
 
 /// The record that is put once the peer has been admitted. It is a [`wire::Chain`].

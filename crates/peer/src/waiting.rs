@@ -53,6 +53,9 @@ impl Peer {
                     let cause = if *needed > 0 { Cause::Voters } else { Cause::Promised };
                     (cause, *needed, awaited.clone(), Some(Thaw { custodian, promised: promised.len() as u32 }))
                 }
+                None if matches!(cause, Cause::Unknown | Cause::Lost) && self.env.has_forked(cell) => {
+                    (Cause::TwoHistories, 0, Vec::new(), None)
+                }
                 None => (cause, needed, absent, None),
             };
             let mut absent: Vec<_> = absent.into_iter().map(|peer| self.friends.get(peer)).collect();

@@ -158,7 +158,8 @@ pub enum Trouble {
     )]
     Disputed,
     #[error(
-        "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which \
+        "there are two histories, most likely because a whole disk was rolled back. They are never merged. If one was \
+         given up with `vouch --accept-loss`, this is settled once all play together again. Agree which \
          to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`"
     )]
     Forked,

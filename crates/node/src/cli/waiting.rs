@@ -73,7 +73,10 @@ fn explain(cause: Cause) -> Option<&'static str> {
         }
         Cause::NotAdmitted => "this player has no place in the world. Run `driftmoor join` with a new invite.",
         Cause::PlayingElsewhere => "this key has logged in elsewhere. Restart this peer to play here.",
-        Cause::TwoHistories => "the island's history has forked. Restart this peer to play on.",
+        Cause::TwoHistories => {
+            "the island's history has forked. Restart this peer to play on. If that does not help, this folder holds the \
+             other history: join again in a new one, with `driftmoor key export` and `import`."
+        }
         Cause::Unknown => {
             "the reason is unknown. Ask your friends to come online and to run `driftmoor doctor`. If that finds \
              nothing, restart this peer and report a bug."

@@ -125,13 +125,17 @@ impl Snapshot {
                 *known = copy;
             }
         }
-        all.retain(|it| Era::of(it.age().0) == Era::of(newest[&it.cell].age().0) || newest[&it.cell].continues(it));
+        all.retain(|it| it.era() == newest[&it.cell].era() || newest[&it.cell].continues(it));
         all
     }
 
     /// The last entry that it has, committed or not.
     pub fn end(&self) -> Index {
         self.index(self.entries.len())
+    }
+
+    fn era(&self) -> Era {
+        Era::of(self.age().0)
     }
 
     fn age(&self) -> (Epoch, Index, Index) {

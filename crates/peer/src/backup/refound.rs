@@ -183,7 +183,7 @@ fn with_records(
         home.and_modify(|home| _ = home.homed.insert(player, Whereabouts { cell, crossings: 0 }));
     }
     for (parent, child) in cells.keys().filter_map(|&it| Some((tree::parent(it)?, it))).collect::<Vec<_>>() {
-        cells.entry(parent).and_modify(|parent| _ = parent.children.insert(child, Vec::new()));
+        cells.entry(parent).and_modify(|parent| _ = parent.children.insert(child, Default::default()));
     }
     cells
 }

@@ -62,8 +62,10 @@ pub(super) fn choose<'a>(
     world: World,
     all: Vec<&'a Snapshot>,
 ) -> Result<(Vec<&'a Snapshot>, Vec<&'a Snapshot>), UnreadableCell> {
-    let all = Snapshot::not_given_up(all);
+    let mut all = Snapshot::not_given_up(all);
     let whole = Survey::of(rules, world, all.iter().copied())?;
+    // The others' births were given up.
+    all.retain(|it| whole.cells.contains_key(&it.cell));
     let (mut used, mut left_out) = (all.clone(), Vec::new());
     let (mut too_new, mut drops_a_cell) = (whole.too_new(), false);
     while !too_new.is_empty() {

@@ -51,8 +51,20 @@ impl Survey {
         let mut survey = Self { rules, world, cells, older, stored, set_back };
         let mut snapshots = Snapshot::not_given_up(snapshots);
         snapshots.sort_by_key(|it| (it.cell, it.index(it.committed)));
+        let mut eras = BTreeMap::new();
+        // A parent's number is lower than its children's.
         for copies in snapshots.chunk_by(|a, b| a.cell == b.cell) {
-            survey.add(copies).ok_or(UnreadableCell(copies[0].cell))?;
+            let cell = copies[0].cell;
+            let first_era =
+                |(parent, child)| Some(survey.cells.get(&parent)?.state().first_era_of(child, eras[&parent]));
+            let first = tree::births(cell).filter_map(first_era).max().unwrap_or_default();
+            let era = copies.iter().map(|it| it.era()).max().unwrap_or_default();
+            let mut states = copies.iter().filter_map(|it| survey.replay(it, it.entries.len()));
+            // Otherwise its birth was given up.
+            if era >= first || states.any(|(state, _)| state.has_been_entered_since(first)) {
+                survey.add(copies).ok_or(UnreadableCell(cell))?;
+                eras.insert(cell, era);
+            }
         }
         Ok(survey)
     }

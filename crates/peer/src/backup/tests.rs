@@ -7,7 +7,8 @@ use wire::{ActionId, Contact, Identity, Planted, PlayerId, Rng, Tick, World, dec
 
 use super::*;
 use crate::cell::{
-    Applied, Command, Instance, Login, NOWHERE, Proposal, RequestKey, SIGNED_ACTION, Start, State, signed_form, tree,
+    Applied, Child, Command, Instance, Login, NOWHERE, Proposal, RequestKey, SIGNED_ACTION, Start, State, signed_form,
+    tree,
 };
 
 const CELLS: u32 = 6;
@@ -43,7 +44,7 @@ impl History {
         let log = |cell| {
             let mut state = State::new(Instance::create(&Driftmoor, &world, CellId(cell)));
             state.border.past.departures.take_if(|_| !vector_clocks);
-            state.children.extend(tree::children(&world, state.id()).map(|child| (CellId(child), Vec::new())));
+            state.children.extend(tree::children(&world, state.id()).map(|child| (CellId(child), Default::default())));
             let (bytes, chunks) = state.checkpoint();
             let checkpoint = Image::first(group::Roster::of_voters(&[]), bytes, chunks).checkpoint;
             let latest = Snapshot { cell: state.id(), checkpoint, entries: Vec::new(), committed: 0, openings: None };
@@ -382,6 +383,24 @@ fn a_history_that_was_given_up_loses_to_a_shorter_one_of_a_later_era() {
     assert!(version(&[&given_up]) > version(&[&kept]));
     assert_eq!(version(&[&given_up, &kept]), version(&[&kept]));
     assert_eq!(version(&[&kept, &given_up]), version(&[&kept]));
+}
+
+#[test]
+fn a_cell_whose_birth_was_given_up_is_in_no_new_world() {
+    let (history, child, later) = (History::new(1, true).play(STEPS), CellId(1), Epoch(7_000_000));
+    for (born_in, is_taken) in [(None, false), (Some(later), false), (Some(Epoch(1)), true)] {
+        let mut parent = history.cells[0].latest.clone();
+        let mut state =
+            Survey::of(&Driftmoor, history.world, [&parent]).unwrap().cells.pop_first().unwrap().1.committed;
+        state.children.remove(&child);
+        state.children.extend(born_in.map(|epoch| (child, Child { era: Era::of(epoch), founders: Vec::new() })));
+        let (state, chunks) = state.checkpoint();
+        parent.checkpoint =
+            Checkpoint { index: parent.end(), epoch: later, state, chunks, ..parent.checkpoint.clone() };
+        (parent.entries, parent.committed) = (Vec::new(), 0);
+        let survey = Survey::of(&Driftmoor, history.world, [&parent, &history.cells[1].latest]).unwrap();
+        assert_eq!(survey.cells.contains_key(&child), is_taken, "{born_in:?}");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::{Badge, Command, Custody, Proposal, State};
 pub(crate) fn redact_checkpoint(checkpoint: &Checkpoint) -> Option<Checkpoint> {
     let mut parts: (State<()>, CellId, Tick, Vec<Badge>, Bytes) = decode(&checkpoint.state).ok()?;
     parts.0.custody = Custody::default();
-    parts.0.children.values_mut().for_each(Vec::clear);
+    parts.0.children.values_mut().for_each(|child| child.founders.clear());
     Some(Checkpoint { state: encode(&parts), ..checkpoint.clone() })
 }
 

@@ -15,6 +15,11 @@ pub fn parent(cell: CellId) -> Option<CellId> {
     cell.0.checked_sub(1).map(|n| CellId(n / CHILDREN))
 }
 
+/// The births that lead to this cell, its own first, each as a parent and its child.
+pub(crate) fn births(cell: CellId) -> impl Iterator<Item = (CellId, CellId)> {
+    std::iter::successors(Some(cell), |&it| parent(it)).filter_map(|child| Some((parent(child)?, child)))
+}
+
 pub(crate) fn children(world: &World, cell: CellId) -> Range<u32> {
     let first = cell.0.saturating_mul(CHILDREN).saturating_add(1);
     first.min(world.cells)..first.saturating_add(CHILDREN).min(world.cells)

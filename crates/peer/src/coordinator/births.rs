@@ -15,7 +15,7 @@ use wire::{CellId, Contact, MemberId, PeerId, Time};
 
 use super::errands::Errand;
 use super::{Coordinator, Desk};
-use crate::cell::{Command, tree};
+use crate::cell::{Child, Command, tree};
 use crate::env::{Net, Peers, Quest};
 use crate::message::{Hint, Message, RouteTalk, SeatTalk};
 use crate::placement::Spread;
@@ -121,7 +121,7 @@ impl Coordinator {
         if tree::parent(child) != Some(self.cell) || !net.world.contains(child) {
             return;
         }
-        if let Some(founders) = desk.state.children.get(&child) {
+        if let Some(Child { founders, .. }) = desk.state.children.get(&child) {
             return introduce(desk, child, founders, &[asker]);
         }
         let under_way = self.births.values().filter(|birth| !matches!(birth.stage, Stage::Waking { .. }));
@@ -223,7 +223,7 @@ impl Coordinator {
     }
 
     pub(super) fn wake_founders(&mut self, desk: &mut Desk, child: CellId, tries: u32) {
-        let founders = desk.state.children.get(&child).map_or(&[][..], Vec::as_slice);
+        let Child { era, founders } = desk.state.children.get(&child).cloned().unwrap_or_default();
         let running = desk.env.routes.vouched(desk.env.net.now, child).is_some_and(|hint| hint.coordinator.is_some());
         if founders.is_empty() || tries > LOOK_AFTER && running {
             return self.settle(desk.env.net.now, child);
@@ -231,10 +231,9 @@ impl Coordinator {
         if tries >= LOOK_AFTER {
             desk.env.routes.warm(&mut desk.env.net, child);
         }
-        for (_, founder) in founders {
-            desk.env
-                .net
-                .send(founder, Message::Seat(child, SeatTalk::Wake { parent: self.cell, voters: founders.to_vec() }));
+        for (_, founder) in &founders {
+            let wake = SeatTalk::Wake { parent: self.cell, era, voters: founders.clone() };
+            desk.env.net.send(founder, Message::Seat(child, wake));
         }
         let birth = self.births.entry(child).or_insert(Birth {
             stage: Stage::Proposed,
@@ -247,7 +246,7 @@ impl Coordinator {
     }
 
     pub fn on_woken(&mut self, desk: &mut Desk, from: PeerId, child: CellId) {
-        let Some(founders) = desk.state.children.get(&child) else { return };
+        let Some(Child { founders, .. }) = desk.state.children.get(&child) else { return };
         let Some(Birth { stage: Stage::Waking { woken }, askers, .. }) = self.births.get_mut(&child) else { return };
         if founders.iter().any(|(_, founder)| founder.id == from) && !woken.contains(&from) {
             woken.push(from);

@@ -34,7 +34,7 @@ impl Errands {
     pub fn left_in(now: Time, state: &State) -> Self {
         let deliveries = state.border.outbound.keys().map(|&number| Errand::Deliver(number));
         let trails = state.border.trails.keys().map(|&player| Errand::TellHome(player));
-        let unwoken = state.children.iter().filter(|(_, founders)| !founders.is_empty());
+        let unwoken = state.children.iter().filter(|(_, child)| !child.founders.is_empty());
         let all = deliveries.chain(trails).chain(unwoken.map(|(&child, _)| Errand::WakeFounders(child)));
         Self { open: all.map(|errand| (errand, (now, 0))).collect(), wake: now, look_up_at: now }
     }

@@ -24,6 +24,10 @@ impl Env {
         self.net.note(Note::Alarm { cell, trouble });
     }
 
+    pub fn has_forked(&self, cell: CellId) -> bool {
+        self.alarms.iter().any(|alarm| (alarm.cell, alarm.trouble) == (cell, Trouble::Forked))
+    }
+
     /// `other` holds another history of `cell`, and may be too far behind to see that for itself.
     pub fn report_fork(&mut self, cell: CellId, other: Contact) {
         self.raise(cell, Trouble::Forked, Some(other.id));

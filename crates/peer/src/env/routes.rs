@@ -475,6 +475,12 @@ impl Routes {
         self.learn(net, cell, coordinator, Hint::of_coordinator(epoch, coordinator));
     }
 
+    /// What is known of the cell is of a history that has been given up.
+    pub fn forget(&mut self, net: &mut Net, cell: CellId) {
+        self.end_search(net, cell);
+        self.routes.remove(&cell);
+    }
+
     pub fn on_not_here(&mut self, net: &mut Net, cell: CellId, teller: PeerId) {
         let Some(route) = self.routes.get_mut(&cell) else { return };
         route.hint.voters.retain(|voter| voter.id != teller);

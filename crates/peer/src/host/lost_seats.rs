@@ -1,20 +1,22 @@
 //! Seats whose replicas this peer has lost, with a damaged log or to an old backup, and that their groups cannot do without.
 //! `group/src/reclaim.rs` has the rule. An old backup may hold a replica for an earlier seat, which is then set aside.
 
-use group::{Doubt, Group, Image, Roster};
+use group::{Doubt, Era, Group, Image, Roster};
 use wire::{CellId, Contact, Hash, Index, PeerId, Time};
 
 use super::Host;
 use super::orphans::ORPHANED;
 use crate::cell::Clock;
 use crate::env::Env;
-use crate::message::Message;
+use crate::message::{Comparison, Message};
 
 impl Host {
     /// `message` is for a member that this peer is not.
     pub(super) fn ask_for_lost_seat(&self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
-        if let Some(request) = message.reclaim()
-            && self.may_have_lost(env.net.now, from.id, cell, message, message.roster())
+        let Some(request) = message.reclaim() else { return };
+        if let Some(era) = self.birth_given_up(env, cell, Era::of(message.epoch())) {
+            env.net.send(&from, Message::Compare(cell, Comparison::GivenUp(era)));
+        } else if self.may_have_lost(env.net.now, from.id, cell, message, message.roster())
             && self.may_return_seats(env, cell, from)
         {
             env.net.send(&from, Message::Group(cell, request));
@@ -32,6 +34,7 @@ impl Host {
         message.reclaimed_by(env.net.me.id).filter(|image| {
             self.may_have_lost(env.net.now, from.id, cell, message, image.roster.index)
                 && image.roster.on_peer(from.id).is_some()
+                && self.birth_given_up(env, cell, Era::of(message.epoch())).is_none()
                 && self.may_return_seats(env, cell, from)
         })
     }
@@ -65,7 +68,7 @@ impl Host {
         };
         self.replicas.get(&cell).is_none_or(|replica| may_be_left_over(&replica.group))
             && !self.seats.is_unfilled(cell, message.addressee())
-            && self.former.applied(cell).is_none_or(|applied| applied < roster)
+            && self.former.applied_since(cell, Era::of(message.epoch())).is_none_or(|applied| applied < roster)
     }
 
     /// In a small world anybody who is admitted may offer any seat, and the only member left may have no vote. But a stranger

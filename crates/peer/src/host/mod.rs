@@ -5,6 +5,7 @@ mod consistency;
 mod copies;
 mod deposits;
 mod electorate;
+mod given_up;
 mod heir;
 mod images;
 mod keeper;
@@ -27,7 +28,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use group::records::Stored;
-use group::{Doubt, Group, Image, OwnersWord, Roster, Standing};
+use group::{Doubt, Era, Group, Image, OwnersWord, Roster, Standing};
 use link::{Class, Condition};
 use overlay::LookupId;
 use protocol::Trouble;
@@ -92,9 +93,9 @@ pub(crate) struct Host {
 }
 
 /// A cell as it is when born.
-fn newborn(env: &Env, cell: CellId, founders: &[(MemberId, Contact)]) -> Image {
+fn newborn(env: &Env, cell: CellId, era: Era, founders: &[(MemberId, Contact)]) -> Image {
     let (state, chunks) = State::new(Instance::create(env.game, &env.net.world, cell)).checkpoint();
-    Image::first(Roster::of_voters(founders), state, chunks)
+    Image::first_in(era, Roster::of_voters(founders), state, chunks)
 }
 
 impl Host {
@@ -148,7 +149,7 @@ impl Host {
     /// Begins a world, as the one voter of its root.
     pub fn found(&mut self, env: &mut Env) {
         let seat = MemberId::draw(&mut env.secrets);
-        let image = newborn(env, tree::ROOT, &[(seat, env.net.me)]);
+        let image = newborn(env, tree::ROOT, Era::default(), &[(seat, env.net.me)]);
         self.fill(env, tree::ROOT, seat, Seat { proven: true, clock: Clock::new(env.net.now) }, image);
     }
 
@@ -425,13 +426,13 @@ impl Host {
             SeatTalk::Prepare { parent } if willing && tree::parent(cell) == Some(parent) => {
                 self.seats.prepare(env, cell, parent, from)
             }
-            SeatTalk::Wake { parent, voters }
+            SeatTalk::Wake { parent, era, voters }
                 if tree::parent(cell) == Some(parent) && env.net.condition() != Condition::Sick =>
             {
                 let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
                 if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
                 {
-                    let image = newborn(env, cell, &voters);
+                    let image = newborn(env, cell, era, &voters);
                     self.fill(env, cell, member, seat, image);
                     self.drive(env);
                 }
@@ -593,6 +594,7 @@ impl Host {
             if orphaned && env.net.rng.u8(..3) == 0 {
                 env.net.look_up(Quest::Kin(self.toured));
             }
+            self.review_birth(env, self.toured);
         }
         for _ in 0..if self.suspect_disk { SCRUB.1 } else { SCRUB.0 } {
             self.scrub(env);
@@ -658,7 +660,7 @@ impl Host {
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
                 _ if replica.group.needs_poll() => self.polling.want(),
-                None => env.disk.take_part(group::Era::of(replica.group.epoch())),
+                None => env.disk.take_part(Era::of(replica.group.epoch())),
                 Some(_) => {}
             }
             match fate {

@@ -39,6 +39,8 @@ pub(crate) struct Aside(Vec<Former>);
 struct Former {
     /// On whose word it was set aside.
     teller: PeerId,
+    /// Its owners gave its history up, so it is never taken up again.
+    is_given_up: bool,
     slots: Vec<(u64, Bytes)>,
 }
 
@@ -79,7 +81,10 @@ impl Host {
         let ours = replica.group.position();
         match comparison {
             Comparison::State(digest) => replica.on_digest(env, from.id, digest),
-            Comparison::History(theirs) if replica.group.contradicts(&theirs) => env.report_fork(cell, from),
+            Comparison::History(theirs) if replica.group.contradicts(&theirs) => {
+                self.on_other_history(env, from, cell, theirs)
+            }
+            Comparison::GivenUp(era) => self.on_given_up(env, from.id, cell, era),
             Comparison::History(theirs) if theirs.index > ours.index => {
                 env.net.send(&from, Message::Compare(cell, Comparison::History(ours)))
             }
@@ -163,8 +168,17 @@ impl Host {
     }
 
     pub(super) fn set_aside(&mut self, env: &mut Env, cell: CellId, teller: PeerId) {
+        self.shelve(env, cell, teller, false);
+    }
+
+    pub(super) fn give_up(&mut self, env: &mut Env, cell: CellId, teller: PeerId) {
+        self.shelve(env, cell, teller, true);
+        env.routes.forget(&mut env.net, cell);
+    }
+
+    fn shelve(&mut self, env: &mut Env, cell: CellId, teller: PeerId, is_given_up: bool) {
         let Some(old) = self.replicas.get(&cell) else { return };
-        let former = Former { teller, slots: old.group.slots() };
+        let former = Former { teller, is_given_up, slots: old.group.slots() };
         let mut aside = self.drop_aside(env, cell).unwrap_or_default();
         if aside.has_room_for(teller) {
             aside.0.drain(..(aside.0.len() + 1).saturating_sub(MAX_ASIDE));
@@ -192,6 +206,9 @@ impl Host {
 
     /// The cell's replica has just been erased. The last that was set aside is like any that is read from an unproven disk.
     pub(super) fn take_up_aside(&mut self, env: &mut Env, cell: CellId) {
+        if self.asides.get(&cell).and_then(|aside| aside.0.last()).is_some_and(|last| last.is_given_up) {
+            return;
+        }
         let Some(mut aside) = self.drop_aside(env, cell) else { return };
         let Some((stored, slots)) = aside.0.pop().and_then(|it| Some((it.read()?, it.slots))) else { return };
         if !aside.0.is_empty() {

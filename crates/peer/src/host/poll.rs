@@ -61,15 +61,11 @@ impl FormerCells {
         env.disk.put_casually(Record::FormerCells, encode(self));
     }
 
-    pub(super) fn applied(&self, cell: CellId) -> Option<Index> {
-        self.applied_since(cell, Era::default())
-    }
-
     fn era(&self, cell: CellId) -> Option<Era> {
         self.0.iter().find(|(former, ..)| *former == cell).map(|&(_, era, _)| era)
     }
 
-    fn applied_since(&self, cell: CellId, since: Era) -> Option<Index> {
+    pub(super) fn applied_since(&self, cell: CellId, since: Era) -> Option<Index> {
         self.0.iter().find(|&&(former, era, _)| former == cell && era >= since).map(|&(.., applied)| applied)
     }
 }

@@ -571,6 +571,8 @@ impl Replica {
                 Output::Forked(other) => {
                     self.group.shun(other.id);
                     env.report_fork(cell, other);
+                    // One of the two may have been given up.
+                    env.net.send(&other, Message::Compare(cell, Comparison::History(self.group.position())));
                 }
                 Output::Removed => removed = true,
                 Output::Noted(notable) => env.net.rare(cell, rare(notable)),

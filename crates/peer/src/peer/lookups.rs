@@ -12,6 +12,7 @@ impl Peer {
             match output {
                 overlay::Output::Send { to, message } => env.net.send(&to, Message::Overlay(message)),
                 overlay::Output::Found { lookup, from, value } => match env.net.quests.get(&lookup) {
+                    Some(&Quest::Route(cell)) if self.host.is_of_a_given_up_birth(env, cell, &value) => {}
                     Some(&Quest::Route(cell)) => env.routes.on_found(&mut env.net, cell, from, value),
                     Some(&Quest::Kin(cell)) => {
                         env.routes.on_found(&mut env.net, cell, from, value);

@@ -244,6 +244,10 @@ impl Sim {
         self.engine.with(peer, |host, context| host.play(context, |player, moves| player.act(now, action, moves)))
     }
 
+    pub fn forget_what_was_seen(&mut self, peer: PeerNo) {
+        self.engine.with(peer, |host, _| host.player.forget_what_was_seen());
+    }
+
     /// Sends an action, and waits for its first outcome.
     pub fn act(&mut self, peer: PeerNo, action: Action) -> Outcome {
         let id = self.send(peer, action);

@@ -1,14 +1,15 @@
 //! A lone voter has given up a history with `vouch --accept-loss`, and a friend still has it.
 
-use api::{Request, Role};
+use api::{Cause, Hosted, Request, Role, Status};
 use driftmoor_sim::Sim;
 use peer::Guard;
+use rules::Action;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
-use wire::Epoch;
+use wire::{CellId, Epoch};
 
-use crate::small_worlds::world_of;
-use crate::telling::{Telling, secs};
+use crate::small_worlds::{founded, until_every_group_has, world_of};
+use crate::telling::{Telling, is_saved, secs};
 
 const ANN: PeerNo = PeerNo(0);
 const BO: PeerNo = PeerNo(1);
@@ -145,5 +146,180 @@ fn a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_kn
     assert!(epochs(&mut sim).into_iter().all(|epoch| first < epoch));
     sim.crash(ANN, DiskFate::Kept);
     sim.restart(ANN);
-    assert_ann_goes_on(&mut sim);
+    // Bo has been recruited into the history that went on, so either may be elected.
+    sim.run_for(secs(20));
+    let status = sim.status(ANN);
+    assert_eq!(status.restored, None);
+    let goes_on = |it: &Hosted| it.role != Role::Unconfirmed && it.coordinator.is_some() && first < it.epoch;
+    assert!(!status.hosted.is_empty() && status.hosted.iter().all(goes_on));
+}
+
+/// Ann is the only voter in her backup. Since then both have sailed to a cell that nobody had entered, and Bo has left.
+fn born_in_the_lost_end(cells: u32) -> (Sim, CellId) {
+    let mut sim = founded(1, cells);
+    sim.join(ANN);
+    sim.gets_through(5, BO);
+    until_every_group_has(&mut sim, 2);
+    [BO, ANN].into_iter().for_each(|peer| sim.leave(peer));
+    sim.back_up(ANN);
+    sim.restart(ANN);
+    let far = (0..cells).map(CellId).rfind(|&cell| sim.voters(cell).is_empty()).unwrap();
+    lose_an_evening_in(&mut sim, far);
+    (sim, far)
+}
+
+fn lose_an_evening_in(sim: &mut Sim, far: CellId) {
+    sim.restart(BO);
+    for player in [ANN, BO] {
+        sim.gets_through(20, player);
+        sim.travel(player, far);
+    }
+    (0..60).for_each(|_| assert!(is_saved(sim.say(ANN, "given up"))));
+    sim.run_for(secs(3));
+    sim.leave(BO);
+}
+
+/// The players start afresh, as they do once they have been told `set_back`.
+fn give_up_the_evening(sim: &mut Sim) {
+    [ANN, BO].into_iter().for_each(|player| sim.forget_what_was_seen(player));
+    go_back_to_the_backup(sim);
+}
+
+#[track_caller]
+fn assert_goes_to_the_new(sim: &mut Sim, player: PeerNo, far: CellId) {
+    sim.gets_through(30, player);
+    // A lookup may first have to wait for a friend who is away.
+    sim.within(20, "it has sailed", |sim| {
+        sim.cell_of(player) == Some(far) || is_saved(sim.act(player, Action::Sail { cell: far }))
+    });
+    sim.within(5, "the other side is in view", |sim| sim.cell_of(player) == Some(far));
+    assert!(sim.look(player).view.chat.iter().all(|line| line.text != "given up"));
+}
+
+#[track_caller]
+fn assert_both_meet_in_one_history(sim: &mut Sim, far: CellId) {
+    sim.run_for(secs(20));
+    assert_eq!(sim.status(ANN).restored, None);
+    [ANN, BO].into_iter().for_each(|player| assert_goes_to_the_new(sim, player, far));
+    assert_eq!(sim.audit_of(BO, far).ledger.avatars.len(), 2);
+    sim.within(60, "Bo hosts the history that went on", |sim| {
+        let [anns, bos] = [ANN, BO].map(|peer| sim.status(peer));
+        let epochs = |status: &Status| Vec::from_iter(status.hosted.iter().map(|it| (it.cell, it.epoch)));
+        bos.waiting.is_empty() && epochs(&anns) == epochs(&bos)
+    });
+    sim.leave(ANN);
+    sim.gets_through(10, BO);
+}
+
+#[test]
+fn a_cell_that_was_born_in_the_lost_end_is_not_taken_back_from_a_friend() {
+    // In the larger world it is a grandchild of the root.
+    for cells in [100, 2000] {
+        let (mut sim, far) = born_in_the_lost_end(cells);
+        give_up_the_evening(&mut sim);
+        sim.restart(BO);
+        assert_both_meet_in_one_history(&mut sim, far);
+    }
+}
+
+#[test]
+fn a_cell_that_is_born_again_is_not_outdated_by_its_first_birth() {
+    for (cells, losses, restarts) in [(100, 1, true), (100, 1, false), (2000, 1, true), (100, 2, true)] {
+        let (mut sim, far) = born_in_the_lost_end(cells);
+        for _ in 1..losses {
+            give_up_the_evening(&mut sim);
+            lose_an_evening_in(&mut sim, far);
+        }
+        give_up_the_evening(&mut sim);
+        assert_goes_to_the_new(&mut sim, ANN, far);
+        if restarts {
+            sim.crash(ANN, DiskFate::Kept);
+        }
+        sim.restart(BO);
+        sim.run_for(secs(2));
+        if restarts {
+            sim.restart(ANN);
+        }
+        assert_both_meet_in_one_history(&mut sim, far);
+    }
+}
+
+#[test]
+fn a_friend_who_stayed_up_is_told_of_two_histories_and_plays_after_a_restart() {
+    let (mut sim, far) = born_in_the_lost_end(100);
+    sim.restart(BO);
+    sim.gets_through(20, BO);
+    sim.run_for(secs(30));
+    sim.pause(BO);
+    give_up_the_evening(&mut sim);
+    sim.resume(BO);
+    sim.run_for(secs(30));
+    let waiting = sim.status(BO).waiting;
+    assert!(waiting.iter().any(|it| it.stops_play && it.cause == Cause::TwoHistories), "{waiting:?}");
+    sim.leave(BO);
+    sim.forget_what_was_seen(BO);
+    sim.restart(BO);
+    assert_both_meet_in_one_history(&mut sim, far);
+}
+
+#[test]
+fn a_friend_who_runs_the_lost_end_alone_keeps_it_and_leads_nobody_into_a_cell_that_was_born_there() {
+    let (mut sim, far) = born_in_the_lost_end(100);
+    sim.restart(BO);
+    sim.run_for(secs(30));
+    [ANN, BO].into_iter().for_each(|peer| sim.leave(peer));
+    sim.restart(ANN);
+    give_up_the_evening(&mut sim);
+    sim.restart(BO);
+    sim.run_for(secs(30));
+    assert_goes_to_the_new(&mut sim, ANN, far);
+    let kept = sim.status(BO).hosted.into_iter().find(|it| it.cell == far).unwrap();
+    assert!(kept.epoch < epochs(&mut sim)[0]);
+}
+
+#[test]
+fn a_friend_who_may_yet_go_on_with_a_third_keeps_the_lost_end_and_is_told_why_it_waits() {
+    let mut sim = backed_up_by_a_lone_voter();
+    sim.restart(BO);
+    sim.gets_through(20, ANN);
+    let cy = sim.join(ANN);
+    sim.gets_through(20, cy);
+    until_every_group_has(&mut sim, 3);
+    [BO, cy].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    give_up_the_evening(&mut sim);
+    sim.restart(BO);
+    sim.run_for(secs(40));
+    let status = sim.status(BO);
+    assert!(status.hosted.iter().any(|it| it.voters.len() == 3));
+    assert!(status.waiting.iter().any(|it| it.cause == Cause::TwoHistories), "{:?}", status.waiting);
+    assert!(status.waiting.iter().all(|it| it.cause != Cause::Unknown), "{:?}", status.waiting);
+    sim.gets_through(20, BO);
+}
+
+#[test]
+fn two_voters_who_give_up_an_end_together_give_up_its_births() {
+    let mut sim = founded(1, 100);
+    sim.join(ANN);
+    sim.gets_through(5, BO);
+    until_every_group_has(&mut sim, 2);
+    sim.run_for(secs(10));
+    [ANN, BO].into_iter().for_each(|peer| sim.back_up(peer));
+    let (cy, far) = (sim.join(ANN), CellId(99));
+    sim.gets_through(20, cy);
+    sim.travel(ANN, far);
+    assert!(is_saved(sim.say(ANN, "given up")));
+    until_every_group_has(&mut sim, 3);
+    sim.leave(cy);
+    for peer in [ANN, BO] {
+        sim.crash_leaving(peer, DiskFate::Old, |_| Guard { copied: true, ..Guard::default() });
+    }
+    [ANN, BO, cy].into_iter().for_each(|player| sim.forget_what_was_seen(player));
+    sim.restart(BO);
+    accept_the_loss(&mut sim);
+    sim.ask(BO, |tag| Request::Vouch { tag, accept_loss: true });
+    sim.gets_through(30, ANN);
+    sim.restart(cy);
+    sim.run_for(secs(30));
+    [ANN, BO, cy].into_iter().for_each(|player| assert_goes_to_the_new(&mut sim, player, far));
+    assert_eq!(sim.status(ANN).restored, None);
 }

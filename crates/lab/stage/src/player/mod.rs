@@ -197,6 +197,11 @@ impl Player {
         }
     }
 
+    /// As after `set_back`: the next connection says nothing of what was seen.
+    pub fn forget_what_was_seen(&mut self) {
+        (self.sight, self.seen, self.crossing) = (None, Vec::new(), None);
+    }
+
     /// The cell as this player last saw it.
     pub fn sight(&self) -> Option<&Sight> {
         self.sight.as_ref()

@@ -1,0 +1,87 @@
+//! Replicas of a history that its voters' owners have given up, with `vouch --accept-loss`.
+//!
+//! The history that goes on is in a later [`Era`]. A replica of the other is set aside once it is plain that its group can
+//! never save anything again, and its peer is then recruited afresh. A group that has a majority of its own goes on apart.
+//!
+//! A cell that was born in the lost end has no replica on the old disk that could begin a later era. Its ancestors speak for
+//! it: they have gone on without that birth. Its seats are not taken back, and no route leads to it, so it is born anew.
+
+use group::{Era, Position};
+use wire::{CellId, Contact, Epoch, PeerId};
+
+use super::Host;
+use super::replica::Replica;
+use crate::cell::{Applied, State, tree};
+use crate::env::Env;
+use crate::message::{Comparison, Hint, Message};
+
+impl Replica {
+    /// Looks at the committed state without waking the cell.
+    fn read<T>(&self, env: &Env, look: impl Fn(&State) -> T) -> Option<T> {
+        let (group, out) = (Some(&self.group).filter(|it| !it.is_halted())?, &mut Applied::default());
+        let mut replay =
+            || State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), group.history(), out);
+        self.state().map(&look).or_else(|| replay().as_ref().map(&look))
+    }
+
+    /// [`State::first_era_of`], if that is after `era`.
+    fn disowns(&self, env: &Env, child: CellId, era: Era) -> Option<Era> {
+        let own = Some(Era::of(self.group.position().epoch)).filter(|&own| own > era)?;
+        let first = self.read(env, |state| state.first_era_of(child, own))?;
+        (first > era).then_some(first)
+    }
+}
+
+impl Host {
+    /// If a hosted ancestor shows that a log of `cell` in `era` comes of a birth that was given up, the era that went on.
+    pub(super) fn birth_given_up(&self, env: &Env, cell: CellId, era: Era) -> Option<Era> {
+        tree::births(cell).find_map(|(parent, child)| self.replicas.get(&parent)?.disowns(env, child, era))
+    }
+
+    /// Only where every peer hosts the ancestors. Elsewhere most would go on using the cell, and a second birth would fork it.
+    pub fn is_of_a_given_up_birth(&self, env: &Env, cell: CellId, hint: &Hint) -> bool {
+        // A parent that introduces a child's founders names no epoch.
+        hint.epoch > Epoch(0)
+            && self.birth_given_up(env, cell, Era::of(hint.epoch)).is_some()
+            && env.net.is_tiny_world()
+    }
+
+    /// Somebody's answer to the question where a cell is.
+    pub fn on_hint(&self, env: &mut Env, teller: Contact, cell: CellId, hint: Hint) {
+        if env.routes.hint(cell).is_some() && !self.is_of_a_given_up_birth(env, cell, &hint) {
+            env.routes.learn(&mut env.net, cell, teller, hint)
+        }
+    }
+
+    pub(super) fn review_birth(&mut self, env: &mut Env, cell: CellId) {
+        if let Some(replica) = self.replicas.get(&cell)
+            && let Some(later) = self.birth_given_up(env, cell, replica.group.era())
+            && env.net.is_tiny_world()
+            && replica.read(env, |state| state.has_been_entered_since(later)) == Some(false)
+        {
+            self.give_up(env, cell, env.net.me.id);
+        }
+    }
+
+    /// `theirs` is not in our history. Only the one with the later era says what follows, and only if its group works.
+    pub(super) fn on_other_history(&mut self, env: &mut Env, other: Contact, cell: CellId, theirs: Position) {
+        env.report_fork(cell, other);
+        let group = &self.replicas[&cell].group;
+        let (ours, their_era) = (group.position(), Era::of(theirs.epoch));
+        let answer = match Era::of(ours.epoch) {
+            era if era < their_era => Comparison::History(ours),
+            era if era > their_era && group.coordinator().is_some() => Comparison::GivenUp(era),
+            _ => return,
+        };
+        env.net.send(&other, Message::Compare(cell, answer));
+    }
+
+    /// Only a voter is heard without whom the group saves nothing. It could stop the cell for good in any case.
+    pub(super) fn on_given_up(&mut self, env: &mut Env, teller: PeerId, cell: CellId, later: Era) {
+        let group = &self.replicas[&cell].group;
+        let is_needed = group.roster().on_peer(teller).is_some_and(|it| group.roster().depends_on(it.id));
+        if is_needed && group.adrift_since().is_some() && group.era() < later {
+            self.give_up(env, cell, teller);
+        }
+    }
+}
