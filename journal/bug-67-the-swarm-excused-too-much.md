@@ -48,3 +48,23 @@ its cell resumed, which was not traced. At `8e5295b` the tests' own seeds had an
 **The kept seeds.** 2020270384 recovers. In 2020270320 three cells are still excused, and rightly. Thirteen of its 24 peers scatter, each to come back once for 32 s, while other voters reboot every ten seconds. In the two cells that we traced, a majority is
 together three times, for two seconds at most. The last time it sheds two or three absent voters, and is then taken for good. Only a thaw could save them. 20271200 has one excused cell and 2020270668 three, which were not traced.
 The guest of 2020270668 has an invite whose four open peers all leave for good, and whose maker is hidden, with no go-between. It is now given another. Small seed 1000001047 recovers, and 1000001188 is excused: two of its voters' disks are emptied at once.
+
+## The second batch
+
+On `4f5c02c`, 2,000 fresh small worlds, 2,000 large ones and 400 with thaws had an excused cell in 13.3%, 2.7% and 17.5%. Later trees met 3,000 small worlds more. The failures that were traced:
+
+| seeds | what it was |
+| --- | --- |
+| 1000400276, 1000400764 | A saved action was lost: [141](bug-141-damaged-last-write.md). |
+| 1000101948, 1000200283, 1000401533 | [140](bug-140-old-disk-as-three-become-two.md). The lab was not at fault, as is said above. |
+| 1000401027, 1000400879, 401187, 401082, 401901 | [151](bug-151-pair-takes-an-uncommitted-change.md), [152](bug-152-lost-though-a-change-can-be-undone.md), [153](bug-153-invite-names-leavers.md), [154](bug-154-leaver-told-too-soon.md) and [185](bug-185-caller-draws-a-seat.md). |
+| 2000400180, 1000800134 | [155](bug-155-stale-hosts-outvote-a-lone-voter.md) and [186](bug-186-marked-voter-of-a-new-pair.md), which are open. |
+| 1000200352 | A player whose subscriber had no current view yet was not counted as held. On `7e032d7` the seed fails, and passes with the change of `70226c4` alone. |
+| 1000400319, 1000401247 | A clock ran at a tenth of its speed, so its peer's ten seconds had not passed. |
+| 1000102670, 2000400027, 1000400955, 401142, 401329, 401766 | A newcomer had heard from nobody, since the open peers in its invite had left for good. |
+| 400032 | The player's avatar had yet to be delivered by an excused cell, as was suspected of 2000000057. |
+| 2000400313 | A transfer hung at a cell that waits for its lost custodian ([21](bug-21-waiting-for-a-custodian.md)). |
+| 401912 | Two branches of seven and six peers shared a world, and a group kept seven voters where eight would have left the same minority. It is not mended. |
+
+**The kept seeds' excuses are right.** In 20271200 five of a cell's nine voters leave for good within 84 ms, four of them without a goodbye. In 2020270668 and 2020270320 the scattered voters come back by turns, each
+after a reboot, and go for good. Where a majority of 2020270668 meets that could confirm one of them, it is for under two seconds.

@@ -183,3 +183,39 @@ fn a_group_that_can_undo_a_ruinous_demotion_asks_for_the_demoted_and_is_not_give
     crew.restart("E");
     crew.save("ABE", "with the demoted");
 }
+
+/// B crashes just as three become two. A and C undo that and go on, and then C is lost. B comes back with its mark.
+fn a_new_pair_is_undone_behind_the_back_of_one(is_told_of_a_later_entry: bool) -> bool {
+    let mut crew = Crew::of("ABC");
+    crew.hold(|letter| letter.from == 'B');
+    crew.log('A', Change::Demote(seat('C')));
+    crew.until("it is committed", |crew| crew.voters('A') == "AB");
+    crew.propose('A', "with the news");
+    crew.until("B knows of it", |crew| crew.voters('B') == "AB");
+    crew.run_for(Duration::from_millis(100));
+    crew.crash("B");
+    crew.release();
+    crew.save("AC", "without B");
+    crew.crash("C");
+    crew.split("B");
+    crew.restart("B");
+    let now = crew.now;
+    crew.with_group('B', |group| {
+        group.await_poll();
+        is_told_of_a_later_entry.then(|| group.on_later_entry(now))
+    });
+    crew.heal();
+    crew.run_for(A_WHILE);
+    crew.comes_to(|crew| "AB".chars().any(|name| crew.group(name).can_change()))
+}
+
+#[test]
+fn a_bare_majority_resumes_with_one_that_has_missed_an_undoing() {
+    assert!(a_new_pair_is_undone_behind_the_back_of_one(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue 186")]
+fn so_it_does_if_its_poll_shows_what_it_has_missed() {
+    assert!(a_new_pair_is_undone_behind_the_back_of_one(true), "known issue 186: it waits as if it had rebooted");
+}

@@ -381,6 +381,7 @@ impl Host {
     pub fn on_seat(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SeatTalk) {
         let willing =
             env.net.condition() == Condition::Well && self.has_place_for(env, cell) && env.net.world.contains(cell);
+        let is_in = from.id == env.net.me.id || env.net.lineage(env.net.me.id).is_some();
         match talk {
             SeatTalk::Canvass { ahead, .. } | SeatTalk::Invite { ahead, .. }
                 if willing && !self.seats.has_room_for(env, cell, ahead) =>
@@ -423,7 +424,7 @@ impl Host {
                 }
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
             }
-            SeatTalk::Prepare { parent } if willing && tree::parent(cell) == Some(parent) => {
+            SeatTalk::Prepare { parent } if willing && is_in && tree::parent(cell) == Some(parent) => {
                 self.seats.prepare(env, cell, parent, from)
             }
             SeatTalk::Wake { parent, era, voters }

@@ -119,6 +119,21 @@ fn a_caller_is_not_counted_among_a_few_friends_and_seats_none_of_them() {
 }
 
 #[test]
+fn a_caller_draws_no_seat_for_a_birth_though_it_is_asked() {
+    let mut sim = world_of(3);
+    let caller = turned_away(&mut sim);
+    let born = |cell: CellId| !sim.voters(cell).is_empty();
+    let family = (0..9).map(CellId).filter_map(|cell| Some((peer::genesis::parent(cell)?, cell)));
+    let (parent, child) = family.into_iter().find(|(parent, _)| born(*parent)).expect("the root is born");
+    let victim = sim.contact(caller);
+    for _ in 0..5 {
+        sim.tamper(FOUNDER, |peer| peer.lie(victim, parent, Lie::Prepare(child)));
+        sim.run_for(secs(1));
+    }
+    assert_eq!(sim.shelf(caller, child), []);
+}
+
+#[test]
 fn a_former_member_cannot_fill_a_fellows_disk_with_the_chunks_of_an_image() {
     let (mut sim, rogue) = (world_of(4), PeerNo(3));
     expel(&mut sim, rogue);
