@@ -170,7 +170,8 @@ def groups_keep_five(h):
                 if cell["role"] == "coordinator" and cell["cell"] in begin["cells"]:
                     voters, earlier = set(cell["voters"]), last.get(cell["cell"])
                     h.examined["groups_keep_five"] += len(voters) <= FEWEST_VOTERS
-                    sheds_only_the_dead = running < GROUP_SIZE and earlier and earlier - voters <= set(ended) and earlier != voters
+                    had_enough = earlier and len(earlier) >= min(FEWEST_VOTERS, running + 1)
+                    sheds_only_the_dead = running < GROUP_SIZE and had_enough and earlier - voters <= set(ended)
                     if len(voters) < min(FEWEST_VOTERS, running) and not sheds_only_the_dead:
                         yield f"cell {cell['cell']} is down to {len(voters)} voters", begin, reply
                     last[cell["cell"]] = voters

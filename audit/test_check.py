@@ -299,7 +299,8 @@ class Checks(unittest.TestCase):
             self.assertEqual(len(story.found("short_actions_pass_full_hosts")), complaints)
 
     def test_only_in_a_small_world_and_only_for_a_moment_may_a_group_of_five_shed_a_dead_voter(self):
-        for running, groups, complaints in ((9, ["ACDE"], 0), (9, ["ABCD"], 1), (10, ["ACDE"], 1), (9, ["ACDE", "ACDE"], 1)):
+        cases = (9, ["ACDE"], 0), (9, ["ABCD"], 1), (10, ["ACDE"], 1), (9, ["ACDE", "ACDE"], 1), (9, ["ACDE", "ACD", "AC"], 2), (9, ["ACD", "ACDE"], 2)
+        for running, groups, complaints in cases:
             story = Story()
             story.note("healed", peers=list(range(running)))
             story.note("dwindle", cells=[0])
