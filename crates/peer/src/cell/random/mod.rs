@@ -287,10 +287,11 @@ impl Play {
 
 #[test]
 fn nothing_is_lost_or_duplicated_whatever_players_do() {
-    for seed in 0..SEEDS {
-        println!("seed {seed}");
+    let run = |seed| {
         let mut play = Play::new(seed);
         (0..STEPS).for_each(|step| play.step(1 + step / 400));
         assert!(play.applied.len() > STEPS / 10 && !play.made.is_empty(), "too little has happened");
-    }
+    };
+    let failed: Vec<_> = (0..SEEDS).filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err()).collect();
+    assert_eq!(failed, [0; 0], "these seeds failed");
 }
