@@ -180,3 +180,15 @@ fn a_peer_that_was_paused_soon_gives_up_the_seats_that_it_has_lost() {
         assert!(claimed.is_empty(), "{} false seats after {pause} s", claimed.len());
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 187")]
+fn two_chains_of_guests_have_nine_voters_once_their_founder_has_gone() {
+    let mut sim =
+        Sim::story("peers.online = 40\npeers.invites = 'chained'\nworld.cells_per_peer = 0.03\nworld.cell_kb = 10");
+    sim.leave(stage::FOUNDER);
+    sim.run_for(secs(60));
+    let voters = sim.voters(CellId(0)).len();
+    assert!(voters >= 5);
+    assert!(voters == 9, "known issue 187: {voters} voters");
+}
