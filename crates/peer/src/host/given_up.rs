@@ -53,6 +53,16 @@ impl Host {
         }
     }
 
+    /// A recruiter names no era. But if a history that has given up an end lacks the birth, the cell is of that end, or
+    /// our replica of the ancestor is about to catch up.
+    pub(super) fn may_be_of_a_given_up_birth(&self, env: &Env, cell: CellId) -> bool {
+        let lacks = |(parent, child)| {
+            let parent = self.replicas.get(&parent).filter(|it| it.group.era() > Era::default());
+            parent.and_then(|it| it.read(env, |state| !state.children.contains_key(&child))) == Some(true)
+        };
+        tree::births(cell).any(lacks) && env.net.is_tiny_world()
+    }
+
     pub(super) fn review_birth(&mut self, env: &mut Env, cell: CellId) {
         if let Some(replica) = self.replicas.get(&cell)
             && let Some(later) = self.birth_given_up(env, cell, replica.group.era())

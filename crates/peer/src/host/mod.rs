@@ -383,6 +383,11 @@ impl Host {
             env.net.condition() == Condition::Well && self.has_place_for(env, cell) && env.net.world.contains(cell);
         let is_in = from.id == env.net.me.id || env.net.lineage(env.net.me.id).is_some();
         match talk {
+            SeatTalk::Canvass { .. } | SeatTalk::Invite { .. }
+                if willing && self.may_be_of_a_given_up_birth(env, cell) =>
+            {
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling))
+            }
             SeatTalk::Canvass { ahead, .. } | SeatTalk::Invite { ahead, .. }
                 if willing && !self.seats.has_room_for(env, cell, ahead) =>
             {

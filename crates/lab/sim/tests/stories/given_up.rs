@@ -154,8 +154,8 @@ fn a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_kn
     assert!(!status.hosted.is_empty() && status.hosted.iter().all(goes_on));
 }
 
-/// Ann is the only voter in her backup. Since then both have sailed to a cell that nobody had entered, and Bo has left.
-fn born_in_the_lost_end(cells: u32) -> (Sim, CellId) {
+/// Ann is the only voter in her backup. Since then `sailors` have gone to a cell that nobody had entered, and Bo has left.
+fn born_in_the_lost_end(cells: u32, sailors: &[PeerNo]) -> (Sim, CellId) {
     let mut sim = founded(1, cells);
     sim.join(ANN);
     sim.gets_through(5, BO);
@@ -164,13 +164,14 @@ fn born_in_the_lost_end(cells: u32) -> (Sim, CellId) {
     sim.back_up(ANN);
     sim.restart(ANN);
     let far = (0..cells).map(CellId).rfind(|&cell| sim.voters(cell).is_empty()).unwrap();
-    lose_an_evening_in(&mut sim, far);
+    lose_an_evening_in(&mut sim, far, sailors);
     (sim, far)
 }
 
-fn lose_an_evening_in(sim: &mut Sim, far: CellId) {
+fn lose_an_evening_in(sim: &mut Sim, far: CellId, sailors: &[PeerNo]) {
     sim.restart(BO);
-    for player in [ANN, BO] {
+    sim.gets_through(20, BO);
+    for &player in sailors {
         sim.gets_through(20, player);
         sim.travel(player, far);
     }
@@ -214,8 +215,8 @@ fn assert_both_meet_in_one_history(sim: &mut Sim, far: CellId) {
 #[test]
 fn a_cell_that_was_born_in_the_lost_end_is_not_taken_back_from_a_friend() {
     // In the larger world it is a grandchild of the root.
-    for cells in [100, 2000] {
-        let (mut sim, far) = born_in_the_lost_end(cells);
+    for (cells, sailors) in [(100, &[ANN][..]), (2000, &[ANN]), (100, &[ANN, BO]), (2000, &[ANN, BO])] {
+        let (mut sim, far) = born_in_the_lost_end(cells, sailors);
         give_up_the_evening(&mut sim);
         sim.restart(BO);
         assert_both_meet_in_one_history(&mut sim, far);
@@ -225,10 +226,10 @@ fn a_cell_that_was_born_in_the_lost_end_is_not_taken_back_from_a_friend() {
 #[test]
 fn a_cell_that_is_born_again_is_not_outdated_by_its_first_birth() {
     for (cells, losses, restarts) in [(100, 1, true), (100, 1, false), (2000, 1, true), (100, 2, true)] {
-        let (mut sim, far) = born_in_the_lost_end(cells);
+        let (mut sim, far) = born_in_the_lost_end(cells, &[ANN, BO]);
         for _ in 1..losses {
             give_up_the_evening(&mut sim);
-            lose_an_evening_in(&mut sim, far);
+            lose_an_evening_in(&mut sim, far, &[ANN, BO]);
         }
         give_up_the_evening(&mut sim);
         assert_goes_to_the_new(&mut sim, ANN, far);
@@ -246,7 +247,7 @@ fn a_cell_that_is_born_again_is_not_outdated_by_its_first_birth() {
 
 #[test]
 fn a_friend_who_stayed_up_is_told_of_two_histories_and_plays_after_a_restart() {
-    let (mut sim, far) = born_in_the_lost_end(100);
+    let (mut sim, far) = born_in_the_lost_end(100, &[ANN, BO]);
     sim.restart(BO);
     sim.gets_through(20, BO);
     sim.run_for(secs(30));
@@ -264,13 +265,20 @@ fn a_friend_who_stayed_up_is_told_of_two_histories_and_plays_after_a_restart() {
 
 #[test]
 fn a_friend_who_runs_the_lost_end_alone_keeps_it_and_leads_nobody_into_a_cell_that_was_born_there() {
-    let (mut sim, far) = born_in_the_lost_end(100);
+    let (mut sim, far) = born_in_the_lost_end(100, &[ANN]);
     sim.restart(BO);
     sim.run_for(secs(30));
-    [ANN, BO].into_iter().for_each(|peer| sim.leave(peer));
+    for peer in [ANN, BO] {
+        sim.leave(peer);
+        sim.run_for(secs(5));
+    }
     sim.restart(ANN);
     give_up_the_evening(&mut sim);
+    // He has passed his poll by the time that they meet.
+    sim.pause(ANN);
     sim.restart(BO);
+    sim.gets_through(20, BO);
+    sim.resume(ANN);
     sim.run_for(secs(30));
     assert_goes_to_the_new(&mut sim, ANN, far);
     let kept = sim.status(BO).hosted.into_iter().find(|it| it.cell == far).unwrap();
