@@ -20,7 +20,7 @@ No proof was to be had instead: a genuine group can consist of one voter of whom
 **Tests.** In `outsiders::`, `an_expelled_peer_cannot_have_replicas_given_up_by_passing_for_their_group`, the two after it, and
 `a_replica_that_gives_way_on_one_peers_word_is_set_aside_and_not_erased`.
 
-**Cost.** A new record, and the disk for up to four old replicas of a cell, until its group is whole in a world of more than nine. A peer's old replica does not
+**Cost.** A new record, and the disk for up to four old replicas of a cell, for as long as the peer has a seat there. A peer's old replica does not
 follow a group that has only expelled members whom it never knew, so such a group cannot hand the cell to that peer.
 
 **Limit.** An admitted liar that serves a whole cell of its own making still takes the place of the true one on a lone friend's machine

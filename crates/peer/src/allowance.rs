@@ -85,6 +85,17 @@ fn chunks_named(message: &Message) -> usize {
 /// claims of one sender, or the pace of chunks.
 fn cost_of(message: &Message) -> Option<Duration> {
     let millis = match message {
+        // They answer a custodian, which asks many peers about many wards.
+        Message::Petition(
+            _,
+            Petition::Thaw(_, ThawTalk::Copying | ThawTalk::Held { .. } | ThawTalk::Running | ThawTalk::Woken),
+        ) => return None,
+        // A voter may have hundreds of frozen cells with one custodian, and half a minute for all.
+        Message::Petition(_, Petition::Thaw(_, ThawTalk::Ask)) => 5,
+        Message::Petition(
+            _,
+            Petition::Thaw(_, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
+        ) => 2,
         // A datagram, or a small command in the log.
         Message::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
         | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou)

@@ -3,14 +3,14 @@
 use protocol::Outcome;
 use wire::{ActionId, Bytes, CellId, Contact, Epoch, Index, MemberId, PlayerId, Tick, Version};
 
-use crate::Peer;
 pub use crate::cell::RequestKey;
-use crate::cell::{Contents, Delivery, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
+use crate::cell::{Contents, Delivery, Founding, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
 use crate::env::Batch;
 use crate::message::{
     AdmissionTalk, Answer, ChunkTalk, Comparison, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Known, Message,
     Petition, PollTalk, RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
 };
+use crate::{Key, Peer};
 
 /// Each is said in the name of some cell.
 #[derive(Clone, Debug)]
@@ -59,6 +59,8 @@ pub enum Lie {
     Frozen(CellId),
     /// Keep a seat in the successor of this ward of mine.
     Succeed(CellId),
+    /// This ward of mine has a successor, of the seat that is kept on this shelf alone, and from the log that is there.
+    Thawed(CellId, Vec<(Key, Bytes)>),
     /// To the poll with this nonce: I host far more of it than you do.
     Ahead(u64),
     /// I host it, and these are its voters, of whom the first coordinates. The number is of the epoch and the roster.
@@ -233,6 +235,27 @@ impl Peer {
                 let contents = Contents::default();
                 let talk = Box::new(DepositTalk::Hold { contents, sources: Vec::new(), seat: true, is_claimed: false });
                 Message::Deposit { ward, custodian: cell, talk }
+            }
+            Lie::Thawed(ward, shelf) => {
+                let log = group::records::Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)));
+                let Some(log) = log.map(|stored| stored.image) else { return };
+                let seat = shelf.iter().find(|(key, _)| key.slot == group::records::SPARE.start);
+                let Some(Ok((seat, _))) = seat.map(|(_, it)| wire::decode::<(MemberId, bool)>(it)) else { return };
+                let image = wire::Blob::Bytes(wire::encode(&log));
+                let contents = Contents { image: vec![image.name()], ..Contents::default() };
+                self.env.chunks.pin(&contents.image);
+                self.env.chunks.store(&mut self.env.net, image.name(), image);
+                let founding = Founding {
+                    roster: log.rank().successor(),
+                    contents,
+                    after: Epoch(1),
+                    founders: vec![(seat, victim)],
+                };
+                Message::Deposit {
+                    ward,
+                    custodian: cell,
+                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me] }),
+                }
             }
             Lie::Ahead(nonce) => Message::Poll(nonce, PollTalk::Answer(vec![(cell, Known::Hosted(Index(1 << 40)))])),
             Lie::Hosts(voters, number) => {

@@ -290,7 +290,7 @@ impl Petition {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ThawTalk {
-    /// From anybody: how does it stand?
+    /// From anybody: how does it stand? The ward itself answers a member, by committing an entry.
     Ask,
 
     // From the ward's members.
@@ -311,7 +311,7 @@ pub(crate) enum ThawTalk {
         image: Vec<ChunkRef>,
         seat: Option<MemberId>,
     },
-    /// I host the ward, and it has a coordinator.
+    /// I host the ward, and it has committed an entry since you asked.
     Running,
     Woken,
 

@@ -16,6 +16,7 @@ mod claimants;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use group::Standing;
 use wire::{CellId, Contact, Index, MemberId, PeerId, Time};
 
 use self::claimants::Claimants;
@@ -37,8 +38,11 @@ const ASK_AGAIN: Duration = Duration::from_secs(2);
 const ROLL_CALL: Duration = Duration::from_secs(2);
 /// How often the custodians that are earlier in line are asked whether they have a thaw of the same ward.
 const COMPARE_EVERY: Duration = Duration::from_secs(15);
-/// Each begins with a lookup and a few handshakes.
-const VISITS_AT_ONCE: usize = 12;
+/// Each begins with a lookup and a few handshakes, and most of its time is spent waiting for those.
+const VISITS_AT_ONCE: usize = 60;
+/// Large copies would only share their voters' uplinks. So a visit counts once more for so many bytes, up to a limit.
+const BYTES_A_VISIT: usize = 32 << 10;
+const HEAVIEST_VISIT: usize = 5;
 /// A voter that is online asks more often than this.
 const CALLER_LASTS: Duration = Duration::from_secs(30);
 /// As many as it takes to believe anything of a cell.
@@ -74,6 +78,8 @@ struct Ward {
     holders: Vec<Contact>,
     /// A promise that waits for its log to be deposited.
     offer: Option<(PeerId, Promise)>,
+    /// All who have promised meanwhile, without their lists of chunks. They may be gone before a log as good as theirs is deposited.
+    early: Vec<(PeerId, Box<Promise>)>,
     /// The best log with the gaps filled that this voter has chunks for. Its promise counts only once that is deposited.
     fill: Option<(PeerId, Contents)>,
     /// The last visit found nobody who has the best log, so an equal one will do, or a lesser that has enough promises.
@@ -108,6 +114,8 @@ struct Waking {
 struct Visit {
     purpose: Purpose,
     contents: Contents,
+    /// As how many of the visits at once it counts.
+    weight: usize,
     /// The best placed first. Empty until the lookup has ended.
     near: Vec<Contact>,
     /// How many of them have been asked, and those who have said that they will do it.
@@ -151,7 +159,11 @@ impl Purpose {
 
 impl Custodian {
     pub fn left_in(desk: &Desk) -> Self {
-        let wards = desk.state.custody.wards().map(|ward| (ward, Ward::default()));
+        let (custody, now) = (&desk.state.custody, desk.env.net.now);
+        // Those who have promised and are not held yet need the time to say so again.
+        let is_empty = |ward| custody.thaws.get(&ward).is_some_and(|it| it.best.is_none() && it.claim.is_none());
+        let due = |ward| if is_empty(ward) { now + CALLER_LASTS } else { Time(0) };
+        let wards = custody.wards().map(|ward| (ward, Ward { due: due(ward), ..Ward::default() }));
         Self { wards: wards.collect(), ..Self::default() }
     }
 
@@ -236,6 +248,10 @@ impl Custodian {
     /// Its voter repeats it until it is held, and for as long as the best log is lost.
     fn on_promise(&mut self, desk: &Desk, cell: CellId, thaw: &Thaw, voter: PeerId, mut promise: Box<Promise>) {
         let Some(ward) = self.wards.get_mut(&cell) else { return };
+        if !thaw.holds((promise.member, voter)) {
+            // What they saw may have ended before this promise was given.
+            ward.witnesses.clear();
+        }
         let (rank, best) = (Some(promise.manifest.rank), thaw.best.as_ref().map(|best| best.rank));
         let would_serve = rank == best || thaw.is_enough_for(&promise.manifest, desk.env.planted);
         let deposited = thaw.best.as_ref().filter(|_| !ward.is_lost).map(|best| &best.contents);
@@ -246,7 +262,9 @@ impl Custodian {
             // The voter may not stay until a vain search has ended.
             ward.visit.take_if(|it| ward.is_lost && it.held.is_empty() && !matches!(it.purpose, Purpose::Offer(..)));
             ward.visit.take_if(|it| it.purpose.is_for_a_claim());
-            if ward.visit.is_none() && ward.offer.as_ref().is_none_or(|(_, it)| rank > Some(it.manifest.rank)) {
+            ward.keep_early(voter, &promise);
+            // Of equal logs, the last to be offered is the likeliest to be still there.
+            if ward.visit.is_none() && ward.offer.as_ref().is_none_or(|(_, it)| rank >= Some(it.manifest.rank)) {
                 ward.offer = Some((voter, *promise));
             }
             return;
@@ -315,14 +333,8 @@ impl Custodian {
         if let Some(visit) =
             self.wards.get_mut(&cell).and_then(|ward| ward.visit.as_mut()).filter(|it| it.near.is_empty())
         {
-            let has_room = |peer| net.world.admission.has_room(peer, closest.iter().copied());
-            // A ward is better off without its custodian's coordinator, unless it needs that to outvote one branch.
-            let is_needed = net.is_outsider_to(closest) && has_room(net.me);
-            let closest = Vec::from_iter(closest.iter().copied().chain(is_needed.then_some(net.me)));
-            let mut candidates = net.candidates(cell, &closest);
-            candidates.retain(|it| closest.contains(&it.peer) || has_room(it.peer));
-            visit.near = Spread::default().choose(candidates, overlay::CLOSEST);
-            (visit.next, self.wake) = (net.now, net.now);
+            visit.begin(net, cell, closest);
+            self.wake = net.now;
         }
     }
 
@@ -332,7 +344,7 @@ impl Custodian {
         if now < self.wake {
             return self.wake;
         }
-        let mut visits = self.wards.values().filter(|ward| ward.visit.is_some()).count();
+        let mut visits = self.wards.values().flat_map(|ward| &ward.visit).map(|visit| visit.weight).sum::<usize>();
         let (commands, mut wake) = (&mut self.commands, Time::NEVER);
         self.wards.retain(|&cell, ward| {
             let mut submit = |command: Option<_>| commands.extend(command.map(|it| Command::Thaw(cell, it)));
@@ -344,7 +356,7 @@ impl Custodian {
             wake = wake.min(ward.compare(desk, cell)).min(ward.end_muster(desk, cell));
             let Some(thaw) = custody.thaws.get(&cell) else {
                 (ward.visit, ward.offer, ward.fill, ward.claimants.offer, ward.is_lost) = Default::default();
-                (ward.check_at, ward.hosts, ward.witnesses) = Default::default();
+                (ward.check_at, ward.hosts, ward.witnesses, ward.early) = Default::default();
                 if founding.is_some() || custody.parcels.contains_key(&cell) {
                     ward.due = now + VISIT_EVERY;
                 }
@@ -352,6 +364,7 @@ impl Custodian {
                 wake = wake.min(ward.due.max(now + ASK_AGAIN));
                 return now < ward.due;
             };
+            ward.take_early(thaw).into_iter().for_each(|promise| submit(Some(promise)));
             submit(ward.check(desk, cell, thaw));
             // Somebody is waiting for the others, and will not stay for long.
             let is_routine = !ward.has_offer() && thaw.winner(desk.env.planted).is_none();
@@ -359,7 +372,7 @@ impl Custodian {
             let was_idle = ward.visit.is_none();
             submit(ward.tend_thaw(desk, cell, thaw, may_visit));
             submit(ward.tend_claim(desk, cell, thaw, may_visit));
-            visits += usize::from(was_idle && ward.visit.is_some());
+            visits += ward.visit.as_ref().filter(|_| was_idle).map_or(0, |visit| visit.weight);
             let due = if thaw.claim.is_some() { ward.due.min(ward.claimants.due) } else { ward.due };
             let is_waiting = ward.has_offer() || ward.claimants.offer.is_some();
             let due = if is_waiting || due <= now { now + ASK_AGAIN } else { due };
@@ -384,6 +397,23 @@ impl Ward {
 
     fn has_offer(&self) -> bool {
         self.offer.is_some() || self.fill.is_some()
+    }
+
+    fn keep_early(&mut self, voter: PeerId, promise: &Promise) {
+        let mut promise = Box::new(promise.clone());
+        (promise.manifest.contents.chunks, promise.manifest.contents.gaps) = Default::default();
+        self.early.retain(|(known, _)| *known != voter);
+        self.early.truncate(group::Roster::MAX);
+        self.early.insert(0, (voter, promise));
+    }
+
+    /// Those that count now, as if they had just come. But their voters might have filled a gap, so none does while there is one.
+    fn take_early(&mut self, thaw: &Thaw) -> Vec<ThawCommand> {
+        let best = thaw.best.as_ref().filter(|best| best.contents.gaps.is_empty()).map(|best| best.rank);
+        let due = self.early.extract_if(.., |(_, promise)| Some(promise.manifest.rank) <= best);
+        due.filter(|(voter, promise)| !thaw.holds((promise.member, *voter)))
+            .map(|(voter, promise)| ThawCommand::Promise { voter, promise, is_deposited: false })
+            .collect()
     }
 
     /// A visit would wait in vain for a chunk that its voter has since found damaged.
@@ -481,6 +511,8 @@ impl Ward {
             }
             (_, Some(best)) => (best.contents.clone(), if has_won { Purpose::Found } else { Purpose::Keep }),
             (_, None) if thaw.claim.is_some() => return None,
+            // One of them will offer its log again.
+            (_, None) if !self.early.is_empty() && !self.callers(now).is_empty() => return None,
             // Whoever asked for this thaw never promised.
             (_, None) => return Some(ThawCommand::CallOff(thaw.round())),
         };
@@ -488,8 +520,16 @@ impl Ward {
         if matches!(purpose, Purpose::Keep) {
             self.check_soon(desk, cell);
         }
-        desk.env.net.look_up(Quest::Founders { parent: desk.state.id(), child: cell });
-        self.visit = Some(Visit::new(purpose, contents, now + LONGEST_VISIT));
+        let (net, visit) = (&mut desk.env.net, self.visit.insert(Visit::new(purpose, contents, now + LONGEST_VISIT)));
+        // Where all peers are neighbours, hundreds of lookups would ask the same few, and outlast the voters.
+        let is_known = matches!(visit.purpose, Purpose::Offer(..)) && net.overlay.radius().is_none();
+        let mut known = if is_known { net.overlay.closest(net.key(cell), overlay::CLOSEST) } else { Vec::new() };
+        known.retain(|peer| net.standing(peer.id) == Standing::Up);
+        if known.len() > HOLDERS {
+            visit.begin(net, cell, &known);
+        } else {
+            net.look_up(Quest::Founders { parent: desk.state.id(), child: cell });
+        }
         None
     }
 
@@ -499,8 +539,14 @@ impl Ward {
         let (wanted, is_enough) = (visit.wanted(), visit.held.len() >= HOLDERS);
         if visit.held.len() < wanted && now < visit.until && !(is_enough && visit.rounds > 1 && now >= visit.next) {
             if now >= visit.next {
+                let has_all = |caller: &&Contact| {
+                    let mut offers = self.early.iter().filter(|_| thaw.best.is_none() && visit.weight == 1);
+                    offers.any(|(voter, it)| *voter == caller.id && it.manifest.contents.image == visit.contents.image)
+                };
+                let mut sure = Vec::from_iter(callers.iter().filter(has_all).copied());
+                sure.retain(|it| desk.env.net.standing(it.id) == Standing::Up && visit.purpose.voter().is_some());
                 let sources = callers.into_iter().chain(self.holders.iter().copied()).collect();
-                visit.ask(&mut desk.env.net, desk.state.id(), cell, sources);
+                visit.ask(&mut desk.env.net, desk.state.id(), cell, sources, &sure);
             }
             return None;
         }
@@ -534,7 +580,7 @@ impl Ward {
             Purpose::Found | Purpose::RollCall if is_enough => {
                 let roll_call = Visit::new(Purpose::RollCall, contents, now + ROLL_CALL);
                 let visit = self.visit.insert(Visit { near: self.holders.clone(), ..roll_call });
-                visit.ask(&mut desk.env.net, desk.state.id(), cell, self.holders.clone());
+                visit.ask(&mut desk.env.net, desk.state.id(), cell, self.holders.clone(), &[]);
                 None
             }
             Purpose::RollCall => None,
@@ -586,7 +632,20 @@ impl Ward {
 impl Visit {
     fn new(purpose: Purpose, contents: Contents, until: Time) -> Self {
         let (near, asked, willing, held, rounds) = Default::default();
-        Self { purpose, contents, near, asked, willing, held, rounds, next: until, until }
+        let bytes: usize = contents.all().iter().map(|chunk| chunk.len as usize).sum();
+        let weight = HEAVIEST_VISIT.min(1 + bytes / BYTES_A_VISIT);
+        Self { purpose, contents, weight, near, asked, willing, held, rounds, next: until, until }
+    }
+
+    fn begin(&mut self, net: &Net, cell: CellId, closest: &[Contact]) {
+        let has_room = |peer| net.world.admission.has_room(peer, closest.iter().copied());
+        // A ward is better off without its custodian's coordinator, unless it needs that to outvote one branch.
+        let is_needed = net.is_outsider_to(closest) && has_room(net.me);
+        let closest = Vec::from_iter(closest.iter().copied().chain(is_needed.then_some(net.me)));
+        let mut candidates = net.candidates(cell, &closest);
+        candidates.retain(|it| closest.contains(&it.peer) || has_room(it.peer));
+        self.near = Spread::default().choose(candidates, overlay::CLOSEST);
+        self.next = net.now;
     }
 
     fn wanted(&self) -> usize {
@@ -600,13 +659,18 @@ impl Visit {
     }
 
     /// Every other round it asks more peers, in the place of any that are gone or full. Only the first round trusts that
-    /// the known sources will do.
-    fn ask(&mut self, net: &mut Net, custodian: CellId, ward: CellId, mut sources: Vec<Contact>) {
+    /// the known sources will do. Those who are `sure` to have all will do in any round.
+    fn ask(&mut self, net: &mut Net, custodian: CellId, ward: CellId, mut sources: Vec<Contact>, sure: &[Contact]) {
         if self.rounds.is_multiple_of(2) {
             self.asked = self.near.len().min(self.asked + self.wanted().saturating_sub(self.willing.len()));
         }
         let asked = &self.near[..self.asked];
-        sources.extend(if self.rounds > 0 || sources.is_empty() { &self.near[..] } else { &[] });
+        if sure.is_empty() {
+            sources.extend(if self.rounds > 0 || sources.is_empty() { &self.near[..] } else { &[] });
+        } else {
+            // A source that lacks a chunk is left alone for a while, which would hold up all the other wards.
+            sources = self.held.iter().map(|it| it.0).chain(sure.iter().copied()).collect();
+        }
         sources.sort_by_key(|source| source.id);
         sources.dedup_by_key(|source| source.id);
         let (seat, is_claimed) = (self.purpose.wants_seats(), self.purpose.is_for_a_claim());

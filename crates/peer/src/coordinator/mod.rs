@@ -39,7 +39,7 @@ use crate::cell::{
     tree as family,
 };
 use crate::env::{Batch, Env};
-use crate::message::{Answer, Entrance, Hint, Petition, Welcome, Word};
+use crate::message::{Answer, Entrance, Hint, Petition, ThawTalk, Welcome, Word};
 
 /// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
 const QUIET: Duration = Duration::from_secs(1);
@@ -233,6 +233,11 @@ impl Coordinator {
                         || self.budget.admits(&desk.env.net, from.id, mail.action.len(), members))
                 {
                     self.submit(now, Command::Mail(from, serial, mail));
+                }
+            }
+            Petition::Thaw(ward, ThawTalk::Ask) if ward == self.cell => {
+                if desk.group.roster().on_peer(from.id).is_some() {
+                    self.propose_by = now;
                 }
             }
             Petition::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),

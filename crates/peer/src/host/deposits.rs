@@ -8,9 +8,10 @@ use std::time::Duration;
 use group::Image;
 use link::Condition;
 use protocol::Trouble;
-use wire::{Blob, Bytes, CellId, Contact, Hash, Time, decode};
+use wire::{Blob, Bytes, CellId, Contact, Hash, Index, Time, decode};
 
 use super::Host;
+use super::replica::Replica;
 use crate::cell::{Contents, Founding, tree};
 use crate::coordinator::VISIT_EVERY;
 use crate::env::{Env, Peers, Reader, Source, Waiter};
@@ -21,12 +22,26 @@ use crate::sizes::ENDANGERED;
 const COPY_PATIENCE: Duration = Duration::from_secs(30);
 /// Visits that may be missed. After that the chunks are spare, and so are still kept while there is room.
 const MISSED_VISITS: u32 = 4;
+/// Time to commit an entry and tell the followers so. It is far less than a voter waits before it promises.
+const TRIAL: Duration = Duration::from_secs(5);
 const MAX_DEPOSITS: usize = 1024;
 const MAX_SOURCES: usize = 48;
 
-/// By ward, and by whether the log is only claimed.
 #[derive(Default)]
-pub(super) struct Deposits(BTreeMap<(CellId, bool), Deposit>);
+pub(super) struct Deposits {
+    /// By ward, and by whether the log is only claimed.
+    held: BTreeMap<(CellId, bool), Deposit>,
+    /// By ward and custodian.
+    trials: BTreeMap<(CellId, CellId), Trial>,
+}
+
+/// A replica that takes its group to run may be out of date, and its word would void the promises of voters who have
+/// gone. So it waits for the group to commit an entry that it did not have when it was asked.
+struct Trial {
+    asker: Contact,
+    after: Index,
+    until: Time,
+}
 
 struct Deposit {
     contents: Contents,
@@ -45,7 +60,7 @@ enum Errand {
 
 impl Deposits {
     pub fn expire(&mut self, env: &mut Env) {
-        for (_, lapsed) in self.0.extract_if(.., |_, deposit| env.net.now >= deposit.until) {
+        for (_, lapsed) in self.held.extract_if(.., |_, deposit| env.net.now >= deposit.until) {
             env.chunks.unpin(env.net.now, &lapsed.contents.all());
         }
     }
@@ -69,9 +84,10 @@ impl Host {
                     it.coordinator().is_some() && it.has_majority_up(&Peers { net: &env.net, crowd: 0 })
                 }) =>
             {
-                return answer(env, from, custodian, ward, ThawTalk::Running);
+                return self.test_group(env, from, custodian, ward);
             }
             DepositTalk::Hold { contents, .. } if !self.may_copy(env, ward, &contents.all()) => return,
+            DepositTalk::Hold { seat: true, .. } if !self.may_be_succeeded(&env.net, ward, from.id) => return,
             DepositTalk::Hold { contents, sources, seat, .. } => (contents, sources, Errand::Hold { seat }),
             DepositTalk::Wake { founding, .. } if self.founders_seat(ward, &founding).is_none() => {
                 return answer(env, from, custodian, ward, ThawTalk::Woken);
@@ -80,7 +96,7 @@ impl Host {
                 (founding.contents.clone(), sources, Errand::Wake(founding, BTreeMap::new()))
             }
         };
-        if self.deposits.0.len() >= MAX_DEPOSITS && !self.deposits.0.contains_key(&key) {
+        if self.deposits.held.len() >= MAX_DEPOSITS && !self.deposits.held.contains_key(&key) {
             return;
         }
         if !self.bequests.admit_chunks(env, from.id, &contents.all()) {
@@ -91,10 +107,30 @@ impl Host {
         env.chunks.go_without(now, ward, &contents.gaps);
         env.chunks.pin(&all);
         let deposit = Deposit { contents, until: now + COPY_PATIENCE, errand: Some((from, custodian, errand)) };
-        self.deposits.0.insert(key, deposit).inspect(|earlier| env.chunks.unpin(now, &earlier.contents.all()));
+        self.deposits.held.insert(key, deposit).inspect(|earlier| env.chunks.unpin(now, &earlier.contents.all()));
         sources.truncate(MAX_SOURCES);
         // Its source may not stay, but a live group that is about to freeze comes first.
         env.chunks.fetch(&mut env.net, ward, &all, Source { holders: sources, ahead: ENDANGERED - 1 });
+    }
+
+    fn test_group(&mut self, env: &mut Env, asker: Contact, custodian: CellId, ward: CellId) {
+        let Some(Replica { group, .. }) = self.touch(ward) else { return };
+        let (Some(coordinator), after) = (group.coordinator(), group.last_index()) else { return };
+        // If the group has gone on without this member, that is how it learns.
+        group.hail();
+        env.net.send(&coordinator, Message::Petition(ward, Petition::Thaw(ward, ThawTalk::Ask)));
+        self.deposits.trials.entry((ward, custodian)).or_insert(Trial { asker, after, until: env.net.now + TRIAL });
+    }
+
+    pub(super) fn end_trials(&mut self, env: &mut Env) {
+        self.deposits.trials.retain(|&(ward, custodian), trial| {
+            let Some(replica) = self.replicas.get(&ward).filter(|_| env.net.now < trial.until) else { return false };
+            let runs = replica.group.applied() > trial.after && replica.group.coordinator().is_some();
+            if runs {
+                env.net.send(&trial.asker, Message::Petition(custodian, Petition::Thaw(ward, ThawTalk::Running)));
+            }
+            !runs
+        });
     }
 
     /// The seat that this peer has prepared in that successor, unless it is filled or gone.
@@ -109,7 +145,7 @@ impl Host {
 
     fn run_errand(&mut self, env: &mut Env, ward: CellId, is_claimed: bool) {
         let Some(deposit) =
-            self.deposits.0.get_mut(&(ward, is_claimed)).filter(|it| env.chunks.has_all(&it.contents.all()))
+            self.deposits.held.get_mut(&(ward, is_claimed)).filter(|it| env.chunks.has_all(&it.contents.all()))
         else {
             return;
         };
@@ -133,7 +169,7 @@ impl Host {
 
     /// Whatever fails here is tried again when the custodian next asks.
     pub fn on_image_read(&mut self, env: &mut Env, ward: CellId, hash: Hash, contents: Blob) {
-        let Some(deposit) = self.deposits.0.get_mut(&(ward, false)) else { return };
+        let Some(deposit) = self.deposits.held.get_mut(&(ward, false)) else { return };
         let (Some((asker, custodian, Errand::Wake(founding, parts))), Blob::Bytes(part)) =
             (&mut deposit.errand, contents)
         else {
@@ -152,9 +188,11 @@ impl Host {
         let Some((image, member)) = image.zip(self.founders_seat(ward, &founding)) else { return };
         if self.replicas.get(&ward).is_some_and(|old| !old.group.is_succeeded_by(&image)) {
             env.raise(ward, Trouble::Forked, Some(asker.id));
-        } else if let Some(seat) = self.seats.seat(env.net.now, ward, member) {
+        } else if let Some(seat) = self.seats.seat(env.net.now, ward, member)
+            && self.may_be_succeeded(&env.net, ward, asker.id)
+        {
             tracing::info!(cell = ward.0, custodian = custodian.0, "founding the successor of a frozen group");
-            self.erase(env, ward);
+            self.set_aside(env, ward, asker.id);
             self.fill(env, ward, member, seat, image);
             self.drive(env);
             answer(env, asker, custodian, ward, ThawTalk::Woken);

@@ -584,6 +584,7 @@ impl Host {
         self.review_asides(env);
         self.images.expire(env);
         self.deposits.expire(env);
+        self.end_trials(env);
         self.tend_promises(env);
         self.outputs = Vec::new();
         self.mind_limits(env);

@@ -2,23 +2,23 @@
 //!
 //! Those who say so may be strangers to the replica, and nothing in its log can prove them right. So one peer's word
 //! erases nothing: the replica runs on, and is only *set aside* on disk when its place is needed for a new seat. It is
-//! taken up again if that seat is lost. It is erased on the word of two, and not even then among a few friends, where
-//! the first liar could have seated the second witness. Nor is it given up while it has a chunk that its successor lacks.
+//! taken up again, with any promise that binds it, if that seat is lost. A running replica is erased on the word of two,
+//! and not even then among a few friends, where the first liar could have seated the second witness. Nor is it given up
+//! while it has a chunk that its successor lacks.
 
 use std::time::Duration;
 
-use group::records::Stored;
+use group::records::{ROSTER, Stored, read_roster};
 use group::{Doubt, Group, Image};
 use protocol::Trouble;
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, ChunkRef, Contact, MemberId, PeerId, encode};
+use wire::{Bytes, CellId, ChunkRef, Contact, MemberId, PeerId, decode, encode};
 
-use super::Host;
 use super::replica::Replica;
+use super::{Host, bond_key, diverged_key};
 use crate::cell::Clock;
-use crate::env::{Env, Net, Peers};
+use crate::env::{Env, Net};
 use crate::message::{Comparison, Hint, Message, OfferTalk};
-use crate::sizes::GROUP_SIZE;
 use crate::{Edit, Key};
 
 /// A member that has had no coordinator for this long looks whether the group has moved on without it.
@@ -47,6 +47,11 @@ struct Former {
 impl Former {
     fn read(&self) -> Option<Stored> {
         Stored::read(self.slots.iter().map(|(slot, value)| (*slot, value)))
+    }
+
+    fn had_fellow(&self, member: MemberId, peer: PeerId) -> bool {
+        let roster = self.slots.iter().find(|(slot, _)| *slot == ROSTER).and_then(|(_, value)| read_roster(value));
+        roster.is_some_and(|(me, roster)| me != member && roster.get(member).is_some_and(|it| it.contact.id == peer))
     }
 }
 
@@ -136,8 +141,9 @@ impl Host {
         let is_seconded = replica.superseded_by.replace(Box::new(teller.id)).is_some_and(|first| *first != teller.id);
         let recruiter = replica.wanted_by.take().map_or(teller, |it| *it);
         if is_seconded && !(is_needed_at_once(&env.net) && self.has_place_for(env, cell)) {
-            self.drop_aside(env, cell);
             self.erase(env, cell);
+            // They have said nothing of that one's history.
+            self.take_up_aside(env, cell);
         }
         if self.has_place_for(env, cell) {
             env.net.send(&recruiter, Message::Offer(cell, OfferTalk::Willing { burden: 0 }));
@@ -159,6 +165,16 @@ impl Host {
         self.asides.get(&cell).is_none_or(|it| it.has_room_for(teller)) || self.has_member(cell, teller)
     }
 
+    /// Whether the cell's replica, if there is one, may give way to a successor that `teller` founds.
+    pub(super) fn may_be_succeeded(&self, net: &Net, cell: CellId, teller: PeerId) -> bool {
+        let Some(old) = self.replicas.get(&cell) else { return true };
+        // Anybody may pass for a custodian among friends, where no true thaw begins.
+        let is_credible = old.group.is_suspended() || !is_needed_at_once(net);
+        // Or a custodian that keeps its coordinator would run out of founders.
+        let is_tellers_own = self.asides.get(&cell).and_then(|it| it.0.last()).is_some_and(|it| it.teller == teller);
+        is_credible && (self.may_set_aside(cell, teller) || is_tellers_own)
+    }
+
     /// Sets the cell's replica aside, if this image will fill a new seat in its place.
     pub(super) fn make_way(&mut self, env: &mut Env, cell: CellId, seat: MemberId, image: &Image) {
         let fills = self.seats.keeps(cell, seat) && Group::can_fill(seat, image) && self.has_place_for(env, cell);
@@ -178,7 +194,9 @@ impl Host {
 
     fn shelve(&mut self, env: &mut Env, cell: CellId, teller: PeerId, is_given_up: bool) {
         let Some(old) = self.replicas.get(&cell) else { return };
-        let former = Former { teller, is_given_up, slots: old.group.slots() };
+        let mut former = Former { teller, is_given_up, slots: old.group.slots() };
+        former.slots.extend(old.group.is_halted().then(|| (diverged_key(cell).slot, Bytes::new())));
+        former.slots.extend(self.promises.bond(cell).map(|bond| (bond_key(cell).slot, encode(&bond))));
         let mut aside = self.drop_aside(env, cell).unwrap_or_default();
         if aside.has_room_for(teller) {
             aside.0.drain(..(aside.0.len() + 1).saturating_sub(MAX_ASIDE));
@@ -188,14 +206,25 @@ impl Host {
         self.erase(env, cell);
     }
 
-    /// A whole group that works, in a world that is not small, is the second word that was lacking.
+    /// No word of the new group bears the first out, since a liar may have seated its honest members too. Only one does
+    /// that comes from a fellow of the old replica's, in the very seat that it had there.
     pub(super) fn review_asides(&mut self, env: &mut Env) {
-        let is_borne_out = |group: &Group| {
-            group.coordinator().is_some() && group.voters_up(&Peers { net: &env.net, crowd: 0 }) >= GROUP_SIZE
+        let borne_out = |(&cell, aside): (&CellId, &Aside)| {
+            let group = &self.replicas.get(&cell)?.group;
+            let coordinator = group.roster().on_peer(group.coordinator()?.id)?;
+            Some((cell, aside.0.iter().position(|former| former.had_fellow(coordinator.id, coordinator.contact.id))?))
         };
-        let mut cells = self.asides.keys().copied().filter(|_| !is_needed_at_once(&env.net));
-        if let Some(cell) = cells.find(|cell| self.replicas.get(cell).is_some_and(|it| is_borne_out(&it.group))) {
-            self.drop_aside(env, cell);
+        let found = self.asides.iter().filter(|_| !is_needed_at_once(&env.net)).find_map(borne_out);
+        let Some((cell, place)) = found else { return };
+        let Some(mut aside) = self.drop_aside(env, cell) else { return };
+        aside.0.remove(place);
+        self.keep_the_rest(env, cell, aside);
+    }
+
+    fn keep_the_rest(&mut self, env: &mut Env, cell: CellId, aside: Aside) {
+        if !aside.0.is_empty() {
+            aside.write(env, cell);
+            self.load_aside(env, cell, aside);
         }
     }
 
@@ -211,15 +240,20 @@ impl Host {
         }
         let Some(mut aside) = self.drop_aside(env, cell) else { return };
         let Some((stored, slots)) = aside.0.pop().and_then(|it| Some((it.read()?, it.slots))) else { return };
-        if !aside.0.is_empty() {
-            aside.write(env, cell);
-            self.load_aside(env, cell, aside);
+        self.keep_the_rest(env, cell, aside);
+        let record = |key: Key| slots.iter().find(|(slot, _)| *slot == key.slot).map(|(_, value)| value);
+        let mut group = Group::resume(env.net.now, stored, false, env.net.rng.fork(), env.planted);
+        if let Some(bond) = record(bond_key(cell)).and_then(|bond| decode(bond).ok()) {
+            self.promises.load(env, cell, &mut group, bond);
         }
+        let has_diverged = record(diverged_key(cell)).is_some();
         for (slot, value) in slots {
             env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value));
         }
-        let group = Group::resume(env.net.now, stored, false, env.net.rng.fork(), env.planted);
         self.insert(env, cell, group, Clock::new(env.net.now));
+        if has_diverged {
+            self.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));
+        }
     }
 
     fn drop_aside(&mut self, env: &mut Env, cell: CellId) -> Option<Aside> {

@@ -32,6 +32,8 @@ const SOON: Duration = Duration::from_secs(1);
 const LATER: Duration = Duration::from_secs(12);
 /// An inquiry that has got nowhere for this long goes on at the slower pace.
 const EAGER: Duration = Duration::from_secs(30);
+/// Inquiries that speak in one round of chores. It keeps a voter within its allowance at a custodian.
+const AT_ONCE: usize = 128;
 
 pub(crate) fn bond_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.start + 2 }
@@ -93,6 +95,10 @@ impl Promises {
         );
     }
 
+    pub fn bond(&self, cell: CellId) -> Option<Bond> {
+        Some(self.0.get(&cell)?.bound.as_ref()?.bond)
+    }
+
     /// The replica has had no coordinator since then.
     pub fn notice(&mut self, cell: CellId, since: Time) {
         self.0.entry(cell).or_insert_with(|| Inquiry { since: since + PATIENCE, ..Inquiry::default() });
@@ -135,15 +141,17 @@ impl Host {
     }
 
     pub(super) fn tend_promises(&mut self, env: &mut Env) {
-        self.promises.0.retain(|&cell, inquiry| {
+        let adrift = |cell, inquiry: &Inquiry| {
             let group = self.replicas.get(&cell).map(|replica| &replica.group);
-            let adrift = group.filter(|group| group.adrift_since().is_some() || inquiry.bound.is_some());
-            if adrift.is_none() && env.net.now >= inquiry.watched_until {
-                return false;
-            }
-            inquiry.tend(env, cell, adrift);
-            true
-        });
+            group.filter(|group| group.adrift_since().is_some() || inquiry.bound.is_some())
+        };
+        self.promises.0.retain(|&cell, inquiry| adrift(cell, inquiry).is_some() || env.net.now < inquiry.watched_until);
+        let (mut in_turn, mut spoken) = (Vec::from_iter(&mut self.promises.0), 0);
+        in_turn.sort_by_key(|(_, inquiry)| inquiry.asked);
+        for (&cell, inquiry) in in_turn {
+            inquiry.tend(env, cell, adrift(cell, inquiry), spoken < AT_ONCE);
+            spoken += usize::from(inquiry.asked == env.net.now);
+        }
     }
 
     pub fn on_thaw_report(&mut self, env: &mut Env, custodian: CellId, cell: CellId, report: Report, wants: Wants) {
@@ -230,7 +238,7 @@ impl Inquiry {
         is_sound && is_frozen && can_thaw && !self.is_superseded(env, cell, group)
     }
 
-    fn tend(&mut self, env: &mut Env, cell: CellId, group: Option<&Group>) {
+    fn tend(&mut self, env: &mut Env, cell: CellId, group: Option<&Group>, may_speak: bool) {
         let now = env.net.now;
         if env.net.is_small_world() && self.bound.is_none() {
             return;
@@ -245,7 +253,7 @@ impl Inquiry {
             (self.since, self.next) = (now, now);
         }
         let is_due = match group {
-            _ if now < self.next => false,
+            _ if now < self.next || !may_speak => false,
             Some(group) if self.bound.is_some() => !self.is_superseded(env, cell, group) || wants_release,
             Some(group) if self.should_promise(env, cell, group) => true,
             _ => now >= self.since && now < self.watched_until,
@@ -286,7 +294,10 @@ impl Inquiry {
 
     fn seek_thaw(&mut self, env: &mut Env, cell: CellId, group: &Group, line: &[CellId], thawing: Option<CellId>) {
         let now = env.net.now;
-        if thawing.is_none() && (now - self.since >= SILENCE || line.iter().all(|&it| self.report(now, it).is_some())) {
+        let answered = line.iter().take_while(|&&it| self.report(now, it).is_some()).count();
+        // The first in line need not wait long for the others, which would cede to it.
+        let silence = if answered > 0 { SILENCE / 3 } else { SILENCE };
+        if thawing.is_none() && (now - self.since >= silence || answered == line.len()) {
             let is_fit =
                 |&&it: &&CellId| self.report(now, it).is_some_and(|it| it.has_room) && is_independent(env, it, group);
             if let Some(&custodian) = line.iter().find(is_fit) {

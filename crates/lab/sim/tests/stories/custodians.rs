@@ -16,7 +16,7 @@ use crate::thaws::{MIDDLE, ROOT, power_cut, shared, visit, wards_of_root};
 const PREPARED_SEAT: u64 = 8;
 
 /// Nine cells, and the child of the root that has the fewest voters in common with its custodians.
-fn world() -> (Sim, CellId) {
+pub fn world() -> (Sim, CellId) {
     let shape = "duration = '1500s'\npeers.online = 45\nworld.cells_per_peer = 0.2\nworld.thaws = true";
     let mut sim = Sim::story(&format!("{shape}\nplayers.zipf = 0\nplayers.actions_per_s = 0.2"));
     sim.run_for(secs(10));
@@ -25,19 +25,19 @@ fn world() -> (Sim, CellId) {
     (sim, cell)
 }
 
-fn runs(sim: &mut Sim, cell: CellId) -> bool {
+pub fn runs(sim: &mut Sim, cell: CellId) -> bool {
     sim.coordinator(cell).is_some_and(|coordinator| sim.is_running(coordinator))
 }
 
-fn kill(sim: &mut Sim, peers: &[PeerNo]) {
+pub fn kill(sim: &mut Sim, peers: &[PeerNo]) {
     peers.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
 }
 
-fn restart(sim: &mut Sim, peers: &[PeerNo]) {
+pub fn restart(sim: &mut Sim, peers: &[PeerNo]) {
     peers.iter().for_each(|peer| sim.restart(*peer));
 }
 
-fn group_at(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<(MemberId, stored::Group)> {
+pub fn group_at(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<(MemberId, stored::Group)> {
     sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value))
 }
 

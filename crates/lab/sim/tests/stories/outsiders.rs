@@ -100,6 +100,27 @@ fn nor_can_a_guest_who_has_no_seat() {
 }
 
 #[test]
+fn nor_by_passing_for_a_custodian_that_has_thawed_a_cell() {
+    let shape = "world.start = 'founded'\npeers.online = 3\nworld.cells_per_peer = 3\nworld.thaws = true";
+    let mut sim = Sim::story(shape);
+    sim.run_for(secs(30));
+    let (cell, custodian, invite) = (*hosted(&mut sim, FOUNDER).last().unwrap(), CellId(0), sim.invite(FOUNDER));
+    FRIENDS.into_iter().for_each(|friend| sim.crash(friend, DiskFate::Kept));
+    let guest = sim.join_with(invite);
+    sim.within(20, "it goes ahead on its long invite", |sim| sim.admission(guest) == Admission::Admitted);
+    let (before, lineage) = (replica(&sim, FOUNDER, cell), sim.lineage(guest).unwrap().chain());
+    sim.restart(FOUNDER);
+    for _ in 0..30 {
+        let (victim, shelf) = (sim.contact(FOUNDER), sim.shelf(FOUNDER, cell));
+        let claims = [Lie::Lineage(lineage.clone()), Lie::Fenced, Lie::Coordinating { with: Vec::new() }];
+        let lies = claims.into_iter().chain([Lie::Succeed(cell), Lie::Thawed(cell, shelf)]);
+        sim.tamper(guest, |peer| lies.for_each(|lie| peer.lie(victim, custodian, lie)));
+        sim.run_for(secs(1));
+    }
+    assert_eq!(replica(&sim, FOUNDER, cell), before);
+}
+
+#[test]
 fn a_caller_is_not_counted_among_a_few_friends_and_seats_none_of_them() {
     let mut sim = world_of(3);
     let caller = turned_away(&mut sim);
@@ -151,8 +172,8 @@ fn a_former_member_cannot_fill_a_fellows_disk_with_the_chunks_of_an_image() {
     assert_eq!(sim.status(FOUNDER).chunk_bytes, before);
 }
 
-#[test]
-fn a_replica_that_gives_way_on_one_peers_word_is_set_aside_and_not_erased() {
+/// Returns a friend who has set its replica of the cell aside, and whose replica that was.
+fn give_way() -> (Sim, CellId, PeerNo, MemberId) {
     let (mut sim, cell) = (Sim::story("peers.online = 12\nworld.cells_per_peer = 0.25\nworld.cell_kb = 10"), CellId(0));
     let friend = sim.voters(cell)[0];
     let (old, _) = replica(&sim, friend, cell).unwrap();
@@ -171,6 +192,22 @@ fn a_replica_that_gives_way_on_one_peers_word_is_set_aside_and_not_erased() {
     let invite = sim.invite(newcomer);
     sim.restart_with(friend, invite);
     sim.within(60, "it is recruited", |sim| replica(sim, friend, cell).is_some_and(|(member, _)| member != old));
+    (sim, cell, friend, old)
+}
+
+/// For all that the friend can tell, the first to speak for the group has made it up, and seated the others too.
+#[test]
+fn a_whole_group_of_new_members_does_not_bear_out_the_word_on_which_a_replica_was_set_aside() {
+    let (mut sim, cell, friend, old) = give_way();
+    (0..9).for_each(|_| _ = sim.join(friend));
+    sim.within(90, "the group is whole", |sim| replica(sim, friend, cell).is_some_and(|it| it.1.voters.len() == 9));
+    sim.run_for(secs(10));
+    assert_eq!(peer::stored::set_aside(&sim.shelf(friend, cell)), Some(old));
+}
+
+#[test]
+fn a_replica_that_gives_way_on_one_peers_word_is_set_aside_and_not_erased() {
+    let (mut sim, cell, friend, old) = give_way();
     sim.crash(friend, DiskFate::Kept);
     sim.restart(friend);
     sim.gets_through(20, friend);
