@@ -7,7 +7,7 @@ a one-use invite. With that invite's spent text it then admitted itself.
 
 **Cause.** That of bug 166: anybody's hint became hearsay, and petitions go by hearsay.
 
-**Fix.** The same. Besides, a letter, or a permit to record, goes only to a coordinator that is a known voter, or admitted.
+**Fix.** The same. Besides, a letter, or a permit to record, goes only to a coordinator that is a known voter, or admitted (since bug 178, only the latter).
 
 **Test.** `impositions::a_caller_that_passes_for_a_coordinator_is_sent_no_permit`.
 

@@ -100,7 +100,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
         | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou)
         | Message::Seat(_, SeatTalk::Canvass { .. })
-        | Message::Petition(_, Petition::Thaw(..))
+        | Message::Petition(_, Petition::Thaw(..) | Petition::IsBorn(_))
         | Message::Petition(_, Petition::Beget(_) | Petition::Starved(_) | Petition::Goodbye | Petition::Gauged(_)) => {
             20
         }

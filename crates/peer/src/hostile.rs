@@ -43,6 +43,8 @@ pub enum Lie {
     Image { to: MemberId, chunks: Vec<wire::ChunkRef>, is_later: bool },
     /// To the member with this id: I was your fellow, and have another history.
     Fork(MemberId),
+    /// To the member whose shelf this is: I have joined since you last heard, and here is your log with a roster of us two.
+    Sequel(Vec<(Key, Bytes)>),
     /// To an applicant: I know of no such invite.
     Reject,
     /// Here is a chunk.
@@ -214,6 +216,15 @@ impl Peer {
                 let roster = group::Roster::of_voters(&[(MemberId(1), me), (to, victim)]);
                 let image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());
                 Message::Group(cell, group::Message::forged_image(to, image, is_later))
+            }
+            Lie::Sequel(shelf) => {
+                let stored = group::records::Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)));
+                let Some(group::records::Stored { me: to, mut image, .. }) = stored else { return };
+                image.entries.push(group::Entry { epoch, payload: group::Payload::Data(Bytes::new()) });
+                image.committed = image.end().1;
+                image.roster = group::Roster::of_voters(&[(MemberId(1), me), (to, victim)]);
+                image.roster.index = image.committed;
+                Message::Group(cell, group::Message::forged_image(to, image, true))
             }
             Lie::Fork(member) => Message::Group(cell, group::Message::forged_fork(member)),
             Lie::Chunk(body) => {

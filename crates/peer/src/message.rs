@@ -120,7 +120,8 @@ impl Message {
             Self::Compare(cell, comparison) => match comparison {
                 Comparison::State(_) => Needs::Seat,
                 Comparison::History(_) | Comparison::Forked | Comparison::GivenUp(_) => Needs::Fellowship(*cell),
-                Comparison::Compatible(_) => Needs::Admission,
+                Comparison::Followed(_) => Needs::Fellowship(*cell),
+                Comparison::Compatible(_) | Comparison::BorneOut(_) => Needs::Admission,
             },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
@@ -267,6 +268,8 @@ pub(crate) enum Petition {
     Invites(u32, InviteRequest),
     /// To a custodian, about this ward.
     Thaw(CellId, ThawTalk),
+    /// The same question as `Beget`, from one who does not want that child born.
+    IsBorn(CellId),
 }
 
 impl Petition {
@@ -282,7 +285,7 @@ impl Petition {
                 ThawTalk::Running | ThawTalk::Woken | ThawTalk::Claim(..) => Needs::Admission,
             },
             Self::Enter(_) | Self::Act { .. } | Self::Stay | Self::Goodbye | Self::Starved(_) => Needs::Admission,
-            Self::Audit(_) | Self::Beget(_) | Self::Gauged(_) | Self::Snapshot(_) => Needs::Admission,
+            Self::Audit(_) | Self::Beget(_) | Self::IsBorn(_) | Self::Gauged(_) | Self::Snapshot(_) => Needs::Admission,
             Self::Mail(..) | Self::Invites(..) => Needs::Admission,
         }
     }
@@ -474,6 +477,8 @@ pub(crate) enum Answer {
     Copy(Tag, Box<Patch>),
     /// This copy of a long action was not proposed, since its player has had its share of the uplink. A later one may be.
     NotYet(RequestKey),
+    /// This child of mine has not been born.
+    Unborn(CellId),
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.
@@ -635,6 +640,10 @@ pub(crate) enum Comparison {
     /// It is. But keep your replica if it has any of these chunks, which I lack.
     Compatible(Vec<ChunkRef>),
     Forked,
+    /// Between members: a stranger has brought my log here. Is that in your history?
+    Followed(Position),
+    /// It is, and I have set no replica aside on anybody's word.
+    BorneOut(Position),
     /// Your history was given up with a loss. The one that goes on is in this era, or a later one.
     GivenUp(Era),
 }

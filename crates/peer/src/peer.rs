@@ -642,10 +642,9 @@ impl Peer {
                 host.on_thaw_report(env, custodian, ward, report, wants)
             }
             Message::Deposit { ward, custodian, talk } => host.on_deposit(env, from, custodian, ward, *talk),
-            Message::Answer(cell, answer) if env.net.world.contains(cell) => {
-                self.player.on_answer(env, from, cell, answer)
-            }
-            Message::Answer(..) => {}
+            Message::Answer(cell, _) if !env.net.world.contains(cell) => {}
+            Message::Answer(cell, Answer::Unborn(child)) => env.routes.on_unborn(env.net.now, cell, child),
+            Message::Answer(cell, answer) => self.player.on_answer(env, from, cell, answer),
             Message::Route(cell, RouteTalk::Where { doubt, roster }) => {
                 host.offer_to_witness(&mut env.net, from, cell, roster);
                 host.on_where(env, from, cell, doubt, roster)

@@ -24,6 +24,9 @@ impl Peer {
                     true => net.overlay.heard(net.now, from),
                     false => super::gate::shut_out(net, from.id),
                 }
+                if net.lineages.is_admitted(from.id) {
+                    self.env.routes.on_admitted(net, from.id);
+                }
                 is_news.then(|| self.host.on_peer(from.id, false));
                 for (from, message) in self.gate.release(from.id) {
                     if super::has_standing(&self.env.net, &self.host, from.id, &message) {

@@ -17,7 +17,7 @@ use super::errands::Errand;
 use super::{Coordinator, Desk};
 use crate::cell::{Child, Command, tree};
 use crate::env::{Net, Peers, Quest};
-use crate::message::{Hint, Message, RouteTalk, SeatTalk};
+use crate::message::{Answer, Hint, Message, RouteTalk, SeatTalk};
 use crate::placement::Spread;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
@@ -265,6 +265,13 @@ impl Coordinator {
         if self.errands.finish(Errand::WakeFounders(child)) {
             self.submit_casually(now, Command::Settle(child));
         }
+    }
+}
+
+pub(super) fn tell_if_born(desk: &mut Desk, asker: Contact, parent: CellId, child: CellId) {
+    match desk.state.children.get(&child) {
+        Some(Child { founders, .. }) => introduce(desk, child, founders, &[asker]),
+        None => desk.env.net.answer(&asker, parent, Answer::Unborn(child)),
     }
 }
 

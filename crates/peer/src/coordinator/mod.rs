@@ -243,6 +243,7 @@ impl Coordinator {
             Petition::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
             Petition::Apply(application) => self.on_application(desk, from, *application),
             Petition::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
+            Petition::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
             Petition::Beget(child) => self.on_beget(desk, from, child),
             Petition::Word { from: cell, hint, word } if desk.env.net.world.contains(cell) => {
                 desk.env.routes.learn(&mut desk.env.net, cell, from, hint);

@@ -9,6 +9,8 @@
 //!
 //! Even hearsay is dialled and sent petitions, so it is not taken from everybody, nor without end (see `tellers`).
 
+mod parents;
+
 use std::time::Duration;
 
 use group::Standing;
@@ -20,7 +22,6 @@ use super::crowd::{Company, Crowd};
 use super::tellers::Tellers;
 use super::witnesses::{self, Testimony, Witnesses};
 use super::{Net, Quest, Signal};
-use crate::cell::tree;
 use crate::message::{Hint, InviteRequest, Message, Petition, RouteTalk, SeatTalk, Word};
 use crate::waiting::Stall;
 
@@ -70,13 +71,15 @@ struct Route {
     witnesses: Option<Box<Witnesses>>,
     /// One who has been expelled and seems to be all that hosts the cell. Until then it may invite us, and nothing else.
     expelled_host: Option<Box<(PeerId, Time)>>,
-    /// A petition has been kept back until the route is vouched for.
+    /// A petition has been kept back until the coordinator has shown its lineage.
     has_withheld: bool,
     used: Time,
     trusted_until: Time,
     /// When a lookup last ended without a trace of the cell.
     missed: Option<Time>,
     unled_until: Time,
+    /// Its parent has said that it is unborn.
+    disowned_until: Time,
     search: Option<Search>,
     /// Why it saves nothing, by the word of a member, and until when that holds. It is only for telling people.
     stall: Option<Box<(Stall, Time)>>,
@@ -91,6 +94,8 @@ struct Search {
     lookup: Lookup,
     /// Somebody is waiting, so the cell should be born if it never was.
     needed: bool,
+    /// An expelled peer claims to host it or a cell below, so we would know if it was ever born.
+    is_check: bool,
     /// The last round in which a member answered.
     answered: u32,
     /// The last round in which others were asked to second a witness.
@@ -208,7 +213,7 @@ impl Routes {
     }
 
     fn may_hand_on(&self, now: Time, cell: CellId, peer: PeerId) -> bool {
-        let route = self.routes.get(&cell).filter(|route| now >= route.vouched_until);
+        let route = self.routes.get(&cell).filter(|route| now >= route.vouched_until && !self.is_unborn(now, cell));
         route.and_then(|route| route.expelled_host.as_deref()).is_some_and(|&(host, until)| host == peer && now < until)
     }
 
@@ -251,10 +256,10 @@ impl Routes {
         self.renew(net, cell);
         let coordinator = self.coordinator(cell);
         match coordinator.filter(|coordinator| net.standing(coordinator.id) != Standing::Down) {
-            // A permit is half of a key to the world, and a letter is for its players. Hearsay is not good enough for them.
+            // A permit is half of a key to the world, and a letter is for its players. No route is good enough for them.
             Some(coordinator)
                 if matches!(petition, Petition::Invites(_, InviteRequest::Record(_)) | Petition::Mail(..))
-                    && !self.is_voter(net, cell, coordinator.id)
+                    && coordinator.id != net.me.id
                     && !net.lineages.is_admitted(coordinator.id) =>
             {
                 self.route(net, cell).has_withheld = true;
@@ -267,6 +272,13 @@ impl Routes {
             }
         }
         true
+    }
+
+    /// What was kept back from this peer can go now.
+    pub fn on_admitted(&mut self, net: &mut Net, peer: PeerId) {
+        let led = self.routes.iter_mut().filter(|(_, route)| route.hint.coordinator.is_some_and(|it| it.id == peer));
+        let withheld = led.filter_map(|(&cell, route)| std::mem::take(&mut route.has_withheld).then_some(cell));
+        net.signals.extend(withheld.map(Signal::Routed));
     }
 
     pub fn doubt(&mut self, net: &mut Net, cell: CellId) {
@@ -365,7 +377,6 @@ impl Routes {
         }
         if hint.roster >= route.hint.roster && hint.roster > Index(0) {
             (route.vouched_until, route.missed) = (net.now + VOUCHED_FOR, None);
-            net.signals.extend(std::mem::take(&mut route.has_withheld).then_some(Signal::Routed(cell)));
             // After a defunct host's word, only a lookup can find where the group has gone.
             route
                 .search
@@ -493,6 +504,7 @@ impl Routes {
 
     /// A lookup for the cell has ended. `met` says whether anybody at all answered it.
     pub fn weigh_lone_witnesses(&mut self, net: &mut Net, cell: CellId, met: bool) {
+        let is_unborn = self.is_unborn(net.now, cell);
         let Some(route) = self.routes.get_mut(&cell) else { return };
         let is_open = net.now >= route.vouched_until || route.hint.is_defunct() || route.hint.voters.is_empty();
         if let Some(witnesses) = route.witnesses.as_mut().filter(|_| met && is_open) {
@@ -502,13 +514,14 @@ impl Routes {
                 |it: &&Testimony| it.hint.coordinator.is_some_and(|coordinator| coordinator.id == it.teller.id);
             if !sound.is_empty() {
                 self.believe(net, cell, sound);
-            } else if let Some(host) = expelled.iter().find(is_host).map(|it| it.teller.id) {
+            } else if let Some(host) = expelled.iter().find(is_host).filter(|_| !is_unborn).map(|it| it.teller.id) {
                 route.expelled_host = Some(Box::new((host, net.now + VOUCHED_FOR)));
                 let invitations =
                     self.claims.release(cell, |sender, held| sender == host && held.is_some_and(is_invitation));
                 net.signals.extend(invitations.map(|(from, message)| Signal::Proven(from, message)));
             } else if let Some(search) = route.search.as_mut().filter(|_| witnesses.has_any_with_a_lineage(net)) {
-                (search.needed, search.until) = (true, search.until.max(net.now + INTEREST));
+                search.needed |= witnesses.has_any_admitted(net);
+                (search.is_check, search.until) = (true, search.until.max(net.now + INTEREST));
             }
         }
     }
@@ -523,21 +536,13 @@ impl Routes {
         }
         if search.answered == 0 {
             route.missed = Some(net.now);
-            if search.needed { self.ask_parent(net, cell) } else { self.end_search(net, cell) }
+            if search.needed || search.is_check { self.ask_parent(net, cell) } else { self.end_search(net, cell) }
         }
     }
 
     pub fn on_lookup_refused(&mut self, now: Time, cell: CellId) {
         let search = self.routes.get_mut(&cell).and_then(|route| route.search.as_mut());
         search.into_iter().for_each(|search| search.lookup = Lookup::NotBefore(now + ROUND));
-    }
-
-    /// The way to `parent` has been found, so requests for its children can go.
-    pub fn on_routed(&mut self, net: &mut Net, parent: CellId) {
-        let children = self.searching.iter().copied().filter(|&cell| tree::parent(cell) == Some(parent));
-        for child in children.collect::<Vec<_>>() {
-            self.ask_parent(net, child);
-        }
     }
 
     pub fn wake(&self) -> Time {
@@ -593,6 +598,7 @@ impl Routes {
             until: now,
             lookup,
             needed,
+            is_check: false,
             answered: 0,
             seconded: 0,
         };
@@ -657,18 +663,6 @@ impl Routes {
         self.wake = Some(self.wake.map_or(search.next, |wake| wake.min(search.next)));
         if due {
             self.ask_parent(net, cell);
-        }
-    }
-
-    /// Asks for the birth of a cell that is needed and has not been found.
-    fn ask_parent(&mut self, net: &mut Net, cell: CellId) {
-        let unborn =
-            |route: &Route| route.missed.is_some() && route.search.as_ref().is_some_and(|search| search.needed);
-        if let Some(parent) = tree::parent(cell).filter(|_| self.routes.get(&cell).is_some_and(unborn))
-            && self.petition(net, parent, Petition::Beget(cell))
-            && self.routes[&cell].search.as_ref().is_some_and(|search| search.round % 4 == 3)
-        {
-            self.doubt(net, parent);
         }
     }
 }

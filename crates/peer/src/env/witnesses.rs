@@ -42,6 +42,10 @@ impl Witnesses {
         self.heard.iter().any(|witness| net.lineage(witness.teller.id).is_some())
     }
 
+    pub fn has_any_admitted(&self, net: &Net) -> bool {
+        self.heard.iter().any(|witness| witness.is_admitted(net))
+    }
+
     /// Takes in a host's own account of its group. Returns all that can now be believed.
     pub fn hear(&mut self, net: &Net, cell: CellId, teller: Contact, hint: Hint) -> Vec<Testimony> {
         let admission = net.world.admission;

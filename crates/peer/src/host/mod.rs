@@ -300,6 +300,7 @@ impl Host {
 
     /// Gives a message to the replica, which its image may first have to make.
     fn step(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
+        self.take_precaution(env, from.id, cell, &message);
         self.reclaim(env, from, cell, &message);
         message.image().inspect(|image| self.make_way(env, cell, message.addressee(), image));
         if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {
@@ -582,6 +583,7 @@ impl Host {
         let now = env.net.now;
         self.seats.expire(env);
         self.review_asides(env);
+        self.ask_fellows(env);
         self.images.expire(env);
         self.deposits.expire(env);
         self.end_trials(env);

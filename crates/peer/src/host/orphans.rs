@@ -6,6 +6,8 @@
 //! and not even then among a few friends, where the first liar could have seated the second witness. Nor is it given up
 //! while it has a chunk that its successor lacks.
 
+mod precautions;
+
 use std::time::Duration;
 
 use group::records::{ROSTER, Stored, read_roster};
@@ -14,6 +16,7 @@ use protocol::Trouble;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Contact, MemberId, PeerId, decode, encode};
 
+pub(super) use self::precautions::Precaution;
 use super::replica::Replica;
 use super::{Host, bond_key, diverged_key};
 use crate::cell::Clock;
@@ -39,12 +42,25 @@ pub(crate) struct Aside(Vec<Former>);
 struct Former {
     /// On whose word it was set aside.
     teller: PeerId,
-    /// Its owners gave its history up, so it is never taken up again.
-    is_given_up: bool,
+    ground: Ground,
     slots: Vec<(u64, Bytes)>,
 }
 
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Ground {
+    /// Its place was needed.
+    Displaced,
+    /// Its owners gave its history up, so it is never taken up again.
+    GivenUp,
+    /// It is only a copy, and the member went on: see [`precautions`].
+    Precaution,
+}
+
 impl Former {
+    fn is_precaution(&self) -> bool {
+        self.ground == Ground::Precaution
+    }
+
     fn read(&self) -> Option<Stored> {
         Stored::read(self.slots.iter().map(|(slot, value)| (*slot, value)))
     }
@@ -104,6 +120,8 @@ impl Host {
                     self.on_superseded(env, cell, from);
                 }
             }
+            Comparison::Followed(theirs) => self.bear_out(env, from, cell, theirs),
+            Comparison::BorneOut(position) => self.on_borne_out(env, from.id, cell, position),
             Comparison::Forked => {
                 replica.group.shun(from.id);
                 env.raise(cell, Trouble::Forked, Some(from.id));
@@ -184,17 +202,19 @@ impl Host {
     }
 
     pub(super) fn set_aside(&mut self, env: &mut Env, cell: CellId, teller: PeerId) {
-        self.shelve(env, cell, teller, false);
+        self.shelve(env, cell, teller, Ground::Displaced);
+        self.erase(env, cell);
     }
 
     pub(super) fn give_up(&mut self, env: &mut Env, cell: CellId, teller: PeerId) {
-        self.shelve(env, cell, teller, true);
+        self.shelve(env, cell, teller, Ground::GivenUp);
+        self.erase(env, cell);
         env.routes.forget(&mut env.net, cell);
     }
 
-    fn shelve(&mut self, env: &mut Env, cell: CellId, teller: PeerId, is_given_up: bool) {
+    fn shelve(&mut self, env: &mut Env, cell: CellId, teller: PeerId, ground: Ground) {
         let Some(old) = self.replicas.get(&cell) else { return };
-        let mut former = Former { teller, is_given_up, slots: old.group.slots() };
+        let mut former = Former { teller, ground, slots: old.group.slots() };
         former.slots.extend(old.group.is_halted().then(|| (diverged_key(cell).slot, Bytes::new())));
         former.slots.extend(self.promises.bond(cell).map(|bond| (bond_key(cell).slot, encode(&bond))));
         let mut aside = self.drop_aside(env, cell).unwrap_or_default();
@@ -203,7 +223,6 @@ impl Host {
             aside.0.push(former);
         }
         self.load_aside(env, cell, aside);
-        self.erase(env, cell);
     }
 
     /// No word of the new group bears the first out, since a liar may have seated its honest members too. Only one does
@@ -212,7 +231,8 @@ impl Host {
         let borne_out = |(&cell, aside): (&CellId, &Aside)| {
             let group = &self.replicas.get(&cell)?.group;
             let coordinator = group.roster().on_peer(group.coordinator()?.id)?;
-            Some((cell, aside.0.iter().position(|former| former.had_fellow(coordinator.id, coordinator.contact.id))?))
+            let is_past = |it: &Former| !it.is_precaution() && it.had_fellow(coordinator.id, coordinator.contact.id);
+            Some((cell, aside.0.iter().position(is_past)?))
         };
         let found = self.asides.iter().filter(|_| !is_needed_at_once(&env.net)).find_map(borne_out);
         let Some((cell, place)) = found else { return };
@@ -235,14 +255,18 @@ impl Host {
 
     /// The cell's replica has just been erased. The last that was set aside is like any that is read from an unproven disk.
     pub(super) fn take_up_aside(&mut self, env: &mut Env, cell: CellId) {
-        if self.asides.get(&cell).and_then(|aside| aside.0.last()).is_some_and(|last| last.is_given_up) {
+        if self.asides.get(&cell).and_then(|aside| aside.0.last()).is_some_and(|last| last.ground == Ground::GivenUp) {
             return;
         }
         let Some(mut aside) = self.drop_aside(env, cell) else { return };
+        let has_forgotten = aside.0.last().is_some_and(|it| it.is_precaution());
         let Some((stored, slots)) = aside.0.pop().and_then(|it| Some((it.read()?, it.slots))) else { return };
         self.keep_the_rest(env, cell, aside);
         let record = |key: Key| slots.iter().find(|(slot, _)| *slot == key.slot).map(|(_, value)| value);
         let mut group = Group::resume(env.net.now, stored, false, env.net.rng.fork(), env.planted);
+        if has_forgotten {
+            group.doubt_disk(Doubt::Outdated);
+        }
         if let Some(bond) = record(bond_key(cell)).and_then(|bond| decode(bond).ok()) {
             self.promises.load(env, cell, &mut group, bond);
         }

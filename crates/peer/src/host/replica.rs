@@ -10,6 +10,7 @@ use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 use super::consistency::{Consistency, Finding};
 use super::heir::Heir;
 use super::keeper::Keeper;
+use super::orphans::Precaution;
 use super::ousting::Ousting;
 use super::sealed::{Draft, Sealed};
 use super::stalls::Pulse;
@@ -68,6 +69,7 @@ pub(super) struct Replica {
     pub wanted_by: Option<Box<Contact>>,
     /// The last to say that its group has gone on without it.
     pub superseded_by: Option<Box<PeerId>>,
+    pub precaution: Option<Box<Precaution>>,
     consistency: Consistency,
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
@@ -122,6 +124,7 @@ impl Replica {
             keeper: None,
             wanted_by: None,
             superseded_by: None,
+            precaution: None,
             consistency: Consistency::default(),
             partners: Vec::new(),
             pinned: ChunkList::default(),

@@ -15,7 +15,7 @@ use crate::small_worlds::{founded, until_every_group_has, world_of};
 use crate::telling::{Telling, secs};
 
 /// Friends in a world of which nearly all is unborn.
-fn wide_world_of(peers: usize) -> Sim {
+pub fn wide_world_of(peers: usize) -> Sim {
     let mut sim = founded(1, 400);
     for _ in 1..peers {
         let newcomer = sim.join(FOUNDER);
@@ -26,7 +26,7 @@ fn wide_world_of(peers: usize) -> Sim {
 }
 
 /// Unborn cells that are the parents of none.
-fn unborn(sim: &Sim, count: usize) -> Vec<CellId> {
+pub fn unborn(sim: &Sim, count: usize) -> Vec<CellId> {
     (0..sim.population().world().cells).rev().map(CellId).filter(|it| sim.voters(*it).is_empty()).take(count).collect()
 }
 

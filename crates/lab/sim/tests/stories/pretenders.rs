@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use api::Admission;
+use api::{Admission, Request};
 use driftmoor_sim::{Sim, Verdict};
 use peer::hostile::{self, Demand, Lie};
 use stage::scenario::DiskFate;
@@ -78,5 +78,91 @@ fn a_callers_poll_is_not_answered_if_it_names_more_cells_than_anybody_hosts() {
         sim.tamper(caller, |peer| peer.demand(victim, CellId(0), Demand::Poll(cells)));
         sim.run_for(secs(20));
         assert_eq!(answers.load(Relaxed), usize::from(cells == 1_000), "{cells} cells");
+    }
+}
+
+/// Each friend comes online alone, and is given a later roster that names the liar.
+fn misled_friends(cell: CellId, is_dismissed: bool) -> Sim {
+    let mut sim = world_of(3);
+    let liar = seatless_guest(&mut sim);
+    FRIENDS.into_iter().for_each(|friend| sim.crash(friend, DiskFate::Kept));
+    for friend in FRIENDS {
+        sim.restart(friend);
+        sim.run_for(secs(3));
+        let (member, shelf) = (replica(&sim, friend, cell).unwrap().0, sim.shelf(friend, cell));
+        for lie in [Lie::Sequel(shelf)].into_iter().chain(is_dismissed.then_some(Lie::Dismiss(member))) {
+            tell(&mut sim, liar, friend, cell, [lie]);
+            sim.run_for(secs(3));
+        }
+        sim.crash(friend, DiskFate::Kept);
+    }
+    sim.crash(liar, DiskFate::Kept);
+    FRIENDS.into_iter().for_each(|friend| sim.restart(friend));
+    sim.run_for(secs(30));
+    sim
+}
+
+#[test]
+fn a_former_member_erases_nothing_by_an_image_that_names_it_and_a_dismissal() {
+    let cell = world_of(3).cell_of(FOUNDER).unwrap();
+    let mut sim = misled_friends(cell, true);
+    assert!(FRIENDS.iter().all(|&friend| replica(&sim, friend, cell).is_some_and(|it| it.1.voters.len() == 3)));
+    // For all that they can tell, the liar's group was true, and they have forgotten what they did in it.
+    for friend in FRIENDS {
+        sim.ask(friend, |tag| Request::Vouch { tag, accept_loss: true });
+    }
+    sim.gets_through(30, FOUNDER);
+    assert_eq!(sim.look(FOUNDER).view.chat[0].text, "in the beginning");
+}
+
+#[test]
+fn friends_who_have_all_been_misled_do_not_bear_each_other_out() {
+    let (sim, cell) = (misled_friends(CellId(0), false), CellId(0));
+    assert!(FRIENDS.iter().all(|&friend| peer::stored::set_aside(&sim.shelf(friend, cell)).is_some()));
+}
+
+#[test]
+fn a_member_that_catches_up_from_a_true_newcomer_keeps_its_old_log_only_until_a_fellow_bears_that_out() {
+    let (mut sim, cell, away) = (world_of(3), CellId(0), PeerNo(2));
+    sim.crash(away, DiskFate::Kept);
+    let newcomers = [(); 2].map(|()| sim.join(FOUNDER));
+    sim.within(60, "they vote", |sim| newcomers.iter().all(|it| sim.voters(cell).contains(it)));
+    sim.leave(FOUNDER);
+    sim.run_for(secs(10));
+    sim.leave(PeerNo(1));
+    sim.run_for(secs(10));
+    let is_kept = |sim: &mut Sim| peer::stored::set_aside(&sim.shelf(away, cell)).is_some();
+    sim.restart(away);
+    sim.within(60, "it keeps its old log", is_kept);
+    sim.restart(FOUNDER);
+    sim.within(60, "it has no more need of that", |sim| !is_kept(sim));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_permit_is_not_sent_to_a_caller_whom_a_believed_route_names() {
+    let mut sim = world_of(3);
+    let (caller, guest) = (turned_away(&mut sim), seatless_guest(&mut sim));
+    let permits = count_sent(&mut sim, caller, "InviteRequest Record");
+    let (home, accomplice) = (peer::genesis::home_of(sim.population().world(), sim.id(FOUNDER)), sim.contact(caller));
+    let options = api::InviteOptions { uses: Some(1), ..Default::default() };
+    sim.ask(FOUNDER, |tag| Request::Invite { tag, options: options.clone() });
+    tell(&mut sim, guest, FOUNDER, home, [Lie::Hosts(vec![accomplice], 1 << 40)]);
+    sim.run_for(secs(1));
+    sim.ask(FOUNDER, |tag| Request::Invite { tag, options });
+    assert_eq!(permits.load(Relaxed), 0);
+}
+
+#[test]
+fn an_expelled_peer_has_no_cell_born_and_seats_nobody_in_one_that_is_unborn() {
+    let (mut sim, rogue) = (crate::impositions::wide_world_of(4), PeerNo(3));
+    expel(&mut sim, rogue);
+    sim.run_for(secs(10));
+    let (before, cell) = (sim.status(FOUNDER).hosted.len(), crate::impositions::unborn(&sim, 1)[0]);
+    for _ in 0..30 {
+        tell(&mut sim, rogue, FOUNDER, cell, [Lie::Invite, Lie::Coordinating { with: Vec::new() }]);
+        sim.run_for(secs(1));
+        let status = sim.status(FOUNDER);
+        assert_eq!((status.hosted.len(), status.copying), (before, Vec::new()));
     }
 }
