@@ -16,7 +16,7 @@ withdrawn invite. After that, `run` was refused too.
 
 **Attacked.** A player who had yet to hear of its expulsion took itself for a member, and kept the new invite only in memory, so a restart before the news dropped it. To write down
 every member's would bring back [bug 44](bug-44-restart-undoes-an-expulsion.md). So an invite now carries a Bloom filter of the expulsions that its maker knew of, and a member writes it down only if its own
-lineage is in that. The file goes as soon as a peer's expulsions agree with its own. `it_is_tried_again_though_the_player_has_yet_to_hear_of_its_expulsion` shows the one side,
+lineage is in that. The file goes as soon as a peer's expulsions agree with its own, and those cover the filter. Without that last, a tester saw it dropped beside a friend who had not heard either (`and_though_the_first_friend_…`). `it_is_tried_again_though_the_player_has_yet_to_hear_of_its_expulsion` shows the one side,
 and `a_spare_invite_that_was_given_while_nobody_was_online_does_not_undo_a_later_expulsion` the other.
 
 An invite is one byte longer, or up to ten once somebody has been expelled. Among dozens of expulsions the filter takes many a spare invite for a pardon. That matters only if its holder

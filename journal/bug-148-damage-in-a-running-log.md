@@ -10,4 +10,7 @@
 
 **Test.** `log::tests::damage_to_an_open_log_costs_nothing_…`, and `an_idle_peer_mends_its_log` in `store/tests/disk.rs`.
 
-**Cost.** The records stay in memory, some 130 KB for the median peer, and the log is read every five seconds. Damage that comes in a run's last five seconds, or that the page cache hides, is found at the next start, as before.
+**Cost.** The records stay in memory, some 130 KB for the median peer, and the log is read every five seconds. Damage in the five seconds before a crash, or that the page cache hides, is found at the next start, as before.
+
+**A tester of the fix** found that a log which was removed or renamed over went unseen, and that a goodbye did not read it. It is now opened afresh by its name, and once more at the end
+(`a_log_that_is_removed_or_replaced_…`, `so_does_one_that_ends_just_after_the_damage`).

@@ -11,3 +11,5 @@
 **Test.** `backup::tests::each_damaged_backup_is_kept_and_the_name_is_never_without_a_file`.
 
 **Cost.** In that race a second name for a sound backup may be left.
+
+**A tester of the fix** found that two who chose the same free name emptied the file, since the second copied it onto itself. A name that is taken is now passed over (`rivals_that_keep_one_damaged_file_at_once_…`).

@@ -261,11 +261,16 @@ impl Drop for Draft {
 
 /// Gives a file a second name that is free. It keeps its own, since by now that may be a rival's sound backup.
 fn keep_damaged(path: &Path) -> io::Result<()> {
+    let copy_to = |name: &Path| {
+        let (mut from, mut to) = (File::open(path)?, File::create_new(name)?);
+        to.set_permissions(from.metadata()?.permissions())?;
+        io::copy(&mut from, &mut to).and_then(|_| to.sync_all())
+    };
     let numbered = (2..).map(|number| format!("{}.{number}", files::DAMAGED));
-    let mut names = [files::DAMAGED.to_owned()].into_iter().chain(numbered).map(|it| path.with_added_extension(it));
-    let free = names.find(|name| name.symlink_metadata().is_err()).unwrap_or_default();
-    let copy = |_| fs::copy(path, &free).and_then(|_| File::options().write(true).open(&free)?.sync_all());
-    files::if_found(fs::hard_link(path, &free).or_else(copy)).map(drop)
+    let names = [files::DAMAGED.to_owned()].into_iter().chain(numbered).map(|it| path.with_added_extension(it));
+    let mut tries = names.map(|name| fs::hard_link(path, &name).or_else(|_| copy_to(&name)));
+    let is_taken = |tried: &io::Result<()>| tried.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::AlreadyExists);
+    files::if_found(tries.find(|tried| !is_taken(tried)).unwrap_or(Ok(()))).map(drop)
 }
 
 /// Whether a peer might write, erase or lock a file of this name.
@@ -340,6 +345,21 @@ mod tests {
         }
         let kept = ["backup.damaged", "backup.damaged.2"].map(|name| fs::read(dir.path().join(name)).unwrap());
         assert_eq!(kept, [1, 2].map(damaged));
+    }
+
+    #[test]
+    fn rivals_that_keep_one_damaged_file_at_once_do_not_empty_it() {
+        let dir = tempfile::tempdir().unwrap();
+        for round in 0..300 {
+            let (path, start) = (dir.path().join(round.to_string()), std::sync::Barrier::new(4));
+            fs::write(&path, "damaged").unwrap();
+            let keep = || {
+                start.wait();
+                keep_damaged(&path).unwrap();
+            };
+            std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(keep)));
+            assert_eq!(fs::read(path.with_added_extension(files::DAMAGED)).unwrap(), b"damaged");
+        }
     }
 
     #[test]

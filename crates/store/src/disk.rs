@@ -42,6 +42,17 @@ pub struct Disk {
     batches: Sender<Vec<Batch>>,
     chunk_jobs: Sender<(Hash, Job)>,
     copies: Copies,
+    /// It is dropped after the senders, which ends the threads.
+    _last_scrub: LastScrub,
+}
+
+/// Waits for the log's thread to end, unless the disk has stalled.
+struct LastScrub(Receiver<()>);
+
+impl Drop for LastScrub {
+    fn drop(&mut self) {
+        let _ = self.0.recv_timeout(Duration::from_secs(1));
+    }
 }
 
 enum Job {
@@ -89,10 +100,15 @@ impl Disk {
         let ((batches, waiting), (chunk_jobs, jobs)) = (channel(), channel());
         let (written, copies) = (done.clone(), Copies::under(folder, quota.clone()));
         let named = |name: &str| thread::Builder::new().name(name.into());
-        named("log").spawn(move || keep_log(log, witnesses, &waiting, written)).at(folder)?;
+        let (running, ended) = channel();
+        let keep = move || {
+            keep_log(log, witnesses, &waiting, written);
+            drop(running);
+        };
+        named("log").spawn(keep).at(folder)?;
         let spare = copies.clone();
         named("chunks").spawn(move || keep_chunks(&chunks, &spare, &quota, &jobs, done)).at(folder)?;
-        Ok((Self { batches, chunk_jobs, copies }, contents))
+        Ok((Self { batches, chunk_jobs, copies, _last_scrub: LastScrub(ended) }, contents))
     }
 
     /// They count towards the limit, and give way to the replicas.
@@ -120,15 +136,16 @@ impl Disk {
 
 fn keep_log(mut log: Log, mut witnesses: Witnesses, waiting: &Receiver<Vec<Batch>>, done: impl Fn(Input)) {
     let mut scrubbed = Instant::now();
+    let scrub = |log: &mut Log| log.scrub().unwrap_or_else(|error| tracing::error!(%error, "cannot mend the log"));
     loop {
         if scrubbed.elapsed() >= SCRUB {
-            log.scrub().unwrap_or_else(|error| tracing::error!(%error, "cannot mend the log; make room on the disk"));
+            scrub(&mut log);
             scrubbed = Instant::now();
         }
         let mut batches = match waiting.recv_timeout(SCRUB.saturating_sub(scrubbed.elapsed())) {
             Ok(batches) => batches,
             Err(RecvTimeoutError::Timeout) => continue,
-            Err(RecvTimeoutError::Disconnected) => return,
+            Err(RecvTimeoutError::Disconnected) => return scrub(&mut log),
         };
         batches.extend(waiting.try_iter().flatten());
         let Some(&Batch { seq, mark, counter, .. }) = batches.last() else { continue };

@@ -252,12 +252,22 @@ fn a_mark_that_a_crash_left_behind_the_log_catches_up_at_the_next_start() {
 
 #[test]
 fn an_idle_peer_mends_its_log() {
+    damage_the_log_of_a_peer(false);
+}
+
+#[test]
+fn so_does_one_that_ends_just_after_the_damage() {
+    damage_the_log_of_a_peer(true);
+}
+
+fn damage_the_log_of_a_peer(ends: bool) {
     let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
     seed(dir.path(), marks.path());
-    let _running = open(dir.path(), marks.path());
+    let running = open(dir.path(), marks.path());
     let log = fs::File::options().write(true).open(dir.path().join("log")).unwrap();
     std::io::Write::write_all(&mut &log, &[0xff; 60]).unwrap();
     drop(log);
+    let _running = Some(running).filter(|_| !ends);
     let is_mended = (0..600).any(|_| {
         std::thread::sleep(std::time::Duration::from_millis(100));
         driftmoor_store::read_whole(dir.path()).is_ok_and(|records| records.0.contains_key(&KEY))

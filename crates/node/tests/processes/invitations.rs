@@ -236,6 +236,24 @@ async fn it_is_tried_again_though_the_player_has_yet_to_hear_of_its_expulsion() 
 }
 
 #[tokio::test]
+async fn and_though_the_first_friend_whom_it_meets_has_not_heard_either() {
+    let mut world = World::of(3).await;
+    world.stop(1, Signal::TERM).await;
+    world.stop(2, Signal::TERM).await;
+    assert_eq!(world.cli(0, &["expel", "P1", "--yes"]).await.code, 0);
+    let pardon = invite(&world, 0, &[]).await;
+    world.stop(0, Signal::TERM).await;
+    world.start(2, &["run"]);
+    world.start(1, &["join", &pardon]);
+    eventually("they meet", async || world.client(1).status().await.ok().filter(|it| it.contacts > 0)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    world.start(0, &["run"]);
+    let code = pardon.parse::<wire::Invite>().unwrap().code;
+    let kept = || store::read_profile(&world.folder(1), rules::id()).ok()??.invite;
+    eventually("that invite to admit it", async || kept().filter(|invite| invite.code == code)).await;
+}
+
+#[tokio::test]
 async fn a_spare_invite_that_was_given_while_nobody_was_online_does_not_undo_a_later_expulsion() {
     let mut world = World::of(2).await;
     let spare = invite(&world, 0, &[]).await;

@@ -27,8 +27,9 @@ pub(crate) struct Gate {
     held: Vec<(Time, Contact, Box<Message>)>,
     /// Those who asked for our lineage before we had one.
     askers: Vec<Contact>,
-    /// With a new invite, in case this peer turns out to have been expelled while it was away.
-    pub reserve: Option<Box<super::Applicant>>,
+    /// With a new invite, in case this peer turns out to have been expelled while it was away, and the filter of the
+    /// expulsions that the invite may pardon.
+    pub reserve: Option<(Box<super::Applicant>, u64)>,
 }
 
 impl Gate {

@@ -43,13 +43,17 @@ impl Peer {
     fn on_digest(&mut self, from: Contact, digest: Option<Hash>) {
         let net = &mut self.env.net;
         // No earlier expulsion is left to hear of, and the invite is no pardon for a later one.
-        self.gate.reserve.take_if(|_| net.lineages.is_admitted(from.id) && digest == net.lineages.expulsions.digest());
+        // Two who are equally far behind agree too, so we must also know all that the invite's maker knew.
+        let known = &net.lineages.expulsions;
+        let is_current = net.lineages.is_admitted(from.id) && digest == known.digest();
+        self.gate.reserve.take_if(|(_, pardoned)| is_current && *pardoned & !known.filter() == 0);
         self.gossip.on_digest(net, from, digest);
     }
 
     /// For a member who has just been given a new invite: it applies if the first peers that it meets say that it is out.
     pub fn keep_in_reserve(&mut self, invite: &Invite, name: &str) {
-        self.gate.reserve = Applicant::new(&self.env.net, invite, name).map(Box::new);
+        let pardoned = if self.may_be_pardoned_by(invite) { invite.expelled } else { 0 };
+        self.gate.reserve = Applicant::new(&self.env.net, invite, name).map(|it| (Box::new(it), pardoned));
     }
 
     /// Whether it has an invite in reserve, and has yet to hear if that is needed.
@@ -66,7 +70,7 @@ impl Peer {
         if self.gossip.learn(&mut self.env, from, expulsions, is_news) {
             self.host.stir_all(false);
             let is_out = !self.env.net.lineages.is_admitted(self.env.net.me.id);
-            self.applicant = self.gate.reserve.take_if(|_| is_out).or(self.applicant.take());
+            self.applicant = self.gate.reserve.take_if(|_| is_out).map(|(it, _)| it).or(self.applicant.take());
             self.mind_own_standing();
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! file   "driftlog" | version u16 | salt u64 | checksum u64 | frame... | seal
+//! pledge in the next sector: an offset u64 before which all was durable | checksum u64 of (salt, both offsets)
 //! seal   an empty frame | the file's first four fields again
 //! frame  length u32 | check u32 of (salt, offset, length) | checksum u64 of the body | body: edits, in postcard, masked
 //! ```
@@ -17,13 +18,14 @@ use std::io;
 use wire::DISK_VERSION;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::medium::Medium;
+use crate::medium::{Medium, SECTOR};
 
 const MAGIC: [u8; 8] = *b"driftlog";
 /// Where the first frame begins.
 pub const START: u64 = 26;
 /// The bytes of a frame before its body.
 pub const HEAD: usize = 16;
+pub const SEAL: u64 = HEAD as u64 + START;
 /// How much of a file a search holds at once.
 const WINDOW: usize = 64 << 10;
 
@@ -81,6 +83,30 @@ impl Salt {
         let mut bytes = [&MAGIC[..], &version.to_le_bytes(), &self.0.to_le_bytes()].concat();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
+    }
+
+    /// What goes at `offset`, the start of a sector, to show that all before `durable` was.
+    pub fn pledge(self, offset: u64, durable: u64) -> Vec<u8> {
+        let checksum = xxh3_64_with_seed(&[offset, durable].map(u64::to_le_bytes).concat(), self.0);
+        [durable, checksum].map(u64::to_le_bytes).concat()
+    }
+
+    /// How far the log is known to have gone, by the pledges from `offset` on.
+    pub fn pledged(self, file: &impl Medium, offset: u64) -> io::Result<u64> {
+        let mut furthest = offset;
+        for at in (offset.next_multiple_of(SECTOR as u64)..file.size()?).step_by(SECTOR) {
+            let Some(bytes) = read_array::<HEAD>(file, at)? else { break };
+            let durable = u64::from_le_bytes(std::array::from_fn(|i| bytes[i]));
+            if self.pledge(at, durable) == bytes {
+                furthest = furthest.max(durable);
+            }
+        }
+        Ok(furthest)
+    }
+
+    /// Whether anything further on shows that the frame at `offset` was once durable.
+    pub fn is_vouched_for(self, file: &impl Medium, offset: u64) -> io::Result<bool> {
+        Ok(self.pledged(file, offset)? > offset || self.frame_after(file, offset)?.is_some())
     }
 
     /// The frame that holds `body` at `offset`.

@@ -5,7 +5,8 @@
 //!
 //! **Telling a crash from damage.** A frame is written only when all before it are durable, so a sound frame vouches
 //! for everything in front of it. After each fsync an empty frame, the *seal*, is written behind the commit to vouch
-//! for that too; the next commit overwrites it. An unsound frame with nothing sound behind it was therefore torn by a
+//! for that too; the next commit overwrites it. A lost sector may take many frames and the seal at one stroke, so
+//! each commit also puts a *pledge* in the next sector. An unsound frame that none of these vouches for was torn by a
 //! crash and never acknowledged, and is dropped. Any other is damage, and then *no* record is believed: a peer with no
 //! records is safe, and one with a hole in them is not. The file is set aside, and a new world can be made of what is left
 //! in it ([`salvage`]).
@@ -27,7 +28,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
-use format::{HEAD, Header, START, Salt};
+use format::{HEAD, Header, SEAL, START, Salt};
 use os::Positioned;
 use peer::{Edit, Key, Limits};
 use read::Cursor;
@@ -36,6 +37,7 @@ pub use read::{News, Tail};
 use wire::Bytes;
 
 use crate::error::{At, Error};
+use crate::medium::SECTOR;
 use crate::quota::Quota;
 use crate::{LOG_FILE, Records, files, medium};
 
@@ -49,6 +51,8 @@ pub(crate) const OVERHEAD: u64 = share(SLACK + ROOM_AHEAD as u64);
 
 pub struct Log {
     folder: PathBuf,
+    /// By which it is told from another that has been given its name.
+    folder_id: u64,
     segment: Segment,
     /// All that is committed.
     records: Records,
@@ -128,6 +132,7 @@ impl Log {
         let compact_at = 2 * records.0.values().map(|value| value.len() as u64).sum::<u64>() + SLACK;
         let log = Self {
             folder: folder.to_owned(),
+            folder_id: os::fingerprint(folder).at(folder)?[0],
             share: share(segment.file.metadata().at(&path)?.len()),
             segment,
             records: records.clone(),
@@ -161,18 +166,23 @@ impl Log {
         Ok(())
     }
 
-    /// Reads the file back, and writes it afresh if the disk has damaged it.
+    /// Reads the log as a start would, and writes it afresh if it has been damaged, removed or replaced.
     pub fn scrub(&mut self) -> io::Result<()> {
-        if self.segment.is_sound().unwrap_or(false) {
+        self.settle_name()?;
+        let file = files::if_found(File::open(self.folder.join(LOG_FILE)))?;
+        if file.is_some_and(|file| self.segment.is_whole_in(&file).unwrap_or(false)) {
             return Ok(());
         }
-        tracing::error!("the disk has damaged the log, which is now written again from memory; think of replacing it");
-        self.settle_name()?;
+        if os::fingerprint(&self.folder)?[0] != self.folder_id {
+            return Err(io::Error::other("another folder has taken the place of this peer's; stop the peer"));
+        }
+        tracing::error!("the log is damaged or gone, and is now written again from memory; check the disk");
         if self.compaction.is_none() {
             self.begin_compaction()?;
         }
         self.finish_compaction()?;
-        self.settle_name()
+        // It vouches for all that is in the new file.
+        self.commit(&[])
     }
 
     fn settle_name(&mut self) -> io::Result<()> {
@@ -274,7 +284,7 @@ impl Segment {
     fn recover(file: File, salt: Salt) -> io::Result<Option<(Self, Records)>> {
         let (mut cursor, mut records) = (Cursor::start(salt), Records::default());
         cursor.read(&file, u64::MAX, &mut records)?;
-        if cursor.next == START || salt.frame_after(&file, cursor.next)?.is_some() {
+        if cursor.next == START || salt.is_vouched_for(&file, cursor.next)? {
             return Ok(None);
         }
         let mut segment = Self { file, salt, end: cursor.next, room: cursor.next };
@@ -287,23 +297,26 @@ impl Segment {
         Ok(Some((segment, records)))
     }
 
-    /// Whether a start would find all that has been committed.
-    fn is_sound(&self) -> io::Result<bool> {
+    /// Whether that file has all that has been committed.
+    fn is_whole_in(&self, file: &File) -> io::Result<bool> {
         let mut next = START;
         while next < self.end
-            && let Some(body) = self.salt.body_at(&self.file, next)?
+            && let Some(body) = self.salt.body_at(file, next)?
         {
             next += (HEAD + body.len()) as u64;
         }
-        Ok(next == self.end && matches!(Header::read(&self.file)?, Header::Sound(salt) if salt == self.salt))
+        Ok(next == self.end && matches!(Header::read(file)?, Header::Sound(salt) if salt == self.salt))
     }
 
     /// Writes at the same place after a failure, because a failed fsync forgets what it was asked to write.
     fn append(&mut self, body: &[u8]) -> io::Result<()> {
         let mut frame = self.salt.frame(self.end, body)?;
         let end = self.end + frame.len() as u64;
-        if end + HEAD as u64 + START > self.room {
-            frame.resize(frame.len() + ROOM_AHEAD, 0);
+        let pledge_at = (end + SEAL).next_multiple_of(SECTOR as u64);
+        frame.resize((pledge_at - self.end) as usize, 0);
+        frame.extend(self.salt.pledge(pledge_at, self.end));
+        if pledge_at + HEAD as u64 > self.room {
+            frame.resize((end - self.end) as usize + ROOM_AHEAD, 0);
         }
         self.file.write_all_at(&frame, self.end)?;
         self.file.sync_data()?;

@@ -55,7 +55,7 @@ fn read_frames(folder: &Path) -> Result<Records, Error> {
     };
     cursor.read(&file, u64::MAX, &mut records).at(&path)?;
     let end = cursor.next;
-    if end == START || cursor.salt.frame_after(&file, end).at(&path)?.is_some() {
+    if end == START || cursor.salt.is_vouched_for(&file, end).at(&path)? {
         // Unless those frames have been written meanwhile, and so has the one in between.
         cursor.read(&file, u64::MAX, &mut records).at(&path)?;
         if cursor.next == end {

@@ -48,7 +48,8 @@ impl Remains {
             }
         }
         // Nothing vouches that a sector at the end held only zeros.
-        unreadable += (SECTOR * file.failures.iter().filter(|&&(at, _)| at + SECTOR as u64 > next).count()) as u64;
+        let failed = SECTOR * file.failures.iter().filter(|&&(at, _)| at + SECTOR as u64 > next).count();
+        unreadable += (salt.pledged(&file, next)? - next).max(failed as u64);
         if next == START {
             unreadable = file.size()?;
         }

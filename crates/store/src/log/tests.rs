@@ -111,6 +111,42 @@ fn a_sector_that_cannot_be_read_is_damage_and_costs_only_its_own_commits() {
 }
 
 #[test]
+fn a_lost_last_sector_does_not_pass_for_a_torn_write() {
+    for (commits, len) in [(2, 10), (40, 40), (33, 300), (5, 3000)] {
+        let dir = tempdir().unwrap();
+        let (mut log, _) = Log::open(dir.path()).unwrap();
+        (0..commits).for_each(|slot| log.commit(&[put(slot, len)]).unwrap());
+        let (saved, _) = (log.segment.end as usize, log.commit(&[put(99, 1)]).unwrap());
+        let (end, mut bytes) = (log.segment.end as usize, fs::read(dir.path().join(LOG_FILE)).unwrap());
+        // The seal was never synced.
+        bytes[end..end + SEAL as usize].fill(0);
+        bytes[((saved - 1) / SECTOR * SECTOR).max(100).min(saved - 1)..saved.next_multiple_of(SECTOR)].fill(0);
+        drop(log);
+        assert_eq!(reopen_with(&dir, &bytes).1, Records::default(), "{commits} of {len} bytes");
+        assert!(salvage::Remains::of(&dir.path().join("log.damaged")).unwrap().unreadable > 0);
+    }
+}
+
+#[cfg(unix)]
+#[test]
+fn a_log_that_is_removed_or_replaced_while_it_is_open_is_written_again_but_not_into_another_folder() {
+    let root = tempdir().unwrap();
+    let [dir, path, copy] = ["dir", "dir/log", "copy"].map(|name| root.path().join(name));
+    fs::create_dir(&dir).unwrap();
+    let (mut log, _) = Log::open(&dir).unwrap();
+    for slot in [0, 1] {
+        fs::copy(&path, &copy).unwrap();
+        if slot == 0 { fs::remove_file(&path) } else { fs::rename(&copy, &path) }.unwrap();
+        log.commit(&[put(slot, 10)]).unwrap();
+        log.scrub().unwrap();
+        assert_eq!(slots(&read_whole(&dir).unwrap()), Vec::from_iter(0..=slot));
+    }
+    fs::rename(&dir, root.path().join("moved")).unwrap();
+    fs::create_dir(&dir).unwrap();
+    assert!(log.scrub().is_err() && !path.exists());
+}
+
+#[test]
 fn what_a_player_wrote_is_not_in_the_file_as_it_was_written() {
     let (dir, signature) = (tempdir().unwrap(), b"what a scanner looks for");
     let record = (Key { shelf: 1, slot: 0 }, Bytes::from_static(signature));
