@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use peer::stored::{self, Group};
 use sim::Sim;
-use stage::scenario::{DiskFate, Nat};
+use stage::scenario::DiskFate;
 use stage::{Arrival, Conditions, CutId, Order, PeerNo};
-use wire::{CellId, Lineage, MemberId, PeerId, Time};
+use wire::{CellId, MemberId, PeerId, Time};
 
 /// Nobody can know at once that a peer has gone, so a vote that it is given within this long counts as one that it had.
 const UNNOTICED: Duration = Duration::from_millis(1500);
@@ -37,8 +37,6 @@ pub(crate) struct Blows {
     started: BTreeMap<PeerNo, Time>,
     /// By newcomer, the peers that its inviter must have known to be online.
     known_to_inviter: BTreeMap<PeerNo, Vec<PeerNo>>,
-    /// What each peer had when it first lost its disk. It may be admitted again, and others still know it by this.
-    pub first_lineages: BTreeMap<PeerNo, Lineage>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,9 +59,8 @@ struct Blow {
     groups: Rc<BTreeMap<CellId, Reading>>,
     /// The groups in which it was about to get a vote.
     joining: Vec<(CellId, Voters)>,
-    is_goodbye: bool,
-    /// If it was a goodbye and nobody stayed, the groups as it left them: the last to quit keep the votes.
-    deserted: Rc<BTreeMap<CellId, Reading>>,
+    /// The changes that its lost disk had written down, and that were committed before anybody could know of the loss.
+    acknowledged: BTreeMap<CellId, Voters>,
 }
 
 /// One that began with no fault in force.
@@ -102,7 +99,6 @@ impl Blows {
             let next = sim.now() + GLANCE;
             sim.run_watched(if sim.now() < end { next.min(end) } else { next }, |sim, order| self.note(sim, order));
             self.note_late_votes(sim);
-            self.note_desertion(sim);
             glance(sim);
         }
     }
@@ -143,9 +139,6 @@ impl Blows {
             return;
         }
         self.read(sim);
-        if let Some(lineage) = (disk != DiskFate::Kept).then(|| sim.lineage(peer)).flatten() {
-            self.first_lineages.entry(peer).or_insert(lineage);
-        }
         let goodbye = (is_goodbye && self.troubles.is_empty()).then(|| self.goodbye(sim));
         if !is_goodbye {
             self.troubles.remove(&Trouble::Paused(peer));
@@ -162,8 +155,7 @@ impl Blows {
             goodbye,
             groups,
             joining: Vec::new(),
-            is_goodbye,
-            deserted: Rc::default(),
+            acknowledged: BTreeMap::new(),
         });
         self.note_late_votes(sim);
     }
@@ -191,7 +183,7 @@ impl Blows {
         self.known_to_inviter.get(&newcomer).map_or(&[], Vec::as_slice)
     }
 
-    fn note_late_votes(&mut self, sim: &Sim) {
+    pub fn note_late_votes(&mut self, sim: &Sim) {
         let recent = self.blows.partition_point(|blow| blow.at + UNNOTICED < sim.now());
         if recent < self.blows.len() {
             self.read(sim);
@@ -204,20 +196,11 @@ impl Blows {
                 let is_news = !had_vote && blow.joining.iter().all(|(joined, _)| *joined != cell);
                 let joined = groups.find(|group| is_news && votes(&group.voters));
                 blow.joining.extend(joined.map(|group| (cell, group.voters.clone())));
+                let mut logged = blow.groups.get(&cell).into_iter().flat_map(|then| &then.logged);
+                if blow.takes_disk() && logged.any(|(peer, group)| *peer == blow.id && *group == now.committed) {
+                    blow.acknowledged.insert(cell, now.committed.voters.clone());
+                }
             }
-        }
-    }
-
-    fn note_desertion(&mut self, sim: &Sim) {
-        let stays = |peer| !sim.population().is_turned_away(peer) && sim.peer(peer).is_some_and(|it| !it.is_leaving());
-        if sim.peers().any(stays) {
-            return;
-        }
-        self.read(sim);
-        let (grace, last_start) = (sim.population().scenario().churn.grace.0, self.started.values().max().copied());
-        let is_recent = |blow: &Blow| sim.now() <= blow.at + grace + GLANCE && last_start <= Some(blow.at);
-        for blow in self.blows.iter_mut().filter(|blow| blow.is_goodbye && is_recent(blow)) {
-            blow.deserted = self.groups.clone();
         }
     }
 
@@ -258,8 +241,7 @@ impl Blows {
         Losses { cell, lost, blows: &self.blows }
     }
 
-    /// Whether this was a goodbye that no fault disturbed, with somebody staying who could have taken its vote. Peers behind
-    /// routers may lose each other when the last open one goes.
+    /// Whether this was a goodbye that no fault disturbed, with somebody staying who could have taken its vote.
     fn should_have_handed_on(&self, sim: &Sim, blow: &Blow, cell: CellId) -> bool {
         let Some(goodbye) = &blow.goodbye else { return false };
         let over = blow.at + sim.population().scenario().churn.grace.0;
@@ -267,7 +249,7 @@ impl Blows {
         let stays = |other: &PeerNo| !self.blows.iter().any(|it| it.peer == *other && is_near(it.at));
         goodbye.sound.contains(&cell)
             && !self.troubled_at.iter().copied().any(is_near)
-            && goodbye.others.iter().any(|other| stays(other) && sim.population().traits(*other).nat == Nat::Open)
+            && goodbye.others.iter().any(stays)
     }
 }
 
@@ -277,13 +259,11 @@ impl Blow {
     }
 
     /// The cell's voters when it struck, before and after a change that was all but committed, and with its victim if that was about to be one of them.
-    /// A change that a lost disk had written down counts too: its acknowledgment may be on the way.
+    /// A change that a lost disk had written down counts too, if its acknowledgment was on the way and committed it.
     fn rosters(&self, cell: CellId) -> impl Iterator<Item = &Voters> {
         let joining = self.joining.iter().filter(move |(joined, _)| *joined == cell).map(|(_, voters)| voters);
-        let readings = self.groups.get(&cell).into_iter().chain(self.deserted.get(&cell));
-        let logged = self.groups.get(&cell).into_iter().flat_map(|it| &it.logged);
-        let acknowledged = logged.filter(|(peer, _)| *peer == self.id && self.takes_disk()).map(|(_, it)| &it.voters);
-        readings.flat_map(|it| [&it.committed.voters, it.voters()]).chain(joining).chain(acknowledged)
+        let read = self.groups.get(&cell).into_iter().flat_map(|it| [&it.committed.voters, it.voters()]);
+        read.chain(joining).chain(self.acknowledged.get(&cell))
     }
 }
 

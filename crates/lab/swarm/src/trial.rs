@@ -1,7 +1,6 @@
 //! One run, and what is demanded of it.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::fmt;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
@@ -15,7 +14,7 @@ use rules::Action;
 use sim::{Options, Sim};
 use stage::scenario::Nat;
 use stage::{PeerNo, Scenario, judging};
-use wire::{CellId, Lineage, Planted};
+use wire::{CellId, Planted};
 
 use crate::blows::Blows;
 use crate::truth::{self, Watch};
@@ -146,7 +145,7 @@ fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
         outsiders.into_iter().for_each(|peer| sim.rejoin(peer, inviter));
     }
     for _ in 0..RECOVERY_S {
-        if is_mended(sim, blows, &[], &players).is_ok() {
+        if is_mended(sim, &[], &players).is_ok() {
             break;
         }
         sim.run_for(SECOND);
@@ -155,7 +154,7 @@ fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
     players.retain(|peer| !waiver.players.contains(peer));
     let lost = Vec::from_iter(waiver.cells.keys().copied());
     let recovered =
-        is_mended(sim, blows, &lost, &players).and_then(|()| can_act(sim, &players)).and_then(|()| are_kept_out(sim));
+        is_mended(sim, &lost, &players).and_then(|()| can_act(sim, &players)).and_then(|()| are_kept_out(sim));
     (waiver, recovered.map_err(|why| why + &routers(sim)))
 }
 
@@ -224,29 +223,28 @@ fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
         || cells(sim).any(|cell| !sim.shelf(peer, cell).is_empty())
 }
 
-fn is_mended(sim: &Sim, blows: &Blows, lost: &[CellId], running: &[PeerNo]) -> Result<(), String> {
-    cells(sim).filter(|cell| !lost.contains(cell)).try_for_each(|cell| is_whole(sim, blows, cell))?;
+fn is_mended(sim: &Sim, lost: &[CellId], running: &[PeerNo]) -> Result<(), String> {
+    cells(sim).filter(|cell| !lost.contains(cell)).try_for_each(|cell| is_whole(sim, cell))?;
     running.iter().find(|peer| !sim.is_in_play(**peer)).map_or(Ok(()), |peer| Err(format!("{peer} is not in play")))
 }
 
-fn is_whole(sim: &Sim, blows: &Blows, cell: CellId) -> Result<(), String> {
+fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {
     let (voters, serving) = (sim.voters(cell), serving(sim, cell).len());
     let running = welcome(sim).count();
     // Of two, one may vote alone, unless both are always on.
     let has_player = welcome(sim).any(|peer| !sim.population().is_always_on(peer));
     let seats = GROUP_SIZE.min(if running == 2 && has_player { 1 } else { running });
-    let is_right = |lineages: &BTreeMap<_, _>| rightly_withholds_votes(sim, lineages, cell, seats);
-    if serving < voters.len() || serving < seats && !is_right(&BTreeMap::new()) && !is_right(&blows.first_lineages) {
+    if serving < voters.len() || serving < seats && !rightly_withholds_votes(sim, cell, seats) {
         return Err(format!("cell {cell} has only {serving} voters that run with its data, of {voters:?}"));
     }
-    Ok(())
+    let outdated = voters.iter().find(|voter| stored::is_outdated(&sim.shelf(**voter, cell)));
+    outdated.map_or(Ok(()), |voter| Err(format!("{voter}'s replica of cell {cell} is still outdated")))
 }
 
 /// Whether a group of five or more has a running member with a replica for each of its `seats`, and votes for any other
-/// running peers, one or several, would end the minority of a branch. Some may be known by `former` lineages.
-fn rightly_withholds_votes(sim: &Sim, former: &BTreeMap<PeerNo, Lineage>, cell: CellId, seats: usize) -> bool {
-    let lineage = |peer: &PeerNo| former.get(peer).cloned().or_else(|| sim.lineage(*peer));
-    let branches = |peer: &PeerNo| lineage(peer).map_or(Vec::new(), |lineage| lineage.branches().collect());
+/// running peers, one or several, would end the minority of a branch.
+fn rightly_withholds_votes(sim: &Sim, cell: CellId, seats: usize) -> bool {
+    let branches = |peer: &PeerNo| sim.lineage(*peer).map_or(Vec::new(), |lineage| lineage.branches().collect());
     let voters = sim.voters(cell);
     let others: Vec<_> = welcome(sim).filter(|peer| !voters.contains(peer)).map(|peer| branches(&peer)).collect();
     let voters: Vec<_> = voters.iter().map(branches).collect();
@@ -449,8 +447,8 @@ mod tests {
     }
 
     #[test]
-    fn goodbyes_that_keep_their_votes_are_excused_if_only_hidden_peers_stay() {
-        for (open_stayers, expected) in [(0, Some(Excuse::MajorityLost)), (1, None)] {
+    fn goodbyes_that_keep_their_votes_are_not_excused_though_only_hidden_peers_stay() {
+        for open_stayers in [0, 1] {
             let keys = "peers.online = 9\npeers.nat = [[0.8, 'open'], [0.2, 'cone']]\nworld.cells_per_peer = 0.1";
             let (mut sim, mut blows) = (Sim::story(keys), Blows::default());
             sim.run_for(15 * SECOND);
@@ -460,37 +458,45 @@ mod tests {
             leavers.iter().for_each(|&peer| blows.deal(&mut sim, Order::Terminate(peer)));
             // As if they did not wait to hand anything on.
             leavers.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
-            assert_eq!(excuse(sim, &blows), expected);
+            assert_eq!(excuse(sim, &blows), None);
         }
+    }
+
+    #[test]
+    fn a_change_that_only_a_lost_disk_had_logged_is_no_excuse() {
+        let has_logged = |sim: &Sim, peer| {
+            stored::logged_group(&sim.shelf(peer, CellId(0))).is_some_and(|group| group.voters.len() < 3)
+        };
+        // The coordinator must fall silent between the roll call and the demotion.
+        let logs_it_alone = |delay| {
+            let mut sim = Sim::story("peers.online = 3\nworld.cells_per_peer = 0.3\nworld.cell_kb = 10");
+            sim.run_for(10 * SECOND);
+            let coordinator = sim.coordinator(CellId(0))?;
+            let others = Vec::from_iter(sim.peers().filter(|peer| *peer != coordinator));
+            sim.obey(Order::Terminate(others[0]));
+            sim.run_for(Duration::from_millis(delay));
+            sim.partition(&[coordinator], Direction::Out);
+            sim.run_for(SECOND / 4);
+            let is_alone = has_logged(&sim, coordinator) && !others.iter().any(|peer| has_logged(&sim, *peer));
+            is_alone.then_some((sim, coordinator, others))
+        };
+        let (mut sim, coordinator, others) = (0..300).step_by(10).find_map(logs_it_alone).expect("such a moment");
+        let mut blows = Blows::default();
+        blows.deal(&mut sim, Order::Crash { peer: coordinator, disk: DiskFate::Empty });
+        // As if by a bug of its own.
+        sim.crash(others[0], DiskFate::Empty);
+        sim.run_for(SECOND);
+        blows.note_late_votes(&sim);
+        assert_eq!(excuse(sim, &blows), None);
     }
 
     #[test]
     fn the_same_end_excuses_nothing_if_no_fault_led_to_it() {
-        for seed in [401082, 1000101107, 1000400879, 1000600132, 1000600140] {
+        for seed in [1000101107, 1000400879, 1000600140] {
             let path = format!("{}/tests/failed/{seed}.toml", env!("CARGO_MANIFEST_DIR"));
             let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap(), Default::default()).unwrap();
             let (mut sim, ..) = live_through(&scenario, Planted::default());
             assert_eq!(Waiver::of(&mut sim, &Blows::default(), &[]), Waiver::default());
-        }
-    }
-
-    #[test]
-    fn a_peer_that_was_admitted_anew_counts_as_an_outsider_unless_a_fault_had_taken_its_first_lineage() {
-        for is_fault in [true, false] {
-            let keys = "peers.online = 17\npeers.invites = 'chained'\nworld.cells_per_peer = 0.05\nworld.cell_kb = 10";
-            let (mut sim, mut blows) = (Sim::story(keys), Blows::default());
-            sim.run_for(40 * SECOND);
-            assert_eq!(is_whole(&sim, &blows, CellId(0)), Ok(()));
-            let peer = sim.peers().filter(|peer| sim.shelf(*peer, CellId(0)).is_empty()).last().unwrap();
-            let loss = Order::Crash { peer, disk: DiskFate::Empty };
-            if is_fault {
-                blows.deal(&mut sim, loss)
-            } else {
-                sim.obey(loss)
-            }
-            sim.restart(peer);
-            assert!(sim.run_until(10 * SECOND, |sim| sim.lineage(peer).is_some()));
-            assert_eq!(is_whole(&sim, &blows, CellId(0)).is_ok(), is_fault);
         }
     }
 

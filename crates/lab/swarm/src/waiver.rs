@@ -126,15 +126,6 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         }
     }
     let losses = blows.losses(sim, cell, &serving);
-    // The last of two may never have heard that the other gave up its vote.
-    let knows_of_another = |voter: PeerNo| {
-        let known = sim.shelf(voter, cell).iter().find_map(|(key, value)| stored::group(*key, value));
-        known
-            .is_some_and(|(_, it)| it.voters.len() == 2 && it.voters.iter().any(|it| !sim.is_running(sim.number(it.1))))
-    };
-    if matches!(voters[..], [last] if knows_of_another(last)) && losses.ever_left(|left, all| left <= all / 2) {
-        return Some(Excuse::MajorityLost);
-    }
     // Two of two need nobody else, unless they had agreed on a third: then they may be two of three.
     let counts_on_more = |voter: &PeerNo| {
         let is_gone = |peer| !serving.contains(&peer) && (!sim.is_running(peer) || sim.shelf(peer, cell).is_empty());
