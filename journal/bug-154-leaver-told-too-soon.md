@@ -12,5 +12,8 @@
 
 **The cost.** Such a goodbye takes one fsync longer.
 
-**Not mended.** In the seed itself the leaver had inherited its own demotion and committed it, and the other crashed 83 ms after the handover, before it had heard. The cell then waits for the leaver,
-as it would had the crash come a moment earlier. GUARANTEES.md lists that, for a leaver who never returns.
+**The other half.** In the seed itself the leaver had inherited its own demotion and committed it, and the other crashed 83 ms after the handover, before it had heard. The leaver had no vote by its own roster, so it
+left without a word, and the cell waited for it. The swarm excused that for a while.
+
+Such a member now counts as needed until the last voter has sent it a message under the new roster, which is sent only once that is durable (`Group::owes_word_to_heir`). It hails the voter as soon as that is back. Its goodbye waits
+for this for up to 19 s, unless the voter has quit too, and warns if it was in vain. The debt is not kept over the leaver's own restart. The test is `votes::one_of_two_who_has_committed_its_own_demotion_stays_until_the_other_knows`.

@@ -157,6 +157,11 @@ impl Group {
         if let Phase::Coordinating(reign) = &mut self.phase { Some(&mut reign.spacing) } else { None }
     }
 
+    /// Whether the last voter may not know that it votes alone. It can learn that only from this member.
+    pub fn owes_word_to_heir(&self) -> bool {
+        self.has_untold_heir && self.roster().voters().count() == 1 && !self.is_defunct()
+    }
+
     /// Whether a learner's admission is proposed and not yet applied.
     pub fn is_admitting(&self) -> bool {
         let admits =
@@ -220,6 +225,7 @@ impl Group {
             // A coordinator can inherit its own removal, and Raft would go on leading without a seat. The replica is
             // kept until others say `Removed`: before that, it may be the only one that knows.
             _ if change.unseats(self.me) => {
+                self.has_untold_heir = coordinating && roster.voters().count() == 1;
                 self.undo_change();
                 self.step_down();
             }

@@ -104,7 +104,7 @@ impl Group {
             self.node.forget_commit_index(member);
             self.node.reopen_window(member);
             self.heartbeat(member);
-        } else if self.node.leader() == Some(member) {
+        } else if self.node.leader() == Some(member) || self.owes_word_to_heir() {
             self.tell(member, Body::Hail { committed: self.committed() });
         } else if let Phase::Unconfirmed(confirmation) = &mut self.phase {
             confirmation.hurry();

@@ -45,6 +45,8 @@ pub struct Group {
     strangers: Vec<(MemberId, Contact)>,
     /// The first to say that this member has been removed.
     dismissed_by: Option<MemberId>,
+    /// It has committed the loss of its own vote, as one of two, and the other has yet to show that it knows.
+    pub(crate) has_untold_heir: bool,
     /// A bit for each place in the roster whose peer has said that it has no such seat.
     pub(crate) vacated: u32,
     /// And for each whose member was unconfirmed when it last asked anything.
@@ -86,6 +88,7 @@ impl Group {
             outputs: Vec::new(),
             strangers: Vec::new(),
             dismissed_by: None,
+            has_untold_heir: false,
             vacated: 0,
             unconfirmed: 0,
             excuses: Excuses::default(),
@@ -152,6 +155,7 @@ impl Group {
         if self.is_halted() && !matches!(message.body, Body::Removed { .. }) {
             return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
         }
+        self.has_untold_heir &= message.roster < self.roster().index || !self.roster().has_only(message.from);
         self.note_repute(&message);
         self.note_excuse(now, &message);
         self.note_summons(now, &message);

@@ -20,7 +20,7 @@ use crate::link::{Link, Watch};
 use crate::table::Slot;
 use crate::timing::Timing;
 use crate::transport::Path;
-use crate::{Links, Output};
+use crate::{Condition, Links, Output};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// How long it may take to notice that a partition has healed, or to find a forwarder that is not strained.
@@ -31,6 +31,8 @@ const MAX_RETRY: Duration = Duration::from_secs(20);
 const RETRY_AFTER_USE: Duration = Duration::from_secs(5);
 /// What the far side sent before it learned of our new path must not talk us out of it.
 const SETTLE: Duration = Duration::from_secs(1);
+/// Longer than a voter is silent while its group elects and changes.
+const RIDE: Duration = Duration::from_secs(2);
 /// Most who do not answer are dead, and a search costs some twenty queries: one every two seconds, and five at once.
 const SEEK_COST: Duration = Duration::from_secs(2);
 const SEEK_DEPTH: Duration = Duration::from_secs(8);
@@ -58,6 +60,13 @@ impl Links {
             self.transport.dial(now, contact);
             self.ping_by(now, slot, Path::Direct(contact.addr));
         }
+    }
+
+    /// Whether a hidden peer that is saying goodbye still speaks through us. It may have no other way to hand on its votes.
+    pub fn forwards_for_a_leaver(&self, now: Time) -> bool {
+        let rides = |peer| self.transport.last_forwarded(peer).is_some_and(|at| now - at < RIDE);
+        let mut hidden = self.table.iter().filter(|(_, link)| link.is_hidden()).map(|(_, link)| link.id());
+        hidden.any(|peer| self.state(peer).1 == Condition::Leaving && rides(peer))
     }
 
     /// A frame has come by another path than ours. Decides whether that is the better one.

@@ -339,8 +339,9 @@ impl Peer {
     fn exit_at(&self) -> Time {
         let Env { net, disk, .. } = &self.env;
         let Some(goodbye) = net.goodbye.as_ref().filter(|_| self.course == Course::Leaving) else { return Time::NEVER };
-        let to_stay = || self.host.is_handing_on(net, goodbye.overlaps);
-        goodbye.ends_at(net.now, self.host.is_needed() || !disk.is_idle(), to_stay)
+        let forwards = net.links.forwards_for_a_leaver(net.now);
+        let to_stay = || forwards || self.host.is_handing_on(net, goodbye.overlaps);
+        goodbye.ends_at(net.now, forwards || self.host.is_needed() || !disk.is_idle(), to_stay)
     }
 
     fn set_time(&mut self, now: Time) {
@@ -556,7 +557,7 @@ impl Peer {
                 link::Output::Reset(peer) => self.host.on_peer(peer, true),
                 link::Output::Restarted(peer) => {
                     self.friends.on_restart(peer);
-                    net.lineages.has_forgotten_ours(peer);
+                    net.lineages.on_restart(peer);
                     self.host.on_peer(peer, true)
                 }
                 link::Output::Moved(contact) if contact.id == net.me.id => {

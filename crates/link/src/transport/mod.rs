@@ -304,6 +304,11 @@ impl Transport {
         matches!(dial, Some(Stage::Handshake(handshake)) if handshake.introduced.is_some_and(|at| now - at < HANDSHAKE_TIMEOUT / 2))
     }
 
+    /// When we last passed on a datagram from this peer.
+    pub fn last_forwarded(&self, peer: PeerId) -> Option<Time> {
+        self.peers.get(&peer)?.iter().filter_map(|id| self.sessions[id].forwarded).max()
+    }
+
     /// Whether we may ourselves have opened our router to this peer, so that its getting in proves nothing.
     pub fn has_hole_for(&self, now: Time, peer: PeerId) -> bool {
         self.holes.get(&peer).is_some_and(|&began| now - began < HOLE)

@@ -167,6 +167,8 @@ impl Transport {
             self.dial_for(now, from.id, &Contact::new(to, addr));
         }
         if let Some((receiver, _)) = self.direct_session(to) {
+            let sender = self.direct_session(from.id).filter(|_| probe.is_none());
+            sender.inspect(|&(sender, _)| self.session(sender).forwarded = Some(now));
             self.usage.forwarded += datagram.len() as u64;
             self.queue_item(now, receiver, class, &Item::Forwarded { from: from.id, addr: from.addr, datagram });
         }

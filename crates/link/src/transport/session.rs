@@ -48,6 +48,8 @@ pub struct Session {
     pub payer: Payer,
     /// When the handshake began, and after it, when the peer was last heard.
     pub heard: Time,
+    /// When we last passed on a datagram for its peer, other than a probe.
+    pub forwarded: Option<Time>,
     /// This session's entry among the transport's timers.
     pub timer: Time,
     /// The lane in which QUIC is to be asked for an acknowledgment, a repeat or a handshake's next flight.
@@ -152,6 +154,7 @@ impl Session {
             path: how.paths[0],
             payer,
             heard: now,
+            forwarded: None,
             timer: Time::NEVER,
             quic_due: Some(Class::Lookup),
             stage: Stage::Handshake(Box::new(how)),

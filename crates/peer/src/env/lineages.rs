@@ -30,6 +30,8 @@ pub(crate) struct Lineages {
 struct Acquaintance {
     lineage: Option<Lineage>,
     has_seen_ours: bool,
+    /// It has restarted since it showed that lineage, and may have been admitted anew.
+    may_have_another: bool,
     /// Nothing has happened with it since the last sweep.
     is_idle: bool,
     /// When the present run of asking began, and when it was last asked.
@@ -78,7 +80,16 @@ impl Lineages {
     /// A key that has been invited twice has two, and the last that it showed counts.
     pub fn note(&mut self, lineage: Lineage) {
         let entry = self.entry(lineage.peer());
-        entry.lineage = Some(lineage);
+        (entry.lineage, entry.may_have_another) = (Some(lineage), false);
+    }
+
+    /// Whether this peer has restarted, and has shown no lineage since.
+    pub fn may_have_another(&self, peer: PeerId) -> bool {
+        self.others.get(&peer).is_some_and(|it| it.may_have_another)
+    }
+
+    pub fn on_restart(&mut self, peer: PeerId) {
+        self.others.entry(peer).and_modify(|it| (it.has_seen_ours, it.may_have_another) = (false, true));
     }
 
     /// Whether our lineage has yet to be sent to this peer. It is taken to be sent now.
@@ -86,7 +97,7 @@ impl Lineages {
         self.own.is_some() && !std::mem::replace(&mut self.entry(to).has_seen_ours, true)
     }
 
-    /// It has asked for our lineage, or has restarted.
+    /// It has asked for our lineage.
     pub fn has_forgotten_ours(&mut self, peer: PeerId) {
         self.others.entry(peer).and_modify(|it| it.has_seen_ours = false);
     }

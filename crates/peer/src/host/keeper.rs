@@ -163,7 +163,16 @@ impl Keeper {
             net.links.own_vitals().is_strained() && crowd < CROWD && (watchers > 0 || !net.is_backed_up());
         // A pair first settles who votes, or the one who is to give up its vote would hand the cell straight back.
         let is_pair = group.roster().voters().count() == 2;
-        if is_strained && watchers > 0 && !is_pair && group.is_established() && !group.is_handing_over() {
+        // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.
+        let needs_leavers =
+            || group.roster().voters().any(|it| net.is_leaving(it.contact.id)) && leaving::would_stop(net, group);
+        if is_strained
+            && watchers > 0
+            && !is_pair
+            && !needs_leavers()
+            && group.is_established()
+            && !group.is_handing_over()
+        {
             // Before any change of the roster, which would have to pass the same queue.
             self.seek_relief(net, group, (watchers, crowd), own_cost);
         }

@@ -1,6 +1,7 @@
 //! What a host that says [goodbye](crate::env::Goodbye) still owes its groups.
 
 use group::{Group, Member, Standing};
+use link::{Condition, Health};
 use wire::{CellId, Contact, PeerId};
 
 use super::Host;
@@ -16,7 +17,7 @@ pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item 
 }
 
 /// Whether those are no majority.
-fn would_stop(net: &Net, group: &Group) -> bool {
+pub(super) fn would_stop(net: &Net, group: &Group) -> bool {
     stayers(net, group).filter(|stayer| stayer.voter).count() < group.roster().majority()
 }
 
@@ -28,7 +29,7 @@ fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
 impl Host {
     /// Whether any group would miss this peer and has somebody else to go on with.
     pub fn is_needed(&self) -> bool {
-        self.replicas.values().any(|replica| replica.group.roster().members.len() > 1)
+        self.replicas.values().any(|it| it.group.roster().members.len() > 1 || it.group.owes_word_to_heir())
     }
 
     /// The fellow members who are saying goodbye.
@@ -37,16 +38,19 @@ impl Host {
     }
 
     /// Whether a group that can still change counts on our vote, and somebody is there to have it. Unless the goodbye
-    /// `overlaps` another, only a group counts that would stop, and only a member.
+    /// `overlaps` another, only a group counts that would stop, and only a member. An heir counts on our vote until it
+    /// has heard that we have none, and is waited for unless it has quit too.
     pub fn is_handing_on(&self, net: &Net, overlaps: bool) -> bool {
-        self.voting().any(|Replica { cell, group, .. }| {
-            let has_heir = stayers(net, group).next().is_some();
-            group.has_majority_up(&Peers { net, crowd: 0 })
-                && match overlaps {
-                    true => has_heir || neighbours(net, *cell).next().is_some(),
-                    false => has_heir && would_stop(net, group),
-                }
-        })
+        let has_quit = |heir: &Member| net.links.state(heir.contact.id) == (Health::Down, Condition::Leaving);
+        self.untold().any(|it| !it.group.roster().voters().all(has_quit))
+            || self.voting().any(|Replica { cell, group, .. }| {
+                let has_heir = stayers(net, group).next().is_some();
+                group.has_majority_up(&Peers { net, crowd: 0 })
+                    && match overlaps {
+                        true => has_heir || neighbours(net, *cell).next().is_some(),
+                        false => has_heir && would_stop(net, group),
+                    }
+            })
     }
 
     /// A fellow member that seems to be away may only have been listening to another machine with our key.
@@ -66,8 +70,12 @@ impl Host {
     /// The word on the cells that will wait for this peer or another that has left, if there are any.
     pub fn kept_votes(&self, net: &Net) -> Option<Note> {
         let waits = |it: &&Replica| it.group.roster().members.len() > 1 && would_stop(net, &it.group);
-        let mut cells = self.voting().filter(waits).map(|replica| replica.cell);
+        let mut cells = self.voting().filter(waits).chain(self.untold()).map(|replica| replica.cell);
         Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })
+    }
+
+    fn untold(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.values().map(|replica| &**replica).filter(|replica| replica.group.owes_word_to_heir())
     }
 
     fn voting(&self) -> impl Iterator<Item = &Replica> {

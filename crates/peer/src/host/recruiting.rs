@@ -153,6 +153,10 @@ impl Recruiter {
             return;
         }
         let closest = net.overlay.closest(net.key(self.cell), overlay::CLOSEST);
+        // One who has been admitted anew may be the outsider that the group lacks.
+        for contact in &closest {
+            net.lineages.may_have_another(contact.id).then(|| net.ask_lineage(contact));
+        }
         let due = self.rounds.is_multiple_of(ROUNDS_BETWEEN_LOOKUPS) || self.may_be_outgrown(net, group);
         self.may_spread = strong_seats <= PROVIDER_QUOTA && !net.backlog.exists(net.now);
         if due || self.has_drifted(net, group, &closest) || self.could_spread(net, group, &closest) {

@@ -97,7 +97,13 @@ fn shed_sparing(net: &Net, group: &Group, is_spared: impl Fn(&Member) -> bool) -
 pub(super) fn shed_before_leaving(net: &Net, group: &Group) -> Option<Change> {
     let earlier = &net.goodbye.as_ref()?.earlier;
     let is_later = |it: &Member| net.is_leaving(it.contact.id) && !earlier.contains(&it.contact.id);
-    shed_sparing(net, group, is_later)
+    // An odd group that sheds just one needs as many as before, and has fewer to choose from.
+    let mut lost = group.roster().voters().filter(|it| !is_later(it) && loss(net, group, it).is_some());
+    let in_vain = lost.next().filter(|it| {
+        let is_deserted = super::leaving::stayers(net, group).next().is_none();
+        is_deserted && lost.next().is_none() && group.roster().voters().count() % 2 == 1 && !group.is_vacant(it.id)
+    });
+    shed_sparing(net, group, |it| is_later(it) || in_vain.is_some_and(|spared| spared.id == it.id))
 }
 
 /// A voter of an odd group first loses only its vote, since that can be undone if the rest turn out to need it.
@@ -106,10 +112,11 @@ fn removal(group: &Group, member: &Member) -> Change {
     if may_be_needed { Change::Demote(member.id) } else { Change::Remove(member.id) }
 }
 
-/// A group's own messages need no lineage, so its coordinator has to ask.
+/// A group's own messages need no lineage, so its coordinator has to ask, and again after a member's restart.
 pub(super) fn ask_lineages(net: &mut Net, group: &Group) {
     for Member { contact, .. } in &group.roster().members {
-        if net.lineage(contact.id).is_none() && net.standing(contact.id) == Standing::Up {
+        let is_unknown = net.lineage(contact.id).is_none() || net.lineages.may_have_another(contact.id);
+        if is_unknown && net.standing(contact.id) == Standing::Up {
             net.ask_lineage(contact);
         }
     }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use driftmoor_sim::Sim;
-use stage::scenario::DiskFate;
+use peer::stored;
+use stage::scenario::{DiskFate, Nat};
 use stage::{Order, PeerNo};
 use wire::CellId;
 
@@ -199,6 +200,72 @@ fn a_cell_resumes_with_a_bare_majority_whenever_the_rest_went() {
         sim.run_for(secs(10));
         assert!(unchanged.into_iter().all(|cell| !sim.judge().is_frozen(cell)), "a restored majority is frozen");
         dead[1..].iter().for_each(|peer| sim.restart(*peer));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn the_last_open_peers_forward_until_the_hidden_who_quit_with_them_have_handed_on() {
+    let mut ruined = Vec::new();
+    for seed in 1..=6 {
+        let keys = "peers.online = 12\npeers.nat = [[0.35, 'open'], [0.65, 'symmetric']]\nworld.cell_kb = 10";
+        let mut sim = Sim::story(&format!("seed = {seed}\n{keys}\nworld.cells_per_peer = 1"));
+        sim.run_for(secs(25));
+        sim.peers().for_each(|peer| sim.condition(peer, |line| line.delay = Duration::from_millis(40)));
+        sim.run_for(secs(10));
+        let is_hidden = |peer: &PeerNo| sim.population().traits(*peer).nat != Nat::Open;
+        let stayers: Vec<_> = sim.peers().filter(is_hidden).take(3).collect();
+        let leavers = sim.all_but(&stayers);
+        say_goodbye(&mut sim, &leavers, Duration::ZERO);
+        sim.judge();
+        let kept = cells(&sim).any(|cell| sim.voters(cell).iter().any(|voter| leavers.contains(voter)));
+        ruined.extend(kept.then_some(seed));
+    }
+    assert_eq!(ruined, [0; 0], "leavers have kept votes");
+}
+
+#[test]
+fn one_of_two_who_has_committed_its_own_demotion_stays_until_the_other_knows() {
+    let cell = CellId(0);
+    let voters = |sim: &Sim, peer| {
+        let record = sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value));
+        record.map(|(_, group)| group.voters.len())
+    };
+    let has_logged =
+        |sim: &Sim, peer| stored::logged_group(&sim.shelf(peer, cell)).is_some_and(|it| it.voters.len() == 1);
+    // The spare logs Ada's demotion and restarts, and she is elected with that in her log.
+    let inherits_it = |seed| {
+        let keys = "peers.online = 3\npeers.always_on = 1\nworld.cells_per_peer = 0.3\nworld.cell_kb = 10";
+        let mut sim = Sim::story(&format!("seed = {seed}\n{keys}"));
+        sim.run_for(secs(10));
+        sim.obey(Order::Terminate(BEN));
+        sim.run_until(secs(5), |sim| has_logged(sim, ADA)).then_some(())?;
+        sim.crash(SPARE, DiskFate::Kept);
+        sim.restart(SPARE);
+        _ = sim.run_until(secs(5), |sim| voters(sim, ADA) == Some(1));
+        sim.crash(SPARE, DiskFate::Kept);
+        ((voters(&sim, SPARE), voters(&sim, ADA)) == (Some(2), Some(1))).then_some(sim)
+    };
+    let mut sim = (1..40).find_map(inherits_it).expect("she wins some elections");
+    sim.obey(Order::Terminate(ADA));
+    sim.run_for(secs(8));
+    sim.restart(SPARE);
+    sim.within(3, "she has gone", |sim| !sim.is_running(ADA));
+    sim.obey(Order::Vanish(ADA));
+    assert_no_cell_is_frozen(&mut sim);
+    assert_eq!(voters(&sim, SPARE), Some(1));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn two_who_quit_together_just_after_a_death_leave_the_cell_to_any_two() {
+    for returner in [ADA, BEN] {
+        let mut sim = world(1, 3, 0);
+        sim.crash(SPARE, DiskFate::Kept);
+        say_goodbye(&mut sim, &[ADA, BEN], Duration::ZERO);
+        sim.restart(SPARE);
+        sim.restart(returner);
+        assert_no_cell_is_frozen(&mut sim);
         sim.assert_promises_kept();
     }
 }
