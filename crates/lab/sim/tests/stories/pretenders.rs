@@ -108,6 +108,9 @@ fn a_former_member_erases_nothing_by_an_image_that_names_it_and_a_dismissal() {
     let mut sim = misled_friends(cell, true);
     assert!(FRIENDS.iter().all(|&friend| replica(&sim, friend, cell).is_some_and(|it| it.1.voters.len() == 3)));
     // For all that they can tell, the liar's group was true, and they have forgotten what they did in it.
+    for status in FRIENDS.map(|friend| sim.status(friend)) {
+        assert!(status.hosted.iter().any(|it| it.cell == cell && it.role == api::Role::Unconfirmed));
+    }
     for friend in FRIENDS {
         sim.ask(friend, |tag| Request::Vouch { tag, accept_loss: true });
     }
