@@ -1,6 +1,6 @@
 # 176. A peer that a liar has seated can be the second word that erases a replica
 
-**Found by** a developer, by reading, while mending bug 173. It has not been run. **Open.**
+**Found by** a developer, by reading, while mending bug 173. **Open.** `outsiders::an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_replica` shows it, as an expected failure.
 
 **The way.** A stranger passes for a cell whose hosts are all out of a peer's reach, and seats that peer in a false group. The group's record of past epochs is the liar's own, and can be made to
 fit the position that any host asks with. So the honest peer says `Compatible` as the liar does. A host that has had no coordinator for 30 s, with ten or more peers online,

@@ -71,6 +71,8 @@ pub enum Lie {
     Copy(Vec<wire::ChunkRef>),
     /// You have lost your seat beside me. Here is the log, with these chunks.
     LostSeat(Vec<wire::ChunkRef>),
+    /// You have lost your seat beside me. Here is the log that is on this shelf, with a later roster of us two.
+    LostSeatIn(Vec<(Key, Bytes)>),
     /// This is my lineage.
     Lineage(wire::Chain),
 }
@@ -184,6 +186,14 @@ impl Peer {
         let hint = |voters| Hint { epoch, coordinator: Some(me), roster: Index(1 << 40), voters, ..Hint::default() };
         let word = |to, word| Message::Petition(to, Petition::Word { from: cell, hint: hint(vec![me]), word });
         let (number, far) = (TransferNumber::FIRST, |cell| Whereabouts { cell, crossings: 1 << 40 });
+        let read = |shelf: &[(Key, Bytes)]| group::records::Stored::read(shelf.iter().map(|(key, it)| (key.slot, it)));
+        let sequel = |mut image: group::Image, to| {
+            image.entries.push(group::Entry { epoch, payload: group::Payload::Data(Bytes::new()) });
+            image.committed = image.end().1;
+            image.roster = group::Roster::of_voters(&[(MemberId(1), me), (to, victim)]);
+            image.roster.index = image.committed;
+            image
+        };
         let message = match lie {
             Lie::Coordinating { with } => Message::Route(cell, RouteTalk::Here(hint([vec![me], with].concat()))),
             Lie::Deliver { to, player } => {
@@ -218,12 +228,8 @@ impl Peer {
                 Message::Group(cell, group::Message::forged_image(to, image, is_later))
             }
             Lie::Sequel(shelf) => {
-                let stored = group::records::Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)));
-                let Some(group::records::Stored { me: to, mut image, .. }) = stored else { return };
-                image.entries.push(group::Entry { epoch, payload: group::Payload::Data(Bytes::new()) });
-                image.committed = image.end().1;
-                image.roster = group::Roster::of_voters(&[(MemberId(1), me), (to, victim)]);
-                image.roster.index = image.committed;
+                let Some(group::records::Stored { me: to, image, .. }) = read(&shelf) else { return };
+                let image = sequel(image, to);
                 Message::Group(cell, group::Message::forged_image(to, image, true))
             }
             Lie::Fork(member) => Message::Group(cell, group::Message::forged_fork(member)),
@@ -280,6 +286,10 @@ impl Peer {
                 let roster = group::Roster::of_voters(&[(MemberId(1), me), (MemberId(2), victim)]);
                 let image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());
                 Message::Group(cell, group::Message::forged_return(MemberId(2), image))
+            }
+            Lie::LostSeatIn(shelf) => {
+                let Some(stored) = read(&shelf) else { return };
+                Message::Group(cell, group::Message::forged_return(MemberId(2), sequel(stored.image, MemberId(2))))
             }
             Lie::Lineage(chain) => Message::Admission(AdmissionTalk::Lineage(chain, None)),
         };

@@ -261,3 +261,36 @@ fn a_peer_without_a_seat_is_not_asked_for_a_later_one_in_a_world_that_has_shrunk
     }
     assert!(!is_asked.load(Relaxed));
 }
+
+/// The liar has an old copy of the log, which stands for a record of epochs that is made to fit.
+#[test]
+#[should_panic(expected = "known issue 176: no disk has the replica")]
+fn an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_replica() {
+    let (mut sim, cell) = (Sim::story("peers.online = 22\nworld.cells_per_peer = 0.25\nworld.cell_kb = 0"), CellId(0));
+    sim.run_for(secs(10));
+    let voters = sim.voters(cell);
+    let (host, others) = (voters[0], sim.all_but(&voters));
+    let (liar, dupe) = (others[0], others[1]);
+    let lineage = sim.lineage(liar).unwrap().chain();
+    let lie_until = |sim: &mut Sim, victim, lies: &[Lie], is_done: &dyn Fn(&Sim) -> bool| {
+        (0..300).any(|_| {
+            let (victim, all) = (sim.contact(victim), [&[Lie::Lineage(lineage.clone()), Lie::Fenced], lies].concat());
+            sim.tamper(liar, |peer| all.into_iter().for_each(|lie| peer.lie(victim, cell, lie)));
+            sim.run_for(secs(1));
+            is_done(sim)
+        })
+    };
+    voters.iter().for_each(|&voter| sim.crash(voter, DiskFate::Kept));
+    let (old, _) = replica(&sim, host, cell).unwrap();
+    let lies = [Lie::Coordinating { with: Vec::new() }, Lie::LostSeatIn(sim.shelf(host, cell))];
+    assert!(lie_until(&mut sim, dupe, &lies, &|sim| replica(sim, dupe, cell).is_some()), "the dupe is seated");
+
+    sim.restart(host);
+    let lies = [Lie::Coordinating { with: vec![sim.contact(dupe)] }, Lie::Superseded];
+    assert!(lie_until(&mut sim, host, &lies, &|sim| replica(sim, host, cell).is_none()), "the host believes the two");
+    assert!(peer::stored::set_aside(&sim.shelf(host, cell)) == Some(old), "known issue 176: no disk has the replica");
+
+    [liar, dupe, host].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    voters.iter().for_each(|&voter| sim.restart(voter));
+    sim.within(10, "it is taken up", |sim| replica(sim, host, cell).is_some_and(|(member, _)| member == old));
+}
