@@ -112,7 +112,7 @@ pub(crate) struct Manifest {
 pub(crate) struct Contents {
     /// The encoded image, in order.
     pub image: Vec<ChunkRef>,
-    /// Those that its checkpoint names, but for the `gaps`.
+    /// Those that its checkpoint names or its entries make, but for the `gaps`. A better log's checkpoint may name the latter.
     pub chunks: Vec<ChunkRef>,
     /// Those that nobody who has promised has. A successor starts without them, and goes on asking for them.
     pub gaps: Vec<ChunkRef>,

@@ -155,6 +155,11 @@ impl Chunks {
         self.known.get(&hash).is_some_and(|chunk| chunk.presence == Presence::Stored)
     }
 
+    /// Whether it can be read, though it may not be on disk yet.
+    pub fn is_present(&self, hash: Hash) -> bool {
+        self.known.get(&hash).is_some_and(|chunk| chunk.presence != Presence::Absent)
+    }
+
     pub fn has_all(&self, chunks: &[ChunkRef]) -> bool {
         chunks.iter().all(|chunk| self.has(chunk.hash))
     }
@@ -311,7 +316,7 @@ impl Chunks {
 
     /// Returns false if the chunk is not here, or too many are being read.
     pub fn read(&mut self, net: &mut Net, hash: Hash, reader: Reader) -> bool {
-        let present = self.known.get(&hash).is_some_and(|chunk| chunk.presence != Presence::Absent);
+        let present = self.is_present(hash);
         // Those that wait for a chunk to be written may wait for ever, so they are counted apart.
         let alike = self.readers.iter().filter(|(other, _)| self.has(**other) == self.has(hash));
         if !present || alike.map(|(_, readers)| readers.len()).sum::<usize>() >= MAX_READS {
@@ -411,7 +416,7 @@ impl Chunks {
         let is_slow = net.links.wait(net.now, class) > BUSY * (1 + least_urgent.saturating_sub(ahead).min(3) as u32);
         let busy = to.id != net.me.id && is_slow;
         if busy || !self.read(net, hash, Reader::Peer(to, class)) {
-            let holds = self.known.get(&hash).is_some_and(|chunk| chunk.presence != Presence::Absent);
+            let holds = self.is_present(hash);
             net.send(&to, Message::Chunk(hash, if holds { ChunkTalk::Busy } else { ChunkTalk::Lack }));
         }
     }

@@ -12,6 +12,7 @@ use wire::{Blob, Bytes, CellId, Contact, Hash, Index, Time, decode};
 
 use super::Host;
 use super::replica::Replica;
+use super::sealed::remake;
 use crate::cell::{Contents, Founding, tree};
 use crate::coordinator::VISIT_EVERY;
 use crate::env::{Env, Peers, Reader, Source, Waiter};
@@ -186,6 +187,15 @@ impl Host {
         let image =
             image.filter(|it| it.roster.index == founding.roster && it.checkpoint.chunks.to_vec().iter().all(is_here));
         let Some((image, member)) = image.zip(self.founders_seat(ward, &founding)) else { return };
+        if let Some(old) = self.replicas.get(&ward) {
+            // Its log may be the last that makes one of the gaps, and is kept until that is on disk.
+            let gaps = &founding.contents.gaps;
+            remake(env, || old.group.image(), gaps);
+            env.chunks.store_held(&mut env.net, gaps);
+            if gaps.iter().any(|gap| env.chunks.is_present(gap.hash) && !env.chunks.has(gap.hash)) {
+                return;
+            }
+        }
         if self.replicas.get(&ward).is_some_and(|old| !old.group.is_succeeded_by(&image)) {
             env.raise(ward, Trouble::Forked, Some(asker.id));
         } else if let Some(seat) = self.seats.seat(env.net.now, ward, member)

@@ -604,6 +604,7 @@ impl Host {
                 env.net.look_up(Quest::Kin(self.toured));
             }
             self.review_birth(env, self.toured);
+            self.mend_from_aside(env, self.toured);
         }
         for _ in 0..if self.suspect_disk { SCRUB.1 } else { SCRUB.0 } {
             self.scrub(env);

@@ -18,6 +18,7 @@ use wire::{Bytes, CellId, ChunkRef, Contact, MemberId, PeerId, decode, encode};
 
 pub(super) use self::precautions::Precaution;
 use super::replica::Replica;
+use super::sealed::remake;
 use super::{Host, bond_key, diverged_key};
 use crate::cell::Clock;
 use crate::env::{Env, Net};
@@ -115,7 +116,11 @@ impl Host {
                 env.net.send(&from, Message::Compare(cell, Comparison::Compatible(lacked)));
             }
             Comparison::Compatible(lacked) => {
-                let is_needed = lacked.iter().any(|chunk| env.chunks.has(chunk.hash));
+                if is_successor && remake(env, || replica.group.image(), &lacked) {
+                    // It has asked too soon, and asks again on hearing this.
+                    env.net.send(&from, Message::Compare(cell, Comparison::History(ours)));
+                }
+                let is_needed = lacked.iter().any(|chunk| env.chunks.is_present(chunk.hash));
                 if is_successor && !is_needed {
                     self.on_superseded(env, cell, from);
                 }
@@ -245,6 +250,14 @@ impl Host {
         if !aside.0.is_empty() {
             aside.write(env, cell);
             self.load_aside(env, cell, aside);
+        }
+    }
+
+    /// A chunk that no member has may come of a log that was set aside.
+    pub(super) fn mend_from_aside(&self, env: &mut Env, cell: CellId) {
+        let Some((aside, replica)) = self.asides.get(&cell).zip(self.replicas.get(&cell)) else { return };
+        if !env.chunks.has_all(&replica.chunks()) {
+            aside.replicas().for_each(|former| _ = remake(env, || former.image, &replica.chunks()));
         }
     }
 

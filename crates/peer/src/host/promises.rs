@@ -15,6 +15,7 @@ use link::Condition;
 use wire::{Blob, CellId, ChunkRef, Time, encode};
 
 use super::Host;
+use super::sealed::{made_by, remake};
 use crate::cell::{Bond, Contents, Manifest, Progress, Promise, Report, quorum, tree};
 use crate::env::{Env, Net, Quest};
 use crate::friends::is_online;
@@ -76,7 +77,9 @@ impl Bound {
         let encoded = encode(&image);
         let parts = encoded.chunks(ChunkRef::MAX_LEN as usize).map(|part| Blob::Bytes(encoded.slice_ref(part)));
         let parts: Vec<_> = parts.map(|part| (part.name(), part)).collect();
-        let chunks = image.checkpoint.chunks.to_vec();
+        let (mut chunks, mut made) = (image.checkpoint.chunks.to_vec(), made_by(env, &image));
+        chunks.iter().for_each(|listed| _ = made.remove(listed));
+        chunks.extend(made.into_keys());
         let contents = Contents { image: parts.iter().map(|it| it.0).collect(), chunks, gaps: Vec::new() };
         env.chunks.pin(&contents.all());
         parts.into_iter().for_each(|(name, part)| env.chunks.store(&mut env.net, name, part));
@@ -326,7 +329,8 @@ impl Inquiry {
             let (round, member, epoch, mut manifest) = (bond.round, group.me(), group.epoch(), manifest.clone());
             // Damage may show only when a holder asks for the chunk.
             let Contents { chunks, gaps, .. } = &mut manifest.contents;
-            gaps.extend(chunks.extract_if(.., |chunk| !env.chunks.has(chunk.hash)));
+            remake(env, || group.image(), chunks);
+            gaps.extend(chunks.extract_if(.., |chunk| !env.chunks.is_present(chunk.hash)));
             ThawTalk::Promise(Box::new(Promise { round, member, epoch, manifest }))
         } else {
             return true;

@@ -5,9 +5,10 @@
 //! until the next checkpoint shows which are still needed. That checkpoint waits as a *draft* until they are on disk, while the
 //! log goes on. So a disk does a few writes for each checkpoint, however fast its cell's players replace chunks.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use group::ChunkList;
+use group::{ChunkList, Image};
 use wire::{Blob, Bytes, ChunkRef, Index, Set, Time};
 
 use crate::cell::{Applied, State};
@@ -78,4 +79,29 @@ impl Sealed {
         let (draft, count) = *self.draft.take_if(|draft| env.chunks.has_all(&self.chunks[..draft.1]))?;
         Some((draft, self.chunks.drain(..count).collect()))
     }
+}
+
+/// Every chunk that this log makes, its uncommitted end included: another replica may know that to be committed, and have
+/// a checkpoint in its place. A chunk is named by its hash, so one too many does no harm.
+pub(super) fn made_by(env: &Env, log: &Image) -> BTreeMap<ChunkRef, Bytes> {
+    let mut applied = Applied::default();
+    State::replay(env.game, &env.net.world, env.planted, &log.checkpoint, log.entries.iter(), &mut applied);
+    applied.sealed.into_iter().collect()
+}
+
+/// Writes those of the `wanted` chunks that are absent and that this log makes. Returns whether there were any.
+/// One that nothing pins is spare, and can be made again for as long as the log is kept.
+pub(super) fn remake(env: &mut Env, log: impl FnOnce() -> Image, wanted: &[ChunkRef]) -> bool {
+    let absent = Set::from_iter(wanted.iter().filter(|chunk| !env.chunks.is_present(chunk.hash)));
+    if absent.is_empty() {
+        return false;
+    }
+    let mut made = made_by(env, &log());
+    made.retain(|name, _| absent.contains(name));
+    for (&name, contents) in &made {
+        env.chunks.pin(&[name]);
+        env.chunks.store(&mut env.net, name, Blob::Bytes(contents.clone()));
+        env.chunks.unpin(env.net.now, &[name]);
+    }
+    !made.is_empty()
 }
