@@ -184,15 +184,15 @@ impl Draft {
     pub fn create(path: &Path) -> Result<Self, Error> {
         let follow = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
         let path = &std::iter::successors(Some(path.to_owned()), follow).take(MAX_LINKS).last().unwrap_or_default();
-        if is_for_a_peer(path).at(path)? {
-            return Err(Error::InDataFolder(path.to_owned()));
-        }
         let is_backup = |old: File| read_at(&old, 0, MAGIC.len() as u64).is_ok_and(|magic| magic == MAGIC);
         // A device or a pipe has no length either, and to open one may be to wait for ever.
         if let Some(old) = files::if_found(path.metadata()).at(path)?
             && (!old.is_file() || old.len() > 0 && !files::if_found(File::open(path)).at(path)?.is_none_or(is_backup))
         {
             return Err(Error::WouldReplace(path.to_owned()));
+        }
+        if is_for_a_peer(path).at(path)? {
+            return Err(Error::InDataFolder(path.to_owned()));
         }
         for abandoned in drafts_of(path).filter(|draft| File::open(draft).is_ok_and(|it| it.try_lock().is_ok())) {
             let _ = fs::remove_file(abandoned);
