@@ -13,7 +13,7 @@ It promised first. The successor started without the page, and the eight old rep
 - A founder makes the gaps from its old replica, and sets that aside only once they are on disk.
 - A member that lacks a chunk also tries the replicas that it has set aside.
 
-**Tests.** The stories in `thawed_pages`.
+**Tests.** The stories in `thawed_pages`. All fail without the fix but `an_equal_log_makes_the_page_that_the_first_to_promise_lacks`.
 
 **Cost.** A voter replays its log when it promises, and again whenever it speaks of a chunk that is absent. A deposit includes the chunks made since its checkpoint.
 A founder that makes a chunk wakes at the custodian's next call, a second or two later.

@@ -99,6 +99,15 @@ fn an_equal_log_makes_the_page_that_the_first_to_promise_lacks() {
 }
 
 #[test]
+fn the_last_to_promise_makes_the_page_that_five_equal_logs_lack() {
+    let mut frozen = Frozen::new(5, false);
+    assert_eq!(frozen.end_of_log(0), frozen.end_of_log(8), "the scene is not set");
+    [&[0, 1, 2][..], &[3, 4], &[8]].iter().for_each(|turn| frozen.visit(turn));
+    frozen.await_thaw();
+    frozen.await_page(60);
+}
+
+#[test]
 fn a_log_that_is_behind_makes_the_page_that_the_best_lacks() {
     thaw_by_turns(true, &[&[0], &[1, 2, 3], &[4, 5]]);
 }
