@@ -58,7 +58,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Entries to all followers, or to the quickest majority first](thrifty-replication.md)
 - [Transfers: an avatar is in exactly one cell](transfers.md)
 - [The real transport in the simulator](transport-in-the-simulator.md)
-- [Three cases that no design can mend](unavoidable.md)
+- [Cases that no design can mend](unavoidable.md)
 - [Upgrading a world while it runs: a design](upgrades.md)
 - [Whose queue is it?](uplink.md)
 - [Refusing what this program cannot serve exactly](versions.md)
@@ -211,3 +211,58 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 137: [An original folder with an earlier seat froze a pair whose other voter it had never met](bug-137-original-with-an-earlier-seat.md)
 - 138: [Friends who came back got their seats one every ten seconds](bug-138-one-outsider-a-round.md)
 - 139: [An append with an impossible index overflowed a counter](bug-139-unsound-append.md)
+- 140: [One old disk froze three voters who were just becoming two](bug-140-old-disk-as-three-become-two.md)
+- 141: [A lone voter's damaged last write passed for a torn one](bug-141-damaged-last-write.md)
+- 142: [A seat that had been vacant kept its group from ever changing](bug-142-vacant-mark-stops-repair.md)
+- 143: [The page showed an island that was left as it had been before the visit](bug-143-left-island-goes-back.md)
+- 144: [A resumed scene was called current before the missed events had come](bug-144-resumed-too-soon.md)
+- 145: [The TypeScript `post` outlasted its patience](bug-145-post-outlasts-its-patience.md)
+- 146: [A library's `look` went backward across a crash](bug-146-stale-look-of-a-subscriber.md)
+- 147: [The page's open logbook never caught up](bug-147-open-logbook.md)
+- 148: [Damage to a running peer's log cost all that it saved afterwards](bug-148-damage-in-a-running-log.md)
+- 149: [`backup` could replace a running peer's lock](bug-149-backup-replaces-the-lock.md)
+- 150: [The remembered scene had a later view than its version](bug-150-remembered-scene-is-torn.md)
+- 151: [A rebooted one of two took a change that kept it from confirming the other](bug-151-pair-takes-an-uncommitted-change.md)
+- 152: [`status` called a cell lost that a demoted voter could revive](bug-152-lost-though-a-change-can-be-undone.md)
+- 153: [An invite named peers that were saying goodbye](bug-153-invite-names-leavers.md)
+- 154: [A leaver heard that it had handed on before the last voter had written that down](bug-154-leaver-told-too-soon.md)
+- 155: [Two stale hosts keep a lone voter from recruiting](bug-155-stale-hosts-outvote-a-lone-voter.md)
+- 156: [A coordinator that had halted was followed for ever](bug-156-halted-coordinator.md)
+- 157: [One lost write hid the rest of a log from `new --from`](bug-157-salvage-stops-at-a-seal.md)
+- 158: [The TypeScript client called a first try a retry](bug-158-first-try-called-a-retry.md)
+- 159: [A peer that was paused kept the seats that it had lost, for minutes](bug-159-paused-peer-keeps-its-seats.md)
+- 160: [Past 200 avatars the copies kept their room, and a peer at `--max-disk` stopped saving](bug-160-copies-never-give-way.md)
+- 161: [A guest could undo an expulsion that the founder had signed](bug-161-expulsion-undone.md)
+- 162: [A log with one unreadable sector was neither set aside nor salvaged](bug-162-unreadable-sector.md)
+- 163: [A `backup` that was held up could rename a rival's sound file](bug-163-held-backup.md)
+- 164: [A guest filled a friend's memory with images](bug-164-waiting-images.md)
+- 165: [An expelled peer filled a friend's disk with offers, and hung it](bug-165-offers-of-the-expelled.md)
+- 166: [A caller had a peer dial without end, by naming voters](bug-166-dials-by-hints.md)
+- 167: [A caller was sent permits and letters](bug-167-permit-sent-to-a-caller.md)
+- 168: [An expelled peer could set a peer's idea of its own address](bug-168-expelled-sets-the-address.md)
+- 169: [`act` and `letters` told an expelled player to try again](bug-169-expelled-told-to-try-again.md)
+- 170: [A cell that was born in a lost end came back beside the history that went on](bug-170-cell-born-in-a-lost-end.md)
+- 171: [A friend who returned with a history that was given up never played again](bug-171-friend-with-a-given-up-history.md)
+- 172: [One key without a seat had every replica erased, by passing for a custodian](bug-172-founder-erased-its-old-replica.md)
+- 173: [A replica that was set aside was dropped on the word of the group that replaced it](bug-173-aside-dropped-on-the-new-groups-word.md)
+- 174: [Members that were out of date called off a thaw](bug-174-outdated-members-called-off-a-thaw.md)
+- 175: [With many frozen cells, voters that stayed for 40 s were not counted](bug-175-many-wards-outlasted-a-visit.md)
+- 176: [A peer that a liar has seated can be the second word that erases a replica](bug-176-seated-peer-is-a-second-witness.md)
+- 177: [A former member had a cell erased by an image and a dismissal](bug-177-erased-by-an-image.md)
+- 178: [Permits and letters went to whomever a believed route named](bug-178-secrets-to-a-named-caller.md)
+- 179: [An only guest came back with a new key](bug-179-only-guest-comes-back.md)
+- 180: [One false claim locked a player out for five minutes](bug-180-false-route-outlasts-own-replica.md)
+- 181: [Direction marks were saved in chat, and labels were not filtered](bug-181-direction-marks.md)
+- 182: [An expelled peer raised the alarm of two histories](bug-182-expelled-raises-forked.md)
+- 183: [A caller's long messages stalled a peer](bug-183-long-messages-of-a-caller.md)
+- 184: [An expelled peer had cells born](bug-184-expelled-has-cells-born.md)
+- 185: [A peer that was turned away drew a seat for a birth](bug-185-caller-draws-a-seat.md)
+- 186: [A voter that had only crashed waited as if it had rebooted](bug-186-marked-voter-of-a-new-pair.md)
+- 187: [Two branches that share a world keep its groups at seven voters](bug-187-two-branches-share-a-world.md)
+- 188: [A thaw gave up a page that its promisers had in their logs](bug-188-thaw-dropped-a-page-that-logs-had.md)
+- 189: [A lost last sector passed for a torn write](bug-189-last-sector.md)
+- 190: [The last forwarder quit before the hidden leavers had handed on](bug-190-forwarder-quits-too-soon.md)
+- 191: [A coordinator went by the lineage from before a peer's restart](bug-191-stale-lineage.md)
+- 192: [Leavers shed one voter of an odd group in vain](bug-192-shed-in-vain.md)
+- 193: [Two strained stayers passed a cell to and fro, and shed no leaver](bug-193-strained-stayers-shed-no-leaver.md)
+- 194: [One of a pair did not take its seat back in a large world (open)](bug-194-pair-in-a-large-world.md)

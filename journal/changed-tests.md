@@ -332,3 +332,43 @@ So are `a_founding_that_fails_…` (its limit on files grew with the key file, s
 It read up to `ee3a90e`. Both were then mended as it prescribed.
 
 `two_backups_with_one_process_id_…` failed under Wine, where a removed draft is listed until its holder closes it. There it now counts the drafts after that, and on other systems both before and after.
+
+### The last changes
+
+A fourth reader, who wrote none of them, read the changes since `4f5c02c`. It held the swarm to its rule: a cell is excused only if the faults took a majority of its group as it was when they struck, or for a wait that
+a ruling allows, and never for a roster that the peers went on to make.
+
+| test | what changed, and why | verdict |
+| --- | --- | --- |
+| The swarm's waiver, for pairs | A running pair with one lost log is not excused, nor one with a disk emptied and the other rebooted, nor one whose former third runs with its disk (bug 140). | Stricter. |
+| | A pair that was three is excused if the faults took the third and set one of the two back. | Weaker, with ground: that is two of three. |
+| | A lone voter is excused if its own disk still says two, and the other has gone (seed 401082). | **Weaker.** The other may have said goodbye, and left believing that it had handed on. That is bug 154: the swarm would not see it come back, and the part that is not mended has no expected failure. |
+| The swarm's waiver, for a bare majority | It may be of the roster that a logged undoing would bring back (1000400879). | Weaker, by the ruling on L2. The losses are still counted against the group of their moment. |
+| The swarm's waiver, for players | One whom an excused cell has yet to deliver, and who is in no other, is excused (400032). | Weaker, by L4. |
+| The swarm's goodbyes | One must hand on only if an open peer stays (400865). | **Weaker.** Goodbyes alone may now ruin a group while friends stay, which is bug 17. No ruling excepts hidden friends. It even excuses an open host who leaves one hidden friend, where nobody needs a go-between. |
+| | Where nobody stays, they are counted against the roster that the last of them left (1000600132). | **Weaker.** The peers made that roster. The documents do give the votes to the last to quit, but the swarm takes any roster at all, whoever got them. |
+| The swarm's group at a fault | Any change in the log of a disk that is lost counts, since its acknowledgment may be on the way (1000600140). | **Weaker.** It also counts a change that nobody else had and that was never committed, and one on a stopped peer. One such moment excuses the cell for the rest of the run, as it might bug 20. |
+| The swarm's whole group | Votes may be withheld by the lineages that peers had before they lost their disks (400604). | **Weaker.** The peer's own rule is that the last lineage counts. By reading, a coordinator that has one never asks again, so a stale one kept a group of 17 peers at five voters. No ruling allows that. |
+| The swarm's recovery | A newcomer whose invite rightly named three open peers, all gone for good, gets the model of the DHT (1000102670). | Weaker, as R6 allows. It must still recover, and an invite like that of bug 41 gets no help. |
+| The swarm's `truth.rs` | The ten seconds go by the peer's clock, if that is over a tenth slow (1000400319). | Weaker, as GUARANTEES.md already said of every deadline. |
+| The judge's whole replicas | An outdated replica does not count until it is confirmed (1000101107). | **Slightly weaker.** Right where a fault took the disk, but it holds for one that is falsely called outdated too (bug 96). The judge then calls the cell frozen, and the swarm's recovery does not ask for confirmation. |
+| The judge's `stuck_transfer` | A transfer may hang if either end is frozen, in every run. In the swarm, so is a cell that awaits an excused custodian (2000400313). | Weaker, by L4 and the ruling on 21: a frozen source can end nothing. Duplicates and losses are judged as before. |
+| `always_on::friends_whom_the_groups_dropped_…` | It failed after bug 141 added an fsync. It read a judge that lags, so its 10 s were 9.06 by its author's measure. It now reads the present. | **Weaker,** by 0.94 s. The lag was a flaw, but the fix cost far less than was gained. It hides no bug. |
+| `stalls::a_stall_that_nobody_has_foreseen_…` | It failed on a true report: it wanted silence after 5.6 s, and a campaign may wait 8 s. It now wants every cell led within 9 s, and silence 1 s later. | The old one was wrong, and passed by its draw. Stricter on what it is about. An empty cell has longer to elect, of which nothing was promised. |
+| The audit's `groups_keep_five` | It failed with eight running, where the documents have no floor of five. A group may now be short in one report, if it has lost only the dead. | The old one was wrong. **The new one is weaker than it says:** a group that goes from five to four, three and two in successive reports passes, with six running. So does one that grows and is still short. |
+| The audit's `seen_promptly` and falsified records | A second calm, in which nobody crosses, and one more lie. | Stricter. |
+| `thaws::a_cell_thaws_though_…` | An expected failure that could never have passed. It now wants a saved action and an alarm. | Stricter. |
+| `forks::nor_after_thousands_…`, `invitations::it_is_tried_again_though_…` | Expected failures that now pass. The second waits for the new invite to admit its peer, and for a saved action. | Stricter. |
+| `given_up::a_second_loss_…` | It keeps the counter, takes five clocks, and passes. Without the counter it stays an expected failure. | As strict. |
+| The group's `restarts::a_copy_is_not_confirmed_…` | One finishes the second write of bug 141. The other also runs with a demotion. | As strict, and stricter. |
+| The models of restarts and thaws | They follow the peer's new rules for a third voter and for claims. Properties and scenes are kept, and each new guard is shown to be needed. | As strict. |
+| `stored::wards`, `outages::a_stale_host_…`, `lodging::`, `checkpoint::`, the launcher's backup, and literals that gained a field | The first leaves out mere claims, which are new. The others moved to a helper, or assert more. | As strict. |
+
+**Not weaker, but loose.**
+
+- `the_same_end_excuses_nothing_if_no_fault_led_to_it` takes away all faults, so it would pass however wide an excuse were. Four excuses have no other twin.
+- The model of the DHT that one newcomer earns is given to its whole world.
+- `thaws::a_cell_thaws_though_…` takes any one alarm for `chunk_lost`. The story of the stall no longer reads `status` after its players have acted.
+- `groups_keep_five` fails a sound group that takes longer to recruit than the 0.8 to 1.8 s between two reports.
+
+It read up to `ab9f1b5`.
