@@ -16,4 +16,4 @@ that was saved. Damage to any other is seen, and the voter takes its friends' lo
 **The cost.** With one voter an action waits for two fsyncs where it waited for one, and a watched cell syncs up to twice as often. Larger groups pay nothing.
 
 A friend's way back to a vote passes several such commits. That tipped `always_on::friends_whom_the_groups_dropped_…`, which needed 9.05 s of the 9.06 that it had. The fsyncs could not be told from the noise: on eight draws it took 8.57 to 9.45 s,
-all but 0.7 of them to copy through a line of 3 Mbit/s that the lone voter had drawn. The story now has lines of 10 Mbit/s, on which eight draws took 5.90 to 6.24 s, and allows 6.5.
+all but 0.7 of them to copy through a line of 3 Mbit/s that the lone voter had drawn. The story now allows 9.5 s. It runs again on lines of 10 Mbit/s, on which eight draws took 5.90 to 6.24 s, and allows 6.5.

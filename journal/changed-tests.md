@@ -372,3 +372,32 @@ a ruling allows, and never for a roster that the peers went on to make.
 - `groups_keep_five` fails a sound group that takes longer to recruit than the 0.8 to 1.8 s between two reports.
 
 It read up to `ab9f1b5`.
+
+### The fifth reading
+
+A fifth reader, who wrote none of them, read the changes since `ab9f1b5`. It ran nothing, so its verdicts are by reading.
+
+**What the fourth found weaker has been restored, but for one story.** The swarm no longer excuses a lone voter whose disk still says two, goodbyes that leave only hidden peers, the roster that the last to quit left, or
+votes withheld by a former lineage. Their seeds are still kept, and the peers were mended instead ([154](bug-154-leaver-told-too-soon.md), [190](bug-190-forwarder-quits-too-soon.md), [191](bug-191-stale-lineage.md),
+[192](bug-192-shed-in-vain.md)). A change in a lost disk's log counts only if its process ended and the change was committed within 1.5 s, and a twin shows that. No voter of a cell that must recover may end outdated.
+`groups_keep_five` lets a group be short only just after a report in which it had enough, and its twins include the two cases that had slipped through. Two further allowances were added and taken back whole. What they would
+have hidden of [187](bug-187-two-branches-share-a-world.md) has an expected failure, as has [194](bug-194-pair-in-a-large-world.md).
+
+**`always_on::friends_whom_the_groups_dropped_…` is weaker without ground.** Its lone voter had a line of 3 Mbit/s. Now all have 10, and the limit is 6.5 s. That is a tighter bound on delay, but on a lighter load, and the load
+was not what was wrong. The thin line is the case that once failed, and was mended by having the friends copy from each other. At 3 Mbit/s two copies from the voter take 15 s, so the story could not pass without that. At 10 they take
+4.5 s, so it may. The old lines should come back beside the new, with 9.5 s, the slowest of the eight draws.
+
+**The swarm's excuse for a pair that lost both disks (1000601466) has a ground, but is wider than it.** If both are gone at once, nobody can confirm either (L6). But it asks only that each lost a disk at some time of the run, and
+that both end outdated. So it also covers one loss that was mended long before the other, followed by a peer that is falsely called outdated, as in bug 96. A pair with one lost log is promised to recover. It has no twin:
+`a_pair_is_not_excused_for_one_lost_log` is older, and is decided before this excuse is reached. It should hold only if the second disk went before the first had been replaced and confirmed.
+
+**`given_up::a_loss_that_is_accepted_beside_a_friend_…` had become wrong, and its replacement is slightly weaker.** Since [171](bug-171-friend-with-a-given-up-history.md) Bo is recruited into the history that went on, so Ann
+need not coordinate. But the new check takes any epoch above the last that Bo knew, and one election in the history that was given up gives such an epoch. So it would pass if Ann had been drawn into that history, or had dropped
+some cells. It should want every cell that she had before her restart, at no lower an epoch, under a coordinator that says the same.
+
+**The rest is as strict or stricter.** The random test of a cell reports every failing seed, not just the first. The chat's test refuses three more marks. The store's test of a mended log also runs with a peer that ends at once.
+One scene of `outsiders` moved unchanged into a helper, some helpers became public, and some literals and the records' schema gained an era. No model and no rule of the judge changed.
+
+It read up to `a01778a`.
+
+**All three were then mended** as it prescribed.

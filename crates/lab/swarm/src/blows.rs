@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use api::Role;
 use peer::stored::{self, Group};
 use sim::Sim;
 use stage::scenario::DiskFate;
@@ -61,6 +62,8 @@ struct Blow {
     joining: Vec<(CellId, Voters)>,
     /// The changes that its lost disk had written down, and that were committed before anybody could know of the loss.
     acknowledged: BTreeMap<CellId, Voters>,
+    /// If it took a disk: who had lost one before, in each cell where they had yet to be confirmed since.
+    unmended: BTreeSet<(CellId, PeerNo)>,
 }
 
 /// One that began with no fault in force.
@@ -145,6 +148,7 @@ impl Blows {
             self.troubled_at.push(at);
         }
         let (started, groups) = (self.started.get(&peer).copied(), self.groups.clone());
+        let unmended = if disk == DiskFate::Kept { BTreeSet::new() } else { self.unmended(sim) };
         self.blows.push(Blow {
             at,
             peer,
@@ -156,8 +160,27 @@ impl Blows {
             groups,
             joining: Vec::new(),
             acknowledged: BTreeMap::new(),
+            unmended,
         });
         self.note_late_votes(sim);
+    }
+
+    fn unmended(&self, sim: &Sim) -> BTreeSet<(CellId, PeerNo)> {
+        let of_victim = |peer: PeerNo| {
+            let hosted = sim.peer(peer).map(|it| it.status().hosted).unwrap_or_default();
+            let is_mended =
+                move |cell: &CellId| hosted.iter().any(|it| it.cell == *cell && it.role != Role::Unconfirmed);
+            self.groups.keys().copied().filter(move |cell| !is_mended(cell)).map(move |cell| (cell, peer))
+        };
+        self.blows.iter().filter(|blow| blow.takes_disk()).flat_map(|blow| of_victim(blow.peer)).collect()
+    }
+
+    /// Whether the second of them lost its disk before the first had been made good in this cell.
+    pub fn took_both_disks(&self, cell: CellId, [one, other]: [PeerNo; 2]) -> bool {
+        let followed = |first, second| {
+            self.blows.iter().any(|it| it.peer == second && it.takes_disk() && it.unmended.contains(&(cell, first)))
+        };
+        followed(one, other) || followed(other, one)
     }
 
     fn goodbye(&self, sim: &Sim) -> Goodbye {

@@ -518,6 +518,36 @@ mod tests {
     }
 
     #[test]
+    fn nor_for_two_old_disks_if_the_first_had_been_made_good() {
+        for (together, expected) in [(true, Some(Excuse::AwaitsOwner)), (false, None)] {
+            let keys = "peers.online = 3\npeers.always_on = 2\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10";
+            let (mut sim, mut blows, pair) = (Sim::story(keys), Blows::default(), [PeerNo(0), PeerNo(1)]);
+            sim.leave(PeerNo(2));
+            sim.run_for(10 * SECOND);
+            pair.into_iter().for_each(|peer| sim.back_up(peer));
+            for peer in pair {
+                sim.crash(peer, DiskFate::Kept);
+                sim.restart(peer);
+                sim.run_for(10 * SECOND);
+            }
+            // The counter stays, and shows the disk to be old.
+            let put_back = |sim: &mut Sim, peer| sim.crash_leaving(peer, DiskFate::Old, |guard| guard);
+            for peer in pair {
+                blows.note(&sim, &Order::Crash { peer, disk: DiskFate::Old });
+                put_back(&mut sim, peer);
+                if !together && peer == pair[0] {
+                    sim.restart(peer);
+                    sim.run_for(20 * SECOND);
+                }
+            }
+            // As if by a bug of its own.
+            put_back(&mut sim, pair[0]);
+            pair.into_iter().for_each(|peer| sim.restart(peer));
+            assert_eq!(excuse(sim, &blows), expected);
+        }
+    }
+
+    #[test]
     fn a_lost_cell_is_no_excuse_for_a_player_elsewhere_who_cannot_act() {
         let (mut sim, blows, lost) = world_with_a_lost_cell();
         let elsewhere = players(&sim).find(|peer| sim.cell_of(*peer) != Some(lost)).unwrap();

@@ -148,7 +148,7 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     };
     let has_no_witness = match voters.len() {
         1 => true,
-        2 if voters.iter().all(|voter| blows.took_disk_of(*voter)) && intact.is_empty() => true,
+        2 if blows.took_both_disks(cell, [voters[0], voters[1]]) && intact.is_empty() => true,
         2 => voters.iter().all(lacks_third) || voters.iter().any(may_be_alone),
         _ => false,
     };

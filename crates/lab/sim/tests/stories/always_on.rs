@@ -61,20 +61,26 @@ fn a_friend_who_has_missed_a_minute_of_play_votes_again_within_seconds() {
 
 #[test]
 fn friends_whom_the_groups_dropped_while_the_world_was_large_soon_vote_again() {
+    // On the thin line that the spare has drawn, they are in time only if they copy from each other too.
+    come_back_and_vote("", 9500);
+    come_back_and_vote("peers.uplink_mbit = [[1.0, 10.0]]", 6500);
+}
+
+fn come_back_and_vote(lines: &str, limit_ms: u32) {
     let keys = "peers.online = 14\npeers.always_on = 1\nworld.cells_per_peer = 2\nworld.cell_kb = 100";
-    let mut sim = Sim::story(&format!("{keys}\npeers.uplink_mbit = [[1.0, 10.0]]"));
+    let mut sim = Sim::story(&format!("{keys}\n{lines}"));
     for leaver in sim.players() {
         sim.crash(leaver, DiskFate::UnsyncedLost);
         sim.run_for(secs(5));
     }
     [ADA, BEN].into_iter().for_each(|friend| sim.restart(friend));
-    // They need 5.9 to 6.3 s, mostly to copy, so the judge must not be a second behind.
-    let all_three_vote = sim.run_until(secs(13) / 2, |sim| {
+    // They need nearly all that time to copy, so the judge must not be a second behind.
+    let all_three_vote = sim.run_until(secs(1) * limit_ms / 1000, |sim| {
         sim.judge();
         cells(sim).all(|cell| [SPARE, ADA, BEN].iter().all(|it| sim.voters(cell).contains(it)))
             && cells(sim).all(|cell| sim.voters(cell).len() == 3)
     });
-    assert!(all_three_vote, "not within 6.5 s");
+    assert!(all_three_vote, "not within {limit_ms} ms");
     sim.assert_promises_kept();
 }
 

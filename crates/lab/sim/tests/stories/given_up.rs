@@ -144,6 +144,7 @@ fn a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_kn
     sim.ask(ANN, |tag| Request::Vouch { tag, accept_loss: true });
     assert_ann_goes_on(&mut sim);
     assert!(epochs(&mut sim).into_iter().all(|epoch| first < epoch));
+    let before = sim.status(ANN).hosted;
     sim.crash(ANN, DiskFate::Kept);
     sim.restart(ANN);
     // Bo has been recruited into the history that went on, so either may be elected.
@@ -152,6 +153,12 @@ fn a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_kn
     assert_eq!(status.restored, None);
     let goes_on = |it: &Hosted| it.role != Role::Unconfirmed && it.coordinator.is_some() && first < it.epoch;
     assert!(!status.hosted.is_empty() && status.hosted.iter().all(goes_on));
+    for was in before {
+        let now = status.hosted.iter().find(|it| it.cell == was.cell).expect("she still hosts it");
+        let led = sim.status(sim.number(now.coordinator.unwrap())).hosted;
+        assert!(now.epoch >= was.epoch);
+        assert!(led.iter().any(|it| (it.cell, it.role, it.epoch) == (now.cell, Role::Coordinator, now.epoch)));
+    }
 }
 
 /// Ann is the only voter in her backup. Since then `sailors` have gone to a cell that nobody had entered, and Bo has left.
