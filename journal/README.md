@@ -266,3 +266,4 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 192: [Leavers shed one voter of an odd group in vain](bug-192-shed-in-vain.md)
 - 193: [Two strained stayers passed a cell to and fro, and shed no leaver](bug-193-strained-stayers-shed-no-leaver.md)
 - 194: [One of a pair did not take its seat back in a large world (open)](bug-194-pair-in-a-large-world.md)
+- 195: [A log that another custodian ceded could reopen a gap](bug-195-ceded-log-reopens-a-gap.md)

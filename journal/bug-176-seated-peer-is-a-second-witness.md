@@ -8,3 +8,6 @@ then erases its replica on the word of two.
 
 **Why it is open.** A true group too can consist of peers of whom the replica has never heard, and nothing in a log is signed. The cure is never to erase on strangers' words,
 and then a peer that was long away keeps every replica that it ever had. `docs/SECURITY.md` has the limit.
+
+**What was tried.** Two strangers' words only stopped the replica and set it aside, for at most 16 cells, and only an old fellow in its unbroken seat could have it erased. That passes this story. But after a true thaw
+no fellow has an unbroken seat, so a late voter's replica stayed, and three stories of thaws demand that it goes. It was not kept. It may yet serve, if a thaw's custodian can be the second word.

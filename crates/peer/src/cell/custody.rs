@@ -224,6 +224,12 @@ impl Contents {
 }
 
 impl Manifest {
+    /// This log, unless the other is better, with each gap filled that either has the chunk for.
+    fn or_better(self, other: Self) -> Self {
+        let (better, worse) = if self.rank >= other.rank { (self, other) } else { (other, self) };
+        Self { contents: better.contents.filled_from(&worse.contents), ..better }
+    }
+
     /// A voter that is named twice would count twice.
     fn is_sound(&self) -> bool {
         let peers = BTreeSet::from_iter(self.voters.iter().map(|&(_, peer)| peer));
@@ -377,12 +383,7 @@ impl Custody {
                 let Promise { member, epoch, manifest, .. } = claim.promise;
                 thaw.epoch = thaw.epoch.max(epoch);
                 thaw.hold(Promiser { voter: (member, voter), rank: manifest.rank });
-                let (mut better, other) = match thaw.best.take() {
-                    Some(best) if best.rank >= manifest.rank => (best, Some(manifest)),
-                    best => (manifest, best),
-                };
-                other.inspect(|other| better.contents = better.contents.filled_from(&other.contents));
-                thaw.best = Some(better);
+                thaw.best = thaw.best.take().into_iter().chain([manifest]).reduce(Manifest::or_better);
             }
             (ThawCommand::Discard(voter), Some(thaw)) => _ = thaw.take_claim(voter),
             (ThawCommand::Promise { voter, promise, is_deposited }, Some(thaw))
@@ -419,9 +420,7 @@ impl Custody {
                     }
                 }
                 thaw.epoch = thaw.epoch.max(parcel.epoch);
-                if thaw.best.as_ref().is_none_or(|best| parcel.best.rank >= best.rank) {
-                    thaw.best = Some(parcel.best);
-                }
+                thaw.best = [parcel.best].into_iter().chain(thaw.best.take()).reduce(Manifest::or_better);
             }
             (ThawCommand::Delivered(to), _) if self.parcels.get(&ward).is_some_and(|it| it.to == to) => {
                 self.parcels.remove(&ward);
@@ -520,6 +519,25 @@ mod tests {
         assert!(!report.holds(member));
         custody.obey(WARD, ThawCommand::Believe(peer), planted);
         assert!(custody.report(WARD, planted).holds(member));
+    }
+
+    #[test]
+    fn of_two_custodians_logs_each_fills_the_gaps_of_the_other() {
+        let (voter, planted) = ((MemberId(1), PeerId([1; 32])), Planted::default());
+        let [one, other] = ["one", "other"].map(|page| wire::Blob::Bytes(page.into()).name());
+        let with = |has, lacks| Contents { image: Vec::new(), chunks: vec![has], gaps: vec![lacks] };
+        let mut custody = after(&[voter], &[voter]);
+        let thaw = custody.thaws.get_mut(&WARD).unwrap();
+        let best = thaw.best.as_mut().unwrap();
+        best.contents = with(one, other);
+        let (to, best) =
+            (Bond { custodian: CellId(0), round: thaw.round }, Manifest { contents: with(other, one), ..best.clone() });
+        custody.obey(
+            WARD,
+            ThawCommand::Adopt(Box::new(Parcel { to, promised: Vec::new(), epoch: Epoch(1), best })),
+            planted,
+        );
+        assert_eq!(custody.thaws[&WARD].best.as_ref().unwrap().contents.gaps, []);
     }
 
     #[test]
