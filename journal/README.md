@@ -267,3 +267,5 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 193: [Two strained stayers passed a cell to and fro, and shed no leaver](bug-193-strained-stayers-shed-no-leaver.md)
 - 194: [One of a pair did not take its seat back in a large world (open)](bug-194-pair-in-a-large-world.md)
 - 195: [A log that another custodian ceded could reopen a gap](bug-195-ceded-log-reopens-a-gap.md)
+- 196: [A friend who had the only vote in a history that was given up took the new era](bug-196-given-up-voter-takes-the-era.md)
+- 197: [The only voter of a history that was given up is never recruited into the one that went on (open)](bug-197-given-up-voter-stays-outdated.md)

@@ -149,7 +149,7 @@ impl Group {
             Relation::Irrelevant => return,
             Relation::Forked => return self.outputs.push(Output::Forked(sender)),
         }
-        if !self.admits(sender, &message) {
+        if !self.admits(sender, &message) || self.is_from_an_earlier_era(&message) {
             return;
         }
         if self.is_halted() && !matches!(message.body, Body::Removed { .. }) {
@@ -194,6 +194,11 @@ impl Group {
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
             Body::Canvass { trial: true, tip, .. } if self.turns_down_trial(from, message.epoch, tip, peers) => {}
+            // A coordinator answers this with its image, unless it sees that the two of us have different histories.
+            Body::Append { .. } | Body::Heartbeat { .. } if self.is_from_a_later_era(&message) => {
+                self.tell(from, Body::Unfilled)
+            }
+            _ if self.is_from_a_later_era(&message) && !matches!(message.body, Body::Canvass { .. }) => {}
             Body::HandOver { successor, last, .. } => self.on_handover(from, message.epoch, successor, last),
             _ => self.step_raft(now, message),
         }

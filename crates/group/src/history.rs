@@ -15,7 +15,7 @@ use wire::{Bug, Bytes, Epoch, Hash, Index, PeerId, encode};
 
 use crate::log::Log;
 use crate::message::Body;
-use crate::{Entry, Group, Image, Message, Payload};
+use crate::{Entry, Era, Group, Image, Message, Payload};
 
 /// Epochs whose openings a checkpoint lists in full. Earlier ones are in its [`Annals`].
 pub(crate) const OPENINGS_KEPT: usize = 32;
@@ -172,6 +172,17 @@ impl Group {
         let is_due = position.epoch < self.epoch() && position.index > self.applied();
         let lacks = is_due && self.link(position.index) != Some((position.epoch, position.chain));
         lacks && !self.planted.has(Bug::MergeHistories) || self.contradicts(position)
+    }
+
+    /// Such a message cannot show that our log is not the end that was given up, which must never take the new era. An
+    /// image can. So can a canvass, since a loss is accepted only with the best log of all who will be asked to vote.
+    pub(crate) fn is_from_a_later_era(&self, message: &Message) -> bool {
+        Era::of(message.epoch) > Era::of(self.epoch())
+    }
+
+    /// Whether it is from a coordinator of what has been given up, or of one who will hear from ours.
+    pub(crate) fn is_from_an_earlier_era(&self, message: &Message) -> bool {
+        matches!(message.body, Body::Append { .. }) && Era::of(message.epoch) < Era::of(self.epoch())
     }
 
     /// Stops following `peer`, which holds another history.

@@ -7,6 +7,7 @@ mod claims;
 mod crowd;
 mod disk;
 mod domains;
+mod eras;
 mod expulsions;
 mod feed;
 mod feeds;

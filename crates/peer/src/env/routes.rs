@@ -13,12 +13,14 @@ mod parents;
 
 use std::time::Duration;
 
+use group::Era;
 use group::Standing;
 use overlay::LookupId;
 use wire::{CellId, Contact, Epoch, Index, Map, PeerId, Time};
 
 use super::claims::{self, Claims};
 use super::crowd::{Company, Crowd};
+use super::eras::Eras;
 use super::tellers::Tellers;
 use super::witnesses::{self, Testimony, Witnesses};
 use super::{Net, Quest, Signal};
@@ -56,6 +58,7 @@ pub(crate) struct Routes {
     searching: Vec<CellId>,
     claims: Claims,
     tellers: Tellers,
+    eras: Eras,
     wake: Option<Time>,
     crowd: Option<Crowd>,
 }
@@ -324,6 +327,9 @@ impl Routes {
         hint.voters.shrink_to(group::Roster::MAX);
         let own = teller.id == net.me.id;
         let known = self.routes.get(&cell).map(|route| &route.hint);
+        if !own && self.eras.rules_out(cell, &hint) {
+            return;
+        }
         if !own && is_heeded && !self.tellers.may_name(net, teller.id, &hint, known) {
             return;
         }
@@ -364,6 +370,9 @@ impl Routes {
 
     /// Takes in a hint that the caller has from a source that can be trusted for this cell.
     pub fn vouch(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: Hint) {
+        if teller != net.me.id && self.eras.rules_out(cell, &hint) {
+            return;
+        }
         let route = self.route(net, cell);
         let hearsay = net.now >= route.vouched_until;
         if hearsay && hint.voters.is_empty() {
@@ -484,6 +493,14 @@ impl Routes {
     /// Takes in that `coordinator` has spoken for a cell.
     pub fn learn_coordinator(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, coordinator: Contact) {
         self.learn(net, cell, coordinator, Hint::of_coordinator(epoch, coordinator));
+    }
+
+    /// That of our own replica.
+    pub fn note_era(&mut self, net: &mut Net, cell: CellId, era: Era) {
+        self.eras.note(cell, era);
+        if era > Era::default() && self.hint(cell).is_some_and(|hint| self.eras.rules_out(cell, hint)) {
+            self.forget(net, cell);
+        }
     }
 
     /// What is known of the cell is of a history that has been given up.

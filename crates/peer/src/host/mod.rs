@@ -171,6 +171,7 @@ impl Host {
     fn erase(&mut self, env: &mut Env, cell: CellId) {
         if let Some(replica) = self.replicas.remove(&cell) {
             self.former.note(env, cell, replica.group.position());
+            env.routes.note_era(&mut env.net, cell, Era::default());
             if let Some(recruiter) = &replica.wanted_by {
                 env.net.send(recruiter, Message::Offer(cell, OfferTalk::Willing { burden: 0 }));
             }
@@ -665,6 +666,7 @@ impl Host {
         while let Some(cell) = self.dirty.pop() {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             replica.dirty = false;
+            env.routes.note_era(&mut env.net, cell, replica.group.era());
             let fate = replica.drive(env, &mut self.outputs);
             replica.take_pulse(env.net.now);
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));

@@ -338,3 +338,44 @@ fn two_voters_who_give_up_an_end_together_give_up_its_births() {
     [ANN, BO, cy].into_iter().for_each(|player| assert_goes_to_the_new(&mut sim, player, far));
     assert_eq!(sim.status(ANN).restored, None);
 }
+
+/// Each has the other as a learner, so their groups talk. So many actions were lost, and so many have been saved since.
+fn meet_a_friend_who_had_the_only_vote(lost: u32, since: u32) -> Sim {
+    let mut sim = backed_up_by_a_lone_voter();
+    sim.restart(BO);
+    [BO, ANN].into_iter().for_each(|player| sim.gets_through(20, player));
+    (0..lost).for_each(|_| assert!(is_saved(sim.say(ANN, "given up"))));
+    sim.run_for(secs(3));
+    [ANN, BO].into_iter().for_each(|peer| sim.leave(peer));
+    give_up_the_evening(&mut sim);
+    (0..=since).for_each(|_| sim.gets_through(20, ANN));
+    let before = epochs(&mut sim);
+    sim.restart(BO);
+    sim.run_for(secs(30));
+    assert_eq!(epochs(&mut sim), before, "she has been deposed");
+    sim
+}
+
+#[test]
+fn a_friend_who_had_the_only_vote_in_the_lost_end_does_not_take_the_new_era() {
+    for (lost, since) in [(60, 0), (20, 20), (5, 60)] {
+        let mut sim = meet_a_friend_who_had_the_only_vote(lost, since);
+        let (first, said) = (epochs(&mut sim)[0], sim.look(ANN).version);
+        sim.crash(ANN, DiskFate::Kept);
+        sim.restart(ANN);
+        assert_ann_goes_on(&mut sim);
+        sim.gets_through(20, ANN);
+        let scene = sim.look(ANN);
+        assert!(scene.version > said && scene.view.chat.iter().all(|line| line.text != "given up"));
+        assert!(sim.status(BO).hosted.iter().all(|it| it.epoch < first));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 197: he hosts only what was given up")]
+fn he_is_recruited_into_the_history_that_has_outgrown_his() {
+    let mut sim = meet_a_friend_who_had_the_only_vote(5, 60);
+    sim.run_for(secs(120));
+    let (first, bos) = (epochs(&mut sim)[0], sim.status(BO).hosted);
+    assert!(bos.iter().any(|it| it.epoch >= first), "known issue 197: he hosts only what was given up");
+}

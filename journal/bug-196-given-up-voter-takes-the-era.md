@@ -1,0 +1,13 @@
+# 196. A friend who had the only vote in a history that was given up took the new era
+
+**Found by** a tester of the fixes of bugs 170 and 171, on real processes. It came with the eras: `ac880b5` does not have it.
+
+**How it showed.** Ann accepted a loss, in whose end Bo had been the last to leave. When he came back the two deposed each other five times a second. After a restart her folder was called outdated, and she was served the history that she had given up.
+
+**Cause.** An append that follows an entry which the member lacks shows no fork, and Raft takes its epoch all the same. So Bo elected himself in Ann's era, and all that goes by eras took his log for the later. Routes also preferred his roster, which had the higher index.
+
+**Fix.** A member takes a later era only from an image, which is checked against its whole log, or from a canvass. To an append or a heartbeat it answers that it needs an image. Appends of an earlier era are dropped, and so is any hint of an earlier era than the peer's own replica (`env/eras.rs`).
+
+**Test.** `given_up::a_friend_who_had_the_only_vote_in_the_lost_end_does_not_take_the_new_era`.
+
+**Cost.** One image for each member after a loss has been accepted.
