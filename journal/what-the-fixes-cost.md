@@ -23,3 +23,26 @@ differences are not all the fixes', and each figure is one seed. The gate passed
 | `own/reshaping` | `repair_s.p99` | 30 | none kept | **75** |
 
 Ordinary play is as quick as it was. Joins and repairs are slower, which we have not traced. Each bug's own entry has what its fix costs in waits and formats.
+
+## With the fixes up to bug 193
+
+A second run, at `51892da`. It had no violation, 149 lines held and 7 were missed. **The gate fails on one of those,** since it held in the kept result: the slowest of 28 failovers in `households` took 28 ms too long.
+
+| run | figure | limit | `5e2ff0f` | `51892da` |
+| --- | --- | --- | --- | --- |
+| `evening` | `seen_ms.p99` | 250 | 178 | 179 |
+| | `failover_ms.p99` | 2,000 | 1,481 | 1,387 |
+| | `join_ms.p99` | 5,000 | 1,356 | 2,004 |
+| `households` | `failover_ms.p99` | 2,500 | 2,097 | **2,528** |
+| | `join_ms.p99` | 5,000 | 1,901 | 2,817 |
+| | `repair_s.p99` | 60 | 24 | 44 |
+| `home-routers` | `repair_s.p99` | 60 | 18 | 33 |
+| `shared-line` | `repair_s.p99` | 90 | 28 | 48 |
+| | `stalled_players` | 0.05 | **0.066** | **0.077** |
+| `peak` | `crowd_seen_ms.p99` | 300 | 198 | 204 |
+| `mayhem` | `seen_ms.p99` | | 2,368 | 3,056 |
+| `household-festival` | `cross_ms.p99` | 2,500 | **5,600** | **3,672** |
+| `own/growth` | `cross_ms.p99` | 1,500 | **2,600** | **3,312** |
+| | `join_ms.p99` | 5,000 | **5,280** | **7,216** |
+| | `saved_within_1s` | 0.998 | **0.9971** | **0.9971** |
+| `own/reshaping` | `repair_s.p99` | 30 | none kept | **79** |
