@@ -46,3 +46,8 @@ A second run, at `51892da`. It had no violation, 149 lines held and 7 were misse
 | | `join_ms.p99` | 5,000 | **5,280** | **7,216** |
 | | `saved_within_1s` | 0.998 | **0.9971** | **0.9971** |
 | `own/reshaping` | `repair_s.p99` | 30 | none kept | **79** |
+
+## Live, under faults
+
+At `f5ee192`, `mayhem`, `split`, `outage` and `half-connected` each ran once on 200 real processes, with cells of 200 KB. They had some 450,000 actions between them, no violation and no cell frozen at the end, and each met
+every line. All four ran at once on a machine that was busy with other work too, so their other figures say little.

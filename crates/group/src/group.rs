@@ -198,7 +198,8 @@ impl Group {
             Body::Append { .. } | Body::Heartbeat { .. } if self.is_from_a_later_era(&message) => {
                 self.tell(from, Body::Unfilled)
             }
-            _ if self.is_from_a_later_era(&message) && !matches!(message.body, Body::Canvass { .. }) => {}
+            // A group that has gone on without the candidate's vote is the end that was given up.
+            Body::Canvass { .. } if self.is_from_a_later_era(&message) && !self.may_be_voter(from) => {}
             Body::HandOver { successor, last, .. } => self.on_handover(from, message.epoch, successor, last),
             _ => self.step_raft(now, message),
         }

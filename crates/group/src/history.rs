@@ -174,15 +174,25 @@ impl Group {
         lacks && !self.planted.has(Bug::MergeHistories) || self.contradicts(position)
     }
 
-    /// Such a message cannot show that our log is not the end that was given up, which must never take the new era. An
-    /// image can. So can a canvass, since a loss is accepted only with the best log of all who will be asked to vote.
+    /// Only an image can show that our log is not the end that was given up, which must never take the new era.
     pub(crate) fn is_from_a_later_era(&self, message: &Message) -> bool {
         Era::of(message.epoch) > Era::of(self.epoch())
     }
 
-    /// Whether it is from a coordinator of what has been given up, or of one who will hear from ours.
+    /// An append of an earlier era than our log gets no answer, which would carry our epoch. Any other message shows its
+    /// sender's history.
     pub(crate) fn is_from_an_earlier_era(&self, message: &Message) -> bool {
-        matches!(message.body, Body::Append { .. }) && Era::of(message.epoch) < Era::of(self.epoch())
+        matches!(message.body, Body::Append { .. }) && Era::of(message.epoch) < self.era()
+    }
+
+    /// A log that has reached a later era has all that its history committed before, whatever it knows to be committed.
+    fn has_given_up(&self, position: &Position) -> bool {
+        let is_due = Era::of(position.epoch) < self.era() && position.index > self.applied();
+        is_due && self.link(position.index) != Some((position.epoch, position.chain))
+    }
+
+    pub(crate) fn may_be_voter(&self, member: wire::MemberId) -> bool {
+        self.rosters().iter().any(|roster| roster.get(member).is_some_and(|it| it.voter))
     }
 
     /// Stops following `peer`, which holds another history.
@@ -210,7 +220,7 @@ impl Group {
         }
         let anchor_differs = match message.anchor {
             Anchor::None => false,
-            Anchor::Committed(position) => self.contradicts(&position),
+            Anchor::Committed(position) => self.contradicts(&position) || self.has_given_up(&position),
             Anchor::Entry(epoch, brief) => match message.body.anchored_at().and_then(|index| self.link(index)) {
                 Some((ours, chain)) if ours == epoch => chain.brief() != brief,
                 Some(_) if matches!(message.body, Body::Appended { .. }) => return Relation::Irrelevant,

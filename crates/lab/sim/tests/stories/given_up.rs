@@ -379,3 +379,56 @@ fn he_is_recruited_into_the_history_that_has_outgrown_his() {
     let (first, bos) = (epochs(&mut sim)[0], sim.status(BO).hosted);
     assert!(bos.iter().any(|it| it.epoch >= first), "known issue 197: he hosts only what was given up");
 }
+
+const FIFTH: PeerNo = PeerNo(4);
+
+/// Four of five voters have backups from before the fifth saved sixty actions, with them or, if they have left, alone.
+fn four_old_folders(have_left: bool) -> (Sim, Vec<PeerNo>) {
+    let mut sim = world_of(5);
+    let four = sim.all_but(&[FIFTH]);
+    four.iter().for_each(|&peer| sim.back_up(peer));
+    for &peer in four.iter().filter(|_| have_left) {
+        sim.leave(peer);
+        sim.run_for(secs(3));
+    }
+    (0..60).for_each(|_| sim.gets_through(10, FIFTH));
+    sim.crash(FIFTH, DiskFate::Kept);
+    for &peer in &four {
+        sim.forget_what_was_seen(peer);
+        sim.crash_leaving(peer, DiskFate::Old, |_| Guard { copied: true, ..Guard::default() });
+    }
+    four.iter().for_each(|&peer| sim.restart(peer));
+    sim.run_for(secs(10));
+    (sim, four)
+}
+
+fn accept_together(sim: &mut Sim, owners: &[PeerNo]) {
+    owners.iter().for_each(|&peer| _ = sim.ask(peer, |tag| Request::Vouch { tag, accept_loss: true }));
+}
+
+#[test]
+fn a_loss_that_too_few_have_accepted_does_not_shut_out_the_current_log() {
+    let (mut sim, four) = four_old_folders(false);
+    accept_together(&mut sim, &four[..2]);
+    sim.run_for(secs(15));
+    four[2..].iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    sim.restart(FIFTH);
+    sim.gets_through(40, FIFTH);
+}
+
+#[test]
+fn the_only_voter_of_the_lost_end_takes_no_era_from_a_canvass() {
+    let (mut sim, four) = four_old_folders(true);
+    accept_together(&mut sim, &four);
+    let first = Epoch(1_000_000);
+    // He stays their voter, since he is up by the time that they would shed him.
+    let is_led = |it: &Hosted| it.epoch > first && it.coordinator.is_some();
+    sim.within(20, "they have elected", |sim| sim.status(ANN).hosted.iter().all(is_led));
+    sim.run_for(secs(1) / 2);
+    four.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    sim.restart(FIFTH);
+    sim.gets_through(20, FIFTH);
+    four.iter().for_each(|&peer| sim.restart(peer));
+    sim.run_for(secs(30));
+    assert!(sim.status(FIFTH).hosted.iter().all(|it| it.voters.len() > 1 || it.epoch < first));
+}
