@@ -400,4 +400,5 @@ One scene of `outsiders` moved unchanged into a helper, some helpers became publ
 
 It read up to `a01778a`.
 
-**All three were then mended** as it prescribed.
+**Two were then mended as it prescribed, and the pair's excuse only in part.** That asked at the second loss whether the first voter was confirmed, and so forgot that it had been if it was down just then. Now a loss is on
+record until its replica is seen confirmed, and no longer. The twin has a third case for that: the first is mended, and then stopped with its disk kept.

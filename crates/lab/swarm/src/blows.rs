@@ -38,6 +38,8 @@ pub(crate) struct Blows {
     started: BTreeMap<PeerNo, Time>,
     /// By newcomer, the peers that its inviter must have known to be online.
     known_to_inviter: BTreeMap<PeerNo, Vec<PeerNo>>,
+    /// Who has lost a disk, in each cell where it has not been seen confirmed since.
+    unmended: BTreeSet<(CellId, PeerNo)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,7 +64,7 @@ struct Blow {
     joining: Vec<(CellId, Voters)>,
     /// The changes that its lost disk had written down, and that were committed before anybody could know of the loss.
     acknowledged: BTreeMap<CellId, Voters>,
-    /// If it took a disk: who had lost one before, in each cell where they had yet to be confirmed since.
+    /// Who had lost a disk before, in each cell where they had yet to be confirmed since.
     unmended: BTreeSet<(CellId, PeerNo)>,
 }
 
@@ -102,6 +104,7 @@ impl Blows {
             let next = sim.now() + GLANCE;
             sim.run_watched(if sim.now() < end { next.min(end) } else { next }, |sim, order| self.note(sim, order));
             self.note_late_votes(sim);
+            self.note_mended(sim);
             glance(sim);
         }
     }
@@ -148,8 +151,8 @@ impl Blows {
             self.troubled_at.push(at);
         }
         let (started, groups) = (self.started.get(&peer).copied(), self.groups.clone());
-        let unmended = if disk == DiskFate::Kept { BTreeSet::new() } else { self.unmended(sim) };
-        self.blows.push(Blow {
+        self.note_mended(sim);
+        let blow = Blow {
             at,
             peer,
             id: sim.id(peer),
@@ -160,19 +163,22 @@ impl Blows {
             groups,
             joining: Vec::new(),
             acknowledged: BTreeMap::new(),
-            unmended,
-        });
+            unmended: self.unmended.clone(),
+        };
+        if blow.takes_disk() {
+            self.unmended.extend(self.groups.keys().map(|cell| (*cell, peer)));
+        }
+        self.blows.push(blow);
         self.note_late_votes(sim);
     }
 
-    fn unmended(&self, sim: &Sim) -> BTreeSet<(CellId, PeerNo)> {
-        let of_victim = |peer: PeerNo| {
-            let hosted = sim.peer(peer).map(|it| it.status().hosted).unwrap_or_default();
-            let is_mended =
-                move |cell: &CellId| hosted.iter().any(|it| it.cell == *cell && it.role != Role::Unconfirmed);
-            self.groups.keys().copied().filter(move |cell| !is_mended(cell)).map(move |cell| (cell, peer))
-        };
-        self.blows.iter().filter(|blow| blow.takes_disk()).flat_map(|blow| of_victim(blow.peer)).collect()
+    fn note_mended(&mut self, sim: &Sim) {
+        for victim in BTreeSet::from_iter(self.unmended.iter().map(|(_, peer)| *peer)) {
+            let hosted = sim.peer(victim).map(|it| it.status().hosted).unwrap_or_default();
+            for confirmed in hosted.iter().filter(|it| it.role != Role::Unconfirmed) {
+                self.unmended.remove(&(confirmed.cell, victim));
+            }
+        }
     }
 
     /// Whether the second of them lost its disk before the first had been made good in this cell.

@@ -519,7 +519,10 @@ mod tests {
 
     #[test]
     fn nor_for_two_old_disks_if_the_first_had_been_made_good() {
-        for (together, expected) in [(true, Some(Excuse::AwaitsOwner)), (false, None)] {
+        // Whether the first is mended before the second is struck, and whether it has stopped again by then.
+        for (is_mended, has_stopped, expected) in
+            [(false, false, Some(Excuse::AwaitsOwner)), (true, false, None), (true, true, None)]
+        {
             let keys = "peers.online = 3\npeers.always_on = 2\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10";
             let (mut sim, mut blows, pair) = (Sim::story(keys), Blows::default(), [PeerNo(0), PeerNo(1)]);
             sim.leave(PeerNo(2));
@@ -535,9 +538,12 @@ mod tests {
             for peer in pair {
                 blows.note(&sim, &Order::Crash { peer, disk: DiskFate::Old });
                 put_back(&mut sim, peer);
-                if !together && peer == pair[0] {
+                if is_mended && peer == pair[0] {
                     sim.restart(peer);
                     sim.run_for(20 * SECOND);
+                }
+                if has_stopped && peer == pair[0] {
+                    blows.deal(&mut sim, Order::Crash { peer, disk: DiskFate::Kept });
                 }
             }
             // As if by a bug of its own.
