@@ -144,6 +144,11 @@ impl Message {
             && self.image().is_none()
     }
 
+    /// Whether its sender has no coordinator, or is not sure of it.
+    pub fn seeks_coordinator(&self) -> bool {
+        matches!(self.body, Body::Canvass { .. } | Body::Hail { .. } | Body::Confirm { .. })
+    }
+
     /// Whether the whole cell waits for it, and nothing follows it that would show its loss.
     pub fn is_handover(&self) -> bool {
         matches!(self.body, Body::HandOver { .. })

@@ -52,15 +52,6 @@ fn every_scenario_that_once_failed_passes() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue 194: no_recovery: cell 3 has only 1 voters that run with its data")]
-fn one_of_a_pair_takes_its_seat_back_in_a_large_world_that_has_lost_other_cells() {
-    let scenario = Scenario::parse(include_str!("open/bug-194.toml"), Overrides::default()).unwrap();
-    if let Some(failure) = trial(&scenario, Planted::default()).failure {
-        panic!("known issue 194: {failure}");
-    }
-}
-
 /// The stories in the simulator's tests show that the checker catches each bug. These it must come upon by itself.
 #[test]
 #[cfg(debug_assertions)]

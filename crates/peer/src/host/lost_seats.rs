@@ -17,7 +17,7 @@ impl Host {
         if let Some(era) = self.birth_given_up(env, cell, Era::of(message.epoch())) {
             env.net.send(&from, Message::Compare(cell, Comparison::GivenUp(era)));
         } else if self.may_have_lost(env.net.now, from.id, cell, message, message.roster())
-            && self.may_return_seats(env, cell, from)
+            && self.may_return_seats(env, cell, from, message)
         {
             env.net.send(&from, Message::Group(cell, request));
         }
@@ -35,7 +35,7 @@ impl Host {
             self.may_have_lost(env.net.now, from.id, cell, message, image.roster.index)
                 && image.roster.on_peer(from.id).is_some()
                 && self.birth_given_up(env, cell, Era::of(message.epoch())).is_none()
-                && self.may_return_seats(env, cell, from)
+                && self.may_return_seats(env, cell, from, message)
         })
     }
 
@@ -73,22 +73,25 @@ impl Host {
 
     /// In a small world anybody who is admitted may offer any seat, and the only member left may have no vote. But a stranger
     /// to a replica needs the same proof as one who says that its group has gone on.
-    fn may_return_seats(&self, env: &mut Env, cell: CellId, from: Contact) -> bool {
+    fn may_return_seats(&self, env: &mut Env, cell: CellId, from: Contact, message: &group::Message) -> bool {
         if !env.net.world.contains(cell) {
             return false;
         }
         let is_stranger = self.replicas.contains_key(&cell) && !self.has_member(cell, from.id);
         let needs_proof = !env.net.is_small_world() || is_stranger && !env.net.is_tiny_world();
-        if needs_proof && !env.routes.is_voter(&env.net, cell, from.id) {
-            if env.net.is_small_world() {
-                env.routes.warm(&mut env.net, cell);
-            }
-            return false;
-        }
+        let is_proven = !needs_proof || env.routes.is_voter(&env.net, cell, from.id);
         let is_admitted = env.net.lineages.is_admitted(from.id);
-        if !is_admitted {
+        // A group that has a coordinator most likely replaces us. One that has none may wait for us, and nothing else
+        // would make us ask who its voters are.
+        let may_wait = message.seeks_coordinator();
+        if !is_proven && is_admitted && may_wait {
+            env.routes.search(&mut env.net, cell);
+        } else if !is_proven && env.net.is_small_world() {
+            env.routes.warm(&mut env.net, cell);
+        }
+        if !is_admitted && (is_proven || may_wait) {
             env.net.ask_lineage(&from);
         }
-        is_admitted
+        is_proven && is_admitted
     }
 }
