@@ -227,6 +227,18 @@ test("a backup is downloaded, and founds a second world in which the player has 
   expect(readdirSync(ada.folder("-launcher")).filter((name) => name.endsWith(".backup"))).toEqual([]);
 });
 
+test("a backup that was never downloaded does not stand in the way of the next", async () => {
+  const ada = await (await new Machine(1).start()).found("Skyhaven");
+  await ada.say("soon gone");
+  expect(await ada.post("worlds/1/ask", "backup")).toMatchObject({ succeeded: true });
+  await ada.post("worlds/1/leave", null);
+  rmSync(ada.folder(), { recursive: true });
+  await ada.card("Skyhaven").waitFor({ state: "detached" });
+  await ada.found("Windhaven");
+  await ada.say("here to stay");
+  expect(await ada.post("worlds/1/ask", "backup")).toMatchObject({ succeeded: true, err: "" });
+});
+
 test("settings change while a world runs, and an avatar moves to another machine by its key", async () => {
   const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
   const config = join(ada.folder(), "config.toml");

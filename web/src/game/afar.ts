@@ -12,8 +12,17 @@ const ONLOOKERS = 8;
 /** A whole world looks at this one island. */
 const HEARTH_MS = 600_000;
 
+interface Glimpse {
+  scene?: Scene;
+  /** When that scene came. */
+  heard?: number;
+  /** When the last question ended, with an answer or without. */
+  tried: number;
+  asking: boolean;
+}
+
 export class Afar {
-  private readonly seen = new Map<CellId, { scene?: Scene; heard: number; asking: boolean }>();
+  private readonly seen = new Map<CellId, Glimpse>();
 
   constructor(private readonly game: Game) {
     setInterval(() => this.lookAround(), 500);
@@ -27,7 +36,7 @@ export class Afar {
   /** The player's own island, which must not fall back to an earlier glimpse once they have left it. */
   keep(scene: Scene): void {
     const known = this.seen.get(scene.cell) ?? { asking: false };
-    this.seen.set(scene.cell, Object.assign(known, { scene, heard: performance.now() }));
+    this.seen.set(scene.cell, Object.assign(known, { scene, heard: performance.now(), tried: performance.now() }));
   }
 
   /** The island as it was last seen, and its time, run on since. */
@@ -40,13 +49,13 @@ export class Afar {
 
   /** Asks again, unless the last answer is younger than `ageMs`. */
   async look(cell: CellId, ageMs: number): Promise<void> {
-    const known = this.seen.get(cell) ?? { heard: -Infinity, asking: false };
-    if (known.asking || performance.now() - known.heard < ageMs || cell === this.game.scene.cell) return;
+    const known = this.seen.get(cell) ?? { tried: -Infinity, asking: false };
+    if (known.asking || performance.now() - known.tried < ageMs || cell === this.game.scene.cell) return;
     this.seen.set(cell, Object.assign(known, { asking: true }));
     const scene = await this.game.client.peek(cell).catch(() => undefined);
-    Object.assign(known, { asking: false, heard: performance.now() });
+    Object.assign(known, { asking: false, tried: performance.now() });
     // The player may have been there while the answer was on its way.
-    if (scene && scene.version >= (known.scene?.version ?? 0)) known.scene = scene;
+    if (scene && scene.version >= (known.scene?.version ?? 0)) Object.assign(known, { scene, heard: known.tried });
   }
 
   private lookAround(): void {

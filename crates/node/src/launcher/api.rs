@@ -138,6 +138,10 @@ async fn ask(State(launcher): Shared, Path(number): Path<Number>, Json(question)
         Question::NotACopy => &["vouch", "--not-a-copy"],
         Question::AcceptLoss => &["vouch", "--accept-loss"],
     };
+    if matches!(question, Question::Backup) {
+        // One that was never fetched is nobody's backup, and `backup` might refuse to replace it.
+        let _ = std::fs::remove_file(&backup);
+    }
     let mut output = launcher.peers.ask(&launcher.folder(number)?, words).await?;
     output.out = output.out.replace(&backup, "your downloads");
     Ok(Json(output))
