@@ -11,8 +11,24 @@ use driftmoor_rules::*;
 use serde_json::json;
 use wire::{CellId, Data, Tick, World};
 
+/// Beacons come and go beside a windmill, which random play never affords.
+fn beacons() -> island::Island {
+    let mut island = island::Island::with(&[island::ADA]);
+    island.act(island::ADA, Action::Claim { title: "Haven".into() }).expect("it is wild");
+    island::raise(&mut island, "windmill");
+    for ticks in [101, 200_001] {
+        island.wait(ticks);
+        let building = island::raise(&mut island, "beacon");
+        island.wait(ticks);
+        island.act(island::ADA, Action::Remove { building }).expect("it is empty");
+    }
+    island.act(island::ADA, Action::Abandon {}).expect("it is hers");
+    island::raise(&mut island, "beacon");
+    island
+}
+
 fn main() {
-    let others = [careless::settle(1, 4000), careless::toil(1, 2000, true), careless::toil(2, 500, false)];
+    let others = [careless::settle(1, 4000), careless::toil(1, 2000, true), careless::toil(2, 500, false), beacons()];
     for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain(others) {
         let mut view = Cell::new(&World { sandbox: island.view.sandbox, ..island::world() }, island.cell.id()).view();
         let mut satchels = vec![Satchel::default(); 5];

@@ -203,8 +203,24 @@ impl View {
     /// The ticks that a building takes for each item.
     fn pace(&self, building: BuildingId) -> u64 {
         let every = self.building(building).and_then(|it| it.design.info().every).unwrap_or(u32::MAX);
-        let hastened = self.buildings.iter().any(|it| it.design.info().hastens);
-        u64::from(every).div_ceil(if hastened { 2 } else { 1 }).max(1)
+        u64::from(every).div_ceil(self.haste()).max(1)
+    }
+
+    /// How many times as fast things are made.
+    pub(crate) fn haste(&self) -> u64 {
+        if self.buildings.iter().any(|it| it.design.info().hastens) { 2 } else { 1 }
+    }
+
+    /// Leaves each crop as far along as it was, though a beacon has come or gone.
+    pub(crate) fn keep_growth(&mut self, former_haste: u64, tick: Tick) {
+        let (haste, now) = (self.haste(), self.season(tick).0);
+        let crops = self.homestead.as_mut().map(|home| &mut home.crops);
+        for crop in crops.or(self.remains.as_mut().map(|it| &mut it.crops)).into_iter().flatten() {
+            crop.ripe.0 = match now.checked_sub(crop.ripe.0) {
+                Some(since) => now.saturating_sub(since.saturating_mul(former_haste) / haste),
+                None => now.saturating_add((crop.ripe.0 - now).saturating_mul(former_haste).div_ceil(haste)),
+            };
+        }
     }
 
     /// Has a building begin to make something, in place of whatever it made before.
@@ -240,7 +256,9 @@ impl View {
                 return Some(to);
             }
             Event::Removed { building, .. } => {
+                let haste = self.haste();
                 self.buildings.retain(|it| it.id != building);
+                self.keep_growth(haste, tick);
                 self.works.retain(|work| work.building != building);
                 let home = self.homestead.as_mut()?;
                 home.crops.retain(|crop| crop.building != building);

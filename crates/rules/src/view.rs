@@ -288,8 +288,10 @@ impl View {
             Event::Crafted { .. } => {}
             Event::Built { building, design, at, crumbled, sealed, .. } => {
                 self.serial = building.0.saturating_add(1);
+                let haste = self.haste();
                 self.buildings.retain(|building| Some(building.id) != *crumbled);
                 self.buildings.push(Building { id: *building, design: *design, at: *at, items: Vec::new() });
+                self.keep_growth(haste, tick);
                 design.info().yields.inspect(|kind| self.sow(*building, *kind, tick, false));
                 self.pages.extend(sealed);
                 return Some(*at);

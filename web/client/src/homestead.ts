@@ -62,10 +62,23 @@ export function restock(view: View, building: BuildingId, tick: Tick): void {
 }
 
 /** The ticks that a building takes for each item. */
-export function pace({ buildings }: View, building: BuildingId): number {
-  const design = buildings.find(({ id }) => id === building)?.design;
+export function pace(view: View, building: BuildingId): number {
+  const design = view.buildings.find(({ id }) => id === building)?.design;
   const every = (design && info(design).every) || Infinity;
-  return Math.ceil(every / (buildings.some(({ design }) => info(design).hastens) ? 2 : 1));
+  return Math.ceil(every / haste(view));
+}
+
+/** How many times as fast things are made. */
+function haste({ buildings }: View): number {
+  return buildings.some(({ design }) => info(design).hastens) ? 2 : 1;
+}
+
+/** Changes which buildings stand, and leaves each crop as far along as it was, though a beacon has come or gone. */
+export function setBuildings(view: View, buildings: View["buildings"], tick: Tick): void {
+  const [formerHaste, now] = [haste(view), season(view, tick)];
+  view.buildings = buildings;
+  for (const crop of (view.homestead ?? view.remains)?.crops ?? [])
+    crop.ripe = Math.max(0, now + Math.ceil(((crop.ripe - now) * formerHaste) / haste(view)));
 }
 
 /** Does what an event does to a homestead, and says where it sends the avatar in `slot`, if anywhere. */
@@ -113,7 +126,11 @@ export function changeHomestead(view: View, slot: Slot, tick: Tick, event: Flat<
       return moved && (moved.at = event.to);
     }
     case "removed":
-      view.buildings = view.buildings.filter(({ id }) => id !== event.building);
+      setBuildings(
+        view,
+        view.buildings.filter(({ id }) => id !== event.building),
+        tick,
+      );
       view.works = view.works.filter(({ building }) => building !== event.building);
       home.crops = home.crops.filter(({ building }) => building !== event.building);
       return void (home.prices = home.prices.filter(({ stall }) => stall !== event.building));

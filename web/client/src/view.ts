@@ -2,7 +2,7 @@
 
 import { limits } from "./generated/rules";
 import type { Event, Figure, Item, Offer, PeerId, Slot, Spot, Tick, View } from "./generated/types";
-import { changeHomestead, restock } from "./homestead";
+import { changeHomestead, restock, setBuildings } from "./homestead";
 import { deplete, kindInfo, spotOf, walkerAt } from "./island";
 import { ashore } from "./shore";
 import { addDab, patchOf } from "./terrain";
@@ -73,13 +73,14 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
       return;
     case "crafted":
       return;
-    case "built":
+    case "built": {
       view.serial = event.building + 1;
-      view.buildings = view.buildings.filter(({ id }) => id !== event.crumbled);
-      view.buildings.push({ id: event.building, design: event.design, at: event.at, items: [] });
+      const standing = view.buildings.filter(({ id }) => id !== event.crumbled);
+      setBuildings(view, [...standing, { id: event.building, design: event.design, at: event.at, items: [] }], tick);
       changeHomestead(view, slot, tick, event);
       if (event.sealed) view.pages.push(event.sealed);
       return event.at;
+    }
     case "dropped":
       if (!figure) return;
       view.ground = view.ground.filter(({ item }) => item.id !== event.blown_away);

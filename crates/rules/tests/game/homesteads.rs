@@ -20,17 +20,6 @@ pub fn homestead() -> Island {
     island
 }
 
-pub fn try_raising(island: &mut Island, design: &str) -> Result<BuildingId, Breach> {
-    let cost = &design.parse::<Design>().unwrap().info().cost;
-    let kinds = cost.kinds.iter().map(|kind| kind.info().id.as_str());
-    island.bestow(ADA, &Vec::from_iter(kinds.chain(std::iter::repeat_n("amber", cost.any.into()))));
-    island.act(ADA, build(design)).map(|_| island.view.buildings.last().unwrap().id)
-}
-
-pub fn raise(island: &mut Island, design: &str) -> BuildingId {
-    try_raising(island, design).unwrap()
-}
-
 fn plant(island: &mut Island, garden: BuildingId, seed: &str) -> Result<Event, Breach> {
     island.bestow(ADA, &[seed]);
     island.act(ADA, Action::Plant { garden, item: island.satchel(ADA).items.last().unwrap().id })
@@ -170,6 +159,29 @@ fn workshops_yield_only_at_home_are_few_and_go_twice_as_fast_under_the_beacon() 
     harvest_all(&mut island, mills[0]);
     island.wait(8 * HOUR);
     assert_eq!(harvest_all(&mut island, mills[0]), 4);
+}
+
+#[test]
+fn a_beacon_hastens_only_the_time_in_which_it_stands() {
+    for is_abandoned in [false, true] {
+        let mut island = homestead();
+        let mill = raise(&mut island, "windmill");
+        island.wait(15 * HOUR);
+        if is_abandoned {
+            island.act(ADA, Action::Abandon {}).unwrap();
+        }
+        let ripe_after = |island: &mut Island, ticks| {
+            island.wait(ticks);
+            island.view.ripe(mill, island.cell.tick())
+        };
+        let beacon = raise(&mut island, "beacon");
+        assert_eq!(ripe_after(&mut island, 0), 3);
+        assert_eq!(ripe_after(&mut island, HOUR), if is_abandoned { 3 } else { 4 });
+        if !is_abandoned {
+            island.act(ADA, Action::Remove { building: beacon }).unwrap();
+            assert_eq!([0, 2 * HOUR, 2 * HOUR].map(|ticks| ripe_after(&mut island, ticks)), [4, 4, 5]);
+        }
+    }
 }
 
 #[test]

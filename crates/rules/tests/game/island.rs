@@ -211,3 +211,14 @@ impl Island {
         self.view.figure(self.view.slot_of(player).unwrap()).unwrap().walk.at(self.cell.tick())
     }
 }
+
+pub fn try_raising(island: &mut Island, design: &str) -> Result<BuildingId, Breach> {
+    let cost = &design.parse::<Design>().unwrap().info().cost;
+    let kinds = cost.kinds.iter().map(|kind| kind.info().id.as_str());
+    island.bestow(ADA, &Vec::from_iter(kinds.chain(std::iter::repeat_n("amber", cost.any.into()))));
+    island.act(ADA, build(design)).map(|_| island.view.buildings.last().unwrap().id)
+}
+
+pub fn raise(island: &mut Island, design: &str) -> BuildingId {
+    try_raising(island, design).unwrap()
+}

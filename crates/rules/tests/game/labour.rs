@@ -4,7 +4,6 @@ use driftmoor_rules::limits::*;
 use driftmoor_rules::*;
 use wire::Tick;
 
-use crate::homesteads::raise;
 use crate::island::*;
 
 fn gather(island: &Island, what: Kind) -> Action {
