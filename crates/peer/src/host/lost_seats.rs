@@ -1,8 +1,10 @@
 //! Seats whose replicas this peer has lost, with a damaged log or to an old backup, and that their groups cannot do without.
 //! `group/src/reclaim.rs` has the rule. An old backup may hold a replica for an earlier seat, which is then set aside.
 
+use std::collections::VecDeque;
+
 use group::{Doubt, Era, Group, Image, Roster};
-use wire::{CellId, Contact, Hash, Index, PeerId, Time};
+use wire::{CellId, Contact, Hash, Index, MemberId, PeerId, Time};
 
 use super::Host;
 use super::orphans::ORPHANED;
@@ -10,10 +12,28 @@ use crate::cell::Clock;
 use crate::env::Env;
 use crate::message::{Comparison, Message};
 
+/// A seat that is pushed out is called again within seconds.
+const MAX_CALLED: usize = 256;
+
+/// The seats that this peer lacks, and that known voters without a coordinator have called. The latest comes last.
+#[derive(Default)]
+pub(super) struct CalledSeats(VecDeque<(CellId, MemberId)>);
+
+impl CalledSeats {
+    fn note(&mut self, cell: CellId, seat: MemberId) {
+        self.0.retain(|(called, _)| *called != cell);
+        self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_CALLED));
+        self.0.push_back((cell, seat));
+    }
+}
+
 impl Host {
     /// `message` is for a member that this peer is not.
-    pub(super) fn ask_for_lost_seat(&self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
+    pub(super) fn ask_for_lost_seat(&mut self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
         let Some(request) = message.reclaim() else { return };
+        if message.seeks_coordinator() && env.routes.is_voter(&env.net, cell, from.id) {
+            self.called_seats.note(cell, message.addressee());
+        }
         if let Some(era) = self.birth_given_up(env, cell, Era::of(message.epoch())) {
             env.net.send(&from, Message::Compare(cell, Comparison::GivenUp(era)));
         } else if self.may_have_lost(env.net.now, from.id, cell, message, message.roster())
@@ -79,7 +99,11 @@ impl Host {
         }
         let is_stranger = self.replicas.contains_key(&cell) && !self.has_member(cell, from.id);
         let needs_proof = !env.net.is_small_world() || is_stranger && !env.net.is_tiny_world();
-        let is_proven = !needs_proof || env.routes.is_voter(&env.net, cell, from.id);
+        // The known voters may all have been left behind. The lost replica would then have listened to one who knows its
+        // member id and claims a later roster, so this peer does too.
+        let is_successor = self.called_seats.0.contains(&(cell, message.addressee()))
+            && env.routes.may_have_frozen_at(env.net.now, cell, message.roster());
+        let is_proven = !needs_proof || env.routes.is_voter(&env.net, cell, from.id) || is_successor;
         let is_admitted = env.net.lineages.is_admitted(from.id);
         // A group that has a coordinator most likely replaces us. One that has none may wait for us, and nothing else
         // would make us ask who its voters are.

@@ -38,6 +38,7 @@ use self::bequests::Bequests;
 use self::deposits::Deposits;
 use self::images::Images;
 use self::limits::Allowance;
+use self::lost_seats::CalledSeats;
 pub(crate) use self::orphans::{Aside, aside_key};
 use self::orphans::{ORPHANED, is_needed_at_once};
 pub(crate) use self::poll::FormerCells;
@@ -74,6 +75,7 @@ pub(crate) struct Host {
     replicas: BTreeMap<CellId, Box<Replica>>,
     asides: BTreeMap<CellId, Aside>,
     seats: Seats,
+    called_seats: CalledSeats,
     images: Images,
     bequests: Bequests,
     promises: Promises,
