@@ -70,7 +70,7 @@ impl Allowances {
 fn chunks_named(message: &Message) -> usize {
     match message {
         Message::Group(_, message) => message.image().map_or(0, |image| image.checkpoint.chunks.to_vec().len()),
-        Message::Seat(_, SeatTalk::Invite { chunks, .. }) | Message::Compare(_, Comparison::Compatible(chunks)) => {
+        Message::Seat(_, SeatTalk::Invite { chunks, .. }) | Message::Compare(_, Comparison::Compatible(chunks, _)) => {
             chunks.len()
         }
         Message::Deposit { talk, .. } => match &**talk {

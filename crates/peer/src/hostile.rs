@@ -237,7 +237,7 @@ impl Peer {
                 return self.env.net.send_with(&victim, Message::Chunk(body.name().hash, ChunkTalk::Have), body);
             }
             Lie::Reject => Message::Answer(cell, Answer::Admission(Err(protocol::Rejection::Unknown))),
-            Lie::Superseded => Message::Compare(cell, Comparison::Compatible(Vec::new())),
+            Lie::Superseded => Message::Compare(cell, Comparison::Compatible(Vec::new(), None)),
             Lie::Invite => {
                 Message::Seat(cell, SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], ahead: 1, tick: Tick(0) })
             }

@@ -121,7 +121,7 @@ impl Message {
                 Comparison::State(_) => Needs::Seat,
                 Comparison::History(_) | Comparison::Forked | Comparison::GivenUp(_) => Needs::Fellowship(*cell),
                 Comparison::Followed(_) => Needs::Fellowship(*cell),
-                Comparison::Compatible(_) | Comparison::BorneOut(_) => Needs::Admission,
+                Comparison::Compatible(..) | Comparison::BorneOut(_) => Needs::Admission,
             },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
@@ -638,7 +638,8 @@ pub(crate) enum Comparison {
     /// From outside the receiver's group: is this on the way to where you are? One who is behind asks back.
     History(Position),
     /// It is. But keep your replica if it has any of these chunks, which I lack.
-    Compatible(Vec<ChunkRef>),
+    /// With it comes my seat, if my own log has gone on without you.
+    Compatible(Vec<ChunkRef>, Option<MemberId>),
     Forked,
     /// Between members: a stranger has brought my log here. Is that in your history?
     Followed(Position),

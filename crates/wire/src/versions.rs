@@ -7,9 +7,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// Raised whenever a message between peers changes its encoding or meaning.
-pub const WIRE_VERSION: u16 = 19;
+pub const WIRE_VERSION: u16 = 20;
 /// Raised whenever a record in the data folder changes its encoding or meaning.
-pub const DISK_VERSION: u16 = 14;
+pub const DISK_VERSION: u16 = 15;
 
 /// Names a game's rules. A log holds actions, not their results, so under other rules it tells another history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

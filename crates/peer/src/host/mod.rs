@@ -133,6 +133,7 @@ impl Host {
                 }
             }
         }
+        host.take_up_the_outlived(env);
         doubt.into_iter().for_each(|doubt| host.doubt_disk(doubt));
         env.chunks.spare_the_rest(env.net.now);
         Ok(host)

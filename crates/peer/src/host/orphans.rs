@@ -2,16 +2,16 @@
 //!
 //! Those who say so may be strangers to the replica, and nothing in its log can prove them right. So one peer's word
 //! erases nothing: the replica runs on, and is only *set aside* on disk when its place is needed for a new seat. It is
-//! taken up again, with any promise that binds it, if that seat is lost. A running replica is erased on the word of two,
-//! and not even then among a few friends, where the first liar could have seated the second witness. Nor is it given up
-//! while it has a chunk that its successor lacks.
+//! taken up again, with any promise that binds it, if that seat is lost. A running replica is stopped on the word of two
+//! (see [`outlived`]), and not even then among a few friends. Nor is it given up while it has a chunk that its successor lacks.
 
+mod outlived;
 mod precautions;
 
 use std::time::Duration;
 
 use group::records::{ROSTER, Stored, read_roster};
-use group::{Doubt, Group, Image};
+use group::{Doubt, Group, Image, Roster};
 use protocol::Trouble;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Contact, MemberId, PeerId, decode, encode};
@@ -55,6 +55,8 @@ enum Ground {
     GivenUp,
     /// It is only a copy, and the member went on: see [`precautions`].
     Precaution,
+    /// Two strangers have said that its group went on: see [`outlived`].
+    Outlived,
 }
 
 impl Former {
@@ -66,9 +68,13 @@ impl Former {
         Stored::read(self.slots.iter().map(|(slot, value)| (*slot, value)))
     }
 
+    fn roster(&self) -> Option<(MemberId, Roster)> {
+        self.slots.iter().find(|(slot, _)| *slot == ROSTER).and_then(|(_, value)| read_roster(value))
+    }
+
     fn had_fellow(&self, member: MemberId, peer: PeerId) -> bool {
-        let roster = self.slots.iter().find(|(slot, _)| *slot == ROSTER).and_then(|(_, value)| read_roster(value));
-        roster.is_some_and(|(me, roster)| me != member && roster.get(member).is_some_and(|it| it.contact.id == peer))
+        self.roster()
+            .is_some_and(|(me, roster)| me != member && roster.get(member).is_some_and(|it| it.contact.id == peer))
     }
 }
 
@@ -98,6 +104,15 @@ pub(super) fn is_needed_at_once(net: &Net) -> bool {
 
 impl Host {
     pub fn on_comparison(&mut self, env: &mut Env, from: Contact, cell: CellId, comparison: Comparison) {
+        let seat = match &comparison {
+            Comparison::Compatible(lacked, seat) if lacked.is_empty() => *seat,
+            _ => None,
+        };
+        self.compare(env, from, cell, comparison);
+        seat.into_iter().for_each(|seat| self.on_fellows_word(env, cell, seat, from.id));
+    }
+
+    fn compare(&mut self, env: &mut Env, from: Contact, cell: CellId, comparison: Comparison) {
         let is_successor = self.successor(env, cell).is_some_and(|hint| hint.names(from.id));
         let Some(replica) = self.touch(cell) else { return };
         let ours = replica.group.position();
@@ -110,12 +125,13 @@ impl Host {
             Comparison::History(theirs) if theirs.index > ours.index => {
                 env.net.send(&from, Message::Compare(cell, Comparison::History(ours)))
             }
-            Comparison::History(_) => {
+            Comparison::History(theirs) => {
                 let lacked = Vec::from_iter(replica.chunks().into_iter().filter(|chunk| !env.chunks.has(chunk.hash)));
                 env.chunks.recover(&mut env.net, cell, &lacked, replica.members().chain([from]).collect());
-                env.net.send(&from, Message::Compare(cell, Comparison::Compatible(lacked)));
+                let seat = self.seat_that_outlives(cell, &self.replicas[&cell].group, from.id, theirs.index);
+                env.net.send(&from, Message::Compare(cell, Comparison::Compatible(lacked, seat)));
             }
-            Comparison::Compatible(lacked) => {
+            Comparison::Compatible(lacked, _) => {
                 if is_successor && remake(env, || replica.group.image(), &lacked) {
                     // It has asked too soon, and asks again on hearing this.
                     env.net.send(&from, Message::Compare(cell, Comparison::History(ours)));
@@ -161,12 +177,12 @@ impl Host {
 
     fn on_superseded(&mut self, env: &mut Env, cell: CellId, teller: Contact) {
         let Some(replica) = self.replicas.get_mut(&cell) else { return };
-        let is_seconded = replica.superseded_by.replace(Box::new(teller.id)).is_some_and(|first| *first != teller.id);
+        let first = replica.superseded_by.replace(Box::new(teller.id)).filter(|first| **first != teller.id);
         let recruiter = replica.wanted_by.take().map_or(teller, |it| *it);
-        if is_seconded && !(is_needed_at_once(&env.net) && self.has_place_for(env, cell)) {
-            self.erase(env, cell);
-            // They have said nothing of that one's history.
-            self.take_up_aside(env, cell);
+        if let Some(first) = first
+            && !(is_needed_at_once(&env.net) && self.has_place_for(env, cell))
+        {
+            self.outlive(env, cell, [*first, teller.id]);
         }
         if self.has_place_for(env, cell) {
             env.net.send(&recruiter, Message::Offer(cell, OfferTalk::Willing { burden: 0 }));
@@ -268,12 +284,13 @@ impl Host {
 
     /// The cell's replica has just been erased. The last that was set aside is like any that is read from an unproven disk.
     pub(super) fn take_up_aside(&mut self, env: &mut Env, cell: CellId) {
-        if self.asides.get(&cell).and_then(|aside| aside.0.last()).is_some_and(|last| last.ground == Ground::GivenUp) {
-            return;
-        }
+        let Some(Aside(formers)) = self.asides.get(&cell) else { return };
+        let last = formers.iter().rposition(|it| it.ground != Ground::Outlived);
+        let Some(place) = last.filter(|&place| formers[place].ground != Ground::GivenUp) else { return };
         let Some(mut aside) = self.drop_aside(env, cell) else { return };
-        let has_forgotten = aside.0.last().is_some_and(|it| it.is_precaution());
-        let Some((stored, slots)) = aside.0.pop().and_then(|it| Some((it.read()?, it.slots))) else { return };
+        let former = aside.0.remove(place);
+        let has_forgotten = former.is_precaution();
+        let (Some(stored), slots) = (former.read(), former.slots) else { return };
         self.keep_the_rest(env, cell, aside);
         let record = |key: Key| slots.iter().find(|(slot, _)| *slot == key.slot).map(|(_, value)| value);
         let mut group = Group::resume(env.net.now, stored, false, env.net.rng.fork(), env.planted);

@@ -162,6 +162,7 @@ impl Host {
         if self.replicas.contains_key(&cell) && self.promises.0.contains_key(&cell) {
             self.touch(cell);
         }
+        self.on_successor(env, custodian, cell, report.successor);
         let line = tree::custodians(&env.net.world, cell);
         let Some(place) = line.iter().position(|&it| it == custodian) else { return };
         for &later in &line[place + 1..] {

@@ -264,7 +264,6 @@ fn a_peer_without_a_seat_is_not_asked_for_a_later_one_in_a_world_that_has_shrunk
 
 /// The liar has an old copy of the log, which stands for a record of epochs that is made to fit.
 #[test]
-#[should_panic(expected = "known issue 176: no disk has the replica")]
 fn an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_replica() {
     let (mut sim, cell) = (Sim::story("peers.online = 22\nworld.cells_per_peer = 0.25\nworld.cell_kb = 0"), CellId(0));
     sim.run_for(secs(10));
@@ -288,9 +287,45 @@ fn an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_re
     sim.restart(host);
     let lies = [Lie::Coordinating { with: vec![sim.contact(dupe)] }, Lie::Superseded];
     assert!(lie_until(&mut sim, host, &lies, &|sim| replica(sim, host, cell).is_none()), "the host believes the two");
-    assert!(peer::stored::set_aside(&sim.shelf(host, cell)) == Some(old), "known issue 176: no disk has the replica");
+    assert_eq!(peer::stored::set_aside(&sim.shelf(host, cell)), Some(old));
 
     [liar, dupe, host].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
     voters.iter().for_each(|&voter| sim.restart(voter));
     sim.within(10, "it is taken up", |sim| replica(sim, host, cell).is_some_and(|(member, _)| member == old));
+}
+
+/// A host is away while its groups go on. Returns how many replicas it had, and how many it keeps aside once all have stopped.
+fn left_behind(is_among_strangers: bool) -> (usize, usize) {
+    let mut sim = Sim::story("peers.online = 12\nworld.cells_per_peer = 3\nworld.cell_kb = 0");
+    let (away, others) = (PeerNo(5), sim.all_but(&[PeerNo(5)]));
+    let old = Vec::from_iter(hosted(&mut sim, away).into_iter().map(|it| (it, replica(&sim, away, it).unwrap().0)));
+    sim.crash(away, DiskFate::Kept);
+    sim.run_for(secs(60));
+    let mut inviter = others[0];
+    for &leaver in others.iter().filter(|_| is_among_strangers) {
+        inviter = sim.join(inviter);
+        sim.run_for(secs(10));
+        sim.leave(leaver);
+        sim.run_for(secs(10));
+    }
+    let invite = sim.invite(inviter);
+    sim.restart_with(away, invite);
+    let runs = |sim: &Sim, (cell, member)| replica(sim, away, cell).is_some_and(|it| it.0 == member);
+    sim.within(400, "its orphans have stopped", |sim| !old.iter().any(|&it| runs(sim, it)));
+    sim.run_for(secs(5));
+    let kept = old.iter().filter(|it| peer::stored::set_aside(&sim.shelf(away, it.0)) == Some(it.1)).count();
+
+    sim.crash(away, DiskFate::Kept);
+    sim.restart(away);
+    sim.gets_through(20, away);
+    sim.within(400, "they have stopped again", |sim| !old.iter().any(|&it| runs(sim, it)));
+    sim.assert_promises_kept();
+    (old.len(), kept)
+}
+
+#[test]
+fn orphans_leave_the_disk_if_their_fellows_have_gone_on_and_stay_aside_if_only_strangers_have() {
+    assert_eq!(left_behind(false).1, 0);
+    let (had, kept) = left_behind(true);
+    assert!(had > 16 && kept == had, "{kept} of {had}");
 }
