@@ -20,6 +20,6 @@ and action would send. No peer can tell those apart. PROTOCOL.md says so, and bo
 **Tests.** The stories in `requests.rs`, and `clients_that_choose_one_id_for_one_action_are_each_applied_once` on a real peer.
 
 **Cost.** Nine bytes more in each action's command and answer, and four in each of a passport's 40 records: the wire and the disk changed.
-A cell is home to at most 5,000 avatars, not 6,000, so that the fullest still fits in one message.
+The longest message between peers is 18 MiB, not 16, so that the fullest cell still fits in one.
 A collision costs a look and a round trip. A request that is sent twice without `retry` is now two requests. The client API only gained
 optional fields, so its version stays.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, Contact, Lane, Packet, PeerId, Reach};
 
 /// No message is longer, head and body together.
-pub const MAX_MESSAGE: usize = 16 << 20;
+pub const MAX_MESSAGE: usize = 18 << 20;
 
 /// About what it costs to dial a peer.
 pub const HANDSHAKE_BYTES: usize = 2500;

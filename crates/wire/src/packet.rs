@@ -26,7 +26,7 @@ impl Lane {
         match self {
             Self::Probe => Packet::MAX_PROBE,
             Self::Prompt => 128 << 10,
-            Self::Bulk => 17 << 20,
+            Self::Bulk => 19 << 20,
         }
     }
 }
