@@ -94,6 +94,10 @@ impl Link {
         self.holds > 0
     }
 
+    pub fn is_known(&self) -> bool {
+        self.is_partner() || self.is_admitted
+    }
+
     pub fn is_calm(&self) -> bool {
         matches!(self.watch, Watch::Calm)
     }

@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use wire::{Blob, Bytes, Contact, Lane, Packet, Reach, Time};
+use wire::{Blob, Bytes, Contact, Lane, Packet, PeerId, Reach, Time};
 
 use crate::frame::{self, Frame, MAX_WRAPPING};
 use crate::inquiry::Cause;
+use crate::link::Link;
 use crate::table::Slot;
 use crate::transport::{Arrival, Path};
 use crate::{Class, Links, MAX_CALLERS, MAX_MESSAGE, Output};
@@ -77,7 +78,13 @@ impl Links {
 
     /// Takes a UDP datagram from anybody at all.
     pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        self.receive_among(now, from, datagram, |_| false);
+    }
+
+    /// The same. If it is a call for which there is no room, no partner gives way to it, and nobody who `belongs`.
+    pub fn receive_among(&mut self, now: Time, from: SocketAddr, datagram: &[u8], belongs: impl Fn(PeerId) -> bool) {
         self.transport.receive(now, from, datagram);
+        self.transport.make_room(now, |peer| belongs(peer) || self.table.get(peer).is_some_and(Link::is_known));
         self.transport.evict_hoarders();
         while let Some(arrival) = self.transport.arrivals.pop_front() {
             self.arrive(now, arrival);
@@ -99,6 +106,9 @@ impl Links {
             self.review_uplink(now);
         }
         let is_stranger = self.table.find(from.id).is_none();
+        if is_stranger && is_first && self.table.len() >= MAX_CALLERS {
+            self.forget_past_callers();
+        }
         let Some(slot) = self.link_within(MAX_CALLERS, now, &from) else { return };
         let link = &mut self.table[slot];
         link.is_caller |= is_stranger;
@@ -158,6 +168,12 @@ impl Links {
                 Frame::Trial(_) => {}
             }
         }
+    }
+
+    /// A link outlasts its session, so callers who come and go could otherwise fill the table.
+    fn forget_past_callers(&mut self) {
+        let is_past = |link: &Link| link.is_caller && !link.is_known() && !self.transport.has_session(link.id());
+        self.table.select(is_past).into_iter().for_each(|slot| self.table.remove(slot));
     }
 
     /// A session has just opened by this path. Each side begins it by saying who it is.

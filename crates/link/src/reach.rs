@@ -187,9 +187,8 @@ impl Links {
         let rank = |link: &Link| {
             (!outside.is_telling(link.contact.addr), Some(link.id()) == last, link.is_partner(), self.rng.u32(..))
         };
-        let is_known = |link: &Link| link.is_partner() || link.is_admitted;
-        let knows_any = self.table.iter().any(|(_, link)| is_known(link) && link.is_at_hand(now));
-        let is_fit = |link: &Link| link.is_at_hand(now) && (is_known(link) || !knows_any && !link.is_caller);
+        let knows_any = self.table.iter().any(|(_, link)| link.is_known() && link.is_at_hand(now));
+        let is_fit = |link: &Link| link.is_at_hand(now) && (link.is_known() || !knows_any && !link.is_caller);
         let Some(helper) = self.table.best(is_fit, rank) else {
             (self.outside.wake, self.outside.gap) =
                 (now + self.outside.gap.min(STEP), (2 * self.outside.gap).min(STEP));

@@ -10,8 +10,8 @@ use wire::{Map, PeerId, Time};
 use crate::link::Link;
 use crate::{Condition, Health};
 
-/// A link's place in the table. It is good until the link's own timer removes it, so only a partner's is kept between
-/// calls: that link is never removed.
+/// A link's place in the table. It is good until the link is removed, so only a partner's is kept between calls: that link
+/// never is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
 

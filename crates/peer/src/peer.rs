@@ -247,7 +247,7 @@ impl Peer {
     /// Takes a UDP datagram from anybody at all.
     pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         self.set_time(now);
-        self.env.net.links.receive(now, from, datagram);
+        self.env.net.links.receive_among(now, from, datagram, |peer| self.env.net.lineages.is_admitted(peer));
         self.drain_links();
     }
 

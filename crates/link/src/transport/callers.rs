@@ -1,6 +1,6 @@
 //! Answering those who dial us. Each handshake costs two signatures, a key exchange and a full datagram, and its caller
 //! can make keys for nothing. So callers pay from an account, and are answered only as the uplink allows. So do those who
-//! ask us to dial somebody.
+//! ask us to dial somebody. Once all the sessions that callers may have are taken, strangers give way to newcomers.
 
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
@@ -26,6 +26,8 @@ pub const MAX_PER_HOME: usize = 64;
 const FORWARDER_HOMES: u32 = 10;
 /// Nobody is answered beyond this, so that callers cannot keep a peer from dialling its fellow voters.
 const MAX_TO_ANSWER: usize = MAX_SESSIONS - 256;
+/// Time enough for a caller to show that it belongs, or to be admitted.
+pub const GRACE: Duration = Duration::from_secs(10);
 /// Callers who wait for an answer: the largest planned crowd. Beyond a quarter of that, a caller must first prove its
 /// address, at the price of a round trip.
 const MAX_WAITING: usize = 1024;
@@ -110,18 +112,51 @@ impl Transport {
 
     /// Lets a caller wait for an answer, asks it to prove its address, or ignores it.
     fn screen(&mut self, now: Time, call: Call) {
-        if self.callers.len() >= MAX_WAITING || self.sessions.len() + self.callers.len() >= MAX_TO_ANSWER {
+        if self.callers.len() >= MAX_WAITING {
             return;
         }
         let payer = self.payer(call.source.path);
         let is_proven = payer.is_forwarder || call.caller.is_proven();
         let is_welcome = self.accounts.admit(now, payer, is_proven) && self.has_room_for(payer);
-        if is_welcome && (is_proven || self.callers.len() < MAX_WAITING / 4) {
-            self.callers.insert(call.id);
-            self.scheduler.push(now, Class::Lookup, Turn::Call(Box::new(call)), false);
+        if is_welcome && is_proven && self.is_full() {
+            self.crowded_out.push(call);
+        } else if is_welcome && (is_proven || self.callers.len() < MAX_WAITING / 4 && !self.is_full()) {
+            self.let_wait(now, call);
         } else if !is_proven && let Some(retry) = call.caller.retry() {
             self.reply(now, call.source, call.id, &retry);
         }
+    }
+
+    fn is_full(&self) -> bool {
+        self.sessions.len() + self.callers.len() >= MAX_TO_ANSWER
+    }
+
+    fn let_wait(&mut self, now: Time, call: Call) {
+        self.callers.insert(call.id);
+        self.scheduler.push(now, Class::Lookup, Turn::Call(Box::new(call)), false);
+    }
+
+    /// Ends a stranger's session for each call that found no room. Call it after [`receive`](Self::receive).
+    pub fn make_room(&mut self, now: Time, is_known: impl Fn(PeerId) -> bool) {
+        while let Some(call) = self.crowded_out.pop() {
+            if let Some(id) = self.first_to_give_way(now, self.payer(call.source.path), &is_known) {
+                self.forget(id);
+                self.let_wait(now, call);
+            }
+        }
+    }
+
+    /// The oldest of the payer that has most strangers. One that is still young gives way only to a payer that has fewer.
+    fn first_to_give_way(&self, now: Time, to: Payer, is_known: impl Fn(PeerId) -> bool) -> Option<SessionId> {
+        let is_strangers = |it: &&Session| match it.is_open() {
+            true => !it.peer.is_some_and(&is_known),
+            false => !it.quic.is_dialler(),
+        };
+        let strangers = Vec::from_iter(self.sessions.values().map(Box::as_ref).filter(is_strangers));
+        let mut counts = Map::<_, usize>::from_iter([(to, 0)]);
+        strangers.iter().for_each(|it| *counts.entry(it.payer).or_default() += 1);
+        let gives_way = |it: &&Session| now - it.began >= GRACE || counts[&it.payer] > counts[&to] + 1;
+        strangers.into_iter().filter(gives_way).max_by_key(|it| (counts[&it.payer], now - it.began)).map(|it| it.id)
     }
 
     pub(super) fn payer(&self, path: Path) -> Payer {

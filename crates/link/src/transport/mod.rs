@@ -139,6 +139,8 @@ pub struct Transport {
     accounts: Accounts,
     /// Those who wait for an answer.
     callers: Set<SessionId>,
+    /// Those who have just called, and can be answered only in somebody's place.
+    crowded_out: Vec<Call>,
     forwarding: Bucket,
     complaints: Bucket,
 }
@@ -174,6 +176,7 @@ impl Transport {
             load: Load::default(),
             accounts: Accounts::default(),
             callers: Set::default(),
+            crowded_out: Vec::new(),
             forwarding: Bucket::default(),
             complaints: Bucket::default(),
         }
@@ -181,6 +184,10 @@ impl Transport {
 
     pub fn sessions(&self) -> usize {
         self.sessions.len()
+    }
+
+    pub fn has_session(&self, peer: PeerId) -> bool {
+        self.peers.contains_key(&peer)
     }
 
     /// Best effort. Nothing leaves before the next [`flush`](Self::flush), so that packets to one peer share datagrams.

@@ -46,6 +46,7 @@ pub struct Session {
     pub addr: SocketAddr,
     pub path: Path,
     pub payer: Payer,
+    pub began: Time,
     /// When the handshake began, and after it, when the peer was last heard.
     pub heard: Time,
     /// When we last passed on a datagram for its peer, other than a probe.
@@ -153,6 +154,7 @@ impl Session {
             addr,
             path: how.paths[0],
             payer,
+            began: now,
             heard: now,
             forwarded: None,
             timer: Time::NEVER,

@@ -1,15 +1,30 @@
 //! Invited peers with altered code try to use up what all others share.
 
+use std::ops::Range;
+use std::sync::LazyLock;
+
 use wire::Hash;
 
 use super::*;
-use crate::transport::callers::MAX_PER_HOME;
+use crate::transport::callers::{GRACE, MAX_PER_HOME};
 use crate::{Links, MAX_LINKS, MAX_MESSAGE};
 
 type End = (Contact, Transport);
 
+/// Those of whom every victim knows that they belong.
+const FRIENDS: Range<u16> = 7000..7000 + MAX_PER_HOME as u16;
+
+fn key(number: u16) -> Identity {
+    Identity::from_secret(Hash::of(&number.to_le_bytes()).0)
+}
+
+fn is_friend(peer: PeerId) -> bool {
+    static ALL: LazyLock<Set<PeerId>> = LazyLock::new(|| FRIENDS.map(|number| key(number).id()).collect());
+    ALL.contains(&peer)
+}
+
 fn guarded(number: u16) -> End {
-    let identity = Identity::from_secret(Hash::of(&number.to_le_bytes()).0);
+    let identity = key(number);
     let mut transport = boot(&identity, &World { admission: Admission::Guarded, ..world() }, 0);
     // As if it had done the work.
     transport.key_rule = Admission::Relaxed;
@@ -20,6 +35,7 @@ fn guarded(number: u16) -> End {
 fn pass(now: Time, from: &mut End, to: &mut End) {
     for (_, datagram) in flush(&mut from.1, now).into_iter().filter(|(addr, _)| *addr == to.0.addr) {
         to.1.receive(now, from.0.addr, &datagram);
+        to.1.make_room(now, is_friend);
     }
 }
 
@@ -166,6 +182,52 @@ fn a_forwarder_gets_no_more_sessions_by_having_many_keys_or_by_taking_its_sender
         let (honest, friend) = (&mut at([192, 0, 2, 1], 6000), &mut at([192, 0, 2, 2], 6001));
         assert!(call_through(now, honest, friend, &mut victim, is_direct));
     }
+}
+
+#[test]
+fn callers_who_pose_as_forwarders_at_a_few_addresses_give_way_to_newcomers() {
+    let (mut victim, mut now) = (guarded(5000), Time(0));
+    let mut liars = Vec::from_iter((0..7).map(|it| at([203, 0, 113, it], 5001 + u16::from(it))));
+    for number in 0..MAX_SESSIONS as u16 {
+        now += Duration::from_micros(1500);
+        let (liar, [a, b]) = (&mut liars[usize::from(number % 7)], number.to_be_bytes());
+        call_through(now, liar, &mut at([198, 18, a, b], number), &mut victim, false);
+    }
+    let full = victim.1.sessions();
+    assert_eq!(full, MAX_SESSIONS - 256, "the attack has filled all that it can");
+
+    let (honest, hidden) = (&mut at([192, 0, 2, 1], 6000), &mut at([192, 0, 2, 2], 6001));
+    assert!(call_through(now, honest, hidden, &mut victim, false));
+    assert_eq!((call(now, 6002, [192, 0, 2, 3], &mut victim), victim.1.sessions()), (Some(2), full));
+}
+
+#[test]
+fn callers_at_any_number_of_addresses_give_way_in_time_and_those_who_belong_never_do() {
+    let (mut victim, mut now) = (guarded(5000), Time(0));
+    for friend in FRIENDS {
+        now += Duration::from_millis(100);
+        assert!(call(now, friend, [192, 0, 2, 1], &mut victim).is_some());
+    }
+    for number in 0..MAX_SESSIONS as u16 {
+        let [a, b] = number.to_be_bytes();
+        call(now, number, [198, 18, a, b], &mut victim);
+    }
+    assert_eq!(victim.1.sessions(), MAX_SESSIONS - 256, "the attack has filled all that it can");
+    assert_eq!(call(now + GRACE, 6000, [192, 0, 2, 2], &mut victim), Some(2));
+    assert!(FRIENDS.into_iter().all(|friend| victim.1.has_session(key(friend).id())));
+}
+
+#[test]
+fn callers_who_have_come_and_gone_leave_room_for_a_link_to_the_next() {
+    let mut links = Links::new(&identity(0), &world(), RULES, Rng::with_seed(1), Time(0));
+    // No greeting is sent, so none of them has a session.
+    links.set_filter(Some(Box::new(|_, _| false)));
+    let callers = (0..MAX_LINKS).map(|it| Contact::new(PeerId(Hash::of(&it.to_le_bytes()).0), contact(2).addr));
+    for caller in [contact(1)].into_iter().chain(callers).chain([contact(3)]) {
+        links.inject(Time(0), caller, crate::frame::Frame::Message.alone(Lane::Prompt));
+        links.set_admitted(contact(1).id, true);
+    }
+    assert!(links.heard(contact(1).id) && links.heard(contact(3).id));
 }
 
 #[test]
