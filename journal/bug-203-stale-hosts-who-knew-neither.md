@@ -8,6 +8,6 @@ since. That cell stays frozen. Nothing is lost or forked.
 **The cause.** Bo knows nothing, and hears two accounts: the former voters', whose group lacks its majority, and Ann's alone, of a later roster.
 
 **Why it is open.** That is just what he would hear if the former voters were the true group, and Ann a stranger who wants to pass for their frozen cell. If he believed her he would become her second witness, and a
-stranger could have any frozen cell forked. To tell the two apart she would have to prove her roster's descent from theirs, and rosters are not signed.
+stranger could have any frozen cell forked. To tell the two apart she would have to prove her roster's descent from theirs, and rosters are not signed. It is the dilemma of [155](bug-155-stale-hosts-outvote-a-lone-voter.md).
 
 **Test.** `lost_seats::so_it_does_though_former_voters_come_back_who_knew_neither` is expected to fail.

@@ -70,7 +70,8 @@ impl Net {
         let members: Vec<_> =
             members.iter().copied().filter(|&member| self.lineages.is_admitted(peer_of(member))).collect();
         let branches: Vec<_> = members.iter().map(|&member| self.branches(peer_of(member))).collect();
-        minority::withheld(&branches).into_iter().map(|at| members[at]).collect()
+        let online = || self.online().chain([self.me]).map(|peer| self.branches(peer.id)).collect();
+        minority::withheld(&branches, online).into_iter().map(|at| members[at]).collect()
     }
 
     /// For the peer's status.

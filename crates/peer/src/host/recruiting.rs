@@ -191,7 +191,8 @@ impl Recruiter {
     /// Whether somebody near the key would lessen the excess of a group that is whole.
     fn could_spread(&self, net: &Net, group: &Group, closest: &[Contact]) -> bool {
         let spread = self.spread(net, group);
-        let helps = |it: &Candidate<Contact>| spread.gains_by(&it.domains) && self.is_eligible(net, group, it.peer);
+        let helps =
+            |it: &Candidate<Contact>| self.is_eligible(net, group, it.peer) && gains_by(net, group, &spread, it);
         self.may_spread && spread.worst() > Excess::NONE && net.candidates(self.cell, closest).iter().any(helps)
     }
 
@@ -230,7 +231,7 @@ impl Recruiter {
         let nearest = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD.min(closest.len()) };
         match self.swap {
             Some(Swap::Drift) => candidates.retain(|it| it.rank < nearest),
-            Some(Swap::Spread) => candidates.retain(|it| spread.gains_by(&it.domains)),
+            Some(Swap::Spread) => candidates.retain(|it| gains_by(net, group, &spread, it)),
             None => candidates = spread.shortlist(candidates, nearest, vacancies),
         }
         let sample = group.checkpoint().chunks.to_vec().first().map(|chunk| chunk.hash);
@@ -369,7 +370,7 @@ impl Recruiter {
                 let mut willing = std::mem::take(willing);
                 // A candidate's lineage may have come only with its answer.
                 let spread = self.spread(net, group);
-                willing.retain(|it| self.swap != Some(Swap::Spread) || spread.gains_by(&it.domains));
+                willing.retain(|it| self.swap != Some(Swap::Spread) || gains_by(net, group, &spread, it));
                 if let Some(best) = self.worth_waiting_for(net, group, &spread) {
                     willing.retain(|it| spread.excess_with(&it.domains) <= best);
                 }
@@ -456,6 +457,24 @@ impl Recruiter {
         });
         let replace = if self.recruits.len() < before { now } else { Time::NEVER };
         self.recruits.iter().map(|recruit| recruit.invite_at).fold(replace, Time::min)
+    }
+}
+
+/// Whether a whole group would be the better for this candidate in the place of some member. Where two branches share the
+/// world one is over its quota whatever is done, and it is the votes that show which it had better be.
+fn gains_by(net: &Net, group: &Group, spread: &Spread, candidate: &Candidate<Contact>) -> bool {
+    let staying = group.roster().members.iter().filter(|member| loss(net, group, member).is_none());
+    let mut peers: Vec<_> = staying.map(|member| member.contact.id).collect();
+    let before = net.withheld(&peers, |peer| peer).len();
+    let is_better_spread = spread.gains_by(&candidate.domains);
+    if before == 0 && !is_better_spread {
+        return false;
+    }
+    peers.push(candidate.peer.id);
+    match (before, net.withheld(&peers, |peer| peer).len()) {
+        // It would only be dropped again.
+        (0, 1) => false,
+        (_, after) => after < before || is_better_spread,
     }
 }
 

@@ -21,14 +21,14 @@ pub const FEWEST: usize = 5;
 /// The branches that one peer is in, the widest first.
 type Branches = [Branch];
 
-/// The places in `members` of those who should not vote. Of equals, the later goes.
-pub fn withheld(members: &[Vec<Branch>]) -> Vec<usize> {
+/// The places in `members` of those who should not vote. Of equals, the later goes. `online` gives the branches of all who run.
+pub fn withheld(members: &[Vec<Branch>], online: impl FnOnce() -> Vec<Vec<Branch>>) -> Vec<usize> {
     let (mut voting, mut withheld) = (Vec::from_iter(0..members.len()), Vec::new());
     let of = |places: &[usize]| places.iter().map(|&at| &members[at][..]).collect::<Vec<_>>();
     if lead(&of(&voting), |_| true) < 0 {
         return withheld;
     }
-    let held = outnumberable(&of(&voting));
+    let held = outnumberable(&of(&voting), &online());
     let is_held = |branch: &Branch| held.contains(branch);
     while voting.len() > FEWEST {
         let (before, sizes) = (lead(&of(&voting), is_held), sizes(&of(&voting)));
@@ -66,10 +66,16 @@ fn sizes(peers: &[&Branches]) -> Map<Branch, usize> {
 }
 
 /// The branches that can all be minorities at once, in a group of [`FEWEST`] of these peers. Where two cannot both be, the
-/// larger is, since somebody who wants the votes starts many peers.
-fn outnumberable(peers: &[&Branches]) -> Vec<Branch> {
+/// one with more peers online is, since somebody who wants the votes starts many. Which has more seats would be no guide:
+/// that is chance, and would always pick the one that then has to give up votes.
+fn outnumberable(peers: &[&Branches], online: &[Vec<Branch>]) -> Vec<Branch> {
+    let online = sizes(&online.iter().map(Vec::as_slice).collect::<Vec<_>>());
+    // One that is a minority already counts for a fifth more, so that two of about one size do not take turns.
+    let weight = |branch, seats: usize| {
+        online.get(&branch).map_or(seats, |size| seats.max(*size)) * if 2 * seats < peers.len() { 6 } else { 5 }
+    };
     let mut largest_first = Vec::from_iter(sizes(peers));
-    largest_first.sort_unstable_by_key(|&(branch, size)| (Reverse(size), branch));
+    largest_first.sort_by_cached_key(|&(branch, seats)| (Reverse((weight(branch, seats), seats)), branch));
     let mut held = Vec::new();
     for (branch, _) in largest_first {
         held.push(branch);
@@ -93,7 +99,11 @@ mod tests {
     }
 
     fn voters(members: &str) -> String {
-        let withheld = withheld(&peers(members));
+        voters_beside(members, "")
+    }
+
+    fn voters_beside(members: &str, others: &str) -> String {
+        let withheld = withheld(&peers(members), || [peers(members), peers(others)].concat());
         let voters = members.split(' ').enumerate().filter(|(at, _)| !withheld.contains(at));
         voters.map(|(_, name)| name).collect::<Vec<_>>().join(" ")
     }
@@ -125,6 +135,14 @@ mod tests {
         assert_eq!(voters("x x x g g g g g g"), "x x x g g");
         assert_eq!(voters(". x x g g g g g g"), ". x x g g");
         assert_eq!(voters("x x x x g g g g g"), "x x x x g g g");
+    }
+
+    #[test]
+    fn that_is_the_larger_in_the_world_and_of_near_equals_the_one_that_is_a_minority_already() {
+        let members = "x x x x g g g g g";
+        assert_eq!(voters_beside(members, "x x x x x x"), members);
+        assert_eq!(voters_beside(members, "x x x x x x g g g g g g"), members);
+        assert_eq!(voters_beside(members, "x g g g g g"), "x x x x g g g");
     }
 
     #[test]

@@ -182,13 +182,30 @@ fn a_peer_that_was_paused_soon_gives_up_the_seats_that_it_has_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 187")]
 fn two_chains_of_guests_have_nine_voters_once_their_founder_has_gone() {
     let mut sim =
         Sim::story("peers.online = 40\npeers.invites = 'chained'\nworld.cells_per_peer = 0.03\nworld.cell_kb = 10");
     sim.leave(stage::FOUNDER);
     sim.run_for(secs(60));
     let voters = sim.voters(CellId(0)).len();
-    assert!(voters >= 5);
-    assert!(voters == 9, "known issue 187: {voters} voters");
+    assert_eq!(voters, 9);
+}
+
+#[test]
+fn of_two_chains_of_guests_the_longer_has_four_votes_of_nine_in_every_group_and_seats_then_stay() {
+    // The first chain has 32 peers.
+    let mut sim =
+        Sim::story("peers.online = 45\npeers.invites = 'chained'\nworld.cells_per_peer = 0.2\nworld.cell_kb = 10");
+    let longer = sim.lineage(PeerNo(1)).and_then(|it| it.branch()).expect("a guest has a branch");
+    sim.leave(stage::FOUNDER);
+    sim.run_for(secs(90));
+    let groups = |sim: &Sim| Vec::from_iter((0..sim.population().world().cells).map(|cell| sim.voters(CellId(cell))));
+    let is_of_longer = |peer: &&PeerNo| sim.lineage(**peer).is_some_and(|it| it.branches().any(|it| it == longer));
+    for voters in groups(&sim) {
+        assert_eq!((voters.iter().filter(is_of_longer).count(), voters.len()), (4, 9));
+    }
+    let settled = sim.now();
+    sim.run_for(secs(60));
+    assert!(!sim.notes().iter().any(|(at, _, note)| *at > settled && matches!(note, peer::Note::Copied { .. })));
+    sim.assert_promises_kept();
 }
