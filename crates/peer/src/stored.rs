@@ -19,12 +19,11 @@ pub struct Group {
     pub learners: Vec<(MemberId, PeerId)>,
 }
 
-impl Group {
-    /// Whether there are other members, who have no majority without this one.
-    pub fn depends_on(&self, member: MemberId) -> bool {
-        let is_shared = self.voters.len() + self.learners.len() > 1;
-        is_shared && self.voters.len() <= 2 && self.voters.iter().any(|&(voter, _)| voter == member)
-    }
+/// How many of a folder's groups have no majority without it. None counts in a world that it shares with nobody.
+pub fn groups_that_depend_on(own: &[(MemberId, Group)]) -> usize {
+    let is_shared = own.iter().any(|(_, it)| it.voters.len() + it.learners.len() > 1);
+    let depends = |(me, it): &&(MemberId, Group)| it.voters.len() <= 2 && it.voters.iter().any(|(id, _)| id == me);
+    if is_shared { own.iter().filter(depends).count() } else { 0 }
 }
 
 /// The record that is put whenever a replica learns of a change to its group, and erased with the replica.
@@ -178,4 +177,18 @@ fn replay(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Op
 
 fn read(shelf: &[(Key, Bytes)]) -> Option<Stored> {
     Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_that_nobody_else_has_yet_depends_on_the_folder_unless_the_whole_world_is_its_own() {
+        let [me, friend] = [1, 2].map(|it| (MemberId(it.into()), PeerId([it; 32])));
+        let group = |voters, learners| (me.0, Group { cell: CellId(0), index: Index(1), voters, learners });
+        let (unshared, handed_on) = (group(vec![me], vec![]), group(vec![friend], vec![me]));
+        assert_eq!(groups_that_depend_on(std::slice::from_ref(&unshared)), 0);
+        assert_eq!(groups_that_depend_on(&[unshared, handed_on]), 1);
+    }
 }

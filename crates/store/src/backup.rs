@@ -86,19 +86,29 @@ impl Source {
 
     /// The same, but it takes whatever can be read of a folder's damaged log, and of those that were set aside.
     pub fn salvage(path: &Path, rules: RulesId) -> Result<Self, Error> {
-        let (mut source, own) = match Self::open(path, rules) {
+        let (source, own) = match Self::open(path, rules) {
             Err(Error::DamagedSource(log)) if path.is_dir() => {
                 (Self::open_folder(path, world_in(path, rules)?, Records::default())?, Some(log))
             }
             opened => (opened?, None),
         };
-        for log in salvage::set_aside_in(path).chain(own) {
+        source.with_logs_set_aside()?.with_remains_of(own)
+    }
+
+    /// Adds whatever can be read of the logs that a folder has set aside.
+    pub fn with_logs_set_aside(self) -> Result<Self, Error> {
+        let logs = Vec::from_iter(salvage::set_aside_in(&self.path));
+        self.with_remains_of(logs)
+    }
+
+    fn with_remains_of(mut self, logs: impl IntoIterator<Item = PathBuf>) -> Result<Self, Error> {
+        for log in logs {
             let remains = Remains::of(&log).at(&log)?;
             let Salvage { snapshots, reached } = remains.salvage();
-            source.snapshots.extend(snapshots);
-            source.damage.push(Damage { log, unreadable_bytes: remains.unreadable, reached });
+            self.snapshots.extend(snapshots);
+            self.damage.push(Damage { log, unreadable_bytes: remains.unreadable, reached });
         }
-        Ok(source)
+        Ok(self)
     }
 
     fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {

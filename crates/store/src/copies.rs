@@ -10,6 +10,7 @@ use peer::Limits;
 use peer::backup::Snapshot;
 use wire::{Bytes, ChunkRef, DISK_VERSION, Hash};
 
+use crate::place::Place;
 use crate::quota::{Quota, taken_by};
 use crate::{COPIES_DIR, Chunks, files};
 
@@ -20,16 +21,17 @@ const EARLIER: &str = "earlier";
 pub struct Copies {
     folder: PathBuf,
     quota: Quota,
+    place: Option<Place>,
 }
 
 impl Copies {
     /// For reading. Those that a running peer may write come from [`Disk::copies`](crate::Disk::copies).
     pub fn of(folder: &Path) -> Self {
-        Self::under(folder, Quota::default())
+        Self { folder: folder.to_owned(), quota: Quota::default(), place: None }
     }
 
-    pub(crate) fn under(folder: &Path, quota: Quota) -> Self {
-        Self { folder: folder.to_owned(), quota }
+    pub(crate) fn under(folder: &Path, quota: Quota, place: Place) -> Self {
+        Self { folder: folder.to_owned(), quota, place: Some(place) }
     }
 
     fn dir(&self) -> PathBuf {
@@ -131,6 +133,7 @@ impl Copies {
         if !self.quota.has_slack_for(size) {
             return Err(io::ErrorKind::QuotaExceeded.into());
         }
+        self.place.iter().try_for_each(Place::check)?;
         self.chunks().create_dir()?;
         // One that a crash has left may be a link, which must not be written through.
         self.remove(&draft)?;
@@ -145,6 +148,7 @@ impl Copies {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
+        self.place.iter().try_for_each(Place::check)?;
         let size = taken_by(path);
         // Another thread may have been first, and have given its room back.
         files::if_found(fs::remove_file(path))?.map_or(Ok(()), |()| self.quota.resize(size, 0))
@@ -175,7 +179,7 @@ mod tests {
     #[test]
     fn copies_stop_at_half_of_the_limit_and_give_back_what_they_took() {
         let (dir, quota) = (tempfile::tempdir().unwrap(), Quota::new(1_000_000, 0));
-        let copies = Copies::under(dir.path(), quota.clone());
+        let copies = Copies::under(dir.path(), quota.clone(), Place::of(dir.path()).unwrap());
         let keep = |byte| copies.keep_chunk(Hash::of(&[byte; 100_000]), &[byte; 100_000]).is_ok();
         assert_eq!([1, 2, 3, 4, 5].map(keep), [true, true, true, true, false]);
         assert!(quota.resize(0, 600_000).is_err());

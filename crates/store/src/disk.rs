@@ -15,6 +15,7 @@ use wire::{Blob, Bytes, ChunkRef, Hash, Set};
 use crate::error::{At, Error};
 use crate::guard::{self, Witnesses};
 use crate::log::salvage::{Remains, chunks_to_keep};
+use crate::place::Place;
 use crate::quota::{Quota, taken_by};
 use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, DAMAGED_LOG_FILE, Folder, LOG_FILE, Log, Outside, log};
 
@@ -98,7 +99,8 @@ impl Disk {
             contents.room = Some(limit.saturating_sub(of_the_rest + log::OVERHEAD));
         }
         let ((batches, waiting), (chunk_jobs, jobs)) = (channel(), channel());
-        let (written, copies) = (done.clone(), Copies::under(folder, quota.clone()));
+        let place = Place::of(folder).at(folder)?;
+        let (written, copies) = (done.clone(), Copies::under(folder, quota.clone(), place.clone()));
         let named = |name: &str| thread::Builder::new().name(name.into());
         let (running, ended) = channel();
         let keep = move || {
@@ -107,7 +109,7 @@ impl Disk {
         };
         named("log").spawn(keep).at(folder)?;
         let spare = copies.clone();
-        named("chunks").spawn(move || keep_chunks(&chunks, &spare, &quota, &jobs, done)).at(folder)?;
+        named("chunks").spawn(move || keep_chunks(&place, &chunks, &spare, &quota, &jobs, done)).at(folder)?;
         Ok((Self { batches, chunk_jobs, copies, _last_scrub: LastScrub(ended) }, contents))
     }
 
@@ -167,7 +169,14 @@ fn insist(what: &str, mut write: impl FnMut() -> io::Result<()>) {
 }
 
 /// A job that fails holds up only later jobs on its own chunk: on a full disk, erasing is the way out.
-fn keep_chunks(chunks: &Chunks, copies: &Copies, quota: &Quota, jobs: &Receiver<(Hash, Job)>, done: impl Fn(Input)) {
+fn keep_chunks(
+    place: &Place,
+    chunks: &Chunks,
+    copies: &Copies,
+    quota: &Quota,
+    jobs: &Receiver<(Hash, Job)>,
+    done: impl Fn(Input),
+) {
     let mut queue = VecDeque::new();
     let mut failed = Set::default();
     let (mut complained, mut tidied) = (false, Instant::now());
@@ -188,11 +197,17 @@ fn keep_chunks(chunks: &Chunks, copies: &Copies, quota: &Quota, jobs: &Receiver<
             failed.clear();
             continue;
         };
-        match run_within(quota, chunks, hash, &job) {
+        let run = |job: &Job| {
+            if !matches!(job, Job::Read) {
+                place.check()?;
+            }
+            run_within(quota, chunks, hash, job)
+        };
+        match run(&job) {
             // The copy of the world may have a file of its own, or a second name for the damaged one.
             Ok(Some(Input::ChunkRead(_, None))) => {
                 let spare = copies.check_chunk(hash).ok().flatten();
-                let is_mended = |bytes: &Bytes| run_within(quota, chunks, hash, &Job::Store(bytes.clone())).is_ok();
+                let is_mended = |bytes: &Bytes| run(&Job::Store(bytes.clone())).is_ok();
                 done(Input::ChunkRead(hash, spare.filter(is_mended).map(Blob::Bytes)));
             }
             Ok(completion) => completion.into_iter().for_each(&done),

@@ -29,6 +29,7 @@ mod folder;
 mod guard;
 mod log;
 mod medium;
+mod place;
 mod quota;
 mod records;
 mod seed;

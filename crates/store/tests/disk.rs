@@ -275,6 +275,41 @@ fn damage_the_log_of_a_peer(ends: bool) {
     assert!(is_mended);
 }
 
+#[cfg(unix)]
+#[test]
+fn nothing_is_confirmed_or_written_elsewhere_while_the_folder_is_away() {
+    for is_replaced in [false, true] {
+        let root = tempdir().unwrap();
+        let [dir, aside, marks] = ["dir", "aside", "marks"].map(|name| root.path().join(name));
+        seed(&dir, &marks);
+        let (disk, _, done) = open(&dir, &marks);
+        let [theirs, ours] = ["theirs", "ours"].map(|it| (Hash::of(it.as_bytes()), Bytes::from(it)));
+        fs::rename(&dir, &aside).unwrap();
+        if is_replaced {
+            seed(&dir, &root.path().join("their marks"));
+            Chunks::of(&dir).create_dir().unwrap();
+            Chunks::of(&dir).seed(theirs.0, &theirs.1).unwrap();
+        }
+        let contents =
+            || (fs::read(dir.join("log")).ok(), Chunks::of(&dir).list().unwrap(), dir.join("copies").exists());
+        let before = contents();
+
+        disk.erase_chunk(theirs.0);
+        disk.store_chunk(ours.0, ours.1.clone());
+        // It is enough for a compaction.
+        let edits = vec![Edit::Put(KEY, vec![7; 3 << 20].into())];
+        disk.write(vec![Batch { seq: 1, edits, mark: Mark([2; 16]), counter: None }]);
+        assert!(disk.copies().keep_chunk(ours.0, &ours.1).is_err());
+        assert!(done.recv_timeout(std::time::Duration::from_secs(1)).is_err());
+        assert!(contents() == before);
+
+        let _ = fs::remove_dir_all(&dir);
+        fs::rename(&aside, &dir).unwrap();
+        assert_eq!(done.iter().take(2).count(), 2);
+        assert_eq!(driftmoor_store::read_whole(&dir).unwrap().0[&KEY].len(), 3 << 20);
+    }
+}
+
 /// As in a world that has outgrown its copies, where nobody renews them.
 #[test]
 fn copies_give_way_to_the_replicas_unasked() {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use game::Game;
-use peer::backup::{Losses, NewWorld, Survey};
+use peer::backup::{Losses, NewWorld, Snapshot, Survey};
 use store::{Chunks, Damage, Marks, Profile, Seed, Source};
 use wire::{Admission, Bytes, Contact, Hash, Identity, Secrets, World};
 
@@ -91,7 +91,9 @@ impl Refounding {
         let size = format!("{} cells and {} avatars", new.cells(), new.avatars.len());
         sheet.section("Founded", [format!("world {:.8} from the copies of world {old:.8}", new.world.id()), size]);
         describe(&new.losses, &mut sheet);
-        let is_whole = describe_damage(&self.sources, &mut sheet) && new.losses == Losses::default();
+        let damage = self.sources.iter().flat_map(|source| &source.damage);
+        let snapshots = self.sources.iter().flat_map(|source| &source.snapshots);
+        let is_whole = describe_damage(damage, snapshots, &mut sheet) && new.losses == Losses::default();
         sheet.section("Lost", is_whole.then(|| "nothing that the copies show".into()));
         let own = match new.avatars.get(&identity.id()) {
             Some(cell) => format!("Yours is in cell {cell}."),
@@ -123,11 +125,14 @@ fn find(sources: &[Source], hash: Hash) -> Result<Option<Bytes>> {
 }
 
 /// Returns whether the copies have every entry of which a damaged log has any trace.
-fn describe_damage(sources: &[Source], sheet: &mut Sheet) -> bool {
-    let snapshots = || sources.iter().flat_map(|source| &source.snapshots);
-    let end = |cell| snapshots().filter(|it| it.cell == cell).map(|it| it.end().0).max().unwrap_or(0);
+pub(super) fn describe_damage<'a>(
+    damage: impl IntoIterator<Item = &'a Damage>,
+    snapshots: impl Iterator<Item = &'a Snapshot> + Clone,
+    sheet: &mut Sheet,
+) -> bool {
+    let end = |cell| snapshots.clone().filter(|it| it.cell == cell).map(|it| it.end().0).max().unwrap_or(0);
     let mut is_whole = true;
-    for Damage { log, unreadable_bytes, reached } in sources.iter().flat_map(|source| &source.damage) {
+    for Damage { log, unreadable_bytes, reached } in damage {
         let lacking = reached.iter().filter(|&(&cell, last)| last.0 > end(cell));
         let lacking: Vec<_> = lacking.map(|(&cell, last)| format!("{} of cell {cell}", last.0 - end(cell))).collect();
         let gone = match lacking.is_empty() {

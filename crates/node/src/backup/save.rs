@@ -32,7 +32,7 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
 
 async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
     store::read_profile(dir, game.id())?.with_context(|| crate::host::no_world(dir))?;
-    let mut folder = Source::open(dir, game.id())?;
+    let mut folder = Source::open(dir, game.id())?.with_logs_set_aside()?;
     let (world, mut snapshots) = (folder.world, std::mem::take(&mut folder.snapshots));
     let mut draft = Draft::create(file)?;
     let earlier = draft.predecessor(game.id())?;
@@ -108,6 +108,8 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
             file.display()
         );
     }
+    let mut damage = Sheet::default();
+    let has_all_entries = super::refound::describe_damage(&folder.damage, snapshots.iter(), &mut damage);
     let len = draft.finish(game.id(), world, snapshots)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
@@ -121,6 +123,9 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(silent.iter()))));
     }
     super::refound::describe(&trial.losses, &mut sheet);
+    if !has_all_entries {
+        sheet.0 += &damage.0;
+    }
     print(&sheet.0);
     let is_whole = silent.is_empty() && trial.losses == Default::default();
     Ok(if is_whole || client.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

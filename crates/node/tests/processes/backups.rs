@@ -388,4 +388,8 @@ async fn a_lone_voters_world_is_founded_anew_from_its_damaged_log_before_or_afte
         belongings.check(new.client(0)).await;
         assert!(new.output(0).contains("Damaged"), "{}", new.output(0));
     }
+
+    old.stop(0, Signal::TERM).await;
+    let new = refound(&old, &[&back_up(&old, 0, "after the damage").await]).await;
+    belongings.check(new.client(0)).await;
 }

@@ -26,10 +26,20 @@ fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
     net.overlay.closest(net.key(cell), GROUP_SIZE).into_iter().filter(|it| net.standing(it.id) == Standing::Up)
 }
 
+/// Whether somebody is copying the cell, or has done so and is not yet a member.
+fn has_recruit(Replica { keeper, group, .. }: &Replica) -> bool {
+    keeper.as_ref().is_some_and(|keeper| keeper.recruiter.count() > 0 || group.is_admitting())
+}
+
 impl Host {
     /// Whether any group would miss this peer and has somebody else to go on with.
     pub fn is_needed(&self) -> bool {
-        self.replicas.values().any(|it| it.group.roster().members.len() > 1 || it.group.owes_word_to_heir())
+        self.is_shared() || self.untold().next().is_some()
+    }
+
+    /// Whether anybody else has any of its cells, or is copying one.
+    fn is_shared(&self) -> bool {
+        self.replicas.values().any(|it| it.group.roster().members.len() > 1 || has_recruit(it))
     }
 
     /// The fellow members who are saying goodbye.
@@ -38,13 +48,13 @@ impl Host {
     }
 
     /// Whether a group that can still change counts on our vote, and somebody is there to have it. Unless the goodbye
-    /// `overlaps` another, only a group counts that would stop, and only a member. An heir counts on our vote until it
+    /// `overlaps` another, only a group counts that would stop, and only a member or a recruit. An heir counts on our vote until it
     /// has heard that we have none, and is waited for unless it has quit too.
     pub fn is_handing_on(&self, net: &Net, overlaps: bool) -> bool {
         let has_quit = |heir: &Member| net.links.state(heir.contact.id) == (Health::Down, Condition::Leaving);
         self.untold().any(|it| !it.group.roster().voters().all(has_quit))
-            || self.voting().any(|Replica { cell, group, .. }| {
-                let has_heir = stayers(net, group).next().is_some();
+            || self.voting().any(|replica @ Replica { cell, group, .. }| {
+                let has_heir = stayers(net, group).next().is_some() || has_recruit(replica);
                 group.has_majority_up(&Peers { net, crowd: 0 })
                     && match overlaps {
                         true => has_heir || neighbours(net, *cell).next().is_some(),
@@ -69,7 +79,8 @@ impl Host {
 
     /// The word on the cells that will wait for this peer or another that has left, if there are any.
     pub fn kept_votes(&self, net: &Net) -> Option<Note> {
-        let waits = |it: &&Replica| it.group.roster().members.len() > 1 && would_stop(net, &it.group);
+        let is_shared = self.is_shared();
+        let waits = |it: &&Replica| is_shared && would_stop(net, &it.group);
         let mut cells = self.voting().filter(waits).chain(self.untold()).map(|replica| replica.cell);
         Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })
     }

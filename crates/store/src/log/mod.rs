@@ -38,6 +38,7 @@ use wire::Bytes;
 
 use crate::error::{At, Error};
 use crate::medium::SECTOR;
+use crate::place::Place;
 use crate::quota::Quota;
 use crate::{LOG_FILE, Records, files, medium};
 
@@ -51,8 +52,7 @@ pub(crate) const OVERHEAD: u64 = share(SLACK + ROOM_AHEAD as u64);
 
 pub struct Log {
     folder: PathBuf,
-    /// By which it is told from another that has been given its name.
-    folder_id: u64,
+    place: Place,
     segment: Segment,
     /// All that is committed.
     records: Records,
@@ -64,6 +64,8 @@ pub struct Log {
     share: u64,
     /// Whether a compaction could make it any smaller.
     has_waste: bool,
+    /// A start would not believe the file, so nothing is committed until it has been written again.
+    is_damaged: bool,
 }
 
 /// How far the file that is being written is from being the log that a start would find. Nothing is committed until it is.
@@ -132,7 +134,7 @@ impl Log {
         let compact_at = 2 * records.0.values().map(|value| value.len() as u64).sum::<u64>() + SLACK;
         let log = Self {
             folder: folder.to_owned(),
-            folder_id: os::fingerprint(folder).at(folder)?[0],
+            place: Place::of(folder).at(folder)?,
             share: share(segment.file.metadata().at(&path)?.len()),
             segment,
             records: records.clone(),
@@ -141,6 +143,7 @@ impl Log {
             name: Name::Durable,
             quota: Quota::default(),
             has_waste: true,
+            is_damaged: false,
         };
         Ok((log, records))
     }
@@ -153,6 +156,10 @@ impl Log {
 
     /// Makes the edits durable, all or none. After an error, call it again with the same edits.
     pub fn commit(&mut self, edits: &[Edit]) -> io::Result<()> {
+        self.place.check()?;
+        if self.is_damaged {
+            self.rewrite()?;
+        }
         if let Err(error) = self.compact() {
             tracing::warn!(%error, "could not compact the log; will try again later");
         }
@@ -168,21 +175,25 @@ impl Log {
 
     /// Reads the log as a start would, and writes it afresh if it has been damaged, removed or replaced.
     pub fn scrub(&mut self) -> io::Result<()> {
+        self.place.check()?;
         self.settle_name()?;
         let file = files::if_found(File::open(self.folder.join(LOG_FILE)))?;
         if file.is_some_and(|file| self.segment.is_whole_in(&file).unwrap_or(false)) {
             return Ok(());
         }
-        if os::fingerprint(&self.folder)?[0] != self.folder_id {
-            return Err(io::Error::other("another folder has taken the place of this peer's; stop the peer"));
-        }
         tracing::error!("the log is damaged or gone, and is now written again from memory; check the disk");
+        self.is_damaged = true;
+        // It vouches for all that is in the new file.
+        self.commit(&[])
+    }
+
+    fn rewrite(&mut self) -> io::Result<()> {
         if self.compaction.is_none() {
             self.begin_compaction()?;
         }
         self.finish_compaction()?;
-        // It vouches for all that is in the new file.
-        self.commit(&[])
+        self.is_damaged = false;
+        Ok(())
     }
 
     fn settle_name(&mut self) -> io::Result<()> {

@@ -147,6 +147,19 @@ fn a_log_that_is_removed_or_replaced_while_it_is_open_is_written_again_but_not_i
 }
 
 #[test]
+fn nothing_is_committed_to_a_damaged_log_that_cannot_be_written_again() {
+    let dir = tempdir().unwrap();
+    let (mut log, _) = Log::open(dir.path()).unwrap();
+    log.commit(&[put(0, 10)]).unwrap();
+    log.segment.file.write_all_at(&[0xff; 60], 0).unwrap();
+    fs::create_dir(draft_path(dir.path())).unwrap();
+    assert!(log.scrub().is_err() && log.commit(&[put(1, 10)]).is_err());
+    fs::remove_dir(draft_path(dir.path())).unwrap();
+    log.commit(&[put(1, 10)]).unwrap();
+    assert_eq!(slots(&read_whole(dir.path()).unwrap()), [0, 1]);
+}
+
+#[test]
 fn what_a_player_wrote_is_not_in_the_file_as_it_was_written() {
     let (dir, signature) = (tempdir().unwrap(), b"what a scanner looks for");
     let record = (Key { shelf: 1, slot: 0 }, Bytes::from_static(signature));

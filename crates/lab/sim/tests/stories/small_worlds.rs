@@ -44,6 +44,37 @@ fn assert_remembers_the_beginning(mut sim: Sim, player: PeerNo) {
     sim.assert_promises_kept();
 }
 
+/// The founder, on a thin line, quits while a new friend is still copying a cell of so many writings.
+fn quit_beside_a_friend_who_copies(writings: u8) -> (Sim, PeerNo, bool) {
+    let mut sim = world_of(1);
+    for byte in 0..writings {
+        sim.saves(FOUNDER, rules::Action::Write { data: wire::Data(vec![byte; 16_000].into()) });
+    }
+    sim.limit(FOUNDER, peer::Limits { disk: None, upload_kbit: Some(1000) });
+    let friend = sim.join(FOUNDER);
+    sim.gets_through(5, friend);
+    sim.run_for(secs(3));
+    sim.obey(stage::Order::Terminate(FOUNDER));
+    sim.within(20, "the goodbye ends", |sim| !sim.is_running(FOUNDER));
+    let has_warned = sim.notes().iter().any(|(.., note)| matches!(note, peer::Note::KeptVotes { .. }));
+    (sim, friend, has_warned)
+}
+
+#[test]
+fn a_goodbye_waits_for_a_friend_who_is_copying_the_only_copy() {
+    for writings in [20, 45, 80] {
+        let (mut sim, friend, has_warned) = quit_beside_a_friend_who_copies(writings);
+        sim.gets_through(3, friend);
+        assert!(!has_warned);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn or_says_that_it_could_not() {
+    assert!(quit_beside_a_friend_who_copies(250).2);
+}
+
 #[test]
 fn a_world_of_one_outlives_a_goodbye_a_crash_and_a_power_cut() {
     let mut sim = world_of(1);
