@@ -16,7 +16,8 @@
 //!
 //! They may still go in the round trip that follows. A majority of an odd group can then commit a change which leaves it
 //! only half of an even one. A coordinator that finds itself so logs the reverse, and is elected ahead by that. No entry
-//! need come between the two, since they bring no third roster into use.
+//! need come between the two, since they bring no third roster into use. It does the same at any later time for a voter that it
+//! has demoted, if that runs and would make up the majority.
 
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ pub(crate) struct Spacing {
     waiting: Option<Box<Waiting>>,
     /// The reverse of the change that made the group even, until a majority of the new voters has acknowledged that.
     undo: Option<Box<Change>>,
+    /// Whose demotion that change was, if it left more than a pair.
+    demoted: Option<MemberId>,
 }
 
 struct Waiting {
@@ -120,6 +123,17 @@ impl Group {
             && self.rosters().len() == 1
         {
             self.node.force_change(*undo);
+        }
+    }
+
+    /// Its last deed if half of the voters are out of reach, and the one that it has just demoted is not.
+    pub(crate) fn recall_demoted(&mut self, peers: &impl Liveness) {
+        let Some(demoted) = self.reign().and_then(|it| it.spacing.demoted) else { return };
+        let is_back = self.roster().get(demoted).is_some_and(|it| peers.standing(it.contact.id) == Standing::Up);
+        let is_half = self.voters_up(peers) + 1 == self.roster().majority();
+        let is_free = self.is_established() && !self.node.has_pending_change() && !self.may_have_to_undo();
+        if is_back && !self.is_vacant(demoted) && is_half && is_free {
+            self.node.force_change(Change::Promote(demoted));
         }
     }
 
@@ -219,6 +233,8 @@ impl Group {
         if let (false, Phase::Coordinating(reign)) = (roster.has_voters_of(&before), &mut self.phase) {
             reign.spacing.fence = tip;
             reign.spacing.undo = change.reverse().filter(|_| before.voters().count() % 2 == 1).map(Box::new);
+            let undo = reign.spacing.undo.as_deref().filter(|_| roster.voters().count() > 2);
+            reign.spacing.demoted = if let Some(&Change::Promote(demoted)) = undo { Some(demoted) } else { None };
         }
         match change {
             Change::Admit(member, _) if coordinating => self.send_image(now, member),

@@ -69,6 +69,23 @@ fn a_demotion_that_a_restored_majority_cannot_do_without_is_undone() {
     }
 }
 
+/// The new voters have all acknowledged it, and half of them go before C can be given its vote again.
+#[test]
+fn so_is_one_that_was_borne_out_if_the_demoted_runs_and_makes_up_the_majority() {
+    for (voters, gone, left) in [("ABCDE", "DE", "ABC"), ("ABCDEFG", "EFG", "ABCD")] {
+        let mut crew = Crew::of(voters);
+        crew.change('A', Change::Demote(seat('C')));
+        crew.save(&voters.replace('C', ""), "without C");
+        crew.split(left);
+        crew.run_for(A_WHILE);
+        crew.save(left, "with C");
+        assert_eq!(crew.voters('C'), voters);
+        assert!(gone.chars().all(|name| crew.group(name).coordinator().is_none()));
+        crew.heal();
+        crew.assert_agreed(voters);
+    }
+}
+
 #[test]
 fn a_coordinator_does_not_hand_over_while_it_may_have_to_undo_a_change() {
     let mut crew = Crew::of("ABCDE");
