@@ -39,8 +39,8 @@ use self::deposits::Deposits;
 use self::images::Images;
 use self::limits::Allowance;
 use self::lost_seats::CalledSeats;
+use self::orphans::is_needed_at_once;
 pub(crate) use self::orphans::{Aside, aside_key};
-use self::orphans::{ORPHANED, is_needed_at_once};
 pub(crate) use self::poll::FormerCells;
 use self::poll::{Objectors, Polling};
 use self::promises::Promises;
@@ -584,7 +584,6 @@ impl Host {
     }
 
     pub fn do_chores(&mut self, env: &mut Env) {
-        let now = env.net.now;
         self.seats.expire(env);
         self.review_asides(env);
         self.ask_fellows(env);
@@ -602,11 +601,8 @@ impl Host {
         for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {
             let Some(replica) = self.after(self.toured).and_then(|cell| self.touch(cell)) else { break };
             replica.look_in(env);
-            let orphaned = replica.group.adrift_since().is_some_and(|since| now - since >= ORPHANED);
             self.toured = replica.cell;
-            if orphaned && env.net.rng.u8(..3) == 0 {
-                env.net.look_up(Quest::Kin(self.toured));
-            }
+            self.look_for_kin(env, self.toured);
             self.review_birth(env, self.toured);
             self.mend_from_aside(env, self.toured);
         }

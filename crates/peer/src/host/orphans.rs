@@ -21,12 +21,14 @@ use super::replica::Replica;
 use super::sealed::remake;
 use super::{Host, bond_key, diverged_key};
 use crate::cell::Clock;
-use crate::env::{Env, Net};
+use crate::env::{Env, Net, Quest};
 use crate::message::{Comparison, Hint, Message, OfferTalk};
 use crate::{Edit, Key};
 
 /// A member that has had no coordinator for this long looks whether the group has moved on without it.
 pub(super) const ORPHANED: Duration = Duration::from_secs(30);
+/// It does so in one of this many tours of the replicas.
+const TOURS_A_LOOK: u32 = 3;
 
 pub(crate) fn aside_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.end - 1 }
@@ -147,6 +149,16 @@ impl Host {
                 replica.group.shun(from.id);
                 env.raise(cell, Trouble::Forked, Some(from.id));
             }
+        }
+    }
+
+    /// The tour has come to this cell. Orphans take turns, so that an outage brings no burst of lookups.
+    pub(super) fn look_for_kin(&mut self, env: &mut Env, cell: CellId) {
+        let Some(replica) = self.replicas.get_mut(&cell) else { return };
+        replica.tours = (replica.tours + 1) % TOURS_A_LOOK;
+        let is_orphaned = replica.group.adrift_since().is_some_and(|since| env.net.now - since >= ORPHANED);
+        if is_orphaned && replica.tours == cell.0 % TOURS_A_LOOK {
+            env.net.look_up(Quest::Kin(cell));
         }
     }
 

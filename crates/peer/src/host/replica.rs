@@ -70,6 +70,8 @@ pub(super) struct Replica {
     /// The last to say that its group has gone on without it.
     pub superseded_by: Option<Box<PeerId>>,
     pub precaution: Option<Box<Precaution>>,
+    /// How often the tour has come by, for [taking turns](super::Host::look_for_kin) as an orphan.
+    pub tours: u32,
     consistency: Consistency,
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
@@ -125,6 +127,7 @@ impl Replica {
             wanted_by: None,
             superseded_by: None,
             precaution: None,
+            tours: 0,
             consistency: Consistency::default(),
             partners: Vec::new(),
             pinned: ChunkList::default(),
