@@ -7,9 +7,16 @@ believed the true voter. It ran, but could not recruit, and other players were t
 
 **The cause.** A peer believes that somebody is a voter on the word of two who name each other. The stale hosts are two such, and the true voter has nobody to second it until it has recruited.
 
-**Not mended.** Those in reach see the same in another past: the cell is frozen with its voters away, and a former member has made up a later roster from its copy of the log. Changes of a roster are not signed, so nothing
-tells the two apart, and to believe the lone witness would let that member fork the cell. A right answer comes first. Signed rosters would mend it.
+The hosts could not take its word either. They see the same in another past: the cell is frozen with its voters away, and a former member has made up a later roster from its copy of the log.
 
-**What to do.** Stop the peers whose `status` waits for former voters of that cell, for six minutes.
+**The fix.** A signature tells the two apart. Whoever invites a recruit signs a *referral*, which names the roster that it has applied, and hands on those that led to its own seat (`peer/src/host/referrals.rs`).
+A coordinator that meets a host whom its group has left behind shows them. If they lead to it from a member of that host's roster, and from no earlier time, the host is *defunct*, as if a fellow had told it of its removal.
+That erases nothing and has nobody believed. The host only stops speaking against a later roster, and the lone voter must still find nobody else who does.
 
-**The tests.** `outages::nor_do_two` is expected to fail. `it_recruits_once_they_have_been_stopped_and_their_word_has_lapsed` shows the way out.
+**The tests,** in `outages::`: `nor_do_two`, `nor_do_three_or_four` and `nor_do_they_after_the_vote_has_changed_hands_many_times_and_its_holder_has_restarted`.
+`the_hosts_of_a_frozen_cell_do_not_give_way_to_a_former_member` is the other past.
+
+**The cost.** A signature for each invitation. About 100 bytes for each generation of coordinators, and 3.3 KB at most, in an invitation and beside each replica. The wire and the disk have new versions.
+
+**What is left.** Referrals reach back 32 generations. They begin afresh with a thaw's founders and with a seat that is taken back, and count for nothing if one on the way was signed by a peer that has been expelled.
+Hosts from before such a break hold out as they did, until they are stopped for six minutes: `it_recruits_once_they_have_been_stopped_and_their_word_has_lapsed`.

@@ -16,7 +16,7 @@ The reviewer's own scenario was not kept, and all peers here keep their addresse
 ## A stale host whose fellows never come back speaks against a lone voter
 
 In our one story of it, the cell was held up but never stuck: `outages::a_stale_host_whose_fellows_never_come_back_does_not_keep_a_lone_voter_from_recruiting`. On 24 seeds every group was whole and every player in play
-after 7 to 47 s, mostly some 36. That fits the 30 s after which an orphan looks for its group, but was not traced. Two such hosts do keep it stuck: that is [bug 155](bug-155-stale-hosts-outvote-a-lone-voter.md).
+after 7 to 47 s, mostly some 36. That fits the 30 s after which an orphan looks for its group, but was not traced. Two such hosts did keep it stuck: that was [bug 155](bug-155-stale-hosts-outvote-a-lone-voter.md).
 
 ## One visit in 527 was kept waiting among thirty friends
 

@@ -45,6 +45,8 @@ pub struct Group {
     strangers: Vec<(MemberId, Contact)>,
     /// The first to say that this member has been removed.
     dismissed_by: Option<MemberId>,
+    /// The last roster of its own that the group was shown to have gone on from, without it.
+    left_behind_at: Index,
     /// It has committed the loss of its own vote, as one of two, and the other has yet to show that it knows.
     pub(crate) has_untold_heir: bool,
     /// A bit for each place in the roster whose peer has said that it has no such seat.
@@ -88,6 +90,7 @@ impl Group {
             outputs: Vec::new(),
             strangers: Vec::new(),
             dismissed_by: None,
+            left_behind_at: Index(0),
             has_untold_heir: false,
             vacated: 0,
             unconfirmed: 0,
@@ -436,7 +439,13 @@ impl Group {
     /// group has gone on without it. If not, this replica is among the last copies of a frozen cell.
     pub fn is_defunct(&self) -> bool {
         let seated = self.roster().members.iter().enumerate().filter(|(place, _)| self.vacated >> place & 1 == 0);
-        self.dismissed_by.is_some() || seated.filter(|(_, member)| member.voter).count() < self.roster().majority()
+        let is_replaced = self.dismissed_by.is_some() || self.left_behind_at == self.roster().index;
+        is_replaced || seated.filter(|(_, member)| member.voter).count() < self.roster().majority()
+    }
+
+    /// One who has joined since says that this member has been removed. That makes it defunct, and erases nothing.
+    pub fn note_left_behind(&mut self) {
+        self.left_behind_at = self.roster().index;
     }
 
     /// A coordinator speaks for two once another voter has the roster, or if there is no other.

@@ -10,7 +10,7 @@ use crate::cell::{
     Whereabouts, signed_form,
 };
 use crate::env::{Batch, Stamp};
-use crate::host::{Aside, FormerCells, Prepared};
+use crate::host::{Aside, FormerCells, Prepared, Referrals};
 use crate::message::Message;
 
 #[test]
@@ -33,6 +33,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
     let schema = schema.with::<wire::Chain>().with::<Vec<crate::env::Expulsion>>();
     let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
+    let schema = schema.with::<Referrals>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 

@@ -6,6 +6,7 @@ use wire::{ActionId, Bytes, CellId, Contact, Epoch, Index, MemberId, PlayerId, T
 pub use crate::cell::RequestKey;
 use crate::cell::{Contents, Delivery, Founding, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
 use crate::env::Batch;
+use crate::host::{Referrals, referrals_key};
 use crate::message::{
     AdmissionTalk, Answer, ChunkTalk, Comparison, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Known, Message,
     Petition, PollTalk, RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
@@ -51,6 +52,8 @@ pub enum Lie {
     Chunk(wire::Blob),
     /// Your history is part of mine, so you can give up your replica.
     Superseded,
+    /// I came by my seat as the member did whose shelf this is.
+    Referred(Vec<(Key, Bytes)>),
     /// Take a seat in my group.
     Invite,
     /// Keep a seat in this child of mine.
@@ -194,6 +197,10 @@ impl Peer {
             image.roster.index = image.committed;
             image
         };
+        let invite = |chunks| {
+            let (voters, referrals) = (vec![me], Referrals::default());
+            Message::Seat(cell, SeatTalk::Invite { chunks, voters, ahead: 1, tick: Tick(0), referrals })
+        };
         let message = match lie {
             Lie::Coordinating { with } => Message::Route(cell, RouteTalk::Here(hint([vec![me], with].concat()))),
             Lie::Deliver { to, player } => {
@@ -238,9 +245,11 @@ impl Peer {
             }
             Lie::Reject => Message::Answer(cell, Answer::Admission(Err(protocol::Rejection::Unknown))),
             Lie::Superseded => Message::Compare(cell, Comparison::Compatible(Vec::new(), None)),
-            Lie::Invite => {
-                Message::Seat(cell, SeatTalk::Invite { chunks: Vec::new(), voters: vec![me], ahead: 1, tick: Tick(0) })
+            Lie::Referred(shelf) => {
+                let record = shelf.iter().find(|(key, _)| *key == referrals_key(cell)).map(|(_, record)| record);
+                Message::Compare(cell, Comparison::Referred(Referrals::read(record)))
             }
+            Lie::Invite => invite(Vec::new()),
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell }),
             Lie::Wake(child, voters) => {
                 Message::Seat(child, SeatTalk::Wake { parent: cell, era: Default::default(), voters })
@@ -279,9 +288,7 @@ impl Peer {
                 let (epoch, roster, coordinator) = (Epoch(number), Index(number), voters.first().copied());
                 Message::Route(cell, RouteTalk::Here(Hint { epoch, coordinator, roster, voters, ..Hint::default() }))
             }
-            Lie::Copy(chunks) => {
-                Message::Seat(cell, SeatTalk::Invite { chunks, voters: vec![me], ahead: 1, tick: Tick(0) })
-            }
+            Lie::Copy(chunks) => invite(chunks),
             Lie::LostSeat(chunks) => {
                 let roster = group::Roster::of_voters(&[(MemberId(1), me), (MemberId(2), victim)]);
                 let image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());

@@ -18,6 +18,7 @@ use crate::cell::{
     TransferNumber, Whereabouts,
 };
 use crate::env::{Expulsion, ExpulsionId};
+use crate::host::Referrals;
 use crate::waiting::Stall;
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
@@ -121,7 +122,7 @@ impl Message {
                 Comparison::State(_) => Needs::Seat,
                 Comparison::History(_) | Comparison::Forked | Comparison::GivenUp(_) => Needs::Fellowship(*cell),
                 Comparison::Followed(_) => Needs::Fellowship(*cell),
-                Comparison::Compatible(..) | Comparison::BorneOut(_) => Needs::Admission,
+                Comparison::Compatible(..) | Comparison::BorneOut(_) | Comparison::Referred(_) => Needs::Admission,
             },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
@@ -580,7 +581,7 @@ pub(crate) enum SeatTalk {
     /// recruits it has before you. The fewer, the more urgent is your copy.
     Canvass { sample: Option<Hash>, ahead: usize },
     /// Copy these from the voters, to whom a small world adds its running learners. Repeated for as long as it stands.
-    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick },
+    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick, referrals: Referrals },
     /// Keep a seat on disk in a cell that `parent` may beget.
     Prepare { parent: CellId },
     /// The parent has committed this founding roster.
@@ -647,6 +648,8 @@ pub(crate) enum Comparison {
     BorneOut(Position),
     /// Your history was given up with a loss. The one that goes on is in this era, or a later one.
     GivenUp(Era),
+    /// Follows `Compatible`, from a coordinator whose group has gone on without the receiver: this is how I came by my seat.
+    Referred(Referrals),
 }
 
 /// Between a lone voter that cannot prove its disk current, and whoever it remembers.

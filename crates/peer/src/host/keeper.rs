@@ -12,6 +12,7 @@ use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
 use super::leaving;
 use super::recruiting::{RECRUIT_SILENCE, Recruiter};
+use super::referrals::Referrals;
 use super::strained::{STRAINED_COST, Strained};
 use super::votes::{self, loss};
 use crate::coordinator::Coordinator;
@@ -68,12 +69,12 @@ pub(super) struct Keeper {
 impl Keeper {
     /// `orphans` players have lost their coordinator. If they are a crowd, the members have long measured themselves,
     /// and whoever happened to win the election makes way for a better one at once.
-    pub fn new(now: Time, cell: CellId, epoch: Epoch, orphans: usize) -> Self {
+    pub fn new(now: Time, cell: CellId, epoch: Epoch, orphans: usize, referrals: Referrals) -> Self {
         let (handover_at, crowd_round) = if orphans >= CROWD { (now, now) } else { (now + SETTLE_IN, Time(0)) };
         Self {
             cell,
             epoch,
-            recruiter: Recruiter::new(now, cell),
+            recruiter: Recruiter::new(now, cell, referrals),
             strained: Strained::default(),
             compare: false,
             handover_at,

@@ -17,6 +17,7 @@ mod ousting;
 mod poll;
 mod promises;
 mod recruiting;
+mod referrals;
 mod replica;
 mod sealed;
 mod seats;
@@ -45,6 +46,7 @@ pub(crate) use self::poll::FormerCells;
 use self::poll::{Objectors, Polling};
 use self::promises::Promises;
 pub(crate) use self::promises::bond_key;
+pub(crate) use self::referrals::{Referrals, referrals_key};
 pub(crate) use self::replica::diverged_key;
 use self::replica::{Fate, Replica};
 #[cfg(test)]
@@ -127,7 +129,8 @@ impl Host {
                     host.promises.load(env, cell, &mut group, decode(bond).map_err(|_| Unreadable(bond_key(cell)))?);
                 }
                 group.await_poll();
-                host.insert(env, cell, group, Clock::new(env.net.now));
+                let referrals = Referrals::read(record(referrals_key(cell)));
+                host.insert(env, cell, group, Clock::new(env.net.now)).referrals = referrals;
                 if record(diverged_key(cell)).is_some() {
                     host.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));
                 }
@@ -156,17 +159,17 @@ impl Host {
         self.fill(env, tree::ROOT, seat, Seat { proven: true, clock: Clock::new(env.net.now) }, image);
     }
 
-    fn insert(&mut self, env: &mut Env, cell: CellId, group: Group, clock: Clock) {
+    fn insert(&mut self, env: &mut Env, cell: CellId, group: Group, clock: Clock) -> &mut Replica {
         let mut replica = Box::new(Replica::new(env, cell, group, clock));
         replica.mend(env);
         self.has_new_clock = true;
         self.replicas.insert(cell, replica);
-        self.touch(cell);
+        self.touch(cell).expect("it has just been inserted")
     }
 
     fn fill(&mut self, env: &mut Env, cell: CellId, member: MemberId, seat: Seat, image: Image) {
         if let Some(group) = Group::fill(env.net.now, member, image, seat.proven, env.net.rng.fork(), env.planted) {
-            self.insert(env, cell, group, seat.clock);
+            self.insert(env, cell, group, seat.clock).referrals = self.seats.keep_referrals(env, cell, member);
             self.seats.vacate(env, cell);
         }
     }
@@ -413,13 +416,14 @@ impl Host {
                 );
             }
             SeatTalk::Canvass { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
-            SeatTalk::Invite { chunks, mut voters, ahead, tick }
+            SeatTalk::Invite { chunks, mut voters, ahead, tick, referrals }
                 if willing
                     && self.may_copy(env, cell, &chunks)
                     && self.bequests.admit_chunks(env, from.id, &chunks) =>
             {
                 voters.truncate(Roster::MAX);
                 self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);
+                self.seats.note_referrals(cell, referrals);
             }
             SeatTalk::Canvass { .. } | SeatTalk::Invite { .. } => {
                 // If we have a replica, the group seems not to count it. Or it is another group.

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Contact, MemberId, PeerId, decode, encode};
 
 pub(super) use self::precautions::Precaution;
+use super::referrals::{Referrals, referrals_key};
 use super::replica::Replica;
 use super::sealed::remake;
 use super::{Host, bond_key, diverged_key};
@@ -132,7 +133,9 @@ impl Host {
                 env.chunks.recover(&mut env.net, cell, &lacked, replica.members().chain([from]).collect());
                 let seat = self.seat_that_outlives(cell, &self.replicas[&cell].group, from.id, theirs.index);
                 env.net.send(&from, Message::Compare(cell, Comparison::Compatible(lacked, seat)));
+                self.show_referrals(&mut env.net, cell, from);
             }
+            Comparison::Referred(referrals) => self.on_referrals(&env.net, cell, from.id, &referrals),
             Comparison::Compatible(lacked, _) => {
                 if is_successor && remake(env, || replica.group.image(), &lacked) {
                     // It has asked too soon, and asks again on hearing this.
@@ -250,6 +253,7 @@ impl Host {
         let mut former = Former { teller, ground, slots: old.group.slots() };
         former.slots.extend(old.group.is_halted().then(|| (diverged_key(cell).slot, Bytes::new())));
         former.slots.extend(self.promises.bond(cell).map(|bond| (bond_key(cell).slot, encode(&bond))));
+        former.slots.extend(old.referrals.record().map(|record| (referrals_key(cell).slot, record)));
         let mut aside = self.drop_aside(env, cell).unwrap_or_default();
         if aside.has_room_for(teller) {
             aside.0.drain(..(aside.0.len() + 1).saturating_sub(MAX_ASIDE));
@@ -313,10 +317,11 @@ impl Host {
             self.promises.load(env, cell, &mut group, bond);
         }
         let has_diverged = record(diverged_key(cell)).is_some();
+        let referrals = Referrals::read(record(referrals_key(cell)));
         for (slot, value) in slots {
             env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value));
         }
-        self.insert(env, cell, group, Clock::new(env.net.now));
+        self.insert(env, cell, group, Clock::new(env.net.now)).referrals = referrals;
         if has_diverged {
             self.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));
         }

@@ -11,6 +11,7 @@ use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, MemberId, PeerId, Tick, Time};
 
+use super::referrals::Referrals;
 use super::votes::{electorate, loss};
 use crate::env::{Net, Peers, Quest};
 use crate::message::{Message, OfferTalk, SeatTalk};
@@ -39,6 +40,8 @@ const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
 
 pub(super) struct Recruiter {
     cell: CellId,
+    /// Our own.
+    referrals: Referrals,
     search: Search,
     fruitless: u32,
     /// Peers have appeared since the search began.
@@ -84,10 +87,11 @@ struct Recruit {
 }
 
 impl Recruiter {
-    pub fn new(now: Time, cell: CellId) -> Self {
+    pub fn new(now: Time, cell: CellId, referrals: Referrals) -> Self {
         let (search, recruits) = (Search::NotBefore(now), Vec::new());
         Self {
             cell,
+            referrals,
             search,
             fruitless: 0,
             is_outdated: false,
@@ -449,7 +453,9 @@ impl Recruiter {
                 if recruit.is_for_crowd && voters.iter().filter(|it| is_free(it)).count() > voters.len() / 2 {
                     voters.retain(is_free);
                 }
-                let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick };
+                let referrals = self.referrals.passed_on(net, self.cell, group, recruit.contact.id);
+                let invite =
+                    SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick, referrals };
                 net.send(&recruit.contact, Message::Seat(self.cell, invite));
             }
             place += usize::from(!lost);

@@ -12,6 +12,7 @@ use super::heir::Heir;
 use super::keeper::Keeper;
 use super::orphans::Precaution;
 use super::ousting::Ousting;
+use super::referrals::Referrals;
 use super::sealed::{Draft, Sealed};
 use super::stalls::Pulse;
 use crate::cell::{Applied, Clock, Digest, Skim, State};
@@ -72,6 +73,7 @@ pub(super) struct Replica {
     pub precaution: Option<Box<Precaution>>,
     /// How often the tour has come by, for [taking turns](super::Host::look_for_kin) as an orphan.
     pub tours: u32,
+    pub referrals: Referrals,
     consistency: Consistency,
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
@@ -128,6 +130,7 @@ impl Replica {
             superseded_by: None,
             precaution: None,
             tours: 0,
+            referrals: Referrals::default(),
             consistency: Consistency::default(),
             partners: Vec::new(),
             pinned: ChunkList::default(),
@@ -564,8 +567,8 @@ impl Replica {
                 Output::RosterChanged => self.hold_partners(env),
                 Output::Elected { epoch, handover } => {
                     self.drop_keeper(env);
-                    self.keeper =
-                        Some(Box::new(Keeper::new(env.net.now, cell, epoch, if handover { 0 } else { self.crowd() })));
+                    let (orphans, referrals) = (if handover { 0 } else { self.crowd() }, self.referrals.clone());
+                    self.keeper = Some(Box::new(Keeper::new(env.net.now, cell, epoch, orphans, referrals)));
                     env.net.note(Note::Elected { cell, epoch, handover });
                     elected = true;
                 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, ChunkRef, Contact, MemberId, PeerId, Tick, Time, encode};
 
+use super::referrals::{Referrals, referrals_key};
 use crate::cell::Clock;
 use crate::env::{Env, Source, Waiter};
 use crate::message::{Message, OfferTalk};
@@ -44,6 +45,7 @@ struct Invited {
     chunks: Vec<ChunkRef>,
     clock: Clock,
     until: Time,
+    referrals: Referrals,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -115,7 +117,23 @@ impl Seats {
             env.net.send(&inviter, Message::Offer(cell, OfferTalk::Copying));
         }
         env.chunks.gather(&mut env.net, cell, &chunks, source, inviter.id);
-        self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until: now + INVITATION });
+        let (until, referrals) = (now + INVITATION, Referrals::default());
+        self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until, referrals });
+    }
+
+    /// Those that came with the last invitation.
+    pub fn note_referrals(&mut self, cell: CellId, referrals: Referrals) {
+        if let Some(invited) = self.invited.get_mut(&cell).filter(|_| referrals.is_sound()) {
+            invited.referrals = referrals;
+        }
+    }
+
+    /// Writes them down beside the replica that fills `seat`, and returns them.
+    pub fn keep_referrals(&self, env: &mut Env, cell: CellId, seat: MemberId) -> Referrals {
+        let invited = self.invited.get(&cell).filter(|invited| invited.seat == seat);
+        let referrals = invited.map(|invited| invited.referrals.clone()).unwrap_or_default();
+        referrals.record().into_iter().for_each(|record| env.disk.edit(Edit::Put(referrals_key(cell), record)));
+        referrals
     }
 
     pub fn on_copied(&self, env: &mut Env, cell: CellId) {

@@ -1,10 +1,12 @@
 //! Power cuts: many cells that lose their majority at once, and groups that they leave with no voter to spare.
 
 use driftmoor_sim::Sim;
+use peer::hostile::Lie;
 use stage::scenario::DiskFate;
 use stage::{Order, PeerNo};
 use wire::CellId;
 
+use crate::outsiders::replica;
 use crate::telling::{Telling, secs};
 
 #[test]
@@ -117,14 +119,28 @@ fn a_world_that_has_drained_mends_without_a_fresh_invite_in_whatever_order_its_p
 
 /// So many voters miss that all their fellows leave for good, and that the cell's only vote goes to a peer whom they never knew.
 fn stale_hosts_meet_a_lone_voter(seed: u64, hosts: usize) -> (Sim, Vec<PeerNo>) {
+    stale_hosts_meet_an_heir(seed, hosts, 0)
+}
+
+/// From that peer the vote passes to so many newcomers, one after the other.
+fn stale_hosts_meet_an_heir(seed: u64, hosts: usize, heirs: usize) -> (Sim, Vec<PeerNo>) {
     let mut sim =
         Sim::story(&format!("seed = {seed}\npeers.online = 14\nworld.cells_per_peer = 0.3\nworld.cell_kb = 10"));
     sim.run_for(secs(10));
     let voters = sim.voters(CellId(0));
-    let (stale, last) = (&voters[..hosts], sim.all_but(&voters)[0]);
+    let (stale, mut last) = (&voters[..hosts], sim.all_but(&voters)[0]);
     stale.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
     sim.run_for(secs(5));
     sim.all_but(&[stale, &[last]].concat()).into_iter().for_each(|peer| sim.leave(peer));
+    for _ in 0..heirs {
+        let heir = sim.join(last);
+        sim.gets_through(30, heir);
+        sim.run_for(secs(5));
+        sim.leave(std::mem::replace(&mut last, heir));
+        sim.crash(last, DiskFate::Kept);
+        sim.restart(last);
+        sim.gets_through(30, last);
+    }
     assert_eq!(sim.voters(CellId(0)), [last]);
 
     let invites: Vec<_> = (0..14).map(|_| sim.invite(last)).collect();
@@ -147,13 +163,66 @@ fn a_stale_host_whose_fellows_never_come_back_does_not_keep_a_lone_voter_from_re
 }
 
 #[test]
-#[should_panic(expected = "known issue 155")]
 fn nor_do_two() {
-    for seed in 1..=8 {
-        let (mut sim, _) = stale_hosts_meet_a_lone_voter(seed, 2);
-        let recruits = sim.run_until(secs(60), |sim| sim.voters(CellId(0)).len() == 9);
-        assert!(recruits, "known issue 155: two stale hosts keep a lone voter from recruiting");
+    (1..=8).for_each(|seed| mends(stale_hosts_meet_a_lone_voter(seed, 2)));
+}
+
+#[test]
+fn nor_do_three_or_four() {
+    [(1, 3), (2, 3), (3, 4), (4, 4)]
+        .into_iter()
+        .for_each(|(seed, hosts)| mends(stale_hosts_meet_a_lone_voter(seed, hosts)));
+}
+
+#[test]
+fn nor_do_they_after_the_vote_has_changed_hands_many_times_and_its_holder_has_restarted() {
+    [(1, 1), (2, 3), (3, 8)].into_iter().for_each(|(seed, heirs)| mends(stale_hosts_meet_an_heir(seed, 2, heirs)));
+}
+
+#[track_caller]
+fn mends((mut sim, players): (Sim, Vec<PeerNo>)) {
+    sim.within(60, "the group is whole", |sim| sim.voters(CellId(0)).len() == 9);
+    players.into_iter().for_each(|player| sim.gets_through(60, player));
+    sim.assert_promises_kept();
+}
+
+/// The liar was removed before the cell froze. It shows how it came by its own seat, or how the one who replaced it did.
+#[test]
+fn the_hosts_of_a_frozen_cell_do_not_give_way_to_a_former_member() {
+    let (mut sim, cell) = (Sim::story("peers.online = 22\nworld.cells_per_peer = 0.1\nworld.cell_kb = 0"), CellId(0));
+    sim.run_for(secs(10));
+    let replace = |sim: &mut Sim, voter| {
+        let before = sim.voters(cell);
+        sim.crash(voter, DiskFate::Kept);
+        sim.within(30, "it is replaced", |sim| sim.voters(cell).len() == 9 && !sim.voters(cell).contains(&voter));
+        sim.run_for(secs(2));
+        let recruit = sim.voters(cell).into_iter().find(|it| !before.contains(it)).unwrap();
+        (recruit, sim.shelf(recruit, cell))
+    };
+    let first = sim.voters(cell).into_iter().find(|it| Some(*it) != sim.coordinator(cell)).unwrap();
+    let (liar, own) = replace(&mut sim, first);
+    let (_, stolen) = replace(&mut sim, liar);
+    sim.restart(liar);
+    sim.within(30, "it has no seat", |sim| sim.shelf(liar, cell).is_empty());
+    // A voter is believed for five minutes after its removal.
+    sim.run_for(secs(310));
+
+    let voters = sim.voters(cell);
+    voters[2..].iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
+    let seats = |sim: &Sim| Vec::from_iter(sim.peers().map(|peer| replica(sim, peer, cell).map(|it| it.0)));
+    let (before, lineage) = (seats(&sim), sim.lineage(liar).unwrap().chain());
+    for _ in 0..90 {
+        for victim in
+            Vec::from_iter(sim.all_but(&[&voters[2..], &[first, liar]].concat()).iter().map(|it| sim.contact(*it)))
+        {
+            let claims = [Lie::Lineage(lineage.clone()), Lie::Fenced, Lie::Coordinating { with: Vec::new() }];
+            let proofs = [Lie::Referred(own.clone()), Lie::Referred(stolen.clone())];
+            let lies = claims.into_iter().chain(proofs).chain([Lie::LostSeatIn(own.clone())]);
+            sim.tamper(liar, |peer| lies.for_each(|lie| peer.lie(victim, cell, lie)));
+        }
+        sim.run_for(secs(1));
     }
+    assert_eq!(seats(&sim), before);
 }
 
 #[test]
