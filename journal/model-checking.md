@@ -45,6 +45,7 @@ second process started from it while the first runs on.
 | three become four (from the first election on) | 2 | 1.7 M |
 | three become five, while X is away; with the second change in one log (whole appends) | 2 | 2.3 M; 16 M |
 | figure 8, five voters | 3 scripted, 1 more | 1.1 M |
+| the original catches up with its mark: while a demotion is undone; as three become two; as one becomes two; demoted and back | 3; 2; 3; 3 | 5.1 M; 0.44 M; 3,018; 0.13 M |
 
 A candidate may go by the change in its log: `roster-ahead.md` has the four guards of that. Run once before it could, and too slow to keep: five shed one with three epochs holds in 30 M states, with partial appends in 2.8 M, and
 from the proposal on in 6.6 M. From the proposal on *and* with partial appends, it was stopped at 16 M with no failure.

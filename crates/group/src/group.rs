@@ -106,8 +106,11 @@ impl Group {
             // The next checkpoint erases the entries that the roster was brought up to date from.
             group.outputs.push(Output::Put(records::ROSTER, records::roster_record(me, group.roster())));
         }
-        if !(group.pledged.repute == Repute::Confirmed && proven || planted.has(Bug::TrustOldDisk)) {
-            group.unconfirm(now);
+        match group.pledged.repute {
+            _ if planted.has(Bug::TrustOldDisk) => {}
+            Repute::Confirmed if proven => {}
+            Repute::CatchingUp if proven => group.catch_up(now),
+            _ => group.unconfirm(now),
         }
         if let Repute::Unconfirmed(doubt) = group.pledged.repute {
             group.doubt_disk(doubt);

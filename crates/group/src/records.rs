@@ -37,6 +37,8 @@ pub(crate) struct Pledges {
 pub(crate) enum Repute {
     Confirmed,
     Unconfirmed(Doubt),
+    /// Its mark stands, but it has heard of an entry that it lacks.
+    CatchingUp,
 }
 
 /// A replica as read from its slots.

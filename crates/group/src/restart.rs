@@ -24,6 +24,10 @@
 //! lives tell. One or two may all be such originals, so they poll before they stand even with a mark. Without
 //! one, either of two also polls before it is a witness for the other.
 //!
+//! A later entry shows nothing against a mark where the others could have committed it by themselves. The member then
+//! *catches up*: it takes their log as an unconfirmed one does, but in the life that it had, so that any copy's is still the
+//! later. If a poll then finds nothing beyond that log, it counts itself. If one does, the mark is lost.
+//!
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
 use std::time::Duration;
@@ -137,6 +141,17 @@ pub(crate) struct Confirmation {
     lost_era: Era,
     /// The other voters have answered, and are too few, or too few of them are witnesses.
     needs_poll: bool,
+    /// Only while nothing is known against the disk.
+    mark: Option<Mark>,
+}
+
+/// Of a member that is catching up.
+#[derive(Clone, Copy)]
+struct Mark {
+    /// It has the best log of a majority that includes itself.
+    is_level: bool,
+    /// The poll that is under way has shown an entry that it lacked.
+    was_behind: bool,
 }
 
 /// What is known against an unconfirmed member's disk. It only grows.
@@ -202,13 +217,22 @@ impl Confirmation {
 impl Group {
     /// Stops acting as a member, and begins a new life.
     pub(crate) fn unconfirm(&mut self, now: Time) {
+        self.withdraw(now, None);
+        self.begin_life();
+    }
+
+    /// The same for one that has a mark, and so keeps its life.
+    pub(crate) fn catch_up(&mut self, now: Time) {
+        self.withdraw(now, Some(Mark { is_level: false, was_behind: false }));
+    }
+
+    fn withdraw(&mut self, now: Time, mark: Option<Mark>) {
         self.awaits_poll = false;
         self.step_down();
         self.node.set_leader(None);
         // What Raft has yet to say would go out under the new life.
         self.node.drop_unsent();
         self.track_role(now);
-        self.begin_life();
         let since = self.adrift_since().unwrap_or(now);
         let confirmation = Confirmation {
             since,
@@ -219,6 +243,7 @@ impl Group {
             word: None,
             lost_era: Era::default(),
             needs_poll: false,
+            mark,
         };
         self.phase = Phase::Unconfirmed(Box::new(confirmation));
     }
@@ -286,8 +311,13 @@ impl Group {
 
     /// Takes evidence against the disk. It stands until the member is confirmed.
     pub fn doubt_disk(&mut self, doubt: Doubt) {
-        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-            confirmation.doubt = confirmation.doubt.max(doubt);
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        confirmation.doubt = confirmation.doubt.max(doubt);
+        if doubt > Doubt::Unproven && confirmation.mark.take().is_some() {
+            // Those who have answered have yet to record the new life.
+            confirmation.answers.clear();
+            confirmation.hurry();
+            self.begin_life();
         }
     }
 
@@ -308,7 +338,7 @@ impl Group {
     /// Whether it waits for [`on_polled`](Self::on_polled). If so, and if its disk is current, nobody knows of a
     /// committed entry beyond its log.
     pub fn needs_poll(&self) -> bool {
-        self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.needs_poll)
+        self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(it) if it.needs_poll || it.mark.is_some())
     }
 
     /// The era of the last entry in the log.
@@ -326,13 +356,26 @@ impl Group {
         };
     }
 
-    /// Somebody knows of an entry beyond this log, so a mark counts for nothing. Returns whether that shows the disk to
-    /// be old. If not, the others may have committed it by themselves, and only this replica has to hear from them.
+    /// Somebody knows of an entry beyond this log. Returns whether that shows the disk to be old. If not, the others may
+    /// have committed it by themselves, and only this replica has to hear from them.
     pub fn on_later_entry(&mut self, now: Time) -> bool {
-        let is_needed = |roster: &Roster| roster.depends_on(self.me) && !(roster.unsettled && self.awaits_poll);
-        let is_old = self.rosters().iter().all(is_needed);
-        self.doubt_disk(Doubt::Outdated);
-        self.discount_mark(now);
+        let is_catching_up = matches!(&self.phase, Phase::Unconfirmed(it) if it.mark.is_some() && !it.needs_poll);
+        let has_yet_to_hear = self.awaits_poll || is_catching_up;
+        let is_old = self.rosters().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
+        if !is_old && self.awaits_poll && self.doubt().is_none() {
+            self.catch_up(now);
+        }
+        if let Phase::Unconfirmed(confirmation) = &mut self.phase
+            && let Some(mark) = confirmation.mark.as_mut().filter(|_| !is_old && !confirmation.needs_poll)
+        {
+            mark.was_behind = true;
+            if mark.is_level {
+                self.unconfirm(now);
+            }
+        } else {
+            self.doubt_disk(Doubt::Outdated);
+            self.discount_mark(now);
+        }
         is_old
     }
 
@@ -346,7 +389,9 @@ impl Group {
     /// Everybody in reach has been asked, and whatever they knew has been passed to [`doubt_disk`](Self::doubt_disk).
     pub fn on_polled(&mut self, now: Time) {
         self.awaits_poll = false;
-        self.weigh_answers(now, true);
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        let was_behind = confirmation.mark.as_mut().is_some_and(|mark| std::mem::take(&mut mark.was_behind));
+        self.weigh_answers(now, !was_behind);
     }
 
     /// `peer` is polling, with a log that is behind ours. If it is a member, this shows it whom to catch up from.
@@ -357,7 +402,10 @@ impl Group {
     }
 
     pub(crate) fn repute(&self) -> Repute {
-        self.doubt().map_or(Repute::Confirmed, Repute::Unconfirmed)
+        match &self.phase {
+            Phase::Unconfirmed(confirmation) if confirmation.mark.is_some() => Repute::CatchingUp,
+            _ => self.doubt().map_or(Repute::Confirmed, Repute::Unconfirmed),
+        }
     }
 
     /// Learns the lives that a message carries, and says whether it passed between the current lives of both ends.
@@ -476,12 +524,12 @@ impl Group {
         let is_alone = self.rosters().iter().all(|roster| roster.has_only(self.me));
         let lacks_committed = image.committed > committed.index && !self.node.has_entry(image.last_committed());
         let is_old = lacks_committed && (is_alone || image.roster.has_needed(self.me));
-        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
-        confirmation.fetching = None;
         // Once it has caught up, no poll could show that any more.
         if is_old {
-            confirmation.doubt = Doubt::Outdated;
+            self.doubt_disk(Doubt::Outdated);
         }
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        confirmation.fetching = None;
         if !better {
             confirmation.answers.retain(|answer| answer.member != holder || answer.tip <= tip);
         } else if image.roster.get(self.me).is_none() && image.roster.index > self.node.store().roster.index {
@@ -508,6 +556,7 @@ impl Group {
         let (rosters, ahead, tip, me) = (self.rosters(), self.roster_ahead(), self.tip(), self.me);
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.needs_poll = false;
+        confirmation.mark.iter_mut().for_each(|mark| mark.is_level = false);
         if let Some(best) = confirmation.answers.iter().copied().filter(|a| a.tip > tip).max_by_key(|a| a.tip) {
             if confirmation.fetching.is_none() {
                 confirmation.fetching = Some((best.member, now + FETCH_PATIENCE));
@@ -532,7 +581,10 @@ impl Group {
                 confirmation.needs_poll = true;
                 polled && accepts_loss
             }
-            (Weight::Short, _) => false,
+            (Weight::Short, _) => confirmation.mark.as_mut().is_some_and(|mark| {
+                mark.is_level = !matches!(weigh(me, true, &witnesses, &rosters, ahead.as_ref()), Weight::Short);
+                polled && mark.is_level
+            }),
         };
         if may_go_on {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch).fold(self.node.epoch(), Epoch::max);

@@ -3,6 +3,7 @@
 //! - [`transfer`]: an avatar crosses between cells, and is in exactly one of them at every moment.
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
 //! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
+//! - [`restart::marked`]: its original catches up from another member, and is not confirmed.
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
 //! - [`ring`]: custodians that are in each other's care never wait for each other.
 //!
@@ -27,6 +28,7 @@ pub trait Checkable:
 
 impl Checkable for restart::Restarts {}
 impl Checkable for restart::lost::LostDisks {}
+impl Checkable for restart::marked::CatchingUp {}
 impl Checkable for restart::thaw::Thaws {}
 impl Checkable for ring::Ring {}
 impl Checkable for transfer::Transfers {}

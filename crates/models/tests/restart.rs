@@ -1,6 +1,7 @@
 //! The restart rule holds while a group changes, and needs every one of its guards. Member 0 is the one that restarts.
 
 use driftmoor_models::restart::lost::{self, LostDisks};
+use driftmoor_models::restart::marked::{self, CatchingUp};
 use driftmoor_models::restart::{
     Appends, Guard, Members, NOTHING_LOST, ONE_COORDINATOR, ONE_HISTORY, ProcessId, Restarts, Step,
 };
@@ -285,5 +286,15 @@ fn a_saved_entry_is_lost_if_a_seat_is_taken_back_unconfirmed_or_an_old_disk_is_a
     refute(NoLossInNewPair, LostDisks { group: A_FRIEND_COMES, without: Some(NoLossInNewPair) }, NOTHING_LOST);
     for (guard, group) in [(ReclaimedIsUnconfirmed, TWO_BECOME_THREE), (OldDiskIsNoWitness, THREE_VOTERS)] {
         refute(guard, LostDisks { group, without: Some(guard) }, NOTHING_LOST);
+    }
+}
+
+#[test]
+fn a_member_that_catches_up_with_its_mark_keeps_one_history_though_its_copy_runs() {
+    for group in [undoing(&[THREE, TWO, THREE]), THREE_BECOME_TWO, A_FRIEND_COMES, DEMOTED_AND_BACK] {
+        verify(CatchingUp { group, without: None });
+    }
+    for guard in [marked::Guard::BetterLog, marked::Guard::SameLife] {
+        refute(guard, CatchingUp { group: THREE_VOTERS, without: Some(guard) }, NOTHING_LOST);
     }
 }

@@ -201,8 +201,8 @@ fn a_group_that_can_undo_a_ruinous_demotion_asks_for_the_demoted_and_is_not_give
     crew.save("ABE", "with the demoted");
 }
 
-/// B crashes just as three become two. A and C undo that and go on, and then C is lost. B comes back with its mark.
-fn a_new_pair_is_undone_behind_the_back_of_one(is_told_of_a_later_entry: bool) -> bool {
+/// B crashes just as three become two. A and C undo that and go on.
+fn a_new_pair_is_undone_behind_the_back_of_one() -> Crew {
     let mut crew = Crew::of("ABC");
     crew.hold(|letter| letter.from == 'B');
     crew.log('A', Change::Demote(seat('C')));
@@ -213,26 +213,89 @@ fn a_new_pair_is_undone_behind_the_back_of_one(is_told_of_a_later_entry: bool) -
     crew.crash("B");
     crew.release();
     crew.save("AC", "without B");
-    crew.crash("C");
+    crew
+}
+
+/// B comes back with its mark, and polls before it hears from anybody. The poll finds so many later entries.
+fn poll(crew: &mut Crew, later_entries: usize) {
     crew.split("B");
     crew.restart("B");
     let now = crew.now;
     crew.with_group('B', |group| {
         group.await_poll();
-        is_told_of_a_later_entry.then(|| group.on_later_entry(now))
+        (0..later_entries).for_each(|_| assert!(!group.on_later_entry(now), "its disk is not old"));
     });
+    crew.run_for(A_WHILE);
+}
+
+fn resumes(crew: &mut Crew, names: &str) -> bool {
     crew.heal();
     crew.run_for(A_WHILE);
-    crew.comes_to(|crew| "AB".chars().any(|name| crew.group(name).can_change()))
+    crew.comes_to(|crew| names.chars().any(|name| crew.group(name).can_change()))
 }
 
 #[test]
 fn a_bare_majority_resumes_with_one_that_has_missed_an_undoing() {
-    assert!(a_new_pair_is_undone_behind_the_back_of_one(false));
+    let mut crew = a_new_pair_is_undone_behind_the_back_of_one();
+    crew.crash("C");
+    poll(&mut crew, 0);
+    assert!(resumes(&mut crew, "AB"));
 }
 
 #[test]
-#[should_panic(expected = "known issue 186")]
 fn so_it_does_if_its_poll_shows_what_it_has_missed() {
-    assert!(a_new_pair_is_undone_behind_the_back_of_one(true), "known issue 186: it waits as if it had rebooted");
+    for (lost, back, later_entries) in [("C", "AB", 1), ("C", "AB", 3), ("A", "BC", 1)] {
+        let mut crew = a_new_pair_is_undone_behind_the_back_of_one();
+        crew.crash(lost);
+        poll(&mut crew, later_entries);
+        assert!(resumes(&mut crew, back), "it waits as if it had rebooted");
+        crew.assert_agreed(back);
+    }
+}
+
+#[test]
+fn so_it_does_if_it_crashes_again_while_it_catches_up_but_not_if_it_reboots() {
+    for has_rebooted in [false, true] {
+        let mut crew = a_new_pair_is_undone_behind_the_back_of_one();
+        crew.crash("C");
+        poll(&mut crew, 1);
+        crew.crash("B");
+        if has_rebooted {
+            crew.reboot("B")
+        } else {
+            crew.restart("B")
+        }
+        assert_eq!(resumes(&mut crew, "AB"), !has_rebooted);
+    }
+}
+
+#[test]
+fn it_waits_if_the_poll_shows_more_than_the_other_voter_has() {
+    let mut crew = a_new_pair_is_undone_behind_the_back_of_one();
+    crew.crash("C");
+    poll(&mut crew, 1);
+    crew.hold(|letter| letter.is("Fetched"));
+    crew.heal();
+    crew.until("A's log is on its way", |crew| !crew.held.is_empty());
+    crew.release().into_iter().for_each(|letter| crew.deliver_quietly(letter));
+    let now = crew.now;
+    crew.with_group('B', |group| group.on_later_entry(now));
+    assert!(!resumes(&mut crew, "AB"));
+    crew.restart("C");
+    crew.assert_agreed("ABC");
+}
+
+#[test]
+fn it_waits_if_a_copy_of_its_disk_has_run() {
+    let mut crew = a_new_pair_is_undone_behind_the_back_of_one();
+    crew.restore('b', crew.backup('B'));
+    crew.assert_agreed("AbC");
+    crew.crash("A");
+    crew.save("bC", "by the copy");
+    crew.crash("bC");
+    crew.restart("A");
+    poll(&mut crew, 1);
+    assert!(!resumes(&mut crew, "AB"));
+    crew.restart("C");
+    crew.assert_agreed("ABC");
 }

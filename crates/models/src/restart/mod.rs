@@ -16,6 +16,7 @@
 
 mod log;
 pub mod lost;
+pub mod marked;
 mod steps;
 mod symmetry;
 pub mod thaw;
