@@ -58,13 +58,13 @@ On `4f5c02c`, 2,000 fresh small worlds, 2,000 large ones and 400 with thaws had 
 | 1000400276, 1000400764 | A saved action was lost: [141](bug-141-damaged-last-write.md). |
 | 1000101948, 1000200283, 1000401533 | [140](bug-140-old-disk-as-three-become-two.md). The lab was not at fault, as is said above. |
 | 1000401027, 1000400879, 401187, 401082, 401901 | [151](bug-151-pair-takes-an-uncommitted-change.md), [152](bug-152-lost-though-a-change-can-be-undone.md), [153](bug-153-invite-names-leavers.md), [154](bug-154-leaver-told-too-soon.md) and [185](bug-185-caller-draws-a-seat.md). |
-| 2000400180, 1000800134 | [155](bug-155-stale-hosts-outvote-a-lone-voter.md) and [186](bug-186-marked-voter-of-a-new-pair.md), which are open. |
+| 2000400180, 1000800134 | [155](bug-155-stale-hosts-outvote-a-lone-voter.md) and [186](bug-186-marked-voter-of-a-new-pair.md). |
 | 1000200352 | A player whose subscriber had no current view yet was not counted as held. On `7e032d7` the seed fails, and passes with the change of `70226c4` alone. |
 | 1000400319, 1000401247 | A clock ran at a tenth of its speed, so its peer's ten seconds had not passed. |
 | 1000102670, 2000400027, 1000400955, 401142, 401329, 401766, 2000400384 | A newcomer had heard from nobody, since the open peers in its invite had left for good. |
 | 400032 | The player's avatar had yet to be delivered by an excused cell, as was suspected of 2000000057. |
 | 2000400313 | A transfer hung at a cell that waits for its lost custodian ([21](bug-21-waiting-for-a-custodian.md)). |
-| 401912, 2000400377, 2000400380 | [187](bug-187-two-branches-share-a-world.md), which is open. |
+| 401912, 2000400377, 2000400380 | [187](bug-187-two-branches-share-a-world.md). |
 
 **The kept seeds' excuses are right.** In 20271200 five of a cell's nine voters leave for good within 84 ms, four of them without a goodbye. In 2020270668 and 2020270320 the scattered voters come back by turns, each
 after a reboot, and go for good. Where a majority of 2020270668 meets that could confirm one of them, it is for under two seconds.

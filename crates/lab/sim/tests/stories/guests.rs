@@ -15,7 +15,7 @@ fn is_guest(peer: PeerNo) -> bool {
     peer.0 >= FRIENDS
 }
 
-fn invite(sim: &mut Sim, maker: PeerNo) -> Invite {
+pub fn invite(sim: &mut Sim, maker: PeerNo) -> Invite {
     match sim.ask(maker, |tag| Request::Invite { tag, options: InviteOptions::default() }) {
         Reply::Invite { invite, .. } => invite.parse().unwrap(),
         other => panic!("{maker} gave no invite: {other:?}"),

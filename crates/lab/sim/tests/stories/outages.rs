@@ -278,3 +278,34 @@ fn of_two_chains_of_guests_the_longer_has_four_votes_of_nine_in_every_group_and_
     assert!(!sim.notes().iter().any(|(at, _, note)| *at > settled && matches!(note, peer::Note::Copied { .. })));
     sim.assert_promises_kept();
 }
+
+/// The second branch comes while only four of the first are online, and so has five seats in every group.
+#[test]
+fn so_have_two_branches_of_any_sizes_and_one_that_is_much_larger_is_the_minority() {
+    for (seed, friends, guests) in [(1, 5, 5), (2, 5, 12), (3, 7, 8), (4, 12, 5)] {
+        let mut sim = crate::small_worlds::founded(seed, 1);
+        let invites = [(); 2].map(|_| crate::guests::invite(&mut sim, stage::FOUNDER));
+        let join = |sim: &mut Sim, branch: usize, count| {
+            let joined = Vec::from_iter((0..count).map(|_| sim.join_with(invites[branch].clone())));
+            joined.iter().for_each(|peer| sim.gets_through(30, *peer));
+            joined
+        };
+        let (first, second) = (join(&mut sim, 0, friends), join(&mut sim, 1, guests));
+        first[4..].iter().chain([&stage::FOUNDER]).for_each(|peer| sim.leave(*peer));
+        sim.run_for(secs(20));
+        first[4..].iter().for_each(|peer| sim.restart(*peer));
+        sim.run_for(secs(60));
+
+        let voters = sim.voters(CellId(0));
+        let votes = [&first, &second].map(|branch| voters.iter().filter(|it| branch.contains(it)).count());
+        let is_fair = match votes {
+            [5, 4] => friends < 2 * guests,
+            [4, 5] => guests < 2 * friends,
+            _ => false,
+        };
+        assert!(is_fair, "{friends} and {guests} peers have {votes:?} votes");
+        sim.run_for(secs(30));
+        assert_eq!(sim.voters(CellId(0)), voters, "no seat moves for nothing");
+        sim.assert_promises_kept();
+    }
+}
