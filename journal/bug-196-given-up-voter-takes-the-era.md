@@ -19,4 +19,4 @@
 - Two who had accepted a loss, and were too few to elect, shut out a voter with the current log. Answers carry their epoch again, and appends are judged by the era of the log
   (`a_loss_that_too_few_have_accepted_does_not_shut_out_the_current_log`).
 
-**What may be left,** by reading: a lost end that has a majority of its own, and also counts the candidate as a voter, still takes its canvass.
+[Bug 207](bug-207-an-epoch-carries-the-era.md) found more ways in, and put one rule in the place of these.

@@ -56,6 +56,18 @@ which begins an era after B's.
 `given_up::so_it_does_on_another_machine_with_nobody_in_reach` shows the earlier era, and is expected to fail.
 `a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_knows` shows the way on.
 
+## A cell whose birth was given up elsewhere
+
+A cell has a majority of its own, and is out of touch with its parent's voters. A player acts in it.
+
+- In one past, those voters are merely away. Promise 4 wants the action saved, and promise 1 wants it kept.
+- In the other, they have put back folders from before the cell's birth, and accepted the loss. The cell is of an end that was given up.
+
+So the action is saved in both. It came after the word, from somebody who never gave one, and a second birth would take it back, with every avatar that has come since. A saved action comes first, so the cell stays in use,
+like any older cell whose voters did not go back. Among a few friends everybody hosts the parent, and those who have gone on know not to enter it.
+
+`given_up::beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too` shows that it stays, and is expected to fail.
+
 ## With thaws, a majority that needs a promiser waits
 
 Five of nine voters are online, and the custodian is out of reach. One of the five has promised. The other four never have, and would refuse for good.

@@ -190,22 +190,19 @@ impl Group {
             }
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
             Body::Reclaim => self.on_reclaim(from),
+            Body::Vouch { tip, .. } if self.doubt().is_none() => self.on_not_followed(now, message.epoch, tip),
+            Body::Fetched(image) if self.doubt().is_none() => self.on_candidates_log(now, message.epoch, *image),
             Body::Vouch { tip, committed, is_witness } if self.is_better_unheard(from, tip, committed, is_witness) => {}
             Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
             Body::Fetched(image) => self.on_fetched(now, from, message.epoch, *image),
             Body::Vacant => self.on_vacant(from),
             _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
+            _ if self.is_from_a_later_era(&message) && !self.enter_era(now, &message) => {}
             Body::Hail { .. } => self.on_hail(from),
             Body::NotCoordinating => self.on_disclaimer(from, message.epoch),
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(image) => self.on_install(from, message.epoch, *image),
             Body::Canvass { trial: true, tip, .. } if self.turns_down_trial(from, message.epoch, tip, peers) => {}
-            // A coordinator answers this with its image, unless it sees that the two of us have different histories.
-            Body::Append { .. } | Body::Heartbeat { .. } if self.is_from_a_later_era(&message) => {
-                self.tell(from, Body::Unfilled)
-            }
-            // A group that has gone on without the candidate's vote is the end that was given up.
-            Body::Canvass { .. } if self.is_from_a_later_era(&message) && !self.may_be_voter(from) => {}
             Body::HandOver { successor, last, .. } => self.on_handover(from, message.epoch, successor, last),
             _ => self.step_raft(now, message),
         }

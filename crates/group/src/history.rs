@@ -174,25 +174,11 @@ impl Group {
         lacks && !self.planted.has(Bug::MergeHistories) || self.contradicts(position)
     }
 
-    /// Only an image can show that our log is not the end that was given up, which must never take the new era.
-    pub(crate) fn is_from_a_later_era(&self, message: &Message) -> bool {
-        Era::of(message.epoch) > Era::of(self.epoch())
-    }
-
-    /// An append of an earlier era than our log gets no answer, which would carry our epoch. Any other message shows its
-    /// sender's history.
-    pub(crate) fn is_from_an_earlier_era(&self, message: &Message) -> bool {
-        matches!(message.body, Body::Append { .. }) && Era::of(message.epoch) < self.era()
-    }
-
-    /// A log that has reached a later era has all that its history committed before, whatever it knows to be committed.
-    fn has_given_up(&self, position: &Position) -> bool {
-        let is_due = Era::of(position.epoch) < self.era() && position.index > self.applied();
-        is_due && self.link(position.index) != Some((position.epoch, position.chain))
-    }
-
-    pub(crate) fn may_be_voter(&self, member: wire::MemberId) -> bool {
-        self.rosters().iter().any(|roster| roster.get(member).is_some_and(|it| it.voter))
+    /// Whether the sender has stayed in an end that this log has given up. One that is in our era is for Raft to judge.
+    fn has_given_up(&self, message: &Message, position: &Position) -> bool {
+        Era::of(message.epoch) < self.era()
+            && position.index > self.applied()
+            && self.link(position.index) != Some((position.epoch, position.chain))
     }
 
     /// Stops following `peer`, which holds another history.
@@ -220,7 +206,7 @@ impl Group {
         }
         let anchor_differs = match message.anchor {
             Anchor::None => false,
-            Anchor::Committed(position) => self.contradicts(&position) || self.has_given_up(&position),
+            Anchor::Committed(position) => self.contradicts(&position) || self.has_given_up(message, &position),
             Anchor::Entry(epoch, brief) => match message.body.anchored_at().and_then(|index| self.link(index)) {
                 Some((ours, chain)) if ours == epoch => chain.brief() != brief,
                 Some(_) if matches!(message.body, Body::Appended { .. }) => return Relation::Irrelevant,
@@ -241,7 +227,10 @@ impl Group {
     }
 
     pub(crate) fn is_not_in(&self, image: &Image) -> bool {
-        Log::new(image.clone(), Epoch(0), None).contradicts(&self.position())
+        let (log, ours) = (Log::new(image.clone(), Epoch(0), None), self.position());
+        // A log that has reached a later era has all that its history committed before, whatever it knows to be committed.
+        let is_due = Era::of(ours.epoch) < Era::of(image.tip().epoch) && ours.index > image.committed;
+        log.contradicts(&ours) || is_due && log.link(ours.index) != Some((ours.epoch, ours.chain))
     }
 
     /// The epoch and the chain of an entry, which may be waiting for the next flush.

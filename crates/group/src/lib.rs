@@ -26,6 +26,7 @@
 mod change;
 mod checkpoint;
 mod election;
+mod era;
 mod group;
 mod halt;
 mod handover;
@@ -45,12 +46,13 @@ mod succession;
 mod thrift;
 
 pub use checkpoint::{Checkpoint, ChunkList};
+pub use era::Era;
 pub use group::{Group, Role};
 pub use history::{Annals, Chain, Position};
 pub use lack::{Lack, Presence};
 pub use log::{Entry, Image, Payload};
 pub use message::Message;
-pub use restart::{Doubt, Era, OwnersWord};
+pub use restart::{Doubt, OwnersWord};
 pub use roster::{Change, Member, Roster};
 pub use succession::Rank;
 #[cfg(doc)]

@@ -122,6 +122,11 @@ impl Message {
         if let Body::Append { entries, .. } = &self.body { entries } else { &[] }
     }
 
+    /// Whether it has an image or entries.
+    pub fn has_log(&self) -> bool {
+        self.image().is_some() || !self.entries().is_empty()
+    }
+
     /// Those of its entries that an earlier coordinator failed to commit. The sender cannot give them up, and commits
     /// nothing until a majority has them. Committed ones count too, if the addressee lacks no more than `lag` of those.
     pub fn inherited(&self, lag: u64) -> impl Iterator<Item = &Entry> {

@@ -40,7 +40,7 @@ use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
 use crate::records::Repute;
-use crate::{Group, Image, Liveness, Message, Notable, Roster, Standing};
+use crate::{Era, Group, Image, Liveness, Message, Notable, Roster, Standing};
 
 /// Between rounds of asking. A voter that comes back is asked at once.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -58,40 +58,6 @@ pub(crate) struct Life(u32, [u8; 6]);
 impl Life {
     fn next(self, rng: &mut Rng) -> Self {
         Self(self.0.saturating_add(1), std::array::from_fn(|_| rng.u8(..)))
-    }
-}
-
-/// A long run of epochs. A history that gives up its end goes on in a later era, so that whatever numbers it gives out
-/// again can be told from those that the lost end gave out.
-///
-/// The lost end may have begun eras too, of which the disk knows nothing. The new one comes after any that it
-/// [has heard of](Group::hear_of_era). Only the date can put it after the rest, so an era is numbered by the second in which
-/// the loss was accepted. If the clock is plainly wrong, it is drawn at random.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Era(pub u64);
-
-impl Era {
-    /// Far more than a cell has elections, and few enough for epochs to stay exact in JSON.
-    const EPOCHS: u64 = 1_000_000;
-    const LONGEST_LEAP: u64 = 100_000;
-    /// Seconds from 1970 to the year 2223. Epochs stay exact in JSON until a little later.
-    const LAST_DATE: u64 = 8_000_000_000;
-
-    pub fn of(epoch: Epoch) -> Self {
-        Self(epoch.0 / Self::EPOCHS)
-    }
-
-    /// The epoch of a newborn group's first entry.
-    pub(crate) fn founding_epoch(self) -> Epoch {
-        Epoch(self.0.saturating_mul(Self::EPOCHS).saturating_add(1))
-    }
-
-    /// The first epoch of a later one.
-    fn leap(self, date: Duration, rng: &mut Rng) -> Epoch {
-        let (known, dated) = (self.0, date.as_secs());
-        let is_credible = known < dated && dated <= Self::LAST_DATE;
-        let era = if is_credible { dated } else { known + rng.u64(1..=Self::LONGEST_LEAP) };
-        Epoch(era * Self::EPOCHS)
     }
 }
 
@@ -341,11 +307,6 @@ impl Group {
         self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(it) if it.needs_poll || it.mark.is_some())
     }
 
-    /// The era of the last entry in the log.
-    pub fn era(&self) -> Era {
-        Era::of(self.tip().epoch)
-    }
-
     /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
     pub fn await_poll(&mut self) {
         let (rosters, is_needed) = (self.rosters(), |roster: &Roster| roster.depends_on(self.me));
@@ -509,10 +470,16 @@ impl Group {
     }
 
     pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip, is_witness: bool) {
+        // One that has gone into an era where this log cannot follow may have forgotten anything. A better log is fetched first.
+        let is_apart = self.is_from_a_later_era(message) && !self.may_follow_into_era(message);
+        let (epoch, is_witness) = if is_apart { (self.epoch(), false) } else { (message.epoch, is_witness) };
+        if is_apart {
+            self.hear_of_era(Era::of(message.epoch));
+        }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.answers.retain(|answer| answer.member != message.from);
         confirmation.answers.truncate(2 * Roster::MAX);
-        confirmation.answers.push(Answer { member: message.from, epoch: message.epoch, tip, is_witness, at: now });
+        confirmation.answers.push(Answer { member: message.from, epoch, tip, is_witness, at: now });
         self.weigh_answers(now, false);
     }
 
@@ -521,15 +488,22 @@ impl Group {
         let committed = self.committed();
         let better = image.tip() > self.tip() && image.has(committed.index, committed.epoch);
         let tip = self.tip();
+        // Our era was for the log that we had. The holder's is for the one that we take.
+        let leaves_era = Era::of(epoch) < Era::of(self.epoch());
         let is_alone = self.rosters().iter().all(|roster| roster.has_only(self.me));
         let lacks_committed = image.committed > committed.index && !self.node.has_entry(image.last_committed());
         let is_old = lacks_committed && (is_alone || image.roster.has_needed(self.me));
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        confirmation.fetching = None;
+        if confirmation.answers.iter().any(|answer| Era::of(answer.tip.epoch) > Era::of(epoch)) {
+            // It may be the end that a later answer has given up.
+            return self.weigh_answers(now, false);
+        }
         // Once it has caught up, no poll could show that any more.
-        if is_old {
+        if is_old || better && leaves_era {
             self.doubt_disk(Doubt::Outdated);
         }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
-        confirmation.fetching = None;
         if !better {
             confirmation.answers.retain(|answer| answer.member != holder || answer.tip <= tip);
         } else if image.roster.get(self.me).is_none() && image.roster.index > self.node.store().roster.index {
@@ -537,9 +511,11 @@ impl Group {
         } else {
             // The roster may have changed, and with it whom to ask.
             confirmation.hurry();
+            // And so may whom it can follow into an era.
+            confirmation.answers.retain(|answer| Era::of(answer.epoch) <= Era::of(epoch));
             self.note(Notable::OldDiskRefuted);
             let image = self.keeping_what_is_committed(image);
-            self.adopt(image, epoch.max(self.epoch()), Some(self.me));
+            self.adopt(image, if leaves_era { epoch } else { epoch.max(self.epoch()) }, Some(self.me));
             self.weigh_answers(now, false);
         }
     }

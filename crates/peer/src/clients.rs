@@ -96,7 +96,10 @@ impl Peer {
             Request::Vouch { tag, accept_loss } => {
                 let date = self.env.net.date();
                 let word = if accept_loss { OwnersWord::AcceptLoss { date } } else { OwnersWord::Current };
-                let cells = self.host.take_owners_word(&self.env.disk, word);
+                let cells = self.host.take_owners_word(&self.env, word);
+                if accept_loss {
+                    self.player.forget_eras(&mut self.env);
+                }
                 self.env.net.reply(client, Reply::Vouched { tag, cells });
             }
         }

@@ -164,6 +164,17 @@ pub fn wakes_a_founder(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Seat(_, SeatTalk::Wake { .. })))
 }
 
+/// Whether a packet between members is of a history that has given up an end, and, if that is asked, has some of its log.
+pub fn brings_a_new_era(head: &[u8], with_its_log: bool) -> bool {
+    let Some(Message::Group(_, message)) = message_in(head) else { return false };
+    group::Era::of(message.epoch()) > group::Era::default() && (message.has_log() || !with_its_log)
+}
+
+/// Whether a packet has an image of this cell.
+pub fn brings_an_image(head: &[u8], of: CellId) -> bool {
+    matches!(message_in(head), Some(Message::Group(cell, message)) if cell == of && message.image().is_some())
+}
+
 pub fn tells_of_expulsions(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Admission(AdmissionTalk::Expulsions { .. })))
 }

@@ -1,6 +1,6 @@
-//! The eras of this peer's own replicas, where a loss has been accepted.
+//! The eras that this peer knows cells to have reached, where a loss has been accepted.
 //!
-//! A history that was given up may run on elsewhere, with more rosters than ours, and answer before our own replica does.
+//! A history that was given up may run on elsewhere, with more rosters than ours, and answer before the one that went on.
 
 use group::Era;
 use wire::{CellId, Epoch, Map};
@@ -8,16 +8,33 @@ use wire::{CellId, Epoch, Map};
 use crate::message::Hint;
 
 #[derive(Default)]
-pub(crate) struct Eras(Map<CellId, Era>);
+pub(crate) struct Eras {
+    hosted: Map<CellId, Era>,
+    /// To this peer's clients, in this run or an earlier one.
+    shown: Map<CellId, Era>,
+}
 
 impl Eras {
     /// The default one says nothing, as when the replica has gone.
     pub fn note(&mut self, cell: CellId, era: Era) {
-        _ = if era == Era::default() { self.0.remove(&cell) } else { self.0.insert(cell, era) };
+        _ = if era == Era::default() { self.hosted.remove(&cell) } else { self.hosted.insert(cell, era) };
     }
 
-    /// Whether it is of a history that our own replica has given up. Some hints name no epoch.
-    pub fn rules_out(&self, cell: CellId, hint: &Hint) -> bool {
-        hint.epoch > Epoch(0) && self.0.get(&cell).is_some_and(|&era| Era::of(hint.epoch) < era)
+    pub fn set_shown(&mut self, shown: impl Iterator<Item = (CellId, Era)>) {
+        self.shown = shown.filter(|&(_, era)| era > Era::default()).collect();
     }
+
+    /// Whether it is of a history that had been given up in what was shown. Some hints name no epoch.
+    pub fn goes_back(&self, cell: CellId, epoch: Epoch) -> bool {
+        is_before(&self.shown, cell, epoch)
+    }
+
+    /// The same, or by our own replica.
+    pub fn rules_out(&self, cell: CellId, hint: &Hint) -> bool {
+        is_before(&self.hosted, cell, hint.epoch) || self.goes_back(cell, hint.epoch)
+    }
+}
+
+fn is_before(eras: &Map<CellId, Era>, cell: CellId, epoch: Epoch) -> bool {
+    epoch > Epoch(0) && eras.get(&cell).is_some_and(|&era| Era::of(epoch) < era)
 }

@@ -276,7 +276,7 @@ impl Net {
     pub fn hint_of(&self, group: &Group) -> Hint {
         let roster = group.roster();
         Hint {
-            epoch: group.epoch(),
+            epoch: group.epoch_of_history(),
             coordinator: group.coordinator().map(|coordinator| self.freshen(coordinator)),
             roster: roster.index,
             voters: roster.voters().map(|voter| self.freshen(voter.contact)).collect(),

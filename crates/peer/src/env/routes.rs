@@ -58,7 +58,7 @@ pub(crate) struct Routes {
     searching: Vec<CellId>,
     claims: Claims,
     tellers: Tellers,
-    eras: Eras,
+    pub eras: Eras,
     wake: Option<Time>,
     crowd: Option<Crowd>,
 }

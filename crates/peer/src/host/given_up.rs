@@ -6,8 +6,9 @@
 //! A cell that was born in the lost end has no replica on the old disk that could begin a later era. Its ancestors speak for
 //! it: they have gone on without that birth. Its seats are not taken back, and no route leads to it, so it is born anew.
 
-use group::{Era, Position};
-use wire::{CellId, Contact, Epoch, PeerId};
+use group::{Doubt, Era, OwnersWord, Position};
+use protocol::Trouble;
+use wire::{CellId, Contact, Epoch, PeerId, Set};
 
 use super::Host;
 use super::replica::Replica;
@@ -22,6 +23,12 @@ impl Replica {
         let mut replay =
             || State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), group.history(), out);
         self.state().map(&look).or_else(|| replay().as_ref().map(&look))
+    }
+
+    /// With the entries that are not known to be committed.
+    pub(super) fn state_at_the_end(&self, env: &Env) -> Option<State> {
+        let (group, out) = (&self.group, &mut Applied::default());
+        State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), group.entries(), out)
     }
 
     /// [`State::first_era_of`], if that is after `era`.
@@ -48,6 +55,9 @@ impl Host {
 
     /// Somebody's answer to the question where a cell is.
     pub fn on_hint(&self, env: &mut Env, teller: Contact, cell: CellId, hint: Hint) {
+        if env.routes.eras.goes_back(cell, hint.epoch) && hint.coordinator == Some(teller) {
+            env.raise(cell, Trouble::Forked, Some(teller.id));
+        }
         if env.routes.hint(cell).is_some() && !self.is_of_a_given_up_birth(env, cell, &hint) {
             env.routes.learn(&mut env.net, cell, teller, hint)
         }
@@ -61,6 +71,23 @@ impl Host {
             parent.and_then(|it| it.read(env, |state| !state.children.contains_key(&child))) == Some(true)
         };
         tree::births(cell).any(lacks) && env.net.is_tiny_world()
+    }
+
+    /// Returns the cells that had use for it. A cell has none if an ancestor is about to go on without its birth.
+    pub fn take_owners_word(&mut self, env: &Env, word: OwnersWord) -> Vec<CellId> {
+        let accepts_loss = matches!(word, OwnersWord::AcceptLoss { .. });
+        self.hear_of_era(env.disk.latest_era());
+        let lacks = |(parent, child)| {
+            let parent = self.replicas.get(&parent).filter(|it| it.group.doubt().is_some() && it.group.needs_poll());
+            parent.and_then(|it| it.state_at_the_end(env)).is_some_and(|state| !state.children.contains_key(&child))
+        };
+        let is_unborn = |cell: &CellId| accepts_loss && env.net.is_tiny_world() && tree::births(*cell).any(lacks);
+        let (unborn, mut cells) = (Set::from_iter(self.replicas.keys().copied().filter(is_unborn)), Vec::new());
+        self.touch_where(
+            |it| !unborn.contains(&it.cell),
+            |it| cells.extend(it.group.take_owners_word(word).then_some(it.cell)),
+        );
+        cells
     }
 
     pub(super) fn review_birth(&mut self, env: &mut Env, cell: CellId) {
@@ -86,11 +113,13 @@ impl Host {
         env.net.send(&other, Message::Compare(cell, answer));
     }
 
-    /// Only a voter is heard without whom the group saves nothing. It could stop the cell for good in any case.
+    /// A voter is heard without whom the group saves nothing. It could stop the cell for good in any case. So is any member,
+    /// if the replica is known to be old and nobody can confirm it: all that is left to it is to give up the later history.
     pub(super) fn on_given_up(&mut self, env: &mut Env, teller: PeerId, cell: CellId, later: Era) {
         let group = &self.replicas[&cell].group;
-        let is_needed = group.roster().on_peer(teller).is_some_and(|it| group.roster().depends_on(it.id));
-        if is_needed && group.adrift_since().is_some() && group.era() < later {
+        let is_stuck = group.needs_poll() && group.doubt() == Some(Doubt::Outdated);
+        let is_heard = group.roster().on_peer(teller).is_some_and(|it| is_stuck || group.roster().depends_on(it.id));
+        if is_heard && group.adrift_since().is_some() && group.era() < later {
             self.give_up(env, cell, teller);
         }
     }

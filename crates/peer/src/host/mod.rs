@@ -29,7 +29,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use group::records::Stored;
-use group::{Doubt, Era, Group, Image, OwnersWord, Roster, Standing};
+use group::{Doubt, Era, Group, Image, Roster, Standing};
 use link::{Class, Condition};
 use overlay::LookupId;
 use protocol::Trouble;
@@ -53,7 +53,7 @@ use self::replica::{Fate, Replica};
 pub(crate) use self::seats::Prepared;
 use self::seats::{Seat, Seats, prepared_key};
 use crate::cell::{Clock, Instance, State, tree};
-use crate::env::{Disk, Env, Net, Quest, Reader, Source, Waiter};
+use crate::env::{Env, Net, Quest, Reader, Source, Waiter};
 use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, ThawTalk, Word};
 use crate::sizes::{ENDANGERED, GROUP_SIZE};
 use crate::{Key, Unreadable};
@@ -268,6 +268,9 @@ impl Host {
         let member = message.addressee();
         let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
+            return;
+        }
+        if message.has_log() && env.routes.eras.goes_back(cell, message.epoch()) {
             return;
         }
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
@@ -544,14 +547,6 @@ impl Host {
                 }
             },
         );
-    }
-
-    /// Returns the cells that had use for it.
-    pub fn take_owners_word(&mut self, disk: &Disk, word: OwnersWord) -> Vec<CellId> {
-        self.hear_of_era(disk.latest_era());
-        let mut cells = Vec::new();
-        self.touch_where(|_| true, |it| cells.extend(it.group.take_owners_word(word).then_some(it.cell)));
-        cells
     }
 
     /// What is known against one replica's disk is known against all.

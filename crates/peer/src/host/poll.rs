@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Index, PeerId, Time, Version, encode};
 
 use super::Host;
-use crate::cell::{Applied, State};
 use crate::env::{Env, Quest, Record};
 use crate::message::{Known, Message, PollTalk};
 
@@ -235,21 +234,11 @@ impl Host {
     }
 
     fn is_behind(&self, env: &Env, cell: CellId, known: Known) -> bool {
-        let Some(group) = self.replicas.get(&cell).map(|it| &it.group).filter(|it| it.needs_poll()) else {
-            return false;
-        };
+        let Some(replica) = self.replicas.get(&cell).filter(|it| it.group.needs_poll()) else { return false };
         match known {
-            Known::Hosted(applied) | Known::Formerly(applied) => applied > group.last_index(),
+            Known::Hosted(applied) | Known::Formerly(applied) => applied > replica.group.last_index(),
             Known::Logged(_) | Known::Era(_) => false,
-            Known::Seen(version) => State::replay(
-                env.game,
-                &env.net.world,
-                env.planted,
-                group.checkpoint(),
-                group.entries(),
-                &mut Applied::default(),
-            )
-            .is_some_and(|state| version > state.version),
+            Known::Seen(version) => replica.state_at_the_end(env).is_some_and(|state| version > state.version),
         }
     }
 }

@@ -80,7 +80,7 @@ impl Crew {
     }
 
     /// Tells each peer whom it can reach now.
-    fn notice(&mut self) {
+    pub fn notice(&mut self) {
         for me in self.homes.keys().copied().collect::<Vec<_>>() {
             let reaches =
                 |it: char| self.homes.get(&it).is_some_and(|home| home.running) && !self.cuts.contains(&(me, it));

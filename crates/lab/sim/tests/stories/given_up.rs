@@ -1,18 +1,29 @@
 //! A lone voter has given up a history with `vouch --accept-loss`, and a friend still has it.
 
-use api::{Cause, Hosted, Request, Role, Status};
-use driftmoor_sim::Sim;
+use api::{Cause, Hosted, Reply, Request, Role, Status};
+use driftmoor_sim::{Sim, Verdict};
 use peer::Guard;
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
-use wire::{CellId, Epoch};
+use wire::{CellId, Epoch, Rng};
 
 use crate::small_worlds::{founded, until_every_group_has, world_of};
 use crate::telling::{Telling, is_saved, secs};
 
 const ANN: PeerNo = PeerNo(0);
 const BO: PeerNo = PeerNo(1);
+/// Every epoch after a loss is later, and no other is.
+const NEW_ERA: Epoch = Epoch(1_000_000);
+
+fn hosts_only(sim: &mut Sim, peer: PeerNo, is_sound: impl Fn(&Hosted) -> bool) -> bool {
+    let hosted = sim.status(peer).hosted;
+    !hosted.is_empty() && hosted.iter().all(is_sound)
+}
+
+fn is_free_of_the_lost_end(sim: &mut Sim, player: PeerNo) -> bool {
+    sim.look(player).view.chat.iter().all(|line| line.text != "given up")
+}
 
 fn backed_up_by_a_lone_voter() -> Sim {
     let mut sim = world_of(2);
@@ -44,7 +55,9 @@ fn accept_the_loss(sim: &mut Sim) {
 }
 
 fn epochs(sim: &mut Sim) -> Vec<Epoch> {
-    sim.status(ANN).hosted.iter().map(|hosted| hosted.epoch).collect()
+    let hosted = sim.status(ANN).hosted;
+    assert!(!hosted.is_empty());
+    hosted.iter().map(|hosted| hosted.epoch).collect()
 }
 
 /// Her player has seen what was lost, and plays no more.
@@ -201,7 +214,7 @@ fn assert_goes_to_the_new(sim: &mut Sim, player: PeerNo, far: CellId) {
         sim.cell_of(player) == Some(far) || is_saved(sim.act(player, Action::Sail { cell: far }))
     });
     sim.within(5, "the other side is in view", |sim| sim.cell_of(player) == Some(far));
-    assert!(sim.look(player).view.chat.iter().all(|line| line.text != "given up"));
+    assert!(is_free_of_the_lost_end(sim, player));
 }
 
 #[track_caller]
@@ -352,13 +365,15 @@ fn meet_a_friend_who_had_the_only_vote(lost: u32, since: u32) -> Sim {
     let before = epochs(&mut sim);
     sim.restart(BO);
     sim.run_for(secs(30));
-    assert_eq!(epochs(&mut sim), before, "she has been deposed");
+    // Once he is in her group, she may hand a cell over.
+    let is_recruited = hosts_only(&mut sim, BO, |it| it.epoch > NEW_ERA && it.voters.len() == 2);
+    assert!(is_recruited || epochs(&mut sim) == before, "she has been deposed");
     sim
 }
 
 #[test]
 fn a_friend_who_had_the_only_vote_in_the_lost_end_does_not_take_the_new_era() {
-    for (lost, since) in [(60, 0), (20, 20), (5, 60)] {
+    for (lost, since) in [(60, 0), (60, 20), (20, 5)] {
         let mut sim = meet_a_friend_who_had_the_only_vote(lost, since);
         let (first, said) = (epochs(&mut sim)[0], sim.look(ANN).version);
         sim.crash(ANN, DiskFate::Kept);
@@ -367,17 +382,28 @@ fn a_friend_who_had_the_only_vote_in_the_lost_end_does_not_take_the_new_era() {
         sim.gets_through(20, ANN);
         let scene = sim.look(ANN);
         assert!(scene.version > said && scene.view.chat.iter().all(|line| line.text != "given up"));
-        assert!(sim.status(BO).hosted.iter().all(|it| it.epoch < first));
+        assert!(hosts_only(&mut sim, BO, |it| it.epoch < first));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue 197: he hosts only what was given up")]
 fn he_is_recruited_into_the_history_that_has_outgrown_his() {
-    let mut sim = meet_a_friend_who_had_the_only_vote(5, 60);
-    sim.run_for(secs(120));
-    let (first, bos) = (epochs(&mut sim)[0], sim.status(BO).hosted);
-    assert!(bos.iter().any(|it| it.epoch >= first), "known issue 197: he hosts only what was given up");
+    for (lost, since) in [(20, 20), (5, 60)] {
+        let mut sim = meet_a_friend_who_had_the_only_vote(lost, since);
+        let said = sim.look(ANN).version;
+        sim.crash(ANN, DiskFate::Kept);
+        sim.restart(ANN);
+        sim.gets_through(20, ANN);
+        assert!(sim.look(ANN).version > said && is_free_of_the_lost_end(&mut sim, ANN));
+        assert_eq!([ANN, BO].map(|peer| sim.status(peer).restored), [None, None]);
+        assert!(
+            hosts_only(&mut sim, BO, |it| it.epoch > NEW_ERA && it.voters.len() == 2),
+            "he hosts what was given up"
+        );
+        sim.leave(ANN);
+        sim.gets_through(20, BO);
+        assert!(is_free_of_the_lost_end(&mut sim, BO));
+    }
 }
 
 const FIFTH: PeerNo = PeerNo(4);
@@ -420,15 +446,173 @@ fn a_loss_that_too_few_have_accepted_does_not_shut_out_the_current_log() {
 fn the_only_voter_of_the_lost_end_takes_no_era_from_a_canvass() {
     let (mut sim, four) = four_old_folders(true);
     accept_together(&mut sim, &four);
-    let first = Epoch(1_000_000);
     // He stays their voter, since he is up by the time that they would shed him.
-    let is_led = |it: &Hosted| it.epoch > first && it.coordinator.is_some();
-    sim.within(20, "they have elected", |sim| sim.status(ANN).hosted.iter().all(is_led));
+    let is_led = |it: &Hosted| it.epoch > NEW_ERA && it.coordinator.is_some();
+    sim.within(20, "they have elected", |sim| hosts_only(sim, ANN, is_led));
     sim.run_for(secs(1) / 2);
     four.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
     sim.restart(FIFTH);
     sim.gets_through(20, FIFTH);
     four.iter().for_each(|&peer| sim.restart(peer));
     sim.run_for(secs(30));
-    assert!(sim.status(FIFTH).hosted.iter().all(|it| it.voters.len() > 1 || it.epoch < first));
+    assert!(hosts_only(&mut sim, FIFTH, |it| it.voters.len() > 1 || it.epoch < NEW_ERA));
+}
+
+fn circle_of(peers: usize, cells: u32) -> Sim {
+    let mut sim = founded(1, cells);
+    for _ in 1..peers {
+        let newcomer = sim.join(ANN);
+        sim.gets_through(10, newcomer);
+    }
+    until_every_group_has(&mut sim, peers.min(9));
+    sim
+}
+
+fn leave_in_turn(sim: &mut Sim, peers: &[PeerNo]) {
+    for &peer in peers {
+        sim.leave(peer);
+        sim.run_for(secs(3));
+    }
+}
+
+fn put_back(sim: &mut Sim, peers: &[PeerNo]) {
+    for &peer in peers {
+        sim.forget_what_was_seen(peer);
+        sim.crash_leaving(peer, DiskFate::Old, |_| Guard { copied: true, ..Guard::default() });
+    }
+    peers.iter().for_each(|&peer| sim.restart(peer));
+    sim.run_for(secs(10));
+}
+
+/// The last of so many peers is the only voter of the lost end. The others are back in folders that wait for a word.
+fn all_but_one_put_back(peers: usize) -> (Sim, Vec<PeerNo>, PeerNo) {
+    let (mut sim, holder) = (circle_of(peers, 1), PeerNo(peers as u32 - 1));
+    let owners = sim.all_but(&[holder]);
+    // Fewer than five voters accept no loss without all of them.
+    if peers < 5 {
+        leave_in_turn(&mut sim, &[holder]);
+    }
+    sim.run_for(secs(10));
+    owners.iter().for_each(|&peer| sim.back_up(peer));
+    if peers < 5 {
+        sim.restart(holder);
+        sim.run_for(secs(15));
+    }
+    leave_in_turn(&mut sim, &owners);
+    sim.gets_through(20, holder);
+    (0..30).for_each(|_| assert!(is_saved(sim.say(holder, "given up"))));
+    sim.crash(holder, DiskFate::Kept);
+    put_back(&mut sim, &owners);
+    (sim, owners, holder)
+}
+
+#[track_caller]
+fn assert_is_not_shown_the_lost_end(sim: &mut Sim, player: PeerNo) {
+    if let Reply::Look { scene, .. } = sim.ask(player, |tag| Request::Look { tag }) {
+        assert!(scene.view.chat.iter().all(|line| line.text != "given up"), "{player} is shown what was given up");
+    }
+}
+
+#[test]
+fn those_who_went_on_keep_their_history_in_whatever_order_all_return() {
+    for (peers, order) in [2, 3, 5, 7, 12].into_iter().flat_map(|peers| (0..3).map(move |order| (peers, order))) {
+        eprintln!("{peers} peers, order {order}");
+        let (mut sim, owners, holder) = all_but_one_put_back(peers);
+        accept_together(&mut sim, &owners);
+        owners.iter().for_each(|&player| sim.gets_through(40, player));
+        assert!(is_saved(sim.say(ANN, "we go on")));
+        owners.iter().for_each(|&player| _ = sim.look(player));
+        owners.iter().for_each(|&peer| sim.crash(peer, [DiskFate::Kept, DiskFate::UnsyncedLost][order % 2]));
+
+        let (mut rng, mut returning) = (Rng::with_seed(order as u64), owners.clone());
+        rng.shuffle(&mut returning);
+        returning.insert([0, 1, owners.len()][order], holder);
+        for peer in returning {
+            sim.restart(peer);
+            sim.run_for(secs(rng.u64(..12)));
+        }
+        sim.run_for(secs(20));
+        for &player in &owners {
+            sim.gets_through(40, player);
+            let chat = sim.look(player).view.chat;
+            assert!(chat.iter().any(|line| line.text == "we go on"), "{player} is shown {chat:?}");
+        }
+        let holder_alone = [sim.id(holder)];
+        assert!(hosts_only(&mut sim, holder, |it| it.epoch < NEW_ERA || it.voters != holder_alone));
+    }
+}
+
+#[test]
+fn a_voter_whose_player_went_on_before_its_replica_did_is_not_led_back() {
+    for has_accepted in [false, true] {
+        let (mut sim, owners, holder) = all_but_one_put_back(5);
+        let (three, late) = (&owners[..3], owners[3]);
+        let is_news =
+            move |to, it: &wire::Packet| to == late && peer::hostile::brings_a_new_era(&it.head, has_accepted);
+        sim.intercept(move |_, _, to, it| if is_news(to, it) { Verdict::Drop } else { Verdict::Pass });
+        accept_together(&mut sim, &owners[..3 + usize::from(has_accepted)]);
+        sim.gets_through(40, late);
+        assert!(is_saved(sim.say(late, "we go on")));
+        sim.look(late);
+        owners.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+        sim.intercept(|_, _, _, _| Verdict::Pass);
+
+        [holder, late].into_iter().for_each(|peer| sim.restart(peer));
+        sim.run_for(secs(60));
+        sim.forget_what_was_seen(late);
+        assert_is_not_shown_the_lost_end(&mut sim, late);
+        assert!(hosts_only(&mut sim, holder, |it| it.epoch < NEW_ERA), "the lost end is in the new era");
+        three.iter().for_each(|&peer| sim.restart(peer));
+        sim.gets_through(60, late);
+        assert!(sim.look(late).view.chat.iter().any(|line| line.text == "we go on"));
+    }
+}
+
+#[test]
+fn a_cell_that_is_handed_back_without_its_birth_is_given_up_with_that() {
+    let (mut sim, far) = born_in_the_lost_end(100, &[ANN, BO]);
+    sim.restart(BO);
+    sim.run_for(secs(30));
+    leave_in_turn(&mut sim, &[BO]);
+    let others = Vec::from_iter((0..100).map(CellId).filter(|&cell| cell != far && !sim.voters(cell).is_empty()));
+    let is_withheld = move |it: &wire::Packet| others.iter().any(|&of| peer::hostile::brings_an_image(&it.head, of));
+    sim.intercept(move |_, _, _, it| if is_withheld(it) { Verdict::Drop } else { Verdict::Pass });
+    put_back(&mut sim, &[ANN]);
+    sim.restart(BO);
+    sim.within(60, "it is handed back", |sim| sim.status(ANN).hosted.iter().any(|it| it.cell == far));
+    sim.crash(BO, DiskFate::Kept);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(20));
+    sim.forget_what_was_seen(BO);
+    accept_together(&mut sim, &[ANN]);
+    sim.run_for(secs(30));
+    assert_goes_to_the_new(&mut sim, ANN, far);
+    sim.restart(BO);
+    assert_both_meet_in_one_history(&mut sim, far);
+}
+
+#[test]
+#[should_panic(expected = "known issue 211: the cell of the lost end is still in use")]
+fn beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too() {
+    let mut sim = founded(1, 100);
+    sim.back_up(ANN);
+    let far = (0..100).map(CellId).rfind(|&cell| sim.voters(cell).is_empty()).unwrap();
+    let others = Vec::from_iter((1..12).map(|_| sim.join(ANN)));
+    others.iter().for_each(|&player| sim.gets_through(20, player));
+    sim.travel(BO, far);
+    assert!(is_saved(sim.say(BO, "given up")));
+    until_every_group_has(&mut sim, 9);
+    let cut = sim.partition(&[ANN], stage::scenario::Direction::Both);
+    put_back(&mut sim, &[ANN]);
+    accept_together(&mut sim, &[ANN]);
+    sim.gets_through(30, ANN);
+    // Its hosts cannot know of that, and have a majority.
+    assert!(is_saved(sim.say(BO, "saved since")));
+    sim.mend(cut);
+    sim.run_for(secs(60));
+    let chat = sim.audit_of(ANN, far).view.chat;
+    assert!(
+        chat.iter().all(|line| line.text != "given up"),
+        "known issue 211: the cell of the lost end is still in use"
+    );
 }

@@ -48,8 +48,7 @@ impl Host {
         if let Some(precaution) = replica.precaution.as_mut().filter(|_| message.image().is_some()) {
             precaution.asked = None;
         }
-        let has_log = message.image().is_some() || !message.entries().is_empty();
-        if has_log && replica.group.is_from_later_roster(from, message) && !replica.group.is_halted() {
+        if message.has_log() && replica.group.is_from_later_roster(from, message) && !replica.group.is_halted() {
             let precaution = replica.precaution.get_or_insert_default();
             precaution.asked = None;
             if precaution.against.replace(from) != Some(from) {
