@@ -11,3 +11,6 @@ they are passed on, so a flood holds up only itself. That order now also tells a
 `a_guest_of_a_shared_invite_does_not_push_out_what_a_fellow_guest_signed` in `env/expulsions.rs`.
 
 **Cost.** Fewer than 1,024 expulsions fit if their lineages are long. During a flood, what a peer hears may wait half a minute to be written. What it signs is written at once.
+
+**Why 1,024 of any length cannot be kept.** Each must carry its signer's lineage, of up to 13 KB, or nobody could check it. So one guest could make every peer fetch, hold and rewrite 13 MB, which is this bug.
+The bound on floods comes first. Those who are fewer than five invites from the founder lose nothing.

@@ -108,16 +108,20 @@ fn message_in(head: &[u8]) -> Option<Message> {
 
 /// The kinds of the message that these bytes begin with, such as `Message Seat` and `SeatTalk Wake`, and its length.
 pub fn kinds_of(bytes: &[u8]) -> Option<(Vec<String>, usize)> {
+    let (message, rest) = postcard::take_from_bytes(bytes).ok()?;
+    Some((kinds(&message), bytes.len() - rest.len()))
+}
+
+pub(crate) fn kinds(message: &Message) -> Vec<String> {
     fn kind(of: &str, text: &str) -> String {
         format!("{of} {}", text.split(|letter: char| !letter.is_alphanumeric()).next().unwrap_or_default())
     }
     fn of<T: std::fmt::Debug>(value: &T) -> String {
         kind(std::any::type_name::<T>().rsplit("::").next().unwrap_or_default(), &format!("{value:?}"))
     }
-    let (message, rest) = postcard::take_from_bytes::<Message>(bytes).ok()?;
-    let inner = match &message {
+    let inner = match message {
         Message::Overlay(it) => vec![kind("Message<peer::Hint>", &format!("{it:?}"))],
-        Message::Group(_, it) => vec![kind("Body", format!("{it:?}").split_once("body: ")?.1)],
+        Message::Group(_, it) => vec![kind("Body", format!("{it:?}").split("body: ").nth(1).unwrap_or_default())],
         Message::Petition(_, it @ Petition::Word { word, .. }) => vec![of(it), of(word)],
         Message::Petition(_, it @ Petition::Invites(_, request)) => vec![of(it), of(request)],
         Message::Petition(_, it @ Petition::Thaw(_, talk)) => vec![of(it), of(talk)],
@@ -135,7 +139,7 @@ pub fn kinds_of(bytes: &[u8]) -> Option<(Vec<String>, usize)> {
         Message::Copies(it) => vec![of(it)],
         Message::Friends { .. } | Message::HostName(_) | Message::Providers(_) => Vec::new(),
     };
-    Some(([vec![of(&message)], inner].concat(), bytes.len() - rest.len()))
+    [vec![of(message)], inner].concat()
 }
 
 /// Whether a packet lets its receiver into a cell, or shows it any of the contents.

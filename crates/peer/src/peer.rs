@@ -606,6 +606,7 @@ impl Peer {
 
     fn obey(&mut self, from: Contact, message: Message, body: Blob) {
         let (env, host) = (&mut self.env, &mut self.host);
+        tracing::trace!(own = from.id == env.net.me.id, kinds = crate::hostile::kinds(&message).join(", "), "obey");
         match message {
             Message::Overlay(message) => {
                 let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
@@ -679,9 +680,7 @@ impl Peer {
             Message::Poll(nonce, PollTalk::Answer(known)) => host.on_poll_answer(env, from.id, nonce, &known),
             Message::Friends { known, answer } => self.friends.on_told(&mut env.net, from, known, answer),
             Message::Chunk(hash, talk) => {
-                if matches!(talk, ChunkTalk::Have) {
-                    self.inquiries.on_chunk(&mut env.net, hash, &body);
-                }
+                matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));
                 match talk {
                     ChunkTalk::Want { ahead } => {
                         let class = host.class_of_copy(&env.net, hash, ahead);

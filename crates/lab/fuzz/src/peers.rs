@@ -68,6 +68,7 @@ struct Home {
     completions: Vec<Input>,
     completed_at: Time,
     sent: Vec<(Contact, Packet)>,
+    requests: Vec<Request>,
 }
 
 impl Home {
@@ -87,10 +88,10 @@ impl Home {
             guard: disk.guard,
             planted: Planted::default(),
         };
-        let (now, completions, sent) = Default::default();
+        let (now, completions, sent, requests) = Default::default();
         let mut peer = Peer::boot(now, boot).ok()?;
         peer.set_filter(Some(Box::new(|_, _| false)));
-        let mut home = Self { peer, now, disk, completions, completed_at: Time::NEVER, sent };
+        let mut home = Self { peer, now, disk, completions, completed_at: Time::NEVER, sent, requests };
         home.give(Input::ClientCame(CLIENT));
         Some(home)
     }
@@ -148,7 +149,10 @@ impl Core for Home {
 
     fn obey(&mut self, order: &[u8]) {
         match serde_json::from_slice::<Request>(order) {
-            Ok(request) => self.give(Input::Request(CLIENT, request.encode())),
+            Ok(request) => {
+                self.give(Input::Request(CLIENT, request.clone().encode()));
+                self.requests.push(request);
+            }
             Err(_) if order == GIVE_UP => {
                 self.peer.give_up_on(WARD);
                 self.flush();
@@ -309,11 +313,17 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
 });
 
 pub fn run(input: &[u8]) {
+    play(input);
+}
+
+/// Returns the requests that the peer was given.
+pub fn play(input: &[u8]) -> Vec<Request> {
     let mut parts = tape::parts(input);
-    let Some(&[start]) = parts.next() else { return };
+    let Some(&[start]) = parts.next() else { return Vec::new() };
     let start = usize::from(start) % STORY.starts.len();
     let mut home = Home::boot(start % CAST, start, STORY.starts[start].clone()).expect("it wrote this disk itself");
     tape::play(&mut home, start % CAST, parts);
+    home.requests
 }
 
 /// The tapes of the story, and one for each kind of message that it lacks.
