@@ -9,11 +9,12 @@ himself in the new era, and his history passed for the one that went on. A lost 
 
 **Fix.** One rule for all of them, in `group/src/era.rs`. A member is in an era only with a log that has an entry of it, or that has no roster which the accepted log lacks. So every first
 election of an era is among the same voters, and Raft lets only one log go on.
-- A log that has a roster of the lost end never takes the era. Its answer sends back one that has accepted the loss but knows of no entry in the era: that is an old disk again, and takes the longer log.
+- A log that has a roster of the lost end never takes the era. Its answer, confirmed or not, sends back one that has accepted the loss but knows of no entry in the era: that is an old disk again, and takes the longer log.
 - An unconfirmed member that takes a log takes its holder's era with it, and keeps no later one.
 - A voter that was away fetches a candidate's log before it votes in the candidate's era.
 - A member between eras names its log's epoch in hints, and gives no promise for a thaw.
 
 **Tests.** The group's `eras::`. `each_era_has_one_history_whoever_accepts_a_loss_and_whoever_returns` draws losses, votes and returns at random among two to seven peers.
 
-**Cost.** If too few have accepted a loss to elect, and the lost end then turns up with other voters than theirs and cannot do without them, an owner must give the word once more.
+**Cost.** If too few have accepted a loss to elect, and the lost end then turns up with other voters than theirs and cannot do without them, their word is void. They wait as any
+old disks do: for a majority of the other voters, and perhaps for the word once more.

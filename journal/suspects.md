@@ -31,3 +31,8 @@ left was frozen and excused. By reading, the avatar was still among that cell's 
 ## A build from before bug 132 calls a newer folder "damaged beyond repair"
 
 It does, since it cannot find the version in the new layout of `profile` and `key`. It still refuses the folder and changes nothing, as G20 demands. That build was never released, and every later one reads the version in either layout.
+
+## The first sail after an accepted loss was refused
+
+The loss has no part in it. A lone player's first sail to a distant, unborn cell is refused as `destination_unavailable` after four seconds whenever a friend is away, with a loss or without (in simulation, among 100 and 2,000 cells).
+By reading, the lookups for the cell and for its founders each wait for that friend. The next try succeeds, unless the cell's parent must be born too. That is the refusal which the promises allow, and nothing is lost.

@@ -475,6 +475,10 @@ impl Group {
         let (epoch, is_witness) = if is_apart { (self.epoch(), false) } else { (message.epoch, is_witness) };
         if is_apart {
             self.hear_of_era(Era::of(message.epoch));
+            // It may be waiting in that era for an election that cannot be held, and we for its word.
+            if tip < self.tip() {
+                self.tell(message.from, self.vouch());
+            }
         }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.answers.retain(|answer| answer.member != message.from);
@@ -495,7 +499,8 @@ impl Group {
         let is_old = lacks_committed && (is_alone || image.roster.has_needed(self.me));
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;
-        if confirmation.answers.iter().any(|answer| Era::of(answer.tip.epoch) > Era::of(epoch)) {
+        let is_later = |it: &Answer| it.member != holder && Era::of(it.tip.epoch) > Era::of(image.tip().epoch);
+        if confirmation.answers.iter().any(is_later) {
             // It may be the end that a later answer has given up.
             return self.weigh_answers(now, false);
         }

@@ -8,6 +8,7 @@ use driftmoor_group::{Change, Doubt, Era, Group, OwnersWord, Position};
 use crate::crew::{Crew, Disk, name, seat};
 
 const A_WHILE: Duration = Duration::from_secs(60);
+const STARTS: [fn(&mut Crew, &str); 2] = [Crew::restart, Crew::reboot];
 const SEEDS: u64 = 600;
 
 /// Starts a peer from a disk that is known to be old.
@@ -80,9 +81,7 @@ fn a_lost_end_that_counts_the_candidate_as_a_voter_takes_no_era_from_its_canvass
 /// D has accepted the loss too, but misses the election, and then meets only the lost end.
 #[test]
 fn a_voter_that_missed_the_election_carries_the_era_into_no_lost_end() {
-    for (voters, start) in
-        ["E", "DE", "ADE"].into_iter().flat_map(|it| [(it, Crew::restart as fn(&mut Crew, &str)), (it, Crew::reboot)])
-    {
+    for (voters, start) in ["E", "DE", "ADE"].into_iter().flat_map(|it| STARTS.map(|start| (it, start))) {
         let mut crew = lose_an_end("ABCDE", "ABCD", voters);
         crew.hold(|letter| letter.to == 'D' && (letter.is("Append") || letter.is("Install")));
         "ABCD".chars().for_each(|name| _ = accept_at(&mut crew, name, 0));
@@ -103,12 +102,17 @@ fn a_voter_that_missed_the_election_carries_the_era_into_no_lost_end() {
 
 #[test]
 fn a_loss_that_elected_nobody_gives_way_to_the_end_that_is_found() {
-    for voters in ["ABCDE", "ABE", "E"] {
+    for (voters, start) in ["ABCDE", "ABE", "E"].into_iter().flat_map(|it| STARTS.map(|start| (it, start))) {
         let mut crew = lose_an_end("ABCDE", "ABCD", voters);
         crew.crash("CD");
         "AB".chars().for_each(|name| assert!(accept_at(&mut crew, name, 0)));
         crew.run_for(A_WHILE);
-        crew.restart("E");
+        // A bare majority would wait for one more after a reboot.
+        if voters == "ABCDE" {
+            crew.restart("E")
+        } else {
+            start(&mut crew, "E")
+        }
         crew.run_for(A_WHILE);
         // Their word was for other voters than these, so they need it once more.
         if voters == "ABE" {

@@ -270,7 +270,9 @@ impl Host {
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
             return;
         }
-        if message.has_log() && env.routes.eras.goes_back(cell, message.epoch()) {
+        // A member may be in a later era than its log.
+        let end = message.image().map_or(message.epoch(), |image| image.end().0);
+        if message.has_log() && env.routes.eras.goes_back(cell, end) {
             return;
         }
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
