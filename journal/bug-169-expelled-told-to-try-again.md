@@ -11,3 +11,5 @@
 **Test.** `invitations::an_expelled_player_who_acts_or_reads_its_letters_is_told_why_it_cannot`, among the process tests.
 
 **Cost.** `act` makes one more request of its own peer.
+
+**A tester of the fix** found that a command which began before the peer had heard still said to try again. The reason is now looked for when it fails too (`invitations::so_is_one_whose_peer_hears_of_it_only_meanwhile`).

@@ -1,6 +1,6 @@
 # 199. A backup that was never downloaded kept the launcher from making another
 
-**Found by** a tester of the operator's tools, as a lead, and shown by a developer.
+**Found by** a tester of the operator's tools as a lead, and by one of the clients on real processes.
 
 **How it showed.** The page was closed while it made a backup. Later that world's folder was deleted, and another world took its number. "Back up" then always said to choose another name, which the page cannot. A folder that had gone back would have met the same.
 

@@ -13,5 +13,5 @@ have accepted a loss.
 
 **Test.** `views::a_look_after_a_power_cut_…`.
 
-**Cost.** Such a `look` or `peek` waits for one write if the cell has moved on, and in a small world writes a view. A new record on disk. If
-the disk has stopped, the answer leaves after two seconds anyway, and a crash just then can still lose the record.
+**Cost.** Such a `look` or `peek` waits for one write if the cell has moved on, and in a small world writes a view. A new record on disk. For
+a disk that has stopped, see [214](bug-214-look-after-a-full-disk.md).

@@ -184,6 +184,21 @@ test("the mailbox is marked stale, and says why while it cannot be read", async 
   await mark("newest letters may be missing").waitFor();
 });
 
+test("a page that is out of play tells no friend where the player lives", async () => {
+  const card = { sent: 1, text: "", home: 5, festival: null };
+  const friends = [{ player: ME.replaceAll("1", "2"), name: "Bo", sent: [card], received: [] }];
+  const posts = () => peer.requests.filter(({ type }) => type === "post");
+  await button(page, "Friends").click();
+  peer.say({ type: "waiting", why: "playing_elsewhere" });
+  peer.afar.set(null, { stale: "out_of_touch", friends });
+  await page.locator(".window.friends", { hasText: "Bo" }).waitFor();
+  peer.afar.set(null, { stale: "no_majority", friends });
+  await page.locator(".window.friends [role=status]", { hasText: "are away" }).waitFor();
+  expect(posts()).toEqual([]);
+  peer.show(peer.scene);
+  await expect.poll(posts).not.toEqual([]);
+});
+
 test("an island that the player has left is shown as they left it, and not as it was glimpsed before", async () => {
   const [home, west] = [structuredClone(peer.scene), page.getByRole("button", { name: "Cross west" })];
   const homeWith = (present: number, version: number) => ({ ...home, version, view: { ...home.view, present } });

@@ -62,11 +62,10 @@ impl Links {
         }
     }
 
-    /// Whether a hidden peer that is saying goodbye still speaks through us. It may have no other way to hand on its votes.
+    /// Whether a peer that is saying goodbye still speaks through us. It may have no other way to hand on its votes.
     pub fn forwards_for_a_leaver(&self, now: Time) -> bool {
         let rides = |peer| self.transport.last_forwarded(peer).is_some_and(|at| now - at < RIDE);
-        let mut hidden = self.table.iter().filter(|(_, link)| link.is_hidden()).map(|(_, link)| link.id());
-        hidden.any(|peer| self.state(peer).1 == Condition::Leaving && rides(peer))
+        self.table.iter().map(|(_, link)| link.id()).any(|peer| self.state(peer).1 == Condition::Leaving && rides(peer))
     }
 
     /// A frame has come by another path than ours. Decides whether that is the better one.

@@ -36,11 +36,22 @@ impl Peer {
         self.env.net.reply(client, Reply::Hello { api: API_VERSION, player, world });
     }
 
+    /// Why no host will answer this player, if that is so.
+    fn why_turned_away(&self) -> Option<String> {
+        let admission = self.admission();
+        matches!(admission, Admission::Expelled { .. } | Admission::Rejected { .. }).then(|| admission.to_string())
+    }
+
+    pub(crate) fn tend_inquiries(&mut self) {
+        let why = self.why_turned_away();
+        self.inquiries.tend(&mut self.env, why);
+    }
+
     pub(crate) fn on_request(&mut self, client: ClientId, request: Request) {
         if let Request::Peek { tag, .. } | Request::Post { tag, .. } = request
-            && let admission @ (Admission::Expelled { .. } | Admission::Rejected { .. }) = self.admission()
+            && let Some(message) = self.why_turned_away()
         {
-            return self.env.net.reply(client, Reply::Error { tag: Some(tag), message: admission.to_string() });
+            return self.env.net.reply(client, Reply::Error { tag: Some(tag), message });
         }
         let env = &mut self.env;
         match request {
@@ -63,6 +74,10 @@ impl Peer {
             Request::Post { tag, to, action, nonce } => {
                 if let Err(breach) = env.game.check_length(&action, true) {
                     return env.net.reply(client, Reply::Posted { tag, breach: Some(breach) });
+                }
+                if self.player.is_fenced() {
+                    let message = "that was not posted: this key has logged in somewhere else".into();
+                    return env.net.reply(client, Reply::Error { tag: Some(tag), message });
                 }
                 if action.len() > game::MAX_ACTION {
                     let message = format!("that was not posted: it has over {} bytes", game::MAX_ACTION);

@@ -185,15 +185,12 @@ impl Inquiries {
         self.wake.unwrap_or(Time::NEVER)
     }
 
-    pub fn tend(&mut self, env: &mut Env) {
+    /// A peer that has been `turned_away` meanwhile gives that as the reason for a silence.
+    pub fn tend(&mut self, env: &mut Env, turned_away: Option<String>) {
         let now = env.net.now;
         for Inquiry { client, tag, cell, .. } in self.open.extract_if(.., |inquiry| now >= inquiry.deadline) {
-            fail(
-                &mut env.net,
-                client,
-                tag,
-                format!("the hosts of cell {cell} did not answer, or do not have that; try again later"),
-            );
+            let silence = || format!("the hosts of cell {cell} did not answer, or do not have that; try again later");
+            fail(&mut env.net, client, tag, turned_away.clone().unwrap_or_else(silence));
         }
         let is_over = |it: &mut Inquiry| it.subject == Subject::Changes && it.tries > 0 && now >= it.next;
         for Inquiry { client, tag, .. } in self.open.extract_if(.., is_over) {

@@ -466,7 +466,7 @@ impl Peer {
                 self.player.tend(&mut self.env);
             }
             if self.env.net.now >= self.inquiries.wake() {
-                self.inquiries.tend(&mut self.env);
+                self.tend_inquiries();
             }
             if self.env.net.now >= self.requests.wake() {
                 self.tend_requests();

@@ -62,7 +62,8 @@ export class Mail {
     }
     this.busy = false;
     game.changed();
-    // Those to whom the player has written learn where the player lives now.
+    // Those to whom the player has written learn where the player lives now, which an old scene may not know.
+    if (game.client.sight.waiting || game.scene.stale) return;
     const { home } = game.scene.satchel;
     for (const friend of this.friends) {
       const last = friend.sent.at(-1);

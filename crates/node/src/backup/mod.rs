@@ -50,8 +50,9 @@ impl Gathering<'_> {
     /// Gets these cells afresh, and then any that have fallen behind them. Returns the cells that are still behind.
     /// It gives up once the survey shows that the world no longer `fits`.
     async fn refresh(&mut self, mut wanted: BTreeSet<CellId>, fits: fn(&Survey) -> bool) -> Result<BTreeSet<CellId>> {
-        for _ in 0..MAX_ROUNDS {
-            let (this, mut has_moved) = (&*self, false);
+        for round in 0..MAX_ROUNDS {
+            // Even with nothing to ask at first, the survey knows of the root.
+            let (this, mut has_moved) = (&*self, round == 0 && wanted.is_subset(&self.passed_over));
             let asked =
                 stream::iter(&wanted - &self.passed_over).map(|cell| async move { (cell, this.fetch(cell).await) });
             for (cell, snapshot) in asked.buffer_unordered(ASKED_AT_ONCE).collect::<Vec<_>>().await {

@@ -367,6 +367,19 @@ async fn among_thirty_friends_each_folder_alone_has_the_whole_world() {
 }
 
 #[tokio::test]
+async fn a_running_peer_whose_folder_has_no_cell_backs_up_the_whole_world() {
+    let (old, mut belongings) = (World::of(1).await, Belongings::default());
+    gather(old.client(0), "driftwood").await;
+    belongings.say(old.client(0), "hosted elsewhere".into()).await;
+    fs::create_dir_all(old.folder(1)).unwrap();
+    for name in [store::KEY_FILE, store::PROFILE_FILE, client::URL_FILE] {
+        fs::copy(old.folder(0).join(name), old.folder(1).join(name)).unwrap();
+    }
+    let new = refound(&old, &[&back_up(&old, 1, "whole").await]).await;
+    belongings.check(new.client(0)).await;
+}
+
+#[tokio::test]
 async fn a_lone_voters_world_is_founded_anew_from_its_damaged_log_before_or_after_that_is_set_aside() {
     let (mut old, mut belongings) = (World::of(1).await, Belongings::default());
     gather(old.client(0), "driftwood").await;

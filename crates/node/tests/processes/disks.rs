@@ -238,6 +238,17 @@ async fn writes_go_on_without_a_coordinator_whose_disk_is_full_and_it_rejoins_wh
 }
 
 #[tokio::test]
+async fn a_player_whose_disk_is_full_acts_from_the_terminal_but_is_shown_nothing_new() {
+    let (world, ..) = small_world(3).await;
+    world.set_disk_full(1, true);
+    save(world.client(0), Action::Say { text: "news".into() }).await;
+    eventually("the stall to show", async || world.client(1).status().await.ok().filter(|it| it.disk_stalled)).await;
+    eventually("a gathering", async || (world.cli(1, &["act", "gather", "driftwood"]).await.code == 0).then_some(()))
+        .await;
+    crate::command_line::assert_fails(world.cli(1, &["look"]).await, 1, "disk is full");
+}
+
+#[tokio::test]
 async fn nothing_is_called_saved_while_most_disks_are_full() {
     let (mut world, belongings, cell) = small_world(3).await;
     let mut scribe = Scribe::start(world.client(0));

@@ -139,6 +139,24 @@ async fn an_expelled_player_who_acts_or_reads_its_letters_is_told_why_it_cannot(
 }
 
 #[tokio::test]
+async fn so_is_one_whose_peer_hears_of_it_only_meanwhile() {
+    let mut world = World::of(2).await;
+    world.settled(0).await;
+    world.stop(1, Signal::TERM).await;
+    assert_eq!(world.cli(0, &["expel", "P1", "--yes"]).await.code, 0);
+    rustix::process::kill_process(world.pid(0), Signal::STOP).unwrap();
+    world.start(1, &["run"]);
+    eventually("the peer to start", async || world.client(1).status().await.ok()).await;
+    let wake = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        rustix::process::kill_process(world.pid(0), Signal::CONT).unwrap();
+    };
+    let (acted, read, ()) = tokio::join!(world.cli(1, &["act", "say", "why?"]), world.cli(1, &["letters"]), wake);
+    assert_fails(acted, 3, "has expelled you");
+    assert_fails(read, 1, "has expelled you");
+}
+
+#[tokio::test]
 async fn an_invite_that_a_member_joined_with_for_its_addresses_does_not_undo_its_expulsion() {
     let mut world = World::of(2).await;
     let spare = invite(&world, 0, &[]).await;

@@ -3,7 +3,7 @@
 //! Alone, it needs only to hand over, and those who stay do the rest. But peers that quit together may be a group's
 //! majority, and have to vote each other out one by one, or even find and fill new seats. So a goodbye that overlaps another
 //! lasts for as long as that takes, within a bound. So does one that would leave a cell without its majority: to hand on the
-//! only vote takes some seven round trips. And so does that of a forwarder, while a hidden leaver speaks through it.
+//! only vote takes some seven round trips. And so does that of a forwarder, while a leaver speaks through it.
 
 use std::time::Duration;
 

@@ -22,6 +22,10 @@ pub(crate) struct Hold<'a> {
 }
 
 impl Player {
+    pub fn is_fenced(&self) -> bool {
+        matches!(self.place, Place::Out(_, Wait::PlayingElsewhere))
+    }
+
     /// A hold ends only when the clients have their view again.
     pub(super) fn note_ability(&mut self) {
         if let Place::In(visit) = &self.place

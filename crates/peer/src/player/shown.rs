@@ -19,8 +19,8 @@ use crate::env::{Disk, Net, Record, Waiter};
 /// Cells that are remembered, and those of them that are written down. The longest unseen go first.
 pub(super) const MAX_SEEN: usize = 1024;
 const MAX_WRITTEN: usize = 64;
-/// A disk that has stopped must not leave the player blind as well.
-const LONGEST_HOLD: Duration = Duration::from_secs(2);
+/// By then the disk counts as stalled, and the client is told so. A subscriber goes on seeing its cell.
+const LONGEST_HOLD: Duration = Duration::from_secs(4);
 const MAX_HELD: usize = 256;
 
 /// A place in a cell's history. Letters make no events, so only `proposals` orders two states of a mailbox.
@@ -121,7 +121,7 @@ impl Shown {
     pub fn hold(&mut self, net: &mut Net, client: ClientId, reply: Reply) {
         self.held.push_back((client, reply, None, net.now + LONGEST_HOLD));
         if let Some((client, reply, ..)) = (self.held.len() > MAX_HELD).then(|| self.held.pop_front()).flatten() {
-            net.reply(client, reply);
+            net.reply(client, withhold(reply, "too many requests are waiting; try again"));
         }
     }
 
@@ -149,9 +149,11 @@ impl Shown {
         }
         unassigned.for_each(|(.., batch, _)| *batch = Some(self.written));
         let (now, durable) = (net.now, Some(disk.durable()));
-        while let Some((client, reply, ..)) = self.held.pop_front_if(|(.., batch, by)| *batch <= durable || now >= *by)
+        while let Some((client, reply, batch, _)) =
+            self.held.pop_front_if(|(.., batch, by)| *batch <= durable || now >= *by)
         {
-            net.reply(client, reply);
+            let why = "this peer's disk is full or stalled, so it cannot note how far you have seen. Make room";
+            net.reply(client, if batch <= durable { reply } else { withhold(reply, why) });
         }
         self.held.front().map_or(Time::NEVER, |&(.., by)| by)
     }
@@ -162,6 +164,14 @@ impl Shown {
             let is_about = matches!(reply, Reply::Look { scene, .. } | Reply::Peek { scene, .. } if scene.cell == cell);
             (is_about && is_to_be_told(*client)).then(|| net.reply(*client, reply.clone())).is_none()
         });
+    }
+}
+
+/// A scene that the disk does not know of could be followed by an older one, after a crash.
+fn withhold(reply: Reply, why: &str) -> Reply {
+    match reply {
+        Reply::Look { tag, .. } | Reply::Peek { tag, .. } => Reply::Error { tag: Some(tag), message: why.into() },
+        other => other,
     }
 }
 

@@ -279,6 +279,9 @@ fn a_second_login_fences_the_first() {
     sim.within(5, "it is told why", |sim| sim.was_told(player, woke, |reply| *reply == fenced));
     assert_eq!(sim.say(player, "still me"), Outcome::Refused { why: Refusal::PlayingElsewhere });
     let onlooker = sim.all_but(&[player])[0];
+    let (to, action) = (sim.id(player), Action::Forget { friend: sim.id(onlooker) });
+    let posted = sim.ask(player, |tag| Request::Post { tag, to, action, nonce: None });
+    assert!(matches!(&posted, Reply::Error { message, .. } if message.contains("logged in")), "{posted:?}");
     assert!(sim.audit_of(onlooker, cell).view.chat.iter().all(|line| line.text != "still me"));
 
     sim.crash(player, DiskFate::Kept);

@@ -138,6 +138,27 @@ fn a_look_after_a_power_cut_shows_no_less_than_the_last_one_before_it() {
     assert!(Some(look(&mut sim).version) >= before);
 }
 
+#[test]
+fn nor_does_one_after_a_full_disk_and_a_crash() {
+    let mut sim = world();
+    let mut shown = look(&mut sim).version;
+    sim.condition(PLAYER, |disk| disk.disk_full = true);
+    for id in 1..4 {
+        sim.tell(PLAYER, Request::act(ActionId(id), Action::Say { text: "hello".into() }, false).encode());
+    }
+    sim.run_for(secs(10));
+    let answers = tell(&mut sim, 6, [Request::Look { tag: 1 }]);
+    match answers.iter().find(|reply| matches!(reply, Reply::Look { .. } | Reply::Error { .. })) {
+        Some(Reply::Look { scene, .. }) => shown = scene.version,
+        other => assert!(matches!(other, Some(Reply::Error { message, .. }) if message.contains("disk")), "{other:?}"),
+    }
+    sim.all_but(&[]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::UnsyncedLost));
+    sim.condition(PLAYER, |_| ());
+    sim.restart(PLAYER);
+    sim.run_for(secs(1));
+    assert!(look(&mut sim).version >= shown);
+}
+
 /// Its subscription is still at an earlier version, and so is all that the client says it has seen.
 #[test]
 fn nor_does_a_subscribers_stale_look() {

@@ -225,6 +225,22 @@ fn the_last_open_peers_forward_until_the_hidden_who_quit_with_them_have_handed_o
 }
 
 #[test]
+fn so_does_a_forwarder_for_open_leavers_who_cannot_reach_the_one_who_stays() {
+    let mut ruined = Vec::new();
+    for seed in 1..=8 {
+        let mut sim = world(seed, 6, 0);
+        sim.peers().for_each(|peer| sim.condition(peer, |line| line.delay = Duration::from_millis(25)));
+        sim.all_but(&[ADA, BEN]).into_iter().for_each(|leaver| _ = sim.estrange(&[leaver, BEN]));
+        sim.run_for(secs(20));
+        let leavers = sim.all_but(&[BEN]);
+        say_goodbye(&mut sim, &leavers, Duration::ZERO);
+        sim.judge();
+        ruined.extend(cells(&sim).any(|cell| sim.voters(cell) != [BEN]).then_some(seed));
+    }
+    assert_eq!(ruined, [0; 0], "leavers have kept votes");
+}
+
+#[test]
 fn one_of_two_who_has_committed_its_own_demotion_stays_until_the_other_knows() {
     let cell = CellId(0);
     let voters = |sim: &Sim, peer| {

@@ -165,6 +165,9 @@ fn word<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, serde_json::Err
     serde_json::from_value(text.into())
 }
 
+/// For a question that only the peer itself answers, when the time is already up.
+const LAST_QUESTION: Duration = Duration::from_millis(500);
+
 /// Why no action was sent.
 enum Unsent {
     Breach(Breach),
@@ -213,17 +216,39 @@ pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
 
 /// `None` is a letter that has arrived.
 async fn attempt(dir: &Path, verb: Verb) -> Result<Option<Outcome>, Unsent> {
-    let mut deadline = Instant::now() + ANSWER_WITHIN;
+    let deadline = Instant::now() + ANSWER_WITHIN;
     let client = by(deadline, Client::in_folder(dir)).await?;
-    let admission = by(deadline, client.status()).await?.admission;
-    if matches!(admission, Admission::Expelled { .. } | Admission::Rejected { .. }) {
-        return Err(Unsent::TurnedAway(admission));
+    let status = by(deadline, client.status()).await?;
+    ensure_let_in(status.admission)?;
+    if status.disk_stalled {
+        // Such a peer shows its cell only to a subscriber.
+        client.watch().await;
     }
+    let ended = carry_out(&client, deadline, verb).await;
+    // A peer that has just started may have heard only meanwhile.
+    if matches!(
+        ended,
+        Ok(Some(Outcome::Refused { why: Refusal::NotInPlay })) | Err(Unsent::Stale(_) | Unsent::Unreachable(_))
+    ) && let Ok(status) = by(Instant::now() + LAST_QUESTION, client.status()).await
+    {
+        ensure_let_in(status.admission)?;
+    }
+    ended
+}
+
+fn ensure_let_in(admission: Admission) -> Result<(), Unsent> {
+    match admission {
+        Admission::Expelled { .. } | Admission::Rejected { .. } => Err(Unsent::TurnedAway(admission)),
+        _ => Ok(()),
+    }
+}
+
+async fn carry_out(client: &Client, mut deadline: Instant, verb: Verb) -> Result<Option<Outcome>, Unsent> {
     if let Verb::Letter { player, text } = verb {
-        return write(&client, deadline, &player, text.join(" ")).await;
+        return write(client, deadline, &player, text.join(" ")).await;
     }
     let looked_at = OnceLock::new();
-    let action = by(deadline, async { Ok(verb.resolve(&client, &looked_at).await) }).await??;
+    let action = by(deadline, async { Ok(verb.resolve(client, &looked_at).await) }).await??;
     loop {
         let outcome = client.act_in(looked_at.get().copied(), deadline - Instant::now(), action.clone()).await;
         let Outcome::AgainstRules { why: Breach::TooFar | Breach::StillWorking } = outcome else {
