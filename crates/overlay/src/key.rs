@@ -30,7 +30,7 @@ impl Key {
         Distance(self.0 ^ other.0)
     }
 
-    pub(crate) fn at(self, distance: Distance) -> Self {
+    pub fn at(self, distance: Distance) -> Self {
         Self(self.0 ^ distance.0)
     }
 }

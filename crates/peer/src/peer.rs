@@ -111,7 +111,6 @@ impl Peer {
         let names = record(Record::HostNames).and_then(|names| decode::<Vec<NamedPeer>>(names).ok());
         let names = names.into_iter().flatten().chain(invite.iter().flat_map(|invite| invite.names.clone()));
         let host_names = HostNames::new(me.id, names);
-
         let mut net = Net {
             now,
             booted: now,
@@ -129,6 +128,7 @@ impl Peer {
             world,
             rng: rng.fork(),
             backlog: Default::default(),
+            census: Default::default(),
             goodbye: None,
             quests: Default::default(),
             signals: Default::default(),

@@ -1,5 +1,6 @@
 //! What this peer knows of others' failure domains, in the form that [`crate::placement`] wants.
 
+use group::Standing;
 use overlay::Key;
 use protocol::{Dominated, Hosted};
 use wire::{Branch, CellId, Contact, Lineage, PeerId};
@@ -49,6 +50,12 @@ impl Net {
         minority::dominant(&branches).is_some_and(|branch| !self.branches(self.me.id).contains(&branch))
     }
 
+    /// Whether most of these are in one branch, in a world where a few can outvote it.
+    pub fn needs_outsiders(&self, peers: impl Iterator<Item = PeerId>) -> bool {
+        self.overlay.population() <= MOST_PEERS_BORNE
+            && minority::dominant(&Vec::from_iter(peers.map(|peer| self.branches(peer)))).is_some()
+    }
+
     /// If most of these are in one branch, in a world where a few can outvote it: the other peers outside it, however far.
     fn outsiders_beside(&self, peers: &[Contact]) -> Vec<Contact> {
         let branches = || peers.iter().map(|peer| self.branches(peer.id)).collect::<Vec<_>>();
@@ -59,7 +66,12 @@ impl Net {
     }
 
     fn online(&self) -> impl Iterator<Item = Contact> {
-        self.overlay.contacts().into_iter().take(self.overlay.len())
+        let mut online = self.overlay.contacts();
+        online.truncate(self.overlay.len());
+        let is_new = |met: &Contact| online.iter().all(|known| known.id != met.id);
+        let runs = |met: &Contact| self.lineages.is_admitted(met.id) && self.standing(met.id) == Standing::Up;
+        let met: Vec<_> = self.census.met(self.now).filter(is_new).filter(runs).collect();
+        online.into_iter().chain(met)
     }
 
     /// Those among a group's `members` who should not vote, the later first. Any whose lineage is unknown are left out of the count.

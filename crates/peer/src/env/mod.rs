@@ -2,6 +2,7 @@
 
 mod alarms;
 mod backlog;
+mod census;
 mod chunks;
 mod claims;
 mod crowd;
@@ -23,6 +24,7 @@ mod tellers;
 mod witnesses;
 
 pub(crate) use backlog::Backlog;
+pub(crate) use census::Census;
 pub(crate) use chunks::{Chunks, Reader, Source};
 pub(crate) use crowd::Company;
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
@@ -98,6 +100,7 @@ impl Net {
             overlay,
             providers: Providers::default(),
             backlog: Backlog::default(),
+            census: Census::default(),
             goodbye: None,
             quests,
             signals,

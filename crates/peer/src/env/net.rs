@@ -9,7 +9,7 @@ use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
-use super::{Backlog, Lineages, Providers};
+use super::{Backlog, Census, Lineages, Providers};
 use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, OfferTalk, Petition, SeatTalk};
 use crate::sizes::CROWD;
 use crate::sizes::GROUP_SIZE;
@@ -52,6 +52,7 @@ pub(crate) enum Quest {
     /// A member that has lost its group looks for it.
     Kin(CellId),
     Recruits(CellId),
+    Census(Key),
     Founders {
         parent: CellId,
         child: CellId,
@@ -75,6 +76,7 @@ pub(crate) struct Net {
     pub overlay: Overlay<Hint>,
     pub providers: Providers,
     pub backlog: Backlog,
+    pub census: Census,
     pub lineages: Lineages,
     /// Once this peer has been asked to quit.
     pub goodbye: Option<super::Goodbye>,
@@ -203,6 +205,7 @@ impl Net {
             Quest::Recruits(cell) | Quest::Founders { child: cell, .. } => {
                 self.overlay.find_peers(self.now, self.key(cell))
             }
+            Quest::Census(key) => self.overlay.find_peers(self.now, key),
         };
         self.quests.insert(lookup, quest);
         lookup

@@ -497,6 +497,7 @@ impl Host {
                     replica.coordinate(env, |parent, desk| parent.on_founders_found(desk, child, closest))
                 });
             }
+            Quest::Census(_) => env.net.on_census(&closest),
             Quest::Route(_) | Quest::Kin(_) => {}
         }
     }

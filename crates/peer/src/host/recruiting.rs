@@ -165,6 +165,8 @@ impl Recruiter {
         self.may_spread = strong_seats <= PROVIDER_QUOTA && !net.backlog.exists(net.now);
         if due || self.has_drifted(net, group, &closest) || self.could_spread(net, group, &closest) {
             self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
+        } else if self.may_spread && net.needs_outsiders(group.roster().members.iter().map(|it| it.contact.id)) {
+            net.take_census();
         }
     }
 

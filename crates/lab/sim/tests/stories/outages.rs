@@ -309,3 +309,18 @@ fn so_have_two_branches_of_any_sizes_and_one_that_is_much_larger_is_the_minority
         sim.assert_promises_kept();
     }
 }
+
+#[test]
+fn five_outsiders_get_a_vote_in_every_group_of_a_world_that_is_larger_than_a_routing_table() {
+    let mut sim =
+        Sim::story("peers.online = 44\npeers.invites = 'shared'\nworld.cells_per_peer = 0.25\nworld.cell_kb = 10");
+    let invites = Vec::from_iter((0..3).map(|_| crate::guests::invite(&mut sim, stage::FOUNDER)));
+    let mut outsiders = Vec::from_iter(invites.into_iter().map(|invite| sim.join_with(invite)));
+    // The first guest has an invite of its own.
+    outsiders.extend([stage::FOUNDER, PeerNo(1)]);
+    let cells = Vec::from_iter((0..sim.population().world().cells).map(CellId));
+    sim.within(120, "all five vote everywhere", |sim| {
+        cells.iter().all(|cell| outsiders.iter().all(|outsider| sim.voters(*cell).contains(outsider)))
+    });
+    sim.assert_promises_kept();
+}
