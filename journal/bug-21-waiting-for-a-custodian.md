@@ -23,7 +23,22 @@ every scene holds, in up to three times as many states. Test: `custodians::a_maj
 
 **Unavoidable in a group of nine,** or of any odd size: a majority that needs a voter that has promised waits for the custodian. Durable refusals cannot help there. See [the argument](unavoidable.md#with-thaws-a-majority-that-needs-a-promiser-waits).
 
-**Open in a group of even size,** of which exactly half have promised. A group has such a size for a moment while it replaces a voter. Four of eight that refused for good would leave five promises at most, and a thaw needs six.
-That was designed and not built. The four who went on would leave their promises at a custodian that has not heard of it, where they would count, with outdated logs, in any later thaw. So the group's log would have
-to void them, across cessions and changes of roster, and a mistake there loses saved actions to save a wait.
-Test, expected to fail: `custodians::an_even_group_resumes_without_the_custodian_that_half_of_it_promised_to`.
+**Mended in a group of even size,** of which exactly half have promised. A group has such a size for a moment while it replaces a voter. Four of eight are no majority, but without them a thaw has five promises at most,
+one old disk included, and it needs six.
+
+The first design had them refuse for good, and the group's log void the other four promises across cessions and changes of roster. It was never built. Now a voter whose custodian has not released it in six seconds *renounces* its promise
+(`group/src/renunciation.rs`). Once half of the voters, all confirmed and unbound, have written that down, it is free. They refuse nothing. The news goes with their messages as a new life does, and with any promise that they give later,
+and a custodian does not count a promise beside one that tells it to be renounced. So no thaw has a quorum with it, whichever custodian holds it.
+
+That needs one more rule of the custodian. The best log may be a change of voters behind another promiser's, and a quorum of those earlier voters need not meet the half. So it then demands a quorum of the later ones too.
+
+*The model* has seven new guards, and fails without each. It holds for four voters, also as they come from three or five and go to three or five, with an old disk. It has one renunciation in a scene, so a voter that has ever renounced
+is no witness for another.
+
+*Tests,* in `custodians::`: `an_even_group_resumes_without_the_custodian_that_half_of_it_promised_to`, `so_does_a_bare_majority_of_it_that_has_only_one_who_promised`,
+`but_nobody_takes_a_promise_back_where_five_of_eight_have_given_one` and `a_promise_that_was_taken_back_counts_in_no_later_thaw`.
+
+*Cost.* The formats of messages, replicas and a custodian's log. A thaw keeps one more roster, and may need one more promise where its best log is a change behind. A promise that was renounced in vain counts only if its voter stays to make it anew.
+
+*What still waits.* A promiser cannot renounce while its log, or that of one of the half, has a change of voters that it has not applied: with an old disk that change may be in force, and a thaw of its voters decided.
+Nor can one that has missed any change which one of them has applied, though another promiser may.

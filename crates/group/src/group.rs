@@ -12,6 +12,7 @@ use crate::message::Body;
 use crate::node::Node;
 use crate::ready::Held;
 use crate::records::{self, Pledges, Repute, Stored};
+use crate::renunciation::Renunciation;
 use crate::replication::Reign;
 use crate::restart::{Confirmation, Lives};
 use crate::{Checkpoint, ChunkList, Entry, Image, Liveness, Message, Notable, Output, Payload, Roster};
@@ -58,6 +59,7 @@ pub struct Group {
     pub(crate) halted: Option<Time>,
     /// It has promised a custodian to take no part.
     pub(crate) is_suspended: bool,
+    pub(crate) renunciation: Option<Box<Renunciation>>,
     /// It neither stands nor is a witness until its peer has polled: see [`await_poll`](Self::await_poll).
     pub(crate) awaits_poll: bool,
     /// Until then it takes the word of a member of a later roster that a majority is in reach.
@@ -97,6 +99,7 @@ impl Group {
             excuses: Excuses::default(),
             halted: None,
             is_suspended: false,
+            renunciation: None,
             awaits_poll: false,
             summoned_until: Time(0),
             rng,
@@ -196,8 +199,10 @@ impl Group {
             Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
             Body::Fetched(image) => self.on_fetched(now, from, message.epoch, *image),
             Body::Vacant => self.on_vacant(from),
+            Body::Unbound { roster } => self.on_unbound(&message, roster),
             _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
             _ if self.is_from_a_later_era(&message) && !self.enter_era(now, &message) => {}
+            Body::Renounce => self.on_renounce(from),
             Body::Hail { .. } => self.on_hail(from),
             Body::NotCoordinating => self.on_disclaimer(from, message.epoch),
             Body::Unfilled => self.on_unfilled(now, from),

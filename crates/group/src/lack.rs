@@ -75,7 +75,7 @@ impl Group {
         let known = self.excuses.0.iter().find(|it| it.member == member).map(|it| it.fitness);
         let fitness = match message.body {
             Body::Vacant => Fitness::Vacant,
-            Body::Suspended => Fitness::Suspended,
+            Body::Suspended | Body::Renounce => Fitness::Suspended,
             Body::Confirm { disk } => disk.into(),
             // The halted and the suspended hail too.
             Body::Hail { .. } if matches!(known, Some(Fitness::Vacant | Fitness::Suspended)) => return,

@@ -38,6 +38,7 @@ mod node;
 mod ready;
 mod reclaim;
 pub mod records;
+mod renunciation;
 mod repeats;
 mod replication;
 mod restart;

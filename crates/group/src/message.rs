@@ -92,6 +92,12 @@ pub(crate) enum Body {
 
     /// The sender has promised a custodian to take no part. It is only for telling people whom the group lacks.
     Suspended,
+    /// It would take that promise back. Answered by `Unbound`, if the receiver has given none and is confirmed.
+    Renounce,
+    /// With the last roster that the sender has applied, or a later one in its log that has other voters.
+    Unbound {
+        roster: Index,
+    },
 }
 
 impl Message {

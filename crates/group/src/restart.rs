@@ -70,18 +70,35 @@ enum Stage {
     Confirmed,
 }
 
-/// The latest known life of each member that has had more than one. Usually empty.
+/// The latest known life of each member that has had more than one, or has [renounced](crate::renunciation) a promise, and
+/// how often it has done that. Usually empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lives(Vec<(MemberId, Life, Stage)>);
+pub(crate) struct Lives(Vec<(MemberId, Life, Stage, u32)>);
 
 impl Lives {
     fn of(&self, member: MemberId) -> Life {
-        self.0.iter().find(|(id, ..)| *id == member).map_or(Life::default(), |&(_, life, _)| life)
+        self.0.iter().find(|(id, ..)| *id == member).map_or(Life::default(), |&(_, life, ..)| life)
     }
 
     fn set(&mut self, member: MemberId, life: Life, stage: Stage) {
+        let renounced = self.renounced_by(member);
         self.forget(|id| id == member);
-        self.0.push((member, life, stage));
+        self.0.push((member, life, stage, renounced));
+    }
+
+    pub fn renounced(&self) -> impl Iterator<Item = (MemberId, u32)> {
+        self.0.iter().map(|&(member, .., times)| (member, times)).filter(|&(_, times)| times > 0)
+    }
+
+    pub fn renounced_by(&self, member: MemberId) -> u32 {
+        self.renounced().find(|&(id, _)| id == member).map_or(0, |(_, times)| times)
+    }
+
+    pub fn note_renounced(&mut self, member: MemberId, times: u32) {
+        match self.0.iter_mut().find(|known| known.0 == member) {
+            Some(known) => known.3 = known.3.max(times),
+            None => self.0.push((member, Life::default(), Stage::Begun, times)),
+        }
     }
 
     fn advance(&mut self, member: MemberId, life: Life, stage: Stage) {
@@ -194,6 +211,7 @@ impl Group {
 
     fn withdraw(&mut self, now: Time, mark: Option<Mark>) {
         self.awaits_poll = false;
+        self.renunciation.iter_mut().for_each(|it| it.begin_anew());
         self.step_down();
         self.node.set_leader(None);
         // What Raft has yet to say would go out under the new life.
@@ -371,9 +389,14 @@ impl Group {
 
     /// Learns the lives that a message carries, and says whether it passed between the current lives of both ends.
     pub(crate) fn reconcile_lives(&mut self, now: Time, message: &Message) -> bool {
-        for &(member, life, stage) in message.lives.0.iter().take(2 * Roster::MAX) {
+        for &(member, life, stage, renounced) in message.lives.0.iter().take(2 * Roster::MAX) {
             // We may be too far behind to know the sender, but its answer must still be on record.
             let relevant = member == message.from || self.roster().get(member).is_some();
+            // The same message may bring us to a roster that has the member.
+            let may_be_relevant = message.roster > self.roster().index && self.lives.0.len() < Roster::MAX;
+            if (relevant || may_be_relevant) && renounced > 0 && member != self.me {
+                self.lives.note_renounced(member, renounced);
+            }
             if relevant && life > self.lives.of(member) {
                 self.lives.set(member, life, stage);
                 if member == self.me { self.on_superseded(now, stage) } else { self.disown(member) }
@@ -413,6 +436,7 @@ impl Group {
 
     /// Discards what the former life of `member` has said.
     fn disown(&mut self, member: MemberId) {
+        self.renunciation.iter_mut().for_each(|it| it.discard(member));
         if self.node.is_leader() {
             self.node.forget_progress(member);
         } else {

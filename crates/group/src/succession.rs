@@ -36,7 +36,7 @@ impl Body {
     /// Whether a suspended member still takes it. To tell what its log holds is neither a vote nor an acknowledgment, so
     /// a majority that never promised can be confirmed, and go on, without the custodian.
     pub(crate) fn is_for_the_suspended(&self) -> bool {
-        matches!(self, Self::Removed { .. } | Self::Vacant | Self::Confirm { .. } | Self::Fetch)
+        matches!(self, Self::Removed { .. } | Self::Vacant | Self::Confirm { .. } | Self::Fetch | Self::Unbound { .. })
     }
 }
 
@@ -56,7 +56,7 @@ impl Group {
 
     /// Only once no successor can ever count its promise.
     pub fn reinstate(&mut self) {
-        self.is_suspended = false;
+        (self.is_suspended, self.renunciation) = (false, None);
     }
 
     /// Whether a successor that starts from this image has all that this member knows to be committed.

@@ -1,6 +1,6 @@
 //! A thaw loses nothing and forks nothing, and needs every one of its guards. Member 0 is the one with an old disk.
 
-use driftmoor_models::restart::thaw::{Guard, NOTHING_LOST, ONE_SUCCESSOR, Promises, Thaws};
+use driftmoor_models::restart::thaw::{Guard, NOT_RELIED_ON, NOTHING_LOST, ONE_SUCCESSOR, Promises, Thaws};
 use driftmoor_models::restart::{Appends, Members, ProcessId, Restarts, Step};
 use driftmoor_models::{refute, verify};
 
@@ -33,6 +33,7 @@ const fn scene(configurations: &'static [Members], opening: &'static [Step], las
         loses_logs: false,
         cedes: false,
         keeps_claims: false,
+        renounces: false,
         without: None,
     }
 }
@@ -141,4 +142,50 @@ fn a_promise_binds_until_its_custodian_has_committed_a_release() {
     needs(Guard::Rounds, RELEASES, NOTHING_LOST);
     needs(Guard::Superseded, RELEASES, NOTHING_LOST);
     needs(Guard::OneCustodian, TWO_CUSTODIANS, ONE_SUCCESSOR);
+}
+
+const fn renouncing(scene: Thaws) -> Thaws {
+    Thaws { renounces: true, ..scene }
+}
+
+const FOUR_VOTERS: Thaws = renouncing(scene(&[FOUR], OF_FOUR, 2));
+const FOUR_THAT_WERE_FIVE: Thaws = renouncing(scene(&[FIVE, FOUR], OF_FIVE, 1));
+const FOUR_THAT_WERE_THREE: Thaws = renouncing(scene(&[THREE, FOUR], OF_THREE, 1));
+const FOUR_THAT_BECOME_FIVE: Thaws = renouncing(scene(&[FOUR, FIVE], OF_FOUR, 1));
+const FOUR_THAT_BECOME_THREE: Thaws = renouncing(scene(&[FOUR, THREE], OF_FOUR, 1));
+/// Three have become four, but the next coordinator does not know that, and has the best log.
+#[rustfmt::skip]
+const FOUR_AND_A_COORDINATOR_BEHIND: Thaws = renouncing(scene(&[THREE, FOUR], &[
+    vote(2), append(0, 1), append(2, 1), commit(1),
+    Step::ProposeChange { coordinator: 1, configuration: 1 }, append(2, 2), commit(2), append(3, 2),
+    Step::Vote { candidate: 2, voter: 0, epoch: 2, ahead: false },
+], 2));
+/// The coordinator is elected again, by the five voters of a change that half of the four have not heard of.
+#[rustfmt::skip]
+const FOUR_AND_A_CANDIDATE_AHEAD: Thaws = renouncing(scene(&[FOUR, FIVE], &[
+    vote(2), vote(3), append(0, 1), append(2, 1), append(3, 1), commit(1),
+    Step::ProposeChange { coordinator: 1, configuration: 1 }, append(0, 2), append(4, 2),
+    Step::Vote { candidate: 1, voter: 0, epoch: 2, ahead: true }, Step::Vote { candidate: 1, voter: 4, epoch: 2, ahead: true },
+], 2));
+
+#[test]
+fn a_voter_of_an_even_group_may_renounce_its_promise_once_half_have_heard_of_that() {
+    [FOUR_VOTERS, sound_disks(releasing(1, without_elections(FOUR_VOTERS)))].into_iter().for_each(verify);
+    for guard in [Guard::HalfHaveHeard, Guard::Unbound, Guard::Renounced] {
+        needs(guard, without_elections(FOUR_VOTERS), NOT_RELIED_ON);
+    }
+}
+
+#[test]
+fn so_it_may_where_the_voters_have_just_changed() {
+    [FOUR_THAT_WERE_FIVE, FOUR_THAT_WERE_THREE, FOUR_AND_A_COORDINATOR_BEHIND].into_iter().for_each(verify);
+    needs(Guard::LatestRoster, FOUR_AND_A_COORDINATOR_BEHIND, NOT_RELIED_ON);
+}
+
+#[test]
+fn and_where_they_are_about_to() {
+    [FOUR_THAT_BECOME_FIVE, FOUR_THAT_BECOME_THREE, FOUR_AND_A_CANDIDATE_AHEAD].into_iter().for_each(verify);
+    needs(Guard::Steady, FOUR_THAT_BECOME_THREE, NOT_RELIED_ON);
+    needs(Guard::NewsTravels, FOUR_THAT_BECOME_THREE, NOT_RELIED_ON);
+    needs(Guard::Confirmed, FOUR_AND_A_CANDIDATE_AHEAD, NOT_RELIED_ON);
 }

@@ -89,7 +89,7 @@ impl Restarts {
 
     /// Carries a message's crash vector. The old life's messages are dropped wherever the new one is known, and it
     /// stops when it hears of it, which is no different from its taking no more steps.
-    fn carry(&self, state: &mut State, from: ProcessId, to: ProcessId) -> Option<()> {
+    pub(super) fn carry(&self, state: &mut State, from: ProcessId, to: ProcessId) -> Option<()> {
         let knows = |process: ProcessId| state.processes[process].knows_new_life;
         require(!(from == X && knows(to) || to == X && knows(from)))?;
         if knows(from) && (from == NEW || self.has(Guard::CrashVector)) {

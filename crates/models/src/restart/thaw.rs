@@ -6,15 +6,20 @@
 //! A custodian is a cell, so each of its steps is one committed entry. What a voter is told of it may be out of date, and
 //! a promise may arrive at any later time. So may those that one custodian has ceded to the other.
 
+mod renunciation;
+
 use std::hash::{Hash, Hasher};
 
 use stateright::{Model, Property};
 
+use self::renunciation::Part;
 use super::log::{Log, MAX_LEN, MEMBERS};
 use super::{MemberId, Members, NEW, Process, ProcessId, Restarts, Role, X};
 
 pub const ONE_SUCCESSOR: &str = "a group has at most one successor";
 pub const NOTHING_LOST: &str = "the successor has all that the group ever commits";
+/// It is what keeps the other two, and shows a fault in a scene that is too short for them to be broken.
+pub const NOT_RELIED_ON: &str = "no thaw relies on the promise of a voter that breaks free";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guard {
@@ -44,6 +49,20 @@ pub enum Guard {
     RoundOfCession,
     /// A custodian frees nobody whose promise it keeps as a claim, since that may count in a later round.
     Claimed,
+    /// A voter is free of a promise that it renounces only once half of the voters have heard of that.
+    HalfHaveHeard,
+    /// They count only if they have given no promise.
+    Unbound,
+    /// And only if they are confirmed.
+    Confirmed,
+    /// And only while no change of voters is under way.
+    Steady,
+    /// The news goes with every message of the group.
+    NewsTravels,
+    /// A custodian does not count a promise that another tells it to be renounced.
+    Renounced,
+    /// It needs a quorum of the latest voters that any promise has shown, too.
+    LatestRoster,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +79,8 @@ pub struct Thaws {
     pub cedes: bool,
     /// Whether a promise may be kept as a claim, to be counted or discarded later.
     pub keeps_claims: bool,
+    /// Whether one voter may renounce its promise.
+    pub renounces: bool,
     pub without: Option<Guard>,
 }
 
@@ -102,6 +123,14 @@ pub enum Step {
     TakeOver,
     /// The process learns where its promise has gone.
     Follow(ProcessId),
+    /// Where a whole thaw is one step, the process promises first.
+    Renounce(ProcessId),
+    /// This process hears of that, and answers.
+    Witness(ProcessId),
+    /// The one who renounces has enough answers.
+    BreakFree,
+    /// The process makes its promise anew, and stops renouncing if it did.
+    StandBy(ProcessId),
     /// A bit for each process that promises.
     Thaw {
         custodian: usize,
@@ -117,6 +146,7 @@ struct Promise {
     custodian: usize,
     round: u8,
     copy: Replica,
+    has_heard: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -128,6 +158,11 @@ struct Custodian {
     best: Option<Replica>,
     claim: Option<(MemberId, Replica)>,
     has_thawed: bool,
+    /// Whose promises tell of the renunciation, and whether the best log's did.
+    heard: [bool; MEMBERS],
+    best_has_heard: bool,
+    /// The place of the latest configuration that a promiser had applied. It is kept only where voters renounce.
+    latest: u8,
 }
 
 /// What the second custodian had when it ceded, and the round of the first that it did so for.
@@ -142,6 +177,9 @@ struct Voter {
     /// The custodian and the round. It is on the disk, and so in any copy of that.
     bound: Option<(usize, u8)>,
     sent: Option<Promise>,
+    /// Of the renunciation.
+    has_heard: bool,
+    part: Part,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -151,19 +189,30 @@ pub struct State {
     custodians: [Custodian; 2],
     cession: Option<Cession>,
     successors: [Option<Log>; 2],
+    /// A thaw has needed the promise that was renounced.
+    has_relied: bool,
 }
 
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let held = |member| {
-            self.custodians
-                .map(|custodian| (custodian.held[member], custodian.copies[member], custodian.claim_of(member)))
+            self.custodians.map(|custodian| {
+                (custodian.held[member], custodian.copies[member], custodian.claim_of(member), custodian.heard[member])
+            })
         };
-        let ceded = |member| self.cession.map(|it| it.from.held[member]);
+        let ceded = |member| self.cession.map(|it| (it.from.held[member], it.from.heard[member]));
         let tag = |member| fingerprint((self.voters[member], held(member), ceded(member)));
-        self.cession.map(|it| (it.round, it.from.round, it.from.best)).hash(hasher);
+        self.cession
+            .map(|it| (it.round, it.from.round, it.from.best, it.from.best_has_heard, it.from.latest))
+            .hash(hasher);
+        self.has_relied.hash(hasher);
         self.group.hash_tagged(std::array::from_fn(tag), hasher);
-        (self.voters[NEW], self.custodians.map(|it| (it.round, it.best, it.has_thawed)), self.successors).hash(hasher);
+        (
+            self.voters[NEW],
+            self.custodians.map(|it| (it.round, it.best, it.has_thawed, it.best_has_heard, it.latest)),
+            self.successors,
+        )
+            .hash(hasher);
     }
 }
 
@@ -222,26 +271,28 @@ impl Thaws {
                 if step == super::Step::CopyDisk {
                     state.voters[NEW].bound = state.voters[X].bound;
                 }
+                self.spread_news(state, step);
             }
             Step::Promise { process, custodian } => self.promise(state, process, custodian)?,
             Step::Accept(process) => self.accept(state, process)?,
             Step::Claim(process) => {
-                let (custodian, copy) = self.receive(state, process)?;
+                let (custodian, Promise { copy, .. }) = self.receive(state, process)?;
                 custodian.claim = Some((member(process), copy));
             }
             Step::Believe(custodian) => {
                 let (member, copy) = state.custodians[custodian].claim.take()?;
-                self.hold(&mut state.custodians[custodian], member, copy);
+                self.hold(&mut state.custodians[custodian], member, copy, false);
             }
             Step::Discard(custodian) => state.custodians[custodian].claim = None,
             Step::Withdraw { custodian, member } => {
                 let custodian = self.next_round(state, custodian)?;
-                (custodian.held[member], custodian.copies[member]) = (false, None);
+                (custodian.held[member], custodian.copies[member], custodian.heard[member]) = (false, None, false);
             }
             Step::CallOff(custodian) => self.next_round(state, custodian)?.close(),
             Step::GoOn(process) => {
                 require(state.moved(process).is_none() || !self.has(Guard::Ceded))?;
                 let (custodian, round) = state.voters[process].bound.take()?;
+                state.stop_renouncing(process);
                 let custodian = state.custodians[custodian];
                 let is_let_go = custodian.round > round && !custodian.held[member(process)];
                 require(is_let_go || !self.has(Guard::CommittedRelease))?;
@@ -263,9 +314,18 @@ impl Thaws {
                 let (Cession { from, round }, first) = (state.cession?, &mut state.custodians[0]);
                 require(round == first.round || !self.has(Guard::RoundOfCession))?;
                 first.held = std::array::from_fn(|member| first.held[member] || from.held[member]);
+                first.heard = std::array::from_fn(|it| if from.held[it] { from.heard[it] } else { first.heard[it] });
+                if from.best.map(rank) > first.best.map(rank) {
+                    first.best_has_heard = from.best_has_heard;
+                }
+                first.latest = first.latest.max(from.latest);
                 first.best = first.best.into_iter().chain(from.best).max_by_key(|&copy| rank(copy));
             }
             Step::Follow(process) => state.voters[process].bound = Some(state.moved(process)?),
+            Step::Renounce(process) => self.renounce(state, process)?,
+            Step::Witness(process) => self.witness(state, process)?,
+            Step::BreakFree => self.break_free(state)?,
+            Step::StandBy(process) => self.stand_by(state, process)?,
             Step::Thaw { custodian, processes } => {
                 for process in (0..=NEW).filter(|process| processes >> process & 1 == 1) {
                     self.promise(state, process, custodian)?;
@@ -285,26 +345,30 @@ impl Thaws {
         if own.takes_part() {
             own.role = Role::Follower;
         }
-        let sent = Promise { custodian, round, copy: (own.log, own.commit) };
-        state.voters[process] = Voter { bound: Some((custodian, round)), sent: Some(sent) };
+        let voter = &mut state.voters[process];
+        let sent = Promise { custodian, round, copy: (own.log, own.commit), has_heard: voter.has_heard };
+        (voter.bound, voter.sent) = (Some((custodian, round)), Some(sent));
         Some(())
     }
 
-    fn receive<'a>(&self, state: &'a mut State, process: ProcessId) -> Option<(&'a mut Custodian, Replica)> {
-        let Promise { custodian, round, copy } = state.voters[process].sent.take()?;
-        let custodian = &mut state.custodians[custodian];
-        (round == custodian.round || !self.has(Guard::Rounds)).then_some((custodian, copy))
+    fn receive<'a>(&self, state: &'a mut State, process: ProcessId) -> Option<(&'a mut Custodian, Promise)> {
+        let promise = state.voters[process].sent.take()?;
+        let custodian = &mut state.custodians[promise.custodian];
+        (promise.round == custodian.round || !self.has(Guard::Rounds)).then_some((custodian, promise))
     }
 
     fn accept(&self, state: &mut State, process: ProcessId) -> Option<()> {
-        self.receive(state, process).map(|(custodian, copy)| self.hold(custodian, member(process), copy))
+        self.receive(state, process).map(|(custodian, it)| self.hold(custodian, member(process), it.copy, it.has_heard))
     }
 
-    fn hold(&self, custodian: &mut Custodian, member: MemberId, copy: Replica) {
-        custodian.held[member] = true;
+    fn hold(&self, custodian: &mut Custodian, member: MemberId, copy: Replica, has_heard: bool) {
+        (custodian.held[member], custodian.heard[member]) = (true, has_heard);
+        if self.renounces && self.has(Guard::LatestRoster) {
+            custodian.latest = custodian.latest.max(copy.0.at(copy.1).configuration);
+        }
         custodian.copies[member] = self.loses_logs.then_some(copy);
         if custodian.best.is_none_or(|best| rank(copy) > rank(best) && self.has(Guard::BestLog)) {
-            custodian.best = Some(copy);
+            (custodian.best, custodian.best_has_heard) = (Some(copy), has_heard);
         }
     }
 
@@ -316,18 +380,22 @@ impl Thaws {
     }
 
     fn decide(&self, state: &mut State, custodian: usize) -> Option<()> {
+        let (renounced, void) = (state.renounced_at(custodian), self.void_at(state, custodian));
         let custodian = &mut state.custodians[custodian];
         let (log, commit) = custodian.best?;
         let applied = if self.has(Guard::RosterOfBestLog) { log.at(commit).configuration } else { 0 };
-        let voters: Members = self.group.configurations[usize::from(applied)];
-        let needed = match self.without {
+        let needed = |voters: Members| match self.without {
             Some(Guard::Majority) => voters.len() / 2,
             Some(Guard::OneToSpare) => voters.len() / 2 + 1,
             _ => voters.len() / 2 + 2,
         };
         let had_better = |voter: MemberId| custodian.copies[voter].is_some_and(|copy| rank(copy) > rank((log, commit)));
-        let counts = |voter| custodian.held[voter] && !(had_better(voter) && self.has(Guard::NoneHadBetter));
-        require(voters.count(counts) >= needed)?;
+        let counts = |voter| {
+            custodian.held[voter] && void != Some(voter) && !(had_better(voter) && self.has(Guard::NoneHadBetter))
+        };
+        let rosters = [applied, applied.max(custodian.latest)].map(|it| self.group.configurations[usize::from(it)]);
+        require(rosters.into_iter().all(|voters| voters.count(counts) >= needed(voters)))?;
+        state.has_relied |= rosters[1].count(|voter| counts(voter) && renounced != Some(voter)) < needed(rosters[1]);
         custodian.close();
         (custodian.round, custodian.has_thawed) = (custodian.round + 1, true);
         *state.successors.iter_mut().find(|successor| successor.is_none())? = Some(log);
@@ -338,6 +406,7 @@ impl Thaws {
 impl Custodian {
     fn close(&mut self) {
         (self.held, self.copies, self.best, self.claim) = Default::default();
+        (self.heard, self.best_has_heard, self.latest) = Default::default();
     }
 
     fn claim_of(&self, member: MemberId) -> Option<Replica> {
@@ -370,7 +439,7 @@ impl Model for Thaws {
                     state.voters[process].bound.is_none() && state.group.processes[process].role != Role::Stopped
                 };
                 let all = (0..=NEW).filter(can_promise).fold(0u8, |all, process| all | 1 << process);
-                let least = if self.without.is_none() { 3 } else { 1 };
+                let least = if self.without.is_none() { 3 - u32::from(self.renounces) } else { 1 };
                 let sets = (1..=all).filter(|set| set & !all == 0 && set.count_ones() >= least);
                 steps.extend(sets.map(|processes| Step::Thaw { custodian, processes }));
                 continue;
@@ -387,6 +456,10 @@ impl Model for Thaws {
             steps.extend((0..=NEW).map(Step::Claim));
             steps.extend((0..self.custodians).flat_map(|it| [Step::Believe(it), Step::Discard(it)]));
         }
+        if self.renounces {
+            steps.extend((0..=NEW).flat_map(|it| [Step::Renounce(it), Step::Witness(it), Step::StandBy(it)]));
+            steps.push(Step::BreakFree);
+        }
         if self.cedes {
             steps.extend((0..=NEW).map(Step::Follow).chain([Step::Cede, Step::TakeOver]));
         }
@@ -401,7 +474,9 @@ impl Model for Thaws {
         }
         // Whoever is superseded never acts again, so what it held matters only while the restarted member may ask for it.
         let is_superseded = state.voters.map(|voter| {
-            voter.sent.is_none() && voter.bound.is_some_and(|(custodian, _)| state.custodians[custodian].has_thawed)
+            voter.sent.is_none()
+                && voter.part != Part::Renouncing
+                && voter.bound.is_some_and(|(custodian, _)| state.custodians[custodian].has_thawed)
         });
         let may_ask = match state.group.processes[NEW].role {
             Role::Stopped => self.has_old_disk && !is_superseded[X],
@@ -424,12 +499,18 @@ impl Model for Thaws {
             always(NOTHING_LOST, |_, state| {
                 state.successors.iter().flatten().all(|it| it.starts_with(&state.group.history))
             }),
+            always(NOT_RELIED_ON, |_, state| {
+                !(state.has_relied && state.voters.iter().any(|it| it.part == Part::Free))
+            }),
             sometimes("a group that has saved something is thawed", |_, state| {
                 state.successors[0].is_some() && state.group.history.len() > 0
             }),
             sometimes("the restarted member helps to thaw it", |model, state| {
                 let helps = state.voters[NEW].bound.is_some() && state.voters[X].bound.is_none();
                 state.successors[0].is_some() && helps || !model.has_old_disk
+            }),
+            sometimes("a voter breaks free", |model, state| {
+                state.voters.iter().any(|it| it.part == Part::Free) || !model.renounces
             }),
         ]
     }

@@ -2,12 +2,15 @@
 //!
 //! A thaw collects *promises* from a ward's voters, as each comes online, to take no further part in their group. With
 //! enough of them it commits a *successor*: a new group, which starts from the best of their logs. A voter promises to one
-//! custodian at a time, and only an entry here releases it. So a cell has one successor or goes on as it was, never both.
+//! custodian at a time, and only an entry here releases it, but for the case below. So a cell has one successor or goes on as it was, never both.
 //!
 //! Two custodians may each hold too few promises. The later in line then *cedes* its own to the other: it commits that it
 //! will never count or release them, and passes them on as if their voters had sent them in the other's current round.
 //!
 //! The promise of a peer that is not known to be a voter is only a *claim*. It binds that peer, and counts once it is believed.
+//!
+//! A voter of an even group may have *renounced* its promise (`group/src/renunciation.rs`). That counts for nothing beside any
+//! promise or log that tells of it.
 //!
 //! Nothing here rests on the ward's really being frozen. `crates/models` checks the rule, and each of its parts.
 
@@ -65,10 +68,18 @@ pub(crate) struct Thaw {
     epoch: Epoch,
     /// The best log, unless that was lost. Only the promises of those who had no better count for it.
     pub best: Option<Manifest>,
+    latest: Electorate,
     /// By a known voter. Until then it is reported to nobody, and is only a place for a claim.
     pub is_begun: bool,
     /// Its log has been deposited.
     pub claim: Option<Box<Claim>>,
+}
+
+/// The latest roster that any promiser had applied. The best log may be one change behind it, and then both need a quorum.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Electorate {
+    roster: Index,
+    voters: Vec<(MemberId, PeerId)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,10 +88,11 @@ pub(crate) struct Claim {
     pub promise: Promise,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Promiser {
     voter: (MemberId, PeerId),
     rank: Rank,
+    renounced: Vec<(MemberId, u32)>,
 }
 
 /// All that a thaw held when it was ceded.
@@ -90,6 +102,7 @@ pub(crate) struct Parcel {
     promised: Vec<Promiser>,
     epoch: Epoch,
     best: Manifest,
+    latest: Electorate,
 }
 
 /// What a member promised here before this round, it has promised `to` another.
@@ -105,6 +118,8 @@ pub(crate) struct Move {
 pub(crate) struct Manifest {
     pub rank: Rank,
     pub voters: Vec<(MemberId, PeerId)>,
+    /// How often each member was known to have renounced a promise, if at all.
+    pub renounced: Vec<(MemberId, u32)>,
     pub contents: Contents,
 }
 
@@ -210,6 +225,10 @@ pub(crate) fn quorum(voters: usize, planted: Planted) -> usize {
     if planted.has(Bug::ThawFromMinority) { voters / 3 } else { voters / 2 + 2 }
 }
 
+fn times_renounced(known: &[(MemberId, u32)], member: MemberId) -> u32 {
+    known.iter().find(|&&(id, _)| id == member).map_or(0, |&(_, times)| times)
+}
+
 impl Contents {
     pub fn all(&self) -> Vec<ChunkRef> {
         [&self.image[..], &self.chunks].concat()
@@ -233,7 +252,11 @@ impl Manifest {
     /// A voter that is named twice would count twice.
     fn is_sound(&self) -> bool {
         let peers = BTreeSet::from_iter(self.voters.iter().map(|&(_, peer)| peer));
-        self.voters.len() <= Roster::MAX && peers.len() == self.voters.len()
+        self.voters.len().max(self.renounced.len()) <= Roster::MAX && peers.len() == self.voters.len()
+    }
+
+    pub fn has_renounced(&self, member: MemberId) -> bool {
+        times_renounced(&self.renounced, member) > 0
     }
 }
 
@@ -252,7 +275,15 @@ impl Parcel {
 
 impl Thaw {
     fn new(round: Round, is_begun: bool) -> Self {
-        Self { round, promised: Vec::new(), epoch: Epoch(0), best: None, is_begun, claim: None }
+        Self {
+            round,
+            promised: Vec::new(),
+            epoch: Epoch(0),
+            best: None,
+            latest: Electorate::default(),
+            is_begun,
+            claim: None,
+        }
     }
 
     pub fn would_keep(&self, claim: &Claim) -> bool {
@@ -277,6 +308,13 @@ impl Thaw {
         self.promised.iter().any(|it| it.voter == voter)
     }
 
+    /// Whether it holds this very promise, and not only one that the voter has renounced since.
+    pub fn has(&self, voter: PeerId, Promise { member, manifest, .. }: &Promise) -> bool {
+        let is_current =
+            |it: &Promiser| times_renounced(&it.renounced, *member) >= times_renounced(&manifest.renounced, *member);
+        self.promised.iter().any(|it| it.voter == (*member, voter) && is_current(it))
+    }
+
     /// Whether this is the promise of a voter that is bound by it.
     pub fn takes(&self, voter: PeerId, promise: &Promise) -> bool {
         let is_timely = promise.round == self.round && self.promised.len() < MAX_PROMISES;
@@ -292,14 +330,27 @@ impl Thaw {
         self.needed(log, planted) == 0
     }
 
-    /// The voters by this log whose promises do not count for it: they have given none, or had more than it has.
-    fn awaited(&self, log: &Manifest) -> impl Iterator<Item = PeerId> {
-        let counts = |voter| self.promised.iter().any(|it| it.voter == voter && it.rank <= log.rank);
-        log.voters.iter().filter(move |&&voter| !counts(voter)).map(|&(_, peer)| peer)
+    /// The voters whose promises do not count for this log, and how many of them must. They have given none, or have renounced
+    /// it, or had more than it has.
+    fn awaited(&self, log: &Manifest, planted: Planted) -> (Vec<PeerId>, usize) {
+        let stands = |Promiser { voter: (member, _), renounced, .. }: &Promiser| {
+            let mut known = self.promised.iter().map(|it| &it.renounced).chain([&log.renounced]);
+            known.all(|known| times_renounced(known, *member) <= times_renounced(renounced, *member))
+        };
+        let counts = |voter| self.promised.iter().any(|it| it.voter == voter && it.rank <= log.rank && stands(it));
+        let among = |voters: &[(MemberId, PeerId)]| {
+            let awaited = Vec::from_iter(voters.iter().filter(|&&voter| !counts(voter)).map(|&(_, peer)| peer));
+            let needed = quorum(voters.len(), planted).saturating_sub(voters.len() - awaited.len());
+            (awaited, needed)
+        };
+        match among(&log.voters) {
+            (_, 0) if self.latest.roster > log.rank.roster => among(&self.latest.voters),
+            by_the_log => by_the_log,
+        }
     }
 
     fn needed(&self, log: &Manifest, planted: Planted) -> usize {
-        quorum(log.voters.len(), planted).saturating_sub(log.voters.len() - self.awaited(log).count())
+        self.awaited(log, planted).1
     }
 
     /// Whether the peer has promised, or is a voter by the best log.
@@ -308,18 +359,31 @@ impl Thaw {
         self.promised.iter().map(|it| &it.voter).chain(voters).any(|&(_, voter)| voter == peer)
     }
 
+    fn accept(&mut self, voter: PeerId, Promise { member, epoch, manifest, .. }: &Promise) {
+        self.epoch = self.epoch.max(*epoch);
+        self.hear_of(Electorate { roster: manifest.rank.roster, voters: manifest.voters.clone() });
+        self.hold(Promiser { voter: (*member, voter), rank: manifest.rank, renounced: manifest.renounced.clone() });
+    }
+
+    fn hear_of(&mut self, electorate: Electorate) {
+        if electorate.roster > self.latest.roster && electorate.voters.len() <= Roster::MAX {
+            self.latest = electorate;
+        }
+    }
+
     fn hold(&mut self, promiser: Promiser) {
         self.promised.retain(|it| it.voter != promiser.voter);
-        self.promised.push(promiser);
         self.take_claim(promiser.voter.1);
+        self.promised.push(promiser);
         self.is_begun = true;
     }
 
     fn progress(&self, planted: Planted) -> Progress {
+        let (awaited, needed) = self.best.as_ref().map(|best| self.awaited(best, planted)).unwrap_or_default();
         Progress {
             promised: self.promised.iter().map(|it| Alias::of(it.voter.0)).collect(),
-            awaited: self.best.iter().flat_map(|best| self.awaited(best)).collect(),
-            needed: self.best.as_ref().map_or(0, |best| self.needed(best, planted)) as u32,
+            awaited,
+            needed: needed as u32,
         }
     }
 }
@@ -350,13 +414,13 @@ impl Custody {
     }
 
     fn cede(&mut self, ward: CellId, to: Bond) {
-        let Some(Thaw { promised, epoch, best: Some(best), .. }) = self.thaws.remove(&ward) else { return };
+        let Some(Thaw { promised, epoch, best: Some(best), latest, .. }) = self.thaws.remove(&ward) else { return };
         let moves = self.moves.entry(ward).or_default();
         for member in promised.iter().map(|it| Alias::of(it.voter.0)) {
             moves.retain(|it| it.member != member);
             moves.push(Move { member, before: self.next_round, to });
         }
-        self.parcels.insert(ward, Parcel { to, promised, epoch, best });
+        self.parcels.insert(ward, Parcel { to, promised, epoch, best, latest });
     }
 
     fn successor(&self, ward: CellId) -> Index {
@@ -380,24 +444,20 @@ impl Custody {
             }
             (ThawCommand::Believe(voter), Some(thaw)) => {
                 let Some(claim) = thaw.take_claim(voter).filter(|_| thaw.promised.len() < MAX_PROMISES) else { return };
-                let Promise { member, epoch, manifest, .. } = claim.promise;
-                thaw.epoch = thaw.epoch.max(epoch);
-                thaw.hold(Promiser { voter: (member, voter), rank: manifest.rank });
-                thaw.best = thaw.best.take().into_iter().chain([manifest]).reduce(Manifest::or_better);
+                thaw.accept(voter, &claim.promise);
+                thaw.best = thaw.best.take().into_iter().chain([claim.promise.manifest]).reduce(Manifest::or_better);
             }
             (ThawCommand::Discard(voter), Some(thaw)) => _ = thaw.take_claim(voter),
             (ThawCommand::Promise { voter, promise, is_deposited }, Some(thaw))
                 if thaw.takes(voter, &promise) && promise.manifest.rank.roster >= superseded =>
             {
-                let Promise { member, epoch, manifest, .. } = *promise;
-                let (rank, best) = (manifest.rank, thaw.best.as_ref().map(|best| best.rank));
+                let (rank, best) = (promise.manifest.rank, thaw.best.as_ref().map(|best| best.rank));
                 if is_deposited && Some(rank) >= best {
-                    thaw.best = Some(manifest);
+                    thaw.best = Some(promise.manifest.clone());
                 } else if Some(rank) > best {
                     return;
                 }
-                thaw.epoch = thaw.epoch.max(epoch);
-                thaw.hold(Promiser { voter: (member, voter), rank });
+                thaw.accept(voter, &promise);
             }
             (ThawCommand::Fill(contents), Some(Thaw { best: Some(best), .. })) => {
                 best.contents = best.contents.filled_from(&contents)
@@ -420,6 +480,7 @@ impl Custody {
                     }
                 }
                 thaw.epoch = thaw.epoch.max(parcel.epoch);
+                thaw.hear_of(parcel.latest);
                 thaw.best = [parcel.best].into_iter().chain(thaw.best.take()).reduce(Manifest::or_better);
             }
             (ThawCommand::Delivered(to), _) if self.parcels.get(&ward).is_some_and(|it| it.to == to) => {
@@ -469,81 +530,4 @@ impl Report {
 }
 
 #[cfg(test)]
-mod tests {
-    use group::{ChunkList, Image};
-
-    use super::*;
-
-    const WARD: CellId = CellId(1);
-
-    /// The custody after each of `promisers` has promised a log with these voters.
-    fn after(voters: &[(MemberId, PeerId)], promisers: &[(MemberId, PeerId)]) -> Custody {
-        let (mut custody, planted) = (Custody::default(), Planted::default());
-        custody.obey(WARD, ThawCommand::Begin, planted);
-        let rank = Image::first(Roster::of_voters(&[]), wire::Bytes::new(), ChunkList::default()).rank();
-        let manifest = Manifest { rank, voters: voters.into(), contents: Contents::default() };
-        for &(member, voter) in promisers {
-            let promise = Box::new(Promise { round: Round(0), member, epoch: Epoch(1), manifest: manifest.clone() });
-            custody.obey(WARD, ThawCommand::Promise { voter, promise, is_deposited: true }, planted);
-        }
-        custody
-    }
-
-    fn has_won(voters: &[(MemberId, PeerId)], promisers: &[(MemberId, PeerId)]) -> bool {
-        after(voters, promisers).thaws[&WARD].winner(Planted::default()).is_some()
-    }
-
-    #[test]
-    fn a_voter_that_is_named_twice_counts_for_nothing() {
-        let three = [1, 2, 3].map(|n| (MemberId(n.into()), PeerId([n; 32])));
-        assert!(has_won(&three, &three));
-        assert!(!has_won(&[three[0]; 3], &three[..1]));
-        let one_key = three.map(|(member, _)| (member, three[0].1));
-        assert!(!has_won(&one_key, &one_key));
-    }
-
-    #[test]
-    fn a_claim_binds_its_voter_through_later_rounds_and_counts_only_once_it_is_believed() {
-        let three = [1, 2, 3].map(|n| (MemberId(n.into()), PeerId([n; 32])));
-        let (mut custody, planted) = (after(&three[..2], &three[..2]), Planted::default());
-        let manifest = Manifest { voters: three.into(), ..custody.thaws[&WARD].best.clone().unwrap() };
-        let (roster, (member, peer)) = (manifest.rank.roster, three[2]);
-        let promise = Promise { round: Round(0), member, epoch: Epoch(1), manifest };
-        let claim = Claim { voter: Contact::new(peer, crate::cell::NOWHERE), promise };
-        custody.obey(WARD, ThawCommand::Claim(Box::new(claim)), planted);
-        for &voter in &three[..2] {
-            custody.obey(WARD, ThawCommand::Release { round: Round(0), voter }, planted);
-        }
-        let report = custody.report(WARD, planted);
-        assert_eq!(three.map(|voter| report.frees(voter, roster, Round(0))), [true, true, false]);
-        assert!(!report.holds(member));
-        custody.obey(WARD, ThawCommand::Believe(peer), planted);
-        assert!(custody.report(WARD, planted).holds(member));
-    }
-
-    #[test]
-    fn of_two_custodians_logs_each_fills_the_gaps_of_the_other() {
-        let (voter, planted) = ((MemberId(1), PeerId([1; 32])), Planted::default());
-        let [one, other] = ["one", "other"].map(|page| wire::Blob::Bytes(page.into()).name());
-        let with = |has, lacks| Contents { image: Vec::new(), chunks: vec![has], gaps: vec![lacks] };
-        let mut custody = after(&[voter], &[voter]);
-        let thaw = custody.thaws.get_mut(&WARD).unwrap();
-        let best = thaw.best.as_mut().unwrap();
-        best.contents = with(one, other);
-        let (to, best) =
-            (Bond { custodian: CellId(0), round: thaw.round }, Manifest { contents: with(other, one), ..best.clone() });
-        custody.obey(
-            WARD,
-            ThawCommand::Adopt(Box::new(Parcel { to, promised: Vec::new(), epoch: Epoch(1), best })),
-            planted,
-        );
-        assert_eq!(custody.thaws[&WARD].best.as_ref().unwrap().contents.gaps, []);
-    }
-
-    #[test]
-    fn a_report_shows_no_member_id() {
-        let voter = (MemberId(0x1234_5678_9abc_def0), PeerId([1; 32]));
-        let report = after(&[voter], &[voter]).report(WARD, Planted::default());
-        assert!(report.holds(voter.0) && !encode(&report).windows(8).any(|it| *it == encode(&voter.0)[..]));
-    }
-}
+mod tests;

@@ -248,7 +248,7 @@ impl Custodian {
     /// Its voter repeats it until it is held, and for as long as the best log is lost.
     fn on_promise(&mut self, desk: &Desk, cell: CellId, thaw: &Thaw, voter: PeerId, mut promise: Box<Promise>) {
         let Some(ward) = self.wards.get_mut(&cell) else { return };
-        if !thaw.holds((promise.member, voter)) {
+        if !thaw.has(voter, &promise) {
             // What they saw may have ended before this promise was given.
             ward.witnesses.clear();
         }
@@ -274,7 +274,7 @@ impl Custodian {
         if let Some(filled) = filled {
             ward.visit.take_if(|it| it.purpose.is_for_a_claim());
             ward.fill = ward.visit.is_none().then_some((voter, filled));
-        } else if !thaw.holds((promise.member, voter)) {
+        } else if !thaw.has(voter, &promise) {
             self.submit(cell, ThawCommand::Promise { voter, promise, is_deposited: false });
         }
     }

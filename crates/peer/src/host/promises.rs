@@ -5,7 +5,8 @@
 //! children of a frozen parent are thawed by the next in line, and nobody promises while no custodian is in reach.
 //!
 //! All that is policy, and a wrong guess costs time. What is law is short: the promise is on disk before it is sent, the
-//! replica is suspended from then on, and only its own custodian's [`Report`] frees it.
+//! replica is suspended from then on, and only its own custodian's [`Report`] frees it. Where that is silent and half of an even
+//! group is free, it may [renounce](Group::renounce) instead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -54,6 +55,7 @@ struct Inquiry {
     bound: Option<Bound>,
     has_looked: bool,
     wanted_release: bool,
+    is_renouncing: bool,
     /// A client wants to know, whether or not this peer hosts the cell.
     watched_until: Time,
     /// Only in the lab: the cell counts as frozen, whoever is online.
@@ -84,7 +86,7 @@ impl Bound {
         env.chunks.pin(&contents.all());
         parts.into_iter().for_each(|(name, part)| env.chunks.store(&mut env.net, name, part));
         let voters = image.roster.voters().map(|voter| (voter.id, voter.contact.id)).collect();
-        let manifest = Manifest { rank: image.rank(), voters, contents };
+        let manifest = Manifest { rank: image.rank(), voters, renounced: group.renounced(), contents };
         Self { bond, written: 0, manifest, is_held: false, wants_log: false }
     }
 }
@@ -143,7 +145,33 @@ impl Host {
             .filter(|(_, thaw)| !thaw.promised.is_empty())
     }
 
+    /// Takes back the promises that the custodian has been asked to release in vain, where the other voters allow that.
+    fn renounce_promises(&mut self, env: &mut Env) {
+        let now = env.net.now;
+        let bound = self.promises.0.iter().filter(|(_, it)| it.bound.is_some());
+        let due = bound.map(|(&cell, it)| (cell, it.wanted_release && now >= it.since + SILENCE, it.is_renouncing));
+        for (cell, is_due, _) in Vec::from_iter(due.filter(|&(_, is_due, is_renouncing)| is_due || is_renouncing)) {
+            self.touch(cell);
+            let replica = self.replicas.get_mut(&cell);
+            let Some((inquiry, replica)) = self.promises.0.get_mut(&cell).zip(replica) else { continue };
+            inquiry.is_renouncing = is_due;
+            if replica.group.has_renounced() {
+                tracing::info!(cell = cell.0, "took a promise back without the custodian");
+                inquiry.release(env, cell, &mut replica.group);
+            } else if is_due {
+                replica.group.renounce();
+            } else if replica.group.stand_by_promise()
+                && let Some(bound) = &mut inquiry.bound
+            {
+                env.disk.edit(Edit::Put(bond_key(cell), encode(&bound.bond)));
+                (bound.manifest.renounced, bound.written, bound.is_held) =
+                    (replica.group.renounced(), env.disk.next(), false);
+            }
+        }
+    }
+
     pub(super) fn tend_promises(&mut self, env: &mut Env) {
+        self.renounce_promises(env);
         let adrift = |cell, inquiry: &Inquiry| {
             let group = self.replicas.get(&cell).map(|replica| &replica.group);
             group.filter(|group| group.adrift_since().is_some() || inquiry.bound.is_some())
@@ -185,15 +213,15 @@ impl Host {
                 (inquiry.since, inquiry.next) = (now, now);
             }
             Some(bound) if report.frees((group.me(), env.net.me.id), group.roster().index, bound.bond.round) => {
-                let slot = bond_key(cell).slot;
-                env.disk.edit(Edit::Erase { shelf: cell.0, slots: slot..slot + 1 });
-                env.chunks.unpin(now, &bound.manifest.contents.all());
                 tracing::info!(cell = cell.0, custodian = custodian.0, "released from a promise");
                 env.net.rare(cell, Rare::PromiseReleased);
-                group.reinstate();
-                (inquiry.bound, inquiry.since, inquiry.next) = (None, now, now);
+                inquiry.release(env, cell, group);
             }
-            Some(bound) => (bound.is_held, bound.wants_log) = (report.holds(group.me()), wants.log),
+            // What is held of one who has ever renounced may be the promise before.
+            Some(bound) => {
+                bound.is_held = report.holds(group.me()) && !bound.manifest.has_renounced(group.me());
+                bound.wants_log = wants.log;
+            }
             None if would_promise => {
                 let bond = Bond { custodian, round: report.round };
                 tracing::info!(
@@ -222,6 +250,14 @@ fn is_independent(env: &Env, custodian: CellId, ward: &Group) -> bool {
 }
 
 impl Inquiry {
+    fn release(&mut self, env: &mut Env, cell: CellId, group: &mut Group) {
+        let (slot, now) = (bond_key(cell).slot, env.net.now);
+        env.disk.edit(Edit::Erase { shelf: cell.0, slots: slot..slot + 1 });
+        self.bound.take().inspect(|bound| env.chunks.unpin(now, &bound.manifest.contents.all()));
+        group.reinstate();
+        (self.since, self.next) = (now, now);
+    }
+
     fn report(&self, now: Time, custodian: CellId) -> Option<&Report> {
         self.reports.iter().find(|(from, _, at)| *from == custodian && now - *at < EAGER).map(|(_, report, _)| report)
     }

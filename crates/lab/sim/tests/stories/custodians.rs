@@ -132,24 +132,80 @@ fn with_thaws_a_bare_majority_resumes_without_the_custodian_that_some_of_it_prom
     assert!(sim.run_until(secs(60), |sim| runs(sim, cell)), "known issue 21: a majority waits for its custodian");
 }
 
-/// Four of eight have promised. The other four could show that there is no successor, if they could refuse for good.
-#[test]
-#[should_panic(expected = "known issue 21: all eight voters wait for their custodian")]
-fn an_even_group_resumes_without_the_custodian_that_half_of_it_promised_to() {
+/// The group has eight voters, of whom so many stay online and promise. Then the custodians go. Returns the cell, those who
+/// have promised, and the rest.
+fn eight_voters(promisers: usize, lose: fn(&mut Sim, &[PeerNo])) -> (Sim, CellId, Vec<PeerNo>, Vec<PeerNo>) {
     let (mut sim, cell) = world();
     let coordinator = sim.coordinator(cell).unwrap();
     let mut followers = voters_at(&sim, coordinator, cell);
     followers.retain(|voter| *voter != coordinator);
     kill(&mut sim, &followers[..1]);
     sim.within(10, "one is shed", |sim| voters_at(sim, coordinator, cell).len() == 8);
-    kill(&mut sim, &followers[1..5]);
+    lose(&mut sim, &followers[1..5]);
     sim.run_for(secs(40));
     assert!(wards_of_root(&mut sim).contains(&(cell, 4)), "the scene is not set");
+    let (mut bound, mut free) = ([&[coordinator], &followers[5..]].concat(), followers[1..5].to_vec());
+    if promisers > 4 {
+        kill(&mut sim, &bound);
+        let more = free.split_off(8 - promisers);
+        restart(&mut sim, &more);
+        sim.run_for(secs(40));
+        assert!(wards_of_root(&mut sim).contains(&(cell, promisers)), "the scene is not set");
+        bound.extend(more);
+    }
+    (sim, cell, bound, free)
+}
+
+#[test]
+fn an_even_group_resumes_without_the_custodian_that_half_of_it_promised_to() {
+    for lose in [kill, power_cut] {
+        let (mut sim, cell, bound, free) = eight_voters(4, lose);
+        lose_custodians(&mut sim, cell);
+        assert!(voters_at(&sim, bound[0], cell).len() == 8, "the scene is not set");
+        restart(&mut sim, &free);
+        sim.within(60, "the cell resumes", |sim| runs(sim, cell));
+    }
+}
+
+#[test]
+fn so_does_a_bare_majority_of_it_that_has_only_one_who_promised() {
+    let (mut sim, cell, bound, free) = eight_voters(4, kill);
     lose_custodians(&mut sim, cell);
-    assert!(voters_at(&sim, coordinator, cell).len() == 8, "the scene is not set");
-    restart(&mut sim, &followers[1..5]);
-    let has_resumed = sim.run_until(secs(60), |sim| runs(sim, cell));
-    assert!(has_resumed, "known issue 21: all eight voters wait for their custodian");
+    kill(&mut sim, &bound);
+    restart(&mut sim, &[&bound[..1], &free].concat());
+    sim.within(60, "the cell resumes", |sim| runs(sim, cell));
+}
+
+/// For all that they can tell, a later copy of one of the three has promised too.
+#[test]
+fn but_nobody_takes_a_promise_back_where_five_of_eight_have_given_one() {
+    let (mut sim, cell, bound, free) = eight_voters(5, kill);
+    lose_custodians(&mut sim, cell);
+    restart(&mut sim, &[&bound[..4], &free].concat());
+    sim.run_for(secs(40));
+    assert!(bound.iter().all(|voter| stored::custodian(&sim.shelf(*voter, cell)).is_some()));
+}
+
+/// The custodian still holds four promises of before, and the cell freezes again before it hears that the cell has gone on.
+#[test]
+fn a_promise_that_was_taken_back_counts_in_no_later_thaw() {
+    let (mut sim, cell, bound, free) = eight_voters(4, kill);
+    let mut custodians = [sim.voters(ROOT), sim.voters(MIDDLE)].concat();
+    custodians.sort();
+    custodians.dedup();
+    custodians.retain(|it| sim.is_running(*it) && !bound.contains(it));
+    kill(&mut sim, &[&custodians, &bound[1..]].concat());
+    restart(&mut sim, &free);
+    sim.within(60, "the promise is taken back", |sim| stored::custodian(&sim.shelf(bound[0], cell)).is_none());
+    kill(&mut sim, &[&bound[..1], &free].concat());
+    restart(&mut sim, &free[..2]);
+    restart(&mut sim, &custodians);
+    sim.within(120, "it holds six promises", |sim| runs(sim, ROOT) && wards_of_root(sim).contains(&(cell, 6)));
+    assert!(!sim.run_until(secs(40), |sim| runs(sim, cell)), "the cell has a successor");
+
+    sim.restart(bound[0]);
+    sim.within(90, "it has promised anew, and the cell is thawed", |sim| runs(sim, cell));
+    sim.assert_promises_kept();
 }
 
 /// Most founders lose power just before they are woken, and the rest promise. Then all come back but one that had woken.

@@ -143,7 +143,12 @@ fn stale_hosts_meet_an_heir(seed: u64, hosts: usize, heirs: usize) -> (Sim, Vec<
     }
     assert_eq!(sim.voters(CellId(0)), [last]);
 
-    let invites: Vec<_> = (0..14).map(|_| sim.invite(last)).collect();
+    let mut invites: Vec<_> = (0..14).map(|_| sim.invite(last)).collect();
+    if heirs > 0 {
+        // An heir has never heard of them, so the newcomers would not meet them first.
+        let contacts = Vec::from_iter(stale.iter().chain([&last]).map(|peer| sim.contact(*peer)));
+        invites.iter_mut().for_each(|invite| invite.contacts = contacts.clone());
+    }
     sim.pause(last);
     stale.iter().for_each(|peer| sim.restart(*peer));
     let newcomers: Vec<_> = invites.into_iter().map(|invite| sim.join_with(invite)).collect();
@@ -176,7 +181,7 @@ fn nor_do_three_or_four() {
 
 #[test]
 fn nor_do_they_after_the_vote_has_changed_hands_many_times_and_its_holder_has_restarted() {
-    [(1, 1), (2, 3), (3, 8)].into_iter().for_each(|(seed, heirs)| mends(stale_hosts_meet_an_heir(seed, 2, heirs)));
+    [(1, 1), (2, 3), (3, 8)].into_iter().for_each(|(seed, heirs)| mends(stale_hosts_meet_an_heir(seed, 3, heirs)));
 }
 
 #[track_caller]
