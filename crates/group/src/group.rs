@@ -137,11 +137,10 @@ impl Group {
         image.is_sound() && image.roster.get(me).is_some()
     }
 
-    /// The records from which this replica could be resumed.
-    pub fn slots(&self) -> Vec<(u64, Bytes)> {
+    /// What this replica could be resumed from.
+    pub fn stored(&self) -> Stored {
         let image = self.image();
         Stored { pledges: Pledges { committed: image.committed, ..self.pledges() }, ..Stored::fresh(self.me, image) }
-            .slots()
     }
 
     /// Takes a message that the transport has shown to come from `sender`.
@@ -149,7 +148,9 @@ impl Group {
         if message.to != self.me || message.from == self.me || !message.is_sound() {
             return;
         }
-        if self.roster().get(message.from).is_some_and(|member| member.contact.id != sender.id) {
+        if self.roster().get(message.from).is_some_and(|member| member.contact.id != sender.id)
+            || message.passes_for_another(sender.id)
+        {
             return;
         }
         // Before all else, since even who is a member differs between two histories.
@@ -341,6 +342,11 @@ impl Group {
 
     pub fn last_index(&self) -> Index {
         self.tip().index
+    }
+
+    /// The epoch and the index of the last entry.
+    pub fn end(&self) -> (Epoch, Index) {
+        (self.tip().epoch, self.tip().index)
     }
 
     pub(crate) fn tip(&self) -> Tip {

@@ -47,6 +47,13 @@ pub(crate) struct Tip {
 }
 
 impl Image {
+    /// What a liar can make of a log: its chain as far as that is committed, with any state.
+    pub fn forged_at_its_end(self, state: Bytes, chunks: ChunkList) -> Self {
+        let (committed, mut log) = (self.committed, Log::new(self, Epoch(0), None));
+        log.set_checkpoint(committed, state, chunks);
+        log.image()
+    }
+
     /// The first state of a new group. Every founding voter must start from the same one.
     pub fn first(roster: Roster, state: Bytes, chunks: ChunkList) -> Self {
         Self::first_in(Era::default(), roster, state, chunks)

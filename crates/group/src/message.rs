@@ -1,12 +1,12 @@
 //! What members say to each other, and its translation to and from the `raft` crate's messages.
 
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, Index, MemberId};
+use wire::{Contact, Epoch, Index, MemberId, PeerId};
 
 use crate::history::Anchor;
 use crate::log::{NUMBER_LIMIT, Tip, epochs_rise};
 use crate::restart::{DiskClaim, Lives};
-use crate::{Entry, Image};
+use crate::{Change, Entry, Image, Payload};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
@@ -128,6 +128,16 @@ impl Message {
         if let Body::Append { entries, .. } = &self.body { entries } else { &[] }
     }
 
+    /// Whether its own log puts the member that it speaks as on another peer than `sender`.
+    pub fn passes_for_another(&self, sender: PeerId) -> bool {
+        let is_other = |id, contact: &Contact| id == self.from && contact.id != sender;
+        let admits_other = |entry: &Entry| matches!(&entry.payload, Payload::Change(change) if matches!(&**change, Change::Admit(id, it) if is_other(*id, it)));
+        let names_other = |image: &Image| {
+            image.roster.members.iter().any(|it| is_other(it.id, &it.contact)) || image.entries.iter().any(admits_other)
+        };
+        self.entries().iter().any(admits_other) || self.image().is_some_and(names_other)
+    }
+
     /// Whether it has an image or entries.
     pub fn has_log(&self) -> bool {
         self.image().is_some() || !self.entries().is_empty()
@@ -214,6 +224,24 @@ impl Message {
     /// The same, as if it had been asked for to fill a lost seat.
     pub fn forged_return(to: MemberId, image: Image) -> Self {
         Self { body: Body::Fetched(Box::new(image)), ..Self::forged(to, false) }
+    }
+
+    /// The same liar's entry, which follows nothing and is of too early an epoch to be taken.
+    pub fn forged_append(to: MemberId) -> Self {
+        let (epoch, index) = (Epoch(1), Index(1 << 30));
+        let entries = vec![Entry { epoch, payload: Payload::Data(wire::Bytes::new()) }];
+        let body = Body::Append { after: Tip { epoch, index }, entries, committed: Index(0) };
+        Self { epoch, body, ..Self::forged(to, false) }
+    }
+
+    /// The same liar coordinates no more.
+    pub fn forged_resignation(to: MemberId) -> Self {
+        Self { body: Body::NotCoordinating, ..Self::forged(to, false) }
+    }
+
+    /// Any of these, in another name and epoch.
+    pub fn forged_as(self, from: MemberId, epoch: Epoch) -> Self {
+        Self { from, epoch, ..self }
     }
 
     /// The same liar's claim of another history, without that of a later roster.

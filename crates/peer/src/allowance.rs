@@ -70,9 +70,8 @@ impl Allowances {
 fn chunks_named(message: &Message) -> usize {
     match message {
         Message::Group(_, message) => message.image().map_or(0, |image| image.checkpoint.chunks.to_vec().len()),
-        Message::Seat(_, SeatTalk::Invite { chunks, .. }) | Message::Compare(_, Comparison::Compatible(chunks, _)) => {
-            chunks.len()
-        }
+        Message::Seat(_, SeatTalk::Invite { chunks, .. })
+        | Message::Compare(_, Comparison::Compatible { lacked: chunks, .. }) => chunks.len(),
         Message::Deposit { talk, .. } => match &**talk {
             DepositTalk::Hold { contents, .. } => contents.all().len() + contents.gaps.len(),
             DepositTalk::Wake { founding, .. } => founding.contents.all().len() + founding.contents.gaps.len(),

@@ -4,7 +4,9 @@ use protocol::Outcome;
 use wire::{ActionId, Bytes, CellId, Contact, Epoch, Index, MemberId, PlayerId, Tick, Version};
 
 pub use crate::cell::RequestKey;
-use crate::cell::{Contents, Delivery, Founding, Login, Passport, TransferNumber, Traveller, Whereabouts, tree};
+use crate::cell::{
+    Contents, Delivery, Founding, Instance, Login, Passport, State, TransferNumber, Traveller, Whereabouts, tree,
+};
 use crate::env::Batch;
 use crate::host::{Referrals, referrals_key};
 use crate::message::{
@@ -32,6 +34,10 @@ pub enum Lie {
     Overloaded(RequestKey),
     /// To a player: you have logged in elsewhere.
     Fenced,
+    /// To a player: you have seen another history.
+    Forked,
+    /// To a player: I have no trace of your avatar.
+    Gone,
     /// To a player: your avatar is in that cell.
     Elsewhere(CellId),
     /// To a player: take your events from me. After this version, an age has gone by.
@@ -46,6 +52,18 @@ pub enum Lie {
     Fork(MemberId),
     /// To the member whose shelf this is: I have joined since you last heard, and here is your log with a roster of us two.
     Sequel(Vec<(Key, Bytes)>),
+    /// To a member: here is the log that is on this shelf, altered.
+    Forgery(Vec<(Key, Bytes)>, Forgery),
+    /// To a member: here is the later log that is on this shelf, perhaps with a newborn's state, or with a seat for me.
+    Replay { shelf: Vec<(Key, Bytes)>, to: MemberId, is_blank: bool, is_seated: bool },
+    /// As the first member to the second: you have been removed.
+    DismissAs(MemberId, MemberId),
+    /// To the member with this id: here is an entry that follows nothing that you have.
+    Junk(MemberId),
+    /// To the member with this id: I am your coordinator no more.
+    Resign(MemberId),
+    /// Your history was given up with a loss.
+    GivenUp,
     /// To an applicant: I know of no such invite.
     Reject,
     /// Here is a chunk.
@@ -78,6 +96,22 @@ pub enum Lie {
     LostSeatIn(Vec<(Key, Bytes)>),
     /// This is my lineage.
     Lineage(wire::Chain),
+}
+
+/// The log goes on by some entries, under another roster.
+#[derive(Clone, Debug)]
+pub struct Forgery {
+    /// The member that the liar speaks as.
+    pub from: MemberId,
+    pub to: MemberId,
+    pub voters: Vec<(MemberId, Contact)>,
+    pub entries: u64,
+    /// That of the entries.
+    pub epoch: Epoch,
+    /// The state is that of a newborn cell.
+    pub is_blank: bool,
+    /// As if it had been asked for to fill a lost seat.
+    pub is_returned: bool,
 }
 
 /// Each is asked about some cell. Anybody may, but not without end.
@@ -235,6 +269,8 @@ impl Peer {
             }
             Lie::Overloaded(key) => Message::Answer(cell, Answer::Overloaded(key)),
             Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
+            Lie::Forked => Message::Answer(cell, Answer::Forked),
+            Lie::Gone => Message::Answer(cell, Answer::Elsewhere(None)),
             Lie::Elsewhere(to) => Message::Answer(cell, Answer::Elsewhere(Some((far(to), hint(vec![me]))))),
             Lie::Feed(after) => {
                 let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
@@ -254,12 +290,42 @@ impl Peer {
                 let image = sequel(image, to);
                 Message::Group(cell, group::Message::forged_image(to, image, true))
             }
+            Lie::Forgery(shelf, Forgery { from, to, voters, entries, epoch, is_blank, is_returned }) => {
+                let Some(mut image) = read(&shelf).map(|it| it.image) else { return };
+                let entry = group::Entry { epoch, payload: group::Payload::Data(Bytes::new()) };
+                image.entries.extend(vec![entry; entries as usize]);
+                image.committed = image.end().1;
+                image.roster = group::Roster { index: image.committed, ..group::Roster::of_voters(&voters) };
+                if is_blank {
+                    image = self.blanked(cell, image);
+                }
+                let message = match is_returned {
+                    true => group::Message::forged_return(to, image),
+                    false => group::Message::forged_image(to, image, true),
+                };
+                Message::Group(cell, message.forged_as(from, epoch))
+            }
+            Lie::Replay { shelf, to, is_blank, is_seated } => {
+                let Some(mut image) = read(&shelf).map(|it| it.image) else { return };
+                let (from, epoch) = (MemberId(1), image.end().0);
+                image.roster.members.extend(is_seated.then_some(group::Member { id: from, contact: me, voter: false }));
+                if is_blank {
+                    image = self.blanked(cell, image);
+                }
+                Message::Group(cell, group::Message::forged_image(to, image, true).forged_as(from, epoch))
+            }
+            Lie::DismissAs(from, to) => Message::Group(cell, group::Message::forged(to, true).forged_as(from, epoch)),
+            Lie::Junk(member) => Message::Group(cell, group::Message::forged_append(member)),
+            Lie::Resign(member) => Message::Group(cell, group::Message::forged_resignation(member)),
+            Lie::GivenUp => Message::Compare(cell, Comparison::GivenUp(group::Era(1 << 30))),
             Lie::Fork(member) => Message::Group(cell, group::Message::forged_fork(member)),
             Lie::Chunk(body) => {
                 return self.env.net.send_with(&victim, Message::Chunk(body.name().hash, ChunkTalk::Have), body);
             }
             Lie::Reject => Message::Answer(cell, Answer::Admission(Err(protocol::Rejection::Unknown))),
-            Lie::Superseded => Message::Compare(cell, Comparison::Compatible(Vec::new(), None)),
+            Lie::Superseded => {
+                Message::Compare(cell, Comparison::Compatible { lacked: Vec::new(), seat: None, is_secondhand: false })
+            }
             Lie::Referred(shelf) => {
                 let record = shelf.iter().find(|(key, _)| *key == referrals_key(cell)).map(|(_, record)| record);
                 Message::Compare(cell, Comparison::Referred(Referrals::read(record)))
@@ -316,6 +382,12 @@ impl Peer {
             Lie::Lineage(chain) => Message::Admission(AdmissionTalk::Lineage(chain, None)),
         };
         self.env.net.shout(&victim, &message);
+    }
+
+    /// The same chain, with the state of a newborn cell.
+    fn blanked(&self, cell: CellId, image: group::Image) -> group::Image {
+        let (state, chunks) = State::new(Instance::create(self.env.game, &self.env.net.world, cell)).checkpoint();
+        image.forged_at_its_end(state, chunks)
     }
 
     pub fn demand(&mut self, victim: Contact, cell: CellId, demand: Demand) {

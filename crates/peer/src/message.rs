@@ -122,7 +122,7 @@ impl Message {
                 Comparison::State(_) => Needs::Seat,
                 Comparison::History(_) | Comparison::Forked | Comparison::GivenUp(_) => Needs::Fellowship(*cell),
                 Comparison::Followed(_) => Needs::Fellowship(*cell),
-                Comparison::Compatible(..) | Comparison::BorneOut(_) | Comparison::Referred(_) => Needs::Admission,
+                Comparison::Compatible { .. } | Comparison::BorneOut(..) | Comparison::Referred(_) => Needs::Admission,
             },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
@@ -640,12 +640,17 @@ pub(crate) enum Comparison {
     History(Position),
     /// It is. But keep your replica if it has any of these chunks, which I lack.
     /// With it comes my seat, if my own log has gone on without you.
-    Compatible(Vec<ChunkRef>, Option<MemberId>),
+    Compatible {
+        lacked: Vec<ChunkRef>,
+        seat: Option<MemberId>,
+        /// I have left a log that we shared on a stranger's word, which no fellow has borne out.
+        is_secondhand: bool,
+    },
     Forked,
     /// Between members: a stranger has brought my log here. Is that in your history?
     Followed(Position),
-    /// It is, and I have set no replica aside on anybody's word.
-    BorneOut(Position),
+    /// It is, no stranger has changed my log, and this is a hash of the roster and the state there.
+    BorneOut(Position, Hash),
     /// Your history was given up with a loss. The one that goes on is in this era, or a later one.
     GivenUp(Era),
     /// Follows `Compatible`, from a coordinator whose group has gone on without the receiver: this is how I came by my seat.

@@ -583,9 +583,7 @@ impl Peer {
     /// The one way in: it asks for the standing that a message needs, and then for the seat that it claims.
     fn screen(&mut self, from: Contact, message: Message) -> Option<Message> {
         let message = self.gate.screen(&mut self.env.net, &self.host, from, message)?;
-        if self.host.puts_off(&mut self.env, from, &message) {
-            return None;
-        }
+        let message = (!self.host.puts_off(&mut self.env, from, &message)).then_some(message)?;
         let claimed = match &message {
             Message::Group(cell, message) => {
                 self.host.is_unheard_of(&self.env.net, *cell, from.id, message).then_some(*cell)
@@ -608,6 +606,7 @@ impl Peer {
         let (env, host) = (&mut self.env, &mut self.host);
         tracing::trace!(own = from.id == env.net.me.id, kinds = crate::hostile::kinds(&message).join(", "), "obey");
         match message {
+            _ if host.gainsays(&env.net, from.id, &message) => {}
             Message::Overlay(message) => {
                 let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
                 let is_trusted = admission::is_trusted(&mut env.net, from);

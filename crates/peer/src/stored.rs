@@ -93,6 +93,13 @@ pub fn set_aside(shelf: &[(Key, Bytes)]) -> Option<MemberId> {
     Some(wire::decode::<crate::host::Aside>(record).ok()?.replicas().last()?.me)
 }
 
+/// The members whose replicas are set aside on this shelf, each with the index up to which its log is committed.
+pub fn all_set_aside(shelf: &[(Key, Bytes)]) -> Vec<(MemberId, Index)> {
+    let record = shelf.iter().find(|(key, _)| *key == crate::host::aside_key(CellId(key.shelf)));
+    let aside = record.and_then(|(_, it)| wire::decode::<crate::host::Aside>(it).ok()).unwrap_or_default();
+    aside.replicas().map(|it| (it.me, it.image.committed)).collect()
+}
+
 /// The group as it will be if all that is in a replica's log is committed.
 pub fn logged_group(shelf: &[(Key, Bytes)]) -> Option<Group> {
     let image = read(shelf)?.image;

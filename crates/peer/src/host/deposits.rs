@@ -11,6 +11,7 @@ use protocol::Trouble;
 use wire::{Blob, Bytes, CellId, Contact, Hash, Index, Time, decode};
 
 use super::Host;
+use super::orphans::Ground;
 use super::replica::Replica;
 use super::sealed::remake;
 use crate::cell::{Contents, Founding, tree};
@@ -200,9 +201,9 @@ impl Host {
             env.raise(ward, Trouble::Forked, Some(asker.id));
         } else if let Some(seat) = self.seats.seat(env.net.now, ward, member)
             && self.may_be_succeeded(&env.net, ward, asker.id)
+            && self.retire(env, ward, self.custodian(&env.net, ward, asker.id), Ground::Displaced)
         {
             tracing::info!(cell = ward.0, custodian = custodian.0, "founding the successor of a frozen group");
-            self.set_aside(env, ward, asker.id);
             self.fill(env, ward, member, seat, image);
             self.drive(env);
             answer(env, asker, custodian, ward, ThawTalk::Woken);

@@ -5,12 +5,14 @@
 //!
 //! A cell that was born in the lost end has no replica on the old disk that could begin a later era. Its ancestors speak for
 //! it: they have gone on without that birth. Its seats are not taken back, and no route leads to it, so it is born anew.
+//! A stranger may have given us that ancestor, so the cell's log is held, and taken up if its parent turns out to have the birth.
 
 use group::{Doubt, Era, OwnersWord, Position};
 use protocol::Trouble;
 use wire::{CellId, Contact, Epoch, PeerId, Set};
 
 use super::Host;
+use super::orphans::{Ground, Teller};
 use super::replica::Replica;
 use crate::cell::{Applied, State, tree};
 use crate::env::Env;
@@ -95,8 +97,18 @@ impl Host {
             && let Some(later) = self.birth_given_up(env, cell, replica.group.era())
             && env.net.is_tiny_world()
             && replica.read(env, |state| state.has_been_entered_since(later)) == Some(false)
+            && self.retire(env, cell, Teller::stranger(env.net.me.id), Ground::Disowned(replica.group.era()))
         {
-            self.give_up(env, cell, env.net.me.id);
+            env.routes.forget(&mut env.net, cell);
+        }
+        for child in tree::children(&env.net.world, cell).map(CellId) {
+            if let Some(era) = self.disowned(child)
+                && let Some(parent) = self.replicas.get(&cell).filter(|it| it.group.coordinator().is_some())
+                && self.birth_given_up(env, child, era).is_none()
+                && parent.read(env, |state| state.children.contains_key(&child)) == Some(true)
+            {
+                self.take_up_next(env, child);
+            }
         }
     }
 
@@ -105,9 +117,10 @@ impl Host {
         env.report_fork(cell, other);
         let group = &self.replicas[&cell].group;
         let (ours, their_era) = (group.position(), Era::of(theirs.epoch));
+        let may_say = group.coordinator().is_some() && !self.is_secondhand(&env.net, cell, other.id);
         let answer = match Era::of(ours.epoch) {
             era if era < their_era => Comparison::History(ours),
-            era if era > their_era && group.coordinator().is_some() => Comparison::GivenUp(era),
+            era if era > their_era && may_say => Comparison::GivenUp(era),
             _ => return,
         };
         env.net.send(&other, Message::Compare(cell, answer));

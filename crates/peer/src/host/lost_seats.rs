@@ -4,12 +4,12 @@
 use std::collections::VecDeque;
 
 use group::{Doubt, Era, Group, Image, Roster};
-use wire::{CellId, Contact, Hash, Index, MemberId, PeerId, Time};
+use wire::{CellId, Contact, Hash, Index, MemberId, PeerId};
 
 use super::Host;
-use super::orphans::ORPHANED;
-use crate::cell::Clock;
-use crate::env::Env;
+use super::orphans::{Ground, ORPHANED, Teller};
+use crate::cell::{Clock, tree};
+use crate::env::{Env, Net};
 use crate::message::{Comparison, Message};
 
 /// A seat that is pushed out is called again within seconds.
@@ -35,8 +35,10 @@ impl Host {
             self.called_seats.note(cell, message.addressee());
         }
         if let Some(era) = self.birth_given_up(env, cell, Era::of(message.epoch())) {
-            env.net.send(&from, Message::Compare(cell, Comparison::GivenUp(era)));
-        } else if self.may_have_lost(env.net.now, from.id, cell, message, message.roster())
+            if !tree::births(cell).any(|(parent, _)| self.is_secondhand(&env.net, parent, from.id)) {
+                env.net.send(&from, Message::Compare(cell, Comparison::GivenUp(era)));
+            }
+        } else if self.may_have_lost(&env.net, from.id, cell, message, message.roster())
             && self.may_return_seats(env, cell, from, message)
         {
             env.net.send(&from, Message::Group(cell, request));
@@ -52,7 +54,7 @@ impl Host {
         message: &'a group::Message,
     ) -> Option<&'a Image> {
         message.reclaimed_by(env.net.me.id).filter(|image| {
-            self.may_have_lost(env.net.now, from.id, cell, message, image.roster.index)
+            self.may_have_lost(&env.net, from.id, cell, message, image.roster.index)
                 && image.roster.on_peer(from.id).is_some()
                 && self.birth_given_up(env, cell, Era::of(message.epoch())).is_none()
                 && self.may_return_seats(env, cell, from, message)
@@ -62,8 +64,9 @@ impl Host {
     pub(super) fn reclaim(&mut self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
         let Some(image) = self.returned_seat(env, from, cell, message) else { return };
         let (now, rng) = (env.net.now, env.net.rng.fork());
-        if let Some(group) = Group::reclaim(now, message.addressee(), image.clone(), rng, env.planted) {
-            self.set_aside(env, cell, from.id);
+        if let Some(group) = Group::reclaim(now, message.addressee(), image.clone(), rng, env.planted)
+            && self.retire(env, cell, Teller::stranger(from.id), Ground::Displaced)
+        {
             self.insert(env, cell, group, Clock::new(now));
             self.seats.vacate(env, cell);
         }
@@ -78,13 +81,15 @@ impl Host {
     }
 
     /// Not if the seat has yet to be filled, or if it was given up on purpose.
-    fn may_have_lost(&self, now: Time, teller: PeerId, cell: CellId, message: &group::Message, roster: Index) -> bool {
+    fn may_have_lost(&self, net: &Net, teller: PeerId, cell: CellId, message: &group::Message, roster: Index) -> bool {
         let may_be_left_over = |group: &Group| {
             let is_idle = group.adrift_since().is_some() && !group.is_halted() && !group.is_suspended();
             // A stranger to the replica is heard only if the disk is in doubt already, or its own group has long been silent.
-            let is_orphaned = group.adrift_since().is_some_and(|since| now - since >= ORPHANED);
+            let is_orphaned = group.adrift_since().is_some_and(|since| net.now - since >= ORPHANED);
             let is_heard = self.has_member(cell, teller) || group.doubt() > Some(Doubt::Unproven) || is_orphaned;
-            is_idle && is_heard && group.may_be_followed_by(message) && self.may_set_aside(cell, teller)
+            // Even a member may only be passing on what a stranger gave it.
+            let has_room = self.may_set_aside(net, cell, Teller::stranger(teller));
+            is_idle && is_heard && group.may_be_followed_by(message) && has_room
         };
         self.replicas.get(&cell).is_none_or(|replica| may_be_left_over(&replica.group))
             && !self.seats.is_unfilled(cell, message.addressee())

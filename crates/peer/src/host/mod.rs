@@ -272,7 +272,7 @@ impl Host {
         }
         // A member may be in a later era than its log.
         let end = message.image().map_or(message.epoch(), |image| image.end().0);
-        if message.has_log() && env.routes.eras.goes_back(cell, end) {
+        if message.passes_for_another(from.id) || message.has_log() && env.routes.eras.goes_back(cell, end) {
             return;
         }
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
@@ -312,7 +312,6 @@ impl Host {
 
     /// Gives a message to the replica, which its image may first have to make.
     fn step(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
-        self.take_precaution(env, from.id, cell, &message);
         self.reclaim(env, from, cell, &message);
         message.image().inspect(|image| self.make_way(env, cell, message.addressee(), image));
         if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {
@@ -327,8 +326,8 @@ impl Host {
             // A new coordinator, or a cell's first player, must not be able to write before our room is known.
             let reign = |replica: &Replica| (replica.group.epoch(), replica.group.coordinator().is_some());
             let (before, may_be_entered) = (reign(replica), replica.crowd() == 0 && !message.entries().is_empty());
-            replica.step(env, from, message);
-            if reign(replica) != before || may_be_entered {
+            self.step_with_precaution(env, from, cell, message);
+            if reign(&self.replicas[&cell]) != before || may_be_entered {
                 self.tell_room(env, Some(cell));
             }
         }
@@ -587,7 +586,6 @@ impl Host {
 
     pub fn do_chores(&mut self, env: &mut Env) {
         self.seats.expire(env);
-        self.review_asides(env);
         self.ask_fellows(env);
         self.images.expire(env);
         self.deposits.expire(env);

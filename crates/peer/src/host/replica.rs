@@ -10,7 +10,7 @@ use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 use super::consistency::{Consistency, Finding};
 use super::heir::Heir;
 use super::keeper::Keeper;
-use super::orphans::Precaution;
+use super::orphans::{Precaution, Teller};
 use super::ousting::Ousting;
 use super::referrals::Referrals;
 use super::sealed::{Draft, Sealed};
@@ -69,7 +69,7 @@ pub(super) struct Replica {
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
     pub wanted_by: Option<Box<Contact>>,
     /// The last to say that its group has gone on without it.
-    pub superseded_by: Option<Box<PeerId>>,
+    pub superseded_by: Option<Box<Teller>>,
     pub precaution: Option<Box<Precaution>>,
     /// How often the tour has come by, for [taking turns](super::Host::look_for_kin) as an orphan.
     pub tours: u32,

@@ -41,7 +41,7 @@ fn seatless_guest(sim: &mut Sim) -> PeerNo {
     guest
 }
 
-fn tell(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, lies: impl IntoIterator<Item = Lie>) {
+pub fn tell(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, lies: impl IntoIterator<Item = Lie>) {
     let (victim, lineage) = (sim.contact(victim), sim.lineage(liar).map(|it| Lie::Lineage(it.chain())));
     sim.tamper(liar, |peer| lineage.into_iter().chain(lies).for_each(|lie| peer.lie(victim, cell, lie)));
 }
@@ -55,6 +55,22 @@ fn a_guest_who_passes_for_a_cell_does_not_lock_out_a_player_whose_own_replica_ha
         tell(&mut sim, guest, victim, cell, [Lie::Coordinating { with: Vec::new() }]);
         sim.run_for(secs(2));
         sim.crash(guest, DiskFate::Kept);
+        sim.gets_through(15, victim);
+    }
+}
+
+#[test]
+fn nor_by_one_more_word_in_that_cells_name() {
+    let lies = |cell| [Lie::Forked, Lie::Fenced, Lie::Gone, Lie::Elsewhere(cell), Lie::Feed(wire::Version(1))];
+    for (victim, word) in FRIENDS.into_iter().flat_map(|it| (0..5).map(move |word| (it, word))) {
+        let mut sim = world_of(3);
+        let (guest, cell) = (seatless_guest(&mut sim), sim.cell_of(victim).unwrap());
+        sim.run_for(secs(5));
+        let lie = lies(CellId(0))[word].clone();
+        tell(&mut sim, guest, victim, cell, [Lie::Coordinating { with: Vec::new() }, lie.clone()]);
+        sim.run_for(secs(2));
+        sim.crash(guest, DiskFate::Kept);
+        println!("{victim} is told {lie:?}");
         sim.gets_through(15, victim);
     }
 }

@@ -7,7 +7,8 @@
 use group::{Doubt, Group};
 use wire::{CellId, Index, MemberId, PeerId};
 
-use super::{Former, Ground, is_needed_at_once};
+use super::aside::{Former, Ground, Teller};
+use super::is_needed_at_once;
 use crate::cell::tree;
 use crate::env::Env;
 use crate::host::Host;
@@ -20,10 +21,10 @@ impl Former {
 }
 
 impl Host {
-    pub(super) fn outlive(&mut self, env: &mut Env, cell: CellId, tellers: [PeerId; 2]) {
-        let Some(teller) = tellers.into_iter().find(|&it| self.may_set_aside(cell, it)) else { return };
-        self.shelve(env, cell, teller, Ground::Outlived);
-        self.erase(env, cell);
+    pub(super) fn outlive(&mut self, env: &mut Env, cell: CellId, teller: Teller) {
+        if !self.retire(env, cell, teller, Ground::Outlived) {
+            return;
+        }
         // They have said nothing of that one's history.
         self.take_up_aside(env, cell);
         if env.net.world.thaws {
@@ -34,9 +35,7 @@ impl Host {
     /// Our seat, if our log has gone on without the asker. Not if a stranger may have changed that log under us.
     pub(super) fn seat_that_outlives(&self, cell: CellId, group: &Group, asker: PeerId, at: Index) -> Option<MemberId> {
         let (me, roster) = (group.me(), group.roster());
-        let mut formers = self.asides.get(&cell).into_iter().flat_map(|aside| &aside.0);
-        let is_unbroken = formers.all(|it| it.roster().is_some_and(|(member, _)| member != me));
-        (roster.index > at && roster.on_peer(asker).is_none() && is_unbroken).then_some(me)
+        (roster.index > at && roster.on_peer(asker).is_none() && self.is_unbroken(cell, me)).then_some(me)
     }
 
     /// `peer` has found our history in its own, which went on without us while it had this seat.

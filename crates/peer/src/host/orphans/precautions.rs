@@ -1,16 +1,19 @@
-//! Logs that are about to be changed by a stranger.
+//! Logs that a stranger changes, and how its word is borne out.
 //!
 //! A member that has been away must take the log of one who has joined since, and a former member knows enough to pass for
-//! that. So the replica is first copied aside. The copy is dropped once one of its own fellows finds the new log in its history.
-//! A fellow that has itself set a replica aside may have been told the same lie, and says nothing.
+//! that. So the replica as it was is copied aside, and without room for the copy the stranger's log is not taken.
 //!
-//! If the member is removed before that, the copy is taken up. It lacks whatever the member has acknowledged since, so it is
+//! If the member is removed, the copy is taken up. It lacks whatever the member has acknowledged since, so it is
 //! an outdated disk like any other: a fellow's log brings it up to date, or else only its owner's word lets it go on.
+//!
+//! Whatever was set aside is dropped once one of its own fellows, asked in the very seat that it had there, has the same
+//! history, roster and state as the replica that runs. One whose own log a stranger has changed says nothing.
 
-use group::Position;
-use wire::{CellId, Contact, PeerId};
+use group::{Group, Position};
+use wire::{CellId, Contact, Epoch, Hash, Index, PeerId, encode};
 
-use super::{Aside, Former, Ground};
+use super::aside::{Former, Ground, Teller};
+use crate::cell::{Applied, State};
 use crate::env::Env;
 use crate::host::Host;
 use crate::message::{Comparison, Message};
@@ -18,10 +21,12 @@ use crate::message::{Comparison, Message};
 /// What a running replica remembers of this.
 #[derive(Default)]
 pub(crate) struct Precaution {
-    /// The last stranger against whom a copy was made.
-    against: Option<PeerId>,
+    /// The stranger against whom the last copy was made, and the end of the log as it has left it.
+    against: Option<(PeerId, (Epoch, Index))>,
     /// What its fellows were last asked about, unless the log may have been replaced since.
     asked: Option<Position>,
+    /// A stranger's entries may lie up to here. Unknown after a start.
+    reach: Option<Index>,
     rounds: u32,
 }
 
@@ -29,48 +34,78 @@ pub(crate) struct Precaution {
 const ROUNDS: u32 = 10;
 
 impl Former {
-    fn can_be_borne_out_by(&self, host: &Host, cell: CellId, peer: PeerId) -> bool {
-        let member = host.replicas.get(&cell).and_then(|it| it.group.roster().on_peer(peer));
-        self.is_precaution() && member.is_some_and(|member| self.had_fellow(member.id, peer))
+    fn can_be_borne_out_by(&self, group: &Group, peer: PeerId) -> bool {
+        let roster = group.roster();
+        roster.on_peer(peer).is_some_and(|member| self.had_fellow(member.id, peer))
+            && self.roster().is_some_and(|(_, old)| old.index <= roster.index)
     }
 }
 
+/// A hash of the roster and the state at `index`. A chain shows neither, since an image can claim any.
+fn fingerprint(env: &Env, group: &Group, index: Index) -> Option<Hash> {
+    let (checkpoint, roster) = (group.checkpoint(), group.roster());
+    if group.is_halted() || !(checkpoint.index.max(roster.index)..=group.applied()).contains(&index) {
+        return None;
+    }
+    let entries = group.history().take((index.0 - checkpoint.index.0) as usize);
+    let mut state = State::replay(env.game, &env.net.world, env.planted, checkpoint, entries, &mut Applied::default())?;
+    let seats = Vec::from_iter(roster.members.iter().map(|it| (it.id, it.contact.id, it.voter)));
+    let (state, chunks) = state.checkpoint();
+    Some(Hash::of_both(&Hash::of(&encode(&(roster.index, seats, chunks))), &state))
+}
+
 impl Host {
-    /// Comes before the replica is given `message`.
-    pub(in crate::host) fn take_precaution(
+    /// Gives `message` to the replica, and keeps what a stranger's would overwrite.
+    pub(in crate::host) fn step_with_precaution(
         &mut self,
         env: &mut Env,
-        from: PeerId,
+        from: Contact,
         cell: CellId,
-        message: &group::Message,
+        message: group::Message,
     ) {
         let Some(replica) = self.replicas.get_mut(&cell) else { return };
         if let Some(precaution) = replica.precaution.as_mut().filter(|_| message.image().is_some()) {
             precaution.asked = None;
         }
-        if message.has_log() && replica.group.is_from_later_roster(from, message) && !replica.group.is_halted() {
-            let precaution = replica.precaution.get_or_insert_default();
-            precaution.asked = None;
-            if precaution.against.replace(from) != Some(from) {
-                precaution.rounds = 0;
-                self.shelve(env, cell, from, Ground::Precaution);
-                self.asides[&cell].write(env, cell);
-            }
+        if !message.has_log() || !replica.group.is_from_later_roster(from.id, &message) {
+            return replica.step(env, from, message);
+        }
+        let (before, teller) = (replica.group.end(), Teller::stranger(from.id));
+        let is_copied = replica.precaution.as_ref().is_some_and(|it| it.against == Some((from.id, before)));
+        if !is_copied && !self.may_set_aside(&env.net, cell, teller) {
+            return;
+        }
+        let Some(replica) = self.replicas.get_mut(&cell) else { return };
+        let copy = (!is_copied).then(|| replica.group.stored());
+        replica.step(env, from, message);
+        if replica.group.end() == before {
+            return;
+        }
+        let precaution = replica.precaution.get_or_insert_default();
+        (precaution.asked, precaution.reach) = (None, Some(replica.group.last_index()));
+        precaution.against = Some((from.id, replica.group.end()));
+        // The group's own edits are made when it is driven, and so after this one.
+        if let Some(copy) = copy {
+            precaution.rounds = 0;
+            self.shelve(env, cell, copy, teller, Ground::Precaution);
+            self.asides[&cell].write(env, cell);
         }
     }
 
     pub(in crate::host) fn ask_fellows(&mut self, env: &mut Env) {
-        let is_precaution = |aside: &Aside| aside.0.iter().any(|it| it.is_precaution());
-        for cell in Vec::from_iter(self.asides.iter().filter(|(_, it)| is_precaution(it)).map(|(&cell, _)| cell)) {
+        for (&cell, aside) in &self.asides {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             let (precaution, position) = (replica.precaution.get_or_insert_default(), replica.group.position());
+            let last = replica.group.last_index();
+            precaution.reach = Some(precaution.reach.map_or(last, |reach| reach.min(last)));
             precaution.rounds += 1;
             if precaution.rounds > ROUNDS && !precaution.rounds.is_multiple_of(ROUNDS) {
                 continue;
             }
-            precaution.asked = Some(position);
-            for member in self.replicas[&cell].members() {
-                if self.asides[&cell].0.iter().any(|it| it.can_be_borne_out_by(self, cell, member.id)) {
+            precaution.asked = Some(position).filter(|it| Some(it.index) >= precaution.reach);
+            let Some(position) = precaution.asked else { continue };
+            for member in replica.members() {
+                if aside.0.iter().any(|it| it.can_be_borne_out_by(&replica.group, member.id)) {
                     env.net.send(&member, Message::Compare(cell, Comparison::Followed(position)));
                 }
             }
@@ -78,20 +113,26 @@ impl Host {
     }
 
     pub(super) fn bear_out(&self, env: &mut Env, asker: Contact, cell: CellId, theirs: Position) {
-        let group = self.replicas.get(&cell).map(|it| &it.group).filter(|_| !self.asides.contains_key(&cell));
-        if group.is_some_and(|it| it.applied() >= theirs.index && !it.contradicts(&theirs)) {
-            env.net.send(&asker, Message::Compare(cell, Comparison::BorneOut(theirs)));
+        let Some(group) = self.replicas.get(&cell).map(|it| &it.group) else { return };
+        let seat = |peer| group.roster().on_peer(peer).map(|it| it.id);
+        if seat(asker.id).is_some()
+            && seat(env.net.me.id) == Some(group.me())
+            && self.is_unbroken(cell, group.me())
+            && !group.contradicts(&theirs)
+            && let Some(fingerprint) = fingerprint(env, group, theirs.index)
+        {
+            env.net.send(&asker, Message::Compare(cell, Comparison::BorneOut(theirs, fingerprint)));
         }
     }
 
-    pub(super) fn on_borne_out(&mut self, env: &mut Env, fellow: PeerId, cell: CellId, position: Position) {
+    pub(super) fn on_borne_out(&mut self, env: &mut Env, fellow: PeerId, cell: CellId, at: Position, theirs: Hash) {
         let Some(replica) = self.replicas.get(&cell) else { return };
-        // The fellow has borne out nothing that came after the question.
-        let is_current = replica.precaution.as_ref().is_some_and(|it| it.asked == Some(position))
-            && replica.group.roster().index <= position.index;
-        let is_past = |host: &Self, it: &Former| it.can_be_borne_out_by(host, cell, fellow);
-        if is_current
-            && self.asides.get(&cell).is_some_and(|aside| aside.0.iter().any(|it| is_past(self, it)))
+        let is_past = |host: &Self, it: &Former| it.can_be_borne_out_by(&host.replicas[&cell].group, fellow);
+        // The fellow has borne out nothing that came after the question. And a lost chunk may come of an old log.
+        if replica.precaution.as_ref().is_some_and(|it| it.asked == Some(at))
+            && self.formers(cell).any(|it| is_past(self, it))
+            && env.chunks.has_all(&replica.chunks())
+            && fingerprint(env, &replica.group, at.index) == Some(theirs)
             && let Some(mut aside) = self.drop_aside(env, cell)
         {
             aside.0.retain(|it| !is_past(self, it));

@@ -1,0 +1,274 @@
+//! The logs that a peer has set aside, and the one rule by which they make room.
+//!
+//! **A log is *held* unless one of its own members has said, at first hand, that it is past. A held log is not pushed out.**
+//! Where there is no room for one more, the stranger is not obeyed: [`Host::retire`] and [`Host::step_with_precaution`] are the only ways
+//! by which anybody but a member changes a replica, and both go through [`Aside::add`].
+//!
+//! Honest strangers are met too, and their word may never be borne out. So a hold lapses after a week, but never the oldest.
+
+use std::time::Duration;
+
+use group::records::{ROSTER, Stored, read_roster};
+use group::{Doubt, Era, Group, Roster};
+use protocol::Trouble;
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, CellId, ChunkRef, MemberId, PeerId, decode, encode};
+
+use crate::cell::Clock;
+use crate::env::{Env, Net};
+use crate::host::referrals::{Referrals, referrals_key};
+use crate::host::{Host, bond_key, diverged_key};
+use crate::{Edit, Key};
+
+/// So many replicas of one cell may be set aside. A friend who is often away may be left behind again and again.
+const MAX_ASIDE: usize = 4;
+/// Long enough for friends to meet again. A peer that holds all the logs it can follows no stranger for up to this long.
+const HELD_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+
+pub(crate) fn aside_key(cell: CellId) -> Key {
+    Key { shelf: cell.0, slot: group::records::SPARE.end - 1 }
+}
+
+/// On whose word a replica gives way.
+#[derive(Clone, Copy)]
+pub(crate) struct Teller {
+    pub id: PeerId,
+    /// It is a member of the replica's group, and does not itself rest on a stranger's word.
+    pub is_fellow: bool,
+}
+
+impl Teller {
+    pub fn stranger(id: PeerId) -> Self {
+        Self { id, is_fellow: false }
+    }
+}
+
+/// Whole replicas, the oldest first, in one record beside the one that took their place.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Aside(pub(super) Vec<Former>);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Former {
+    pub teller: PeerId,
+    pub ground: Ground,
+    /// The date, if it was set aside on the word of one who is no fellow.
+    held_since: Option<Duration>,
+    slots: Vec<(u64, Bytes)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(in crate::host) enum Ground {
+    /// Its place was needed.
+    Displaced,
+    /// Its owners gave its history up, so it is never taken up again.
+    GivenUp,
+    /// It is only a copy, and the member went on: see [`precautions`](super::precautions).
+    Precaution,
+    /// Two strangers have said that its group went on: see [`outlived`](super::outlived).
+    Outlived,
+    /// Our replica of an ancestor lacked its birth. The log is of this era.
+    Disowned(Era),
+}
+
+impl Former {
+    pub fn read(&self) -> Option<Stored> {
+        Stored::read(self.slots.iter().map(|(slot, value)| (*slot, value)))
+    }
+
+    pub fn roster(&self) -> Option<(MemberId, Roster)> {
+        self.slots.iter().find(|(slot, _)| *slot == ROSTER).and_then(|(_, value)| read_roster(value))
+    }
+
+    pub fn had_fellow(&self, member: MemberId, peer: PeerId) -> bool {
+        self.roster()
+            .is_some_and(|(me, roster)| me != member && roster.get(member).is_some_and(|it| it.contact.id == peer))
+    }
+
+    fn had_member(&self, peer: PeerId) -> bool {
+        self.roster().is_some_and(|(_, roster)| roster.on_peer(peer).is_some())
+    }
+
+    fn is_held(&self, date: Duration) -> bool {
+        self.held_since.is_some_and(|since| since.abs_diff(date) < HELD_FOR)
+    }
+}
+
+impl Aside {
+    pub fn replicas(&self) -> impl Iterator<Item = Stored> {
+        self.0.iter().filter_map(Former::read)
+    }
+
+    pub(in crate::host) fn write(&self, env: &mut Env, cell: CellId) {
+        env.disk.edit(Edit::Put(aside_key(cell), encode(self)));
+    }
+
+    fn chunks(&self) -> Vec<ChunkRef> {
+        self.replicas().flat_map(|stored| stored.image.checkpoint.chunks.to_vec()).collect()
+    }
+
+    /// The one that may be pushed out.
+    fn spare(&self, date: Duration) -> Option<usize> {
+        let never_held = self.0.iter().position(|it| it.held_since.is_none());
+        never_held.or_else(|| (1..self.0.len()).find(|&place| !self.0[place].is_held(date)))
+    }
+
+    fn has_room(&self, date: Duration) -> bool {
+        self.0.len() < MAX_ASIDE || self.spare(date).is_some()
+    }
+
+    /// Without room it is not kept.
+    fn add(&mut self, date: Duration, former: Former) {
+        if let Some(spare) = self.spare(date).filter(|_| self.0.len() >= MAX_ASIDE) {
+            self.0.remove(spare);
+        }
+        if self.0.len() < MAX_ASIDE {
+            self.0.push(former);
+        }
+    }
+
+    /// The place of the one that comes next, if the cell has no replica.
+    fn next(&self) -> Option<usize> {
+        self.0.iter().rposition(|it| !matches!(it.ground, Ground::Outlived | Ground::GivenUp))
+    }
+}
+
+impl Host {
+    pub(super) fn formers(&self, cell: CellId) -> impl DoubleEndedIterator<Item = &Former> {
+        self.asides.get(&cell).into_iter().flat_map(|aside| &aside.0)
+    }
+
+    /// A fellow needs no room, since it can have a replica removed in any case.
+    pub(in crate::host) fn may_set_aside(&self, net: &Net, cell: CellId, teller: Teller) -> bool {
+        teller.is_fellow || self.asides.get(&cell).is_none_or(|it| it.has_room(net.date()))
+    }
+
+    /// Whether we have left a log that `peer` shared on the word of a stranger. Then we can only pass that word on.
+    pub(in crate::host) fn is_secondhand(&self, net: &Net, cell: CellId, peer: PeerId) -> bool {
+        let is_left = |it: &&Former| matches!(it.ground, Ground::Displaced | Ground::Precaution | Ground::Outlived);
+        self.formers(cell).filter(is_left).any(|it| it.is_held(net.date()) && it.had_member(peer))
+    }
+
+    /// Whether the replica has had no other log in its seat than the one that its fellows gave it.
+    pub(super) fn is_unbroken(&self, cell: CellId, me: MemberId) -> bool {
+        self.formers(cell).all(|it| it.roster().is_some_and(|(member, _)| member != me))
+    }
+
+    /// Stops the cell's replica, if there is one, and sets it aside. Returns false, and does nothing, if there is no room.
+    #[must_use]
+    pub(in crate::host) fn retire(&mut self, env: &mut Env, cell: CellId, teller: Teller, ground: Ground) -> bool {
+        let Some(old) = self.replicas.get(&cell) else { return true };
+        if !self.may_set_aside(&env.net, cell, teller) {
+            return false;
+        }
+        self.shelve(env, cell, old.group.stored(), teller, ground);
+        self.erase(env, cell);
+        true
+    }
+
+    /// With the records that bind the cell's replica. The caller writes the result.
+    pub(super) fn shelve(&mut self, env: &mut Env, cell: CellId, mut log: Stored, teller: Teller, ground: Ground) {
+        let (old, date, mut slots) = (&self.replicas[&cell], env.net.date(), log.slots());
+        slots.extend(old.group.is_halted().then(|| (diverged_key(cell).slot, Bytes::new())));
+        slots.extend(self.promises.bond(cell).map(|bond| (bond_key(cell).slot, encode(&bond))));
+        slots.extend(old.referrals.record().map(|record| (referrals_key(cell).slot, record)));
+        let former = Former { teller: teller.id, ground, held_since: (!teller.is_fellow).then_some(date), slots };
+        let mut aside = self.drop_aside(env, cell).unwrap_or_default();
+        aside.add(date, former);
+        self.load_aside(env, cell, aside);
+    }
+
+    /// A member has said that the replica's history was given up. It has no say over a held log that it had no seat in.
+    pub(in crate::host) fn give_up(&mut self, env: &mut Env, cell: CellId, member: PeerId) {
+        for former in self.asides.get_mut(&cell).into_iter().flat_map(|aside| &mut aside.0) {
+            if former.held_since.is_none() || former.had_member(member) {
+                (former.ground, former.held_since) = (Ground::GivenUp, None);
+            }
+        }
+        if self.retire(env, cell, Teller { id: member, is_fellow: true }, Ground::GivenUp) {
+            env.routes.forget(&mut env.net, cell);
+            self.take_up_aside(env, cell);
+        }
+    }
+
+    /// The era of the log that would be taken up, if its birth had not been disowned.
+    pub(in crate::host) fn disowned(&self, cell: CellId) -> Option<Era> {
+        let aside = self.asides.get(&cell).filter(|_| !self.replicas.contains_key(&cell))?;
+        if let Ground::Disowned(era) = aside.0[aside.next()?].ground { Some(era) } else { None }
+    }
+
+    /// The cell's replica has just been erased.
+    pub(in crate::host) fn take_up_aside(&mut self, env: &mut Env, cell: CellId) {
+        if self.disowned(cell).is_none() {
+            self.take_up_next(env, cell);
+        }
+    }
+
+    /// It is like any replica that is read from an unproven disk.
+    pub(in crate::host) fn take_up_next(&mut self, env: &mut Env, cell: CellId) {
+        let Some(place) = self.asides.get(&cell).and_then(Aside::next) else { return };
+        let Some(mut aside) = self.drop_aside(env, cell) else { return };
+        let former = aside.0.remove(place);
+        self.keep_the_rest(env, cell, aside);
+        let Some(stored) = former.read() else { return self.take_up_aside(env, cell) };
+        let record = |key: Key| former.slots.iter().find(|(slot, _)| *slot == key.slot).map(|(_, value)| value);
+        let mut group = Group::resume(env.net.now, stored, false, env.net.rng.fork(), env.planted);
+        if former.ground == Ground::Precaution {
+            group.doubt_disk(Doubt::Outdated);
+        }
+        if let Some(bond) = record(bond_key(cell)).and_then(|bond| decode(bond).ok()) {
+            self.promises.load(env, cell, &mut group, bond);
+        }
+        let has_diverged = record(diverged_key(cell)).is_some();
+        let referrals = Referrals::read(record(referrals_key(cell)));
+        for (slot, value) in former.slots {
+            env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value));
+        }
+        self.insert(env, cell, group, Clock::new(env.net.now)).referrals = referrals;
+        if has_diverged {
+            self.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));
+        }
+    }
+
+    pub(in crate::host) fn load_aside(&mut self, env: &mut Env, cell: CellId, aside: Aside) {
+        env.chunks.pin(&aside.chunks());
+        self.asides.insert(cell, aside);
+    }
+
+    pub(super) fn keep_the_rest(&mut self, env: &mut Env, cell: CellId, aside: Aside) {
+        if !aside.0.is_empty() {
+            aside.write(env, cell);
+            self.load_aside(env, cell, aside);
+        }
+    }
+
+    pub(super) fn drop_aside(&mut self, env: &mut Env, cell: CellId) -> Option<Aside> {
+        let (aside, slot) = (self.asides.remove(&cell)?, aside_key(cell).slot);
+        env.chunks.unpin(env.net.now, &aside.chunks());
+        env.disk.edit(Edit::Erase { shelf: cell.0, slots: slot..slot + 1 });
+        Some(aside)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Adds logs, each on its day and held or not, and returns the numbers of those that are kept.
+    fn kept(logs: &[(u64, bool)]) -> Vec<u8> {
+        let mut aside = Aside::default();
+        for (number, &(day, is_held)) in (0..).zip(logs) {
+            let date = Duration::from_secs(day * 24 * 3600);
+            let (teller, held_since) = (PeerId([number; 32]), is_held.then_some(date));
+            aside.add(date, Former { teller, ground: Ground::Displaced, held_since, slots: Vec::new() });
+        }
+        aside.0.iter().map(|it| it.teller.0[0]).collect()
+    }
+
+    #[test]
+    fn a_held_log_is_not_pushed_out_within_a_week_and_the_oldest_never() {
+        assert_eq!(kept(&[(0, false); 6]), [2, 3, 4, 5]);
+        assert_eq!(kept(&[(0, false), (0, true), (0, false), (0, false), (0, false), (0, false)]), [1, 3, 4, 5]);
+        assert_eq!(kept(&[(0, true), (1, true), (2, true), (3, true), (7, true), (7, false)]), [0, 1, 2, 3]);
+        assert_eq!(kept(&[(0, true), (1, true), (2, true), (3, true), (8, true), (900, true)]), [0, 3, 4, 5]);
+    }
+}
