@@ -17,8 +17,6 @@ use crate::replication::Reign;
 use crate::restart::{Confirmation, Lives};
 use crate::{Checkpoint, ChunkList, Entry, Image, Liveness, Message, Notable, Output, Payload, Roster};
 
-/// Entries kept for a member that is catching up, lest it need image after image: a minute of a crowd's.
-const MAX_KEPT: u64 = 2400;
 /// Members outside our roster whose addresses we keep in order to answer them.
 const MAX_STRANGERS: usize = 4;
 
@@ -260,8 +258,7 @@ impl Group {
     /// entries before that. The chunks must be on disk.
     pub fn save_checkpoint(&mut self, index: Index, state: Bytes, chunks: ChunkList, keep: u64) {
         assert!((self.checkpoint().index..=self.applied()).contains(&index), "a checkpoint never goes back");
-        let behind = self.needed_after().map_or(0, |needed| index.0.saturating_sub(needed.0));
-        let keep = if behind <= MAX_KEPT { keep.max(behind) } else { keep };
+        let keep = keep.max(self.needed_through(index).unwrap_or(0));
         let log = self.node.store_mut();
         log.set_checkpoint(index, state, chunks);
         log.forget_through(Index(index.0.saturating_sub(keep)));

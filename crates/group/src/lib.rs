@@ -73,6 +73,10 @@ pub trait Liveness {
     fn queue(&self) -> std::time::Duration {
         std::time::Duration::ZERO
     }
+    /// Whether something as long as an image still waits for this peer's own uplink, on its way to `peer`.
+    fn is_copying_to(&self, _peer: PeerId) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -249,6 +249,11 @@ impl Links {
         self.transport.scheduler.backlog(class)
     }
 
+    /// Whether a message of this class to `peer` has yet to leave, and not because the peer will take no more.
+    pub fn has_backlog_for(&self, peer: PeerId, class: Class) -> bool {
+        self.transport.has_backlog_for(peer, class)
+    }
+
     /// How long a message of this class would wait for the uplink.
     pub fn wait(&self, now: Time, class: Class) -> Duration {
         self.transport.scheduler.wait(now, class)

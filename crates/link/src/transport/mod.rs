@@ -190,6 +190,10 @@ impl Transport {
         self.peers.contains_key(&peer)
     }
 
+    pub fn has_backlog_for(&self, peer: PeerId, class: Class) -> bool {
+        self.peers.get(&peer).is_some_and(|sessions| sessions.iter().any(|id| self.sessions[id].has_backlog(class)))
+    }
+
     /// Best effort. Nothing leaves before the next [`flush`](Self::flush), so that packets to one peer share datagrams.
     ///
     /// A handshake tries `by` beside the ways that the contact names. After it, only an unreliable packet can take another

@@ -229,6 +229,11 @@ impl Session {
         other.outbox.into_iter().filter(|outgoing| !outgoing.is_begun()).for_each(|outgoing| _ = self.queue(outgoing));
     }
 
+    pub fn has_backlog(&self, class: Class) -> bool {
+        let lane = &self.lanes[class as usize];
+        lane.queued > 0 && !lane.is_blocked
+    }
+
     pub fn unblock(&mut self, class: Class) {
         self.lanes[class as usize].is_blocked = false;
     }

@@ -366,6 +366,10 @@ impl Liveness for Peers<'_> {
         self.net.links.wait(self.net.now, Class::Commit)
     }
 
+    fn is_copying_to(&self, peer: PeerId) -> bool {
+        [Class::View, Class::Rescue].into_iter().any(|class| self.net.links.has_backlog_for(peer, class))
+    }
+
     fn cost(&self, peer: PeerId) -> u32 {
         if self.net.lineages.is_expelled(peer) { EXPELLED_COST } else { self.cost_of(self.net.vitals(peer)) }
     }

@@ -285,6 +285,7 @@ impl Host {
             }
             _ if self.returned_seat(env, from, cell, &message).is_some() => true,
             _ => {
+                self.seats.renew(env.net.now, cell, member);
                 message.image().is_some()
                     && (self.seats.keeps(cell, member) || amnesiac)
                     && self.has_place_for(env, cell)

@@ -16,7 +16,7 @@ use crate::message::{Message, OfferTalk};
 use crate::sizes::{ENDANGERED, SHED_FLOOR};
 use crate::{Edit, Key};
 
-/// An invitation stands for this long after it was last repeated.
+/// An invitation stands for this long after it was last repeated, or the group last spoke to the seat.
 const INVITATION: Duration = Duration::from_secs(20);
 /// Cells that a peer copies at once. More would only make each wait longer. It takes as many again for each voter that
 /// an endangered cell is short of, since those are copied first and must not wait at the door.
@@ -87,6 +87,13 @@ impl Seats {
 
     pub fn keeps(&self, cell: CellId, seat: MemberId) -> bool {
         self.invited.get(&cell).is_some_and(|invited| invited.seat == seat) || self.prepared(cell) == Some(seat)
+    }
+
+    /// The group has admitted this seat, and invites no more. Its image may be minutes in coming.
+    pub fn renew(&mut self, now: Time, cell: CellId, seat: MemberId) {
+        if let Some(invited) = self.invited.get_mut(&cell).filter(|invited| invited.seat == seat) {
+            invited.until = now + INVITATION;
+        }
     }
 
     /// Whether it is kept, and cannot have been filled by a later copy of this folder.

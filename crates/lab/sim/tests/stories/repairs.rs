@@ -1,9 +1,11 @@
 //! More to repair than the uplinks can carry at once.
 
 use driftmoor_sim::Sim;
+use peer::Limits;
+use rules::Action;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
-use wire::CellId;
+use wire::{CellId, Data};
 
 use crate::telling::{Telling, secs};
 
@@ -46,4 +48,62 @@ fn a_peer_whose_fellows_have_all_gone_finds_out_within_70_seconds_that_each_of_i
         sim.peer(bo).is_some_and(|it| it.status().hosted.iter().all(|hosted| hosted.voters.len() == 9))
     });
     sim.assert_promises_kept();
+}
+
+const SQUARE: CellId = CellId(0);
+
+/// Everybody plays in one cell, whose image is too long to go ahead of the game, and nobody may send more than `kbit`.
+fn on_thin_uplinks(peers: u32, kbit: u32, actions_per_s: f64) -> Sim {
+    let players = format!("players.actions_per_s = {actions_per_s}\nplayers.mix = {{ walk = 0.5, say = 0.5 }}");
+    let mut sim = Sim::story(&format!("peers.online = {peers}\nworld.cells_per_peer = 0.1\n{players}"));
+    for player in sim.peers() {
+        if sim.cell_of(player) != Some(SQUARE) {
+            sim.travel(player, SQUARE);
+        }
+    }
+    (0..4).for_each(|_| sim.saves(PeerNo(0), Action::Write { data: Data(vec![7; 15_000].into()) }));
+    sim.peers().for_each(|peer| sim.limit(peer, Limits { disk: None, upload_kbit: Some(kbit) }));
+    sim.run_for(secs(40));
+    sim
+}
+
+/// The group is whole again within `seconds`, and a player's actions do not wait for the images.
+fn replaces(mut sim: Sim, lost: usize, seconds: u64) {
+    sim.judge();
+    let (coordinator, voters) = (sim.coordinator(SQUARE), sim.voters(SQUARE));
+    let player = sim.all_but(&voters)[0];
+    let lost = Vec::from_iter(voters.into_iter().filter(|it| Some(*it) != coordinator).take(lost));
+    lost.iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
+    let (began, mut waits) = (sim.now(), Vec::new());
+    while sim.voters(SQUARE).iter().filter(|voter| !lost.contains(voter)).count() < 9 {
+        assert!(sim.now() - began < secs(seconds), "still only {:?}", sim.voters(SQUARE));
+        sim.run_for(secs(1));
+        let asked = sim.now();
+        sim.gets_through(5, player);
+        waits.push(sim.now() - asked);
+        sim.judge();
+    }
+    waits.sort();
+    assert!(waits[waits.len() / 2] < secs(1) / 2, "{waits:?}");
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_busy_cell_on_the_thinnest_uplinks_replaces_three_voters() {
+    replaces(on_thin_uplinks(20, 400, 1.0), 3, 240);
+}
+
+#[test]
+fn a_busy_cell_on_the_thinnest_uplinks_replaces_four_voters() {
+    replaces(on_thin_uplinks(14, 400, 2.0), 4, 240);
+}
+
+#[test]
+fn a_small_crowd_on_thin_uplinks_replaces_three_voters() {
+    replaces(on_thin_uplinks(36, 600, 1.0), 3, 240);
+}
+
+#[test]
+fn a_crowd_on_thin_uplinks_replaces_four_voters() {
+    replaces(on_thin_uplinks(60, 1000, 1.0), 4, 240);
 }
