@@ -394,9 +394,11 @@ impl Chunks {
     fn copy(&mut self, net: &mut Net, cell: CellId, chunks: &[ChunkRef], source: Source, witness: Option<PeerId>) {
         let Source { mut holders, ahead } = source;
         self.store_held(net, chunks);
-        let earlier = self.copies.iter().position(|copy| copy.cell == cell).map(|at| self.copies.remove(at));
+        // What is fetched stays apart from what is gathered: a group that lacks a deposit's chunks has lost nothing.
+        let is_alike = |copy: &Copy| copy.cell == cell && copy.witness.is_some() == witness.is_some();
+        let earlier = self.copies.iter().position(is_alike).map(|at| self.copies.remove(at));
         let (mut missing, mut lacks) = earlier.map(|copy| (copy.missing, copy.lacks)).unwrap_or_default();
-        lacks.retain(|(_, peer)| witness.is_some() && holders.iter().any(|holder| holder.id == *peer));
+        lacks.retain(|(_, peer)| holders.iter().any(|holder| holder.id == *peer));
         missing.extend(chunks.iter().filter(|chunk| !self.has(chunk.hash)));
         missing.sort();
         missing.dedup();
