@@ -36,3 +36,9 @@ It does, since it cannot find the version in the new layout of `profile` and `ke
 
 The loss has no part in it. A lone player's first sail to a distant, unborn cell is refused as `destination_unavailable` after four seconds whenever a friend is away, with a loss or without (in simulation, among 100 and 2,000 cells).
 By reading, the lookups for the cell and for its founders each wait for that friend. The next try succeeds, unless the cell's parent must be born too. That is the refusal which the promises allow, and nothing is lost.
+
+## `key export` does not refuse with three or more voters, even after "keep this folder"
+
+The two answer different questions. The goodbye says that nobody can play *now*, because the other voters are away too. `key export` refuses if the world would wait *for ever* without this folder, and of three or more voters the others
+are a majority when they come back. Whether they will, a stopped folder cannot know, and refusing every voter would teach everybody `--anyway`. The export changes nothing in the folder, so the goodbye's advice can still be followed.
+By reading, the same holds for one case among two: a leaver that has given up its vote, and whose heir has not heard so, is warned by its goodbye but not refused, since its roster shows only the heir.

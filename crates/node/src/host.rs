@@ -264,6 +264,11 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
         (_, None) if dir.join(store::LOG_FILE).exists() => {
             bail!("{shown} holds a log but has lost its profile. Restore that from a backup, or choose another --dir")
         }
+        (_, None) if let Some(left) = store::left_of_a_world(dir) => bail!(
+            "{} is left from an earlier world, and would get into this one's backups. Move it out of the folder, or \
+             choose another --dir",
+            left.display()
+        ),
         (&Start::New { cells, admission, sandbox, thaws, ref providers }, None) => {
             let providers = providers.as_ref().map(ProviderTable::hash);
             // A seed must survive JSON, whose numbers have 53 bits.

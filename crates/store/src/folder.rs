@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::{HostName, Identity, Invite, RulesId, World};
 
 use crate::error::{At, Error};
-use crate::{KEY_FILE, LOCK_FILE, LOG_FILE, PROFILE_FILE, files, guard};
+use crate::{COPIES_DIR, DAMAGED_DIR, DAMAGED_LOG_FILE, KEY_FILE, LOCK_FILE, LOG_FILE, PROFILE_FILE, files, guard};
 
 /// The profile, until the world has cells.
 const FOUNDING_FILE: &str = "profile.founding";
@@ -118,6 +118,12 @@ impl Folder {
 pub fn finish_founding(folder: &Path) -> Result<(), Error> {
     let renamed = os::rename(&folder.join(FOUNDING_FILE), &folder.join(PROFILE_FILE));
     files::if_found(renamed).and_then(|_| os::sync_dir(folder)).at(folder)
+}
+
+/// Something beside the log that holds cells. Only the profile says of which world they are.
+pub fn left_of_a_world(folder: &Path) -> Option<PathBuf> {
+    let has_cells = |path: &PathBuf| path.is_file() || fs::read_dir(path).is_ok_and(|mut all| all.next().is_some());
+    [COPIES_DIR, DAMAGED_LOG_FILE, DAMAGED_DIR].map(|name| folder.join(name)).into_iter().find(has_cells)
 }
 
 /// The key in a folder, whose peer may be running.

@@ -39,7 +39,7 @@ pub use chunks::Chunks;
 pub use copies::Copies;
 pub use disk::{Contents, Disk};
 pub use error::Error;
-pub use folder::{Dht, Discovery, Folder, Profile, finish_founding, read_identity, read_profile};
+pub use folder::{Dht, Discovery, Folder, Profile, finish_founding, left_of_a_world, read_identity, read_profile};
 pub use guard::{CounterFile, MarkFile, Marks, Outside};
 pub use log::{Log, News, Tail, read_whole};
 pub use records::Records;

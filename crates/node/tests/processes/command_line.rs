@@ -93,6 +93,21 @@ async fn a_folder_in_use_or_of_another_world_is_refused_and_loses_nothing() {
 }
 
 #[tokio::test]
+async fn no_world_is_begun_beside_the_cells_that_another_has_left() {
+    let world = World::empty();
+    let invite = invite_to_nowhere(&UdpSocket::bind("127.0.0.1:0").unwrap());
+    for (peer, left) in ["copies/0", "log.damaged", "damaged/log.1"].into_iter().enumerate() {
+        let file = world.folder(peer).join(left);
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(&file, "cells").unwrap();
+        for command in [&["new", "--local"][..], &["join", &invite]] {
+            assert_fails(world.cli(peer, &[command, &LOOPBACK].concat()).await, 1, "left from an earlier world");
+        }
+        assert!(file.exists());
+    }
+}
+
+#[tokio::test]
 async fn invite_status_and_look_print_what_scripts_rely_on() {
     let world = World::of(2).await;
     let me = Value::from(world.client(1).player().to_string());
