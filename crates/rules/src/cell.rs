@@ -183,6 +183,8 @@ impl Cell {
     /// absent, and if its player somehow has an avatar here already, that one is given its things.
     pub fn arrive(&mut self, avatar: Avatar, from: CellId, beside: Option<PlayerId>, present: bool, out: &mut Effects) {
         let Avatar { player, name, mut satchel } = avatar;
+        // In a world founded from backups, a claim that the island has forgotten must not stand in the way of another.
+        satchel.home.take_if(|home| *home == self.id() && !self.view.could_be_home_of(player));
         let items: Vec<_> = satchel.items.drain(..).chain(satchel.crafts.drain(..).map(|craft| craft.item)).collect();
         let shore = self.side_towards(from).map(|side| self.view.shape.landing(side));
         let anchor = beside.and_then(|friend| self.spot_of(friend)).or(shore);

@@ -55,6 +55,36 @@ fn a_claim_takes_nothing_from_anybody_and_a_player_has_only_one() {
 }
 
 #[test]
+fn a_claim_that_an_older_copy_of_its_island_lacks_is_made_again_or_ends_on_coming_home() {
+    let fates: [fn(&mut Island); 3] = [
+        |_| {},
+        |older| older.welcome(BOB),
+        |older| {
+            older.welcome(BOB);
+            older.act(BOB, claim("Bob's")).unwrap();
+            older.set_present(BOB, false);
+        },
+    ];
+    for (number, fate) in fates.iter().enumerate() {
+        let (mut newer, mut older, mut wild) = (Island::at(8), Island::at(8), Island::at(9));
+        newer.welcome(ADA);
+        newer.act(ADA, claim("Haven")).unwrap();
+        newer.send(ADA, &mut wild);
+        fate(&mut older);
+        assert_eq!(wild.act(ADA, claim("Another")), Err(Breach::HasHomestead));
+
+        wild.send(ADA, &mut older);
+        if number == 0 {
+            assert_eq!(older.satchel(ADA).home, Some(CellId(8)));
+            older.act(ADA, claim("Haven")).unwrap();
+        } else {
+            older.send(ADA, &mut wild);
+            wild.act(ADA, claim("Another")).unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_guest_may_gather_and_write_but_change_nothing_until_it_is_shared() {
     let mut island = homestead();
     let (chest, garden, stall) =
