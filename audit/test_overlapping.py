@@ -25,12 +25,12 @@ def questions(kind, *replies):
     return history(*entries)
 
 
-def verdicts(roles, has_thaws=False, silent=(1,), custodian=None):
+def verdicts(roles, has_thaws=False, silent=(1,), custodian=None, earlier=()):
     """For each complaint about silent cell 1, of five voters of whom those with `roles` run: its ruling, or None."""
     hosts = {name: {"role": role, "voters": list("abcde")} for name, role in zip("abcde", roles)}
     advice = {"a": [{"cells": [1], "thaw": custodian is not None and {"custodian": custodian}}]}
     plateau = {"k": "plateau", "cells": 2, "silent": silent, "must": [], "why": "", "replicas": {"1": hosts}, "advice": advice}
-    return [getattr(what, "ruling", None) for what, _ in progress.majorities_resume(history({"k": "run", "thaws": has_thaws}, plateau))]
+    return [getattr(what, "ruling", None) for what, _ in progress.majorities_resume(history({"k": "run", "thaws": has_thaws}, *earlier, plateau))]
 
 
 class Rulings(unittest.TestCase):
@@ -42,6 +42,13 @@ class Rulings(unittest.TestCase):
         self.assertEqual(verdicts(["follower"] * 3, True, (0, 1), custodian=0), [rulings.THAWS])
         self.assertEqual(verdicts(["follower"] * 3, False, (0, 1), custodian=0), [None])
         self.assertEqual(verdicts(["follower"] * 3, True, (1,), custodian=0), [None])
+
+    def test_so_does_one_that_was_named_earlier_in_the_same_outage(self):
+        named, other = ({"k": "survey", "thaws": {cell: {"custodian": 0}}} for cell in "12")
+        for earlier, silent, ruling in (
+            ([named], (0, 1), rulings.THAWS), ([named], (1,), None), ([other], (0, 1), None), ([named, {"k": "settled"}], (0, 1), None),
+        ):
+            self.assertEqual(verdicts(["follower"] * 3, True, silent, earlier=[dict(note) for note in earlier]), [ruling])
 
     def test_a_reboot_excuses_only_a_bare_majority(self):
         self.assertEqual(verdicts(["follower", "follower", "unconfirmed"]), [rulings.REBOOT])

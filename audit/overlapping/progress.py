@@ -61,6 +61,12 @@ def groups_are_whole_again(h):
             yield f"whole after {note['whole']} s; not so are {sorted(note['replicas'])}, and the advice is {note['advice']}", note
 
 
+def last_thaw(h, cell, plateau):
+    """`status` stops naming a custodian that has been silent for 30 s. This is the last that it named since the world was whole."""
+    since = max((note["i"] for note in h.notes["settled"] if note["i"] < plateau["i"]), default=-1)
+    return [note["thaws"][cell] for note in h.notes["survey"] if since < note["i"] < plateau["i"] and cell in note["thaws"]][-1:]
+
+
 def majorities_resume(h):
     """A cell answers if a confirmed majority runs, of each group that any of its hosts names, or if the scene says that it must."""
     for note in h.notes["plateau"]:
@@ -77,7 +83,7 @@ def majorities_resume(h):
             why = note["why"] if int(cell) in note["must"] else "a majority runs"
             what = f"cell {cell} stays silent although {why}: {roles}"
             if int(cell) in note["must"] or is_majority(able):
-                lacks_custodian = has_thaws(h) and any(thaw["custodian"] in note["silent"] for thaw in thaws)
+                lacks_custodian = has_thaws(h) and any(thaw["custodian"] in note["silent"] for thaw in thaws or last_thaw(h, cell, note))
                 yield Excused(what, rulings.THAWS) if lacks_custodian else what, note
             elif is_majority(able | rebooted):
                 is_bare = any(2 * (len((able | rebooted) & roster) - 1) <= len(roster) for roster in rosters)

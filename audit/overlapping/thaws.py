@@ -13,7 +13,7 @@ from .scene import scene
 async def thaw_released(world, rng):
     """A majority is away until the rest have promised. One comes back while promisers crash."""
     cell, group = world.target(rng)
-    victims, left = group[: len(group) // 2 + 1], group[len(group) // 2 + 1 :]
+    victims, left = group[: (len(group) + 1) // 2], group[(len(group) + 1) // 2 :]
     for peer in victims:
         peer.stop()
     with outage(world, world.running, cells=[cell]):
@@ -78,7 +78,7 @@ async def old_promise(world, rng):
 async def custodian_leaves(world, rng):
     """Voters promise. Their custodian then loses its majority, and they regain theirs."""
     cell, group = world.target(rng)
-    victims = group[: len(group) // 2 + 1]
+    victims = group[: (len(group) + 1) // 2]
     for peer in victims:
         peer.stop()
     await sleep(22)
