@@ -33,7 +33,7 @@ and a custodian does not count a promise beside one that tells it to be renounce
 That needs one more rule of the custodian. The best log may be a change of voters behind another promiser's, and a quorum of those earlier voters need not meet the half. So it then demands a quorum of the later ones too.
 
 *The model* has seven new guards, and fails without each. It holds for four voters, also as they come from three or five and go to three or five, with an old disk. It has one renunciation in a scene, so a voter that has ever renounced
-is no witness for another.
+is no witness for another. A change, a free election and an old disk at once are too much for it: three voters becoming four, and four becoming three, were stopped after minutes with no failure. Two scripted elections stand in.
 
 *Tests,* in `custodians::`: `an_even_group_resumes_without_the_custodian_that_half_of_it_promised_to`, `so_does_a_bare_majority_of_it_that_has_only_one_who_promised`,
 `but_nobody_takes_a_promise_back_where_five_of_eight_have_given_one` and `a_promise_that_was_taken_back_counts_in_no_later_thaw`.

@@ -169,24 +169,27 @@ fn a_stale_host_whose_fellows_never_come_back_does_not_keep_a_lone_voter_from_re
 
 #[test]
 fn nor_do_two() {
-    (1..=8).for_each(|seed| mends(stale_hosts_meet_a_lone_voter(seed, 2)));
+    (1..=8).for_each(|seed| mends(stale_hosts_meet_a_lone_voter(seed, 2), 9));
 }
 
+/// So many outvote the branch of the lone voter's guests, and the group then has five voters or seven.
 #[test]
 fn nor_do_three_or_four() {
-    [(1, 3), (2, 3), (3, 4), (4, 4)]
-        .into_iter()
-        .for_each(|(seed, hosts)| mends(stale_hosts_meet_a_lone_voter(seed, hosts)));
+    for (seed, hosts) in [(1, 3), (2, 3), (3, 4), (4, 4)] {
+        mends(stale_hosts_meet_a_lone_voter(seed, hosts), 5);
+    }
 }
 
 #[test]
 fn nor_do_they_after_the_vote_has_changed_hands_many_times_and_its_holder_has_restarted() {
-    [(1, 1), (2, 3), (3, 8)].into_iter().for_each(|(seed, heirs)| mends(stale_hosts_meet_an_heir(seed, 3, heirs)));
+    for (seed, heirs) in [(1, 1), (6, 1), (2, 3), (3, 8)] {
+        mends(stale_hosts_meet_an_heir(seed, 2, heirs), 9);
+    }
 }
 
 #[track_caller]
-fn mends((mut sim, players): (Sim, Vec<PeerNo>)) {
-    sim.within(60, "the group is whole", |sim| sim.voters(CellId(0)).len() == 9);
+fn mends((mut sim, players): (Sim, Vec<PeerNo>), voters: usize) {
+    sim.within(60, "the group has recruited", |sim| sim.voters(CellId(0)).len() >= voters);
     players.into_iter().for_each(|player| sim.gets_through(60, player));
     sim.assert_promises_kept();
 }
