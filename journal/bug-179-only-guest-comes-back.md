@@ -8,7 +8,7 @@
 The same held for a guest that was followed to the invite that it had moved to.
 
 **Fix.** A peer reviews each expulsion of a single guest that it has signed, once in each run: it asks the cell until that answers, and expels the whole
-invite if no other guest is recorded. Widening without the cell would expel, for good, fellow guests whom the signer has not met.
+invite if no other guest is recorded. Widening without the cell would expel, for good, fellow guests whom the signer has not met. Bug 232 narrowed the review to a guest who seemed the only one.
 
 **Test.** `invitations::an_only_guest_goes_with_its_branch_though_it_was_expelled_while_the_makers_home_was_silent`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** More than 256 KB is read only from the admitted, from members of our groups, and from those whom a route names. While the uplink is backed up, only the admitted are bounced.
 
-**Test.** `pretenders::a_callers_poll_is_not_answered_if_it_names_more_cells_than_anybody_hosts`. The bounce has none.
+**Test.** `pretenders::a_callers_poll_is_not_answered_if_it_names_more_cells_than_anybody_hosts`. For the bounce, `a_callers_heartbeats_are_bounced_only_while_the_uplink_has_room` (100,000 of 100,000 without it, and some 650).
 
 **Cost.** A long message from a peer that is none of these is dropped, and counts when it is repeated after its sender's lineage.

@@ -11,7 +11,7 @@ use crate::env::Batch;
 use crate::host::{Referrals, referrals_key};
 use crate::message::{
     AdmissionTalk, Answer, ChunkTalk, Comparison, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Known, Message,
-    Petition, PollTalk, RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
+    OfferTalk, Petition, PollTalk, RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
 };
 use crate::{Key, Peer};
 
@@ -90,6 +90,10 @@ pub enum Lie {
     Hosts(Vec<Contact>, u64),
     /// Take a seat in my group, and copy these.
     Copy(Vec<wire::ChunkRef>),
+    /// The same, from these holders.
+    CopyFrom(Vec<wire::ChunkRef>, Vec<Contact>),
+    /// You have lost your seat beside me. Here is the log, with these chunks and so many empty entries.
+    LongLog(Vec<wire::ChunkRef>, usize),
     /// You have lost your seat beside me. Here is the log, with these chunks.
     LostSeat(Vec<wire::ChunkRef>),
     /// You have lost your seat beside me. Here is the log that is on this shelf, with a later roster of us two.
@@ -186,6 +190,11 @@ pub fn poll_in(head: &[u8]) -> Option<u64> {
     if let Message::Poll(nonce, PollTalk::Ask(_)) = message_in(head)? { Some(nonce) } else { None }
 }
 
+/// The seat that a recruit is ready to fill.
+pub fn seat_in(head: &[u8]) -> Option<MemberId> {
+    if let Message::Offer(_, OfferTalk::Ready(seat)) = message_in(head)? { Some(seat) } else { None }
+}
+
 pub fn is_a_permit(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Petition(_, Petition::Invites(_, InviteRequest::Record(_)))))
 }
@@ -246,8 +255,8 @@ impl Peer {
             image.roster.index = image.committed;
             image
         };
-        let invite = |chunks| {
-            let (voters, referrals) = (vec![me], Referrals::default());
+        let invite = |chunks, voters| {
+            let referrals = Referrals::default();
             Message::Seat(cell, SeatTalk::Invite { chunks, voters, ahead: 1, tick: Tick(0), referrals })
         };
         let message = match lie {
@@ -330,7 +339,7 @@ impl Peer {
                 let record = shelf.iter().find(|(key, _)| *key == referrals_key(cell)).map(|(_, record)| record);
                 Message::Compare(cell, Comparison::Referred(Referrals::read(record)))
             }
-            Lie::Invite => invite(Vec::new()),
+            Lie::Invite => invite(Vec::new(), vec![me]),
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell }),
             Lie::Wake(child, voters) => {
                 Message::Seat(child, SeatTalk::Wake { parent: cell, era: Default::default(), voters })
@@ -369,7 +378,15 @@ impl Peer {
                 let (epoch, roster, coordinator) = (Epoch(number), Index(number), voters.first().copied());
                 Message::Route(cell, RouteTalk::Here(Hint { epoch, coordinator, roster, voters, ..Hint::default() }))
             }
-            Lie::Copy(chunks) => invite(chunks),
+            Lie::Copy(chunks) => invite(chunks, vec![me]),
+            Lie::CopyFrom(chunks, holders) => invite(chunks, holders),
+            Lie::LongLog(chunks, entries) => {
+                let roster = group::Roster::of_voters(&[(MemberId(1), me), (MemberId(2), victim)]);
+                let mut image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());
+                image.entries =
+                    vec![group::Entry { epoch: Epoch(1), payload: group::Payload::Data(Bytes::new()) }; entries];
+                Message::Group(cell, group::Message::forged_return(MemberId(2), image))
+            }
             Lie::LostSeat(chunks) => {
                 let roster = group::Roster::of_voters(&[(MemberId(1), me), (MemberId(2), victim)]);
                 let image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());

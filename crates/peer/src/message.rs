@@ -357,12 +357,14 @@ pub(crate) enum InviteRequest {
     Record(Box<Permit>),
     /// With the id of its code.
     Withdraw(PeerId, CodeId),
+    /// Record this guest of that invite, which came before an expulsion closed it.
+    Spare(PeerId, CodeId, PeerId),
 }
 
 impl InviteRequest {
     pub fn maker(&self) -> PeerId {
         match self {
-            Self::List(maker) | Self::Withdraw(maker, _) => *maker,
+            Self::List(maker) | Self::Withdraw(maker, _) | Self::Spare(maker, ..) => *maker,
             Self::Record(permit) => permit.maker.peer(),
         }
     }

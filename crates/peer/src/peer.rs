@@ -186,7 +186,7 @@ impl Peer {
             applicant,
             gate: Gate::default(),
             gossip: Gossip::default(),
-            requests: Requests::default(),
+            requests: Requests::load(record(Record::Spared)),
             listening: addr,
             mapped: None,
             dht: DhtUse::default(),

@@ -42,6 +42,7 @@ pub struct Guest {
     pub peer: PeerId,
     /// Of its own choosing, so two may have the same.
     pub name: Option<String>,
+    /// Of several who have, the nearest to the founder.
     pub expelled_by: Option<PeerId>,
     /// Whether its key now plays under another invite. Null if this peer has not met it lately.
     pub has_moved: Option<bool>,

@@ -57,7 +57,7 @@ export function Invitations({ game }: Props) {
             </button>
           ))}
         </nav>
-        <Invites key={top} client={client} maker={top} edition={made} />
+        <Invites key={top} client={client} above={lineage.map((it) => it.peer)} maker={top} edition={made} />
       </section>
     </Window>
   );
@@ -122,8 +122,11 @@ function Choice(props: { name: string; label: string; options: readonly (readonl
   );
 }
 
+/** `above` has the player, and all from whom its lineage comes. */
+type Viewer = { client: Client; above: PeerId[]; edition: number };
+
 /** One player's invites. They are asked for again now and then, and whenever `edition` changes. */
-function Invites({ client, maker, edition }: { client: Client; maker: PeerId; edition: number }) {
+function Invites({ client, above, maker, edition }: Viewer & { maker: PeerId }) {
   const [list, setList] = useState<{ invites: Invitation[]; is_complete: boolean }>();
   const [[trouble, setTrouble], [changes, setChanges]] = [useState(""), useState(0)];
   useEffect(() => {
@@ -156,7 +159,7 @@ function Invites({ client, maker, edition }: { client: Client; maker: PeerId; ed
             {invite.guests.map((guest) => (
               <GuestRow
                 key={guest.peer}
-                {...{ client, guest, edition: edition + changes }}
+                {...{ client, above, guest, edition: edition + changes }}
                 expel={invite.is_below_you ? () => change(client.expel(invite, guest.peer)) : undefined}
               />
             ))}
@@ -170,9 +173,11 @@ function Invites({ client, maker, edition }: { client: Client; maker: PeerId; ed
   );
 }
 
-function GuestRow(props: { client: Client; guest: Guest; edition: number; expel?: () => void }) {
-  const [{ client, guest, edition, expel }, [isOpen, setOpen]] = [props, useState(false)];
+function GuestRow(props: Viewer & { guest: Guest; expel?: () => void }) {
+  const [{ client, above, guest, edition, expel }, [isOpen, setOpen]] = [props, useState(false)];
   const name = nameOf(guest.peer, guest.name);
+  // Somebody below could push out an expulsion that it has signed, so that one is worth repeating.
+  const isOutForGood = guest.expelled_by !== null && above.includes(guest.expelled_by);
   return (
     <li aria-label={name}>
       <div class={guest.expelled_by ? "row closed" : "row"}>
@@ -180,9 +185,9 @@ function GuestRow(props: { client: Client; guest: Guest; edition: number; expel?
           <img src={portrait(guest.peer)} alt="" />
           {name} <small>{guest.expelled_by ? "expelled" : guest.name && guest.peer.slice(0, 8)}</small>
         </button>
-        {expel && !guest.expelled_by && <Twice label="Expel" again="With all whom they invited?" onClick={expel} />}
+        {expel && !isOutForGood && <Twice label="Expel" again="With all whom they invited?" onClick={expel} />}
       </div>
-      {isOpen && <Invites client={client} maker={guest.peer} edition={edition} />}
+      {isOpen && <Invites client={client} above={above} maker={guest.peer} edition={edition} />}
     </li>
   );
 }

@@ -137,6 +137,9 @@ async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<Str
         sheet.line(&format!("This would expel {gone}, and close invite {invites}."));
         sheet.line("It cannot be undone, though anybody can invite them anew. To do it, add --yes.");
     }
+    for (invite, guest) in targets.iter().filter_map(|&(invite, guest)| Some((invite, guest?))) {
+        tree.fate_of_fellows(invite, guest, &places).inspect(|fate| sheet.line(fate));
+    }
     if !staying.is_empty() {
         sheet.line(&format!("Not expelled, having also come by another invite: {}.", list(staying)));
     }
@@ -164,23 +167,29 @@ async fn stayers(client: &Client, places: &[(&Invitation, &Guest)]) -> Result<Ve
 struct Tree {
     top: PeerId,
     invites: BTreeMap<PeerId, Vec<Invitation>>,
+    /// The makers whose home cells did not answer.
+    unanswered: BTreeSet<PeerId>,
     is_complete: bool,
+    /// This player, and those above it.
+    lineage: Vec<PeerId>,
 }
 
 impl Tree {
     async fn below(client: &Client, top: PeerId) -> Result<Self> {
-        let (mut tree, mut unasked) = (Self { top, invites: BTreeMap::new(), is_complete: true }, vec![top]);
+        let lineage = client.status().await?.lineage.iter().map(|it| it.peer).collect();
+        let mut tree = Self { top, invites: BTreeMap::new(), unanswered: BTreeSet::new(), is_complete: true, lineage };
+        let mut unasked = vec![top];
         while !unasked.is_empty() && tree.invites.len() < MAX_MAKERS {
             let makers: Vec<_> = unasked.drain(..unasked.len().min(ASKED_AT_ONCE)).collect();
             let answers = try_join_all(makers.iter().map(|&maker| client.invitations(maker))).await?;
             for (maker, (invites, is_complete)) in makers.into_iter().zip(answers) {
                 unasked.extend(invites.iter().flat_map(|it| &it.guests).map(|guest| guest.peer));
                 tree.invites.insert(maker, invites);
-                tree.is_complete &= is_complete;
+                tree.unanswered.extend((!is_complete).then_some(maker));
             }
             unasked.retain(|maker| !tree.invites.contains_key(maker));
         }
-        tree.is_complete &= unasked.is_empty();
+        tree.is_complete = unasked.is_empty() && tree.unanswered.is_empty();
         Ok(tree)
     }
 
@@ -192,6 +201,25 @@ impl Tree {
         self.invites.get(&maker).map_or(&[], Vec::as_slice)
     }
 
+    /// Whoever is below this player could push out an expulsion that it has signed, so that one is worth repeating.
+    fn is_out_for_good(&self, guest: &Guest) -> bool {
+        guest.expelled_by.is_some_and(|by| self.lineage.contains(&by))
+    }
+
+    /// What else comes of expelling one guest of an invite, and with it these `places`.
+    fn fate_of_fellows(&self, invite: &Invitation, guest: PeerId, places: &[(&Invitation, &Guest)]) -> Option<String> {
+        let (id, is_unanswered) = (invite.id.0, self.unanswered.contains(&invite.maker));
+        if invite.guests.iter().all(|it| it.peer == guest) {
+            let when = if is_unanswered { ", once its cell answers, unless that has recorded another" } else { "" };
+            return Some(format!(
+                "Invite {id:.8} has no other known guest, so any key that came by it goes too{when}."
+            ));
+        }
+        let is_spared = |it: &&Guest| it.expelled_by.is_none() && places.iter().all(|(_, gone)| gone.peer != it.peer);
+        let spared = Vec::from_iter(invite.guests.iter().filter(is_spared).map(named));
+        (!spared.is_empty()).then(|| format!("The other guests of invite {id:.8} stay: {}.", list(spared)))
+    }
+
     /// The one invite that `words` mean, or `with_players`, the one guest with each invite that it came by.
     fn find(&self, words: &str, with_players: bool) -> Result<Vec<(&Invitation, Option<PeerId>)>> {
         let code = words.parse::<Invite>().ok().map(|invite| invite.code.id());
@@ -200,7 +228,7 @@ impl Tree {
         for invite in self.invites.values().flatten() {
             let is_it = begins(invite.id.0.to_string()) || invite.label == words && !words.is_empty();
             let is_guest = |it: &&Guest| begins(it.peer.to_string()) || it.name.as_deref() == Some(words);
-            let guests = invite.guests.iter().filter(|it| with_players && it.expelled_by.is_none()).filter(is_guest);
+            let guests = invite.guests.iter().filter(|it| with_players && !self.is_out_for_good(it)).filter(is_guest);
             let before = found.len();
             found.extend(guests.map(|guest| (invite, Some(guest.peer))));
             let is_pasted = code.is_some() && invite.code == code;
@@ -230,7 +258,7 @@ impl Tree {
             }
             next += 1;
         }
-        places.retain(|(_, guest)| guest.expelled_by.is_none());
+        places.retain(|(_, guest)| !self.is_out_for_good(guest));
         places
     }
 

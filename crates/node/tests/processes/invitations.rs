@@ -157,6 +157,25 @@ async fn so_is_one_whose_peer_hears_of_it_only_meanwhile() {
 }
 
 #[tokio::test]
+async fn the_founder_can_expel_again_whom_a_guest_has_expelled() {
+    let mut world = World::of(2).await;
+    let rogue = world.join(1).await;
+    let warning = world.cli(1, &["expel", "P2"]).await.out;
+    assert!(warning.contains("any key that came by it goes too"), "{warning}");
+    assert_eq!(world.cli(1, &["expel", "P2", "--yes"]).await.code, 0);
+    wait_until_expelled(&world, rogue).await;
+    let is_listed_as_expelled_by = async |signer| {
+        let fate = format!("EXPELLED by {:.8}", world.client(signer).player());
+        world.cli(0, &["invites"]).await.out.contains(&fate).then_some(())
+    };
+    eventually("the founder to hear of it", async || is_listed_as_expelled_by(1).await).await;
+
+    let ran = world.cli(0, &["expel", "P2", "--yes"]).await;
+    assert!(ran.code == 0 && ran.out.contains("Expelled: P2 ("), "{ran:?}");
+    eventually("the founder's to count", async || is_listed_as_expelled_by(0).await).await;
+}
+
+#[tokio::test]
 async fn an_invite_that_a_member_joined_with_for_its_addresses_does_not_undo_its_expulsion() {
     let mut world = World::of(2).await;
     let spare = invite(&world, 0, &[]).await;

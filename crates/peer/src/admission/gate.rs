@@ -73,7 +73,7 @@ impl Gate {
 /// Decodes a message, unless it is too long for its sender's standing.
 pub(crate) fn read(env: &mut Env, host: &Host, from: Contact, head: &[u8]) -> Option<Message> {
     let is_caller =
-        || !env.net.lineages.is_admitted(from.id) && !env.routes.names(from.id) && !host.is_partner(from.id);
+        || !env.net.lineages.is_admitted(from.id) && !env.routes.names(&env.net, from.id) && !host.is_partner(from.id);
     if head.len() > LONGEST_OF_A_CALLER && is_caller() {
         env.net.ask_lineage(&from);
         return None;

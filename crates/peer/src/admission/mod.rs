@@ -29,4 +29,6 @@ mod talk;
 pub(crate) use applicant::Applicant;
 pub(crate) use gate::{Gate, has_standing, heard, is_trusted, read};
 pub(crate) use gossip::Gossip;
+#[cfg(test)]
+pub(crate) use requests::Spared;
 pub(crate) use requests::{Requests, Task};

@@ -3,16 +3,18 @@
 //!
 //! Only a withdrawal and a limited invite need the cell. If it does not answer, an unlimited invite carries its own permit,
 //! and lists and expulsions make do with the lineages that this peer has been shown. Only the cell knows whether a guest
-//! was the only one of its invite, so it is asked afterwards about each whom this peer has expelled alone.
+//! was the only one of its invite, so it is asked afterwards about each who seemed so when this peer expelled it. And it is
+//! told of the fellow guests who went ahead on a long invite, or it would turn them away now that the invite is closed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use protocol::{Guest, Invitation, Reply, Tag};
-use wire::{Branch, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Terms, Time};
+use serde::{Deserialize, Serialize};
+use wire::{Branch, Bytes, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Terms, Time, decode, encode};
 
 use crate::cell::{MAX_LABEL, Maker, Recorded, tree};
-use crate::env::{Env, Expulsion, Net, Waiter};
+use crate::env::{Env, Expulsion, Net, Record, Waiter};
 use crate::friends::Friends;
 use crate::message::{InviteRequest, Petition};
 use crate::{ClientId, Peer};
@@ -24,6 +26,8 @@ const PATIENCE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_s
 const KEEP_RECORDING: Duration = Duration::from_secs(3600);
 /// Nobody waits for a review, and its cell may be away for days.
 const REVIEW_AGAIN: Duration = Duration::from_secs(10);
+/// The cell may lack the invite until one of its guests returns, which may be never.
+const SPARE_AGAIN: Duration = Duration::from_secs(60);
 const MAX_OPEN: usize = 64;
 
 #[derive(Default)]
@@ -33,6 +37,15 @@ pub(crate) struct Requests {
     wake: Option<Time>,
     /// The expulsions whose review has ended in this run.
     reviewed: BTreeSet<(Branch, PeerId)>,
+    spared: Vec<Spared>,
+}
+
+/// A fellow of a guest whom this peer has expelled, and whom the maker's home cell is not known to have recorded.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Spared {
+    maker: PeerId,
+    invite: Branch,
+    guest: PeerId,
 }
 
 struct Request {
@@ -58,8 +71,10 @@ pub(crate) enum Task {
     /// With the id of its code, once that is known.
     Withdraw(Branch, Option<CodeId>),
     Expel(Branch, Option<PeerId>),
-    /// Expels the whole invite, if this expelled guest was its only one.
+    /// Expels the whole invite, unless the cell has recorded another guest than this expelled one.
     Review(Branch, PeerId),
+    /// Has those recorded who were [`Spared`]. With the id of the invite's code, once that is known.
+    Spare(Branch, Option<CodeId>),
 }
 
 /// One invite, from its cell or from the lineages of its guests.
@@ -70,7 +85,29 @@ struct Found<'a> {
     recorded: Option<&'a Recorded>,
 }
 
+impl Found<'_> {
+    /// An only guest goes with its whole invite, and so with any key that it has yet to bring. One with a known fellow
+    /// goes alone, whatever is learned later.
+    fn expulsion(&self, net: &Net, guest: Option<PeerId>, has_cell_answered: bool) -> Expulsion {
+        let (by, maker, key) = (&net.identity, &self.maker, self.key);
+        match guest {
+            Some(_) if self.guests.len() > 1 => Expulsion::sign(by, maker, key, guest),
+            Some(guest) if !has_cell_answered => Expulsion::sign_to_review(by, maker, key, guest),
+            _ => Expulsion::sign(by, maker, key, None),
+        }
+    }
+}
+
 impl Requests {
+    pub fn load(spared: Option<&Bytes>) -> Self {
+        Self { spared: spared.and_then(|it| decode(it).ok()).unwrap_or_default(), ..Self::default() }
+    }
+
+    fn write_spared(&self, env: &mut Env) {
+        env.disk.put_casually(Record::Spared, encode(&self.spared));
+        env.disk.hurry();
+    }
+
     pub fn begin(&mut self, net: &mut Net, asker: (ClientId, Tag), maker: PeerId, task: Task) {
         if self.open.len() >= MAX_OPEN {
             match self.open.iter().position(|request| request.asker.is_none()) {
@@ -84,11 +121,19 @@ impl Requests {
     /// It leaves room for clients. The rest follow as these end.
     pub(super) fn begin_reviews(&mut self, net: &mut Net) {
         let is_admitted = net.lineages.is_admitted(net.me.id);
-        for (maker, branch, guest) in Vec::from_iter(net.lineages.expulsions.of_single_guests(net.me.id)) {
+        let own = net.lineages.expulsions.to_review(net.me.id);
+        for (maker, branch, guest) in Vec::from_iter(own.map(|(it, key, guest)| (it.peer(), it.branch_of(key), guest)))
+        {
             let is_open = |it: &Request| matches!(it.task, Task::Review(of, whom) if (of, whom) == (branch, guest));
             let is_due = !self.reviewed.contains(&(branch, guest)) && !self.open.iter().any(is_open);
             if is_admitted && is_due && self.open.len() < MAX_OPEN / 2 {
                 self.open(net, None, maker, Task::Review(branch, guest));
+            }
+        }
+        for Spared { maker, invite, .. } in self.spared.clone() {
+            let is_open = self.open.iter().any(|it| matches!(it.task, Task::Spare(of, _) if of == invite));
+            if is_admitted && !is_open && self.open.len() < MAX_OPEN / 2 {
+                self.open(net, None, maker, Task::Spare(invite, None));
             }
         }
     }
@@ -117,8 +162,10 @@ impl Requests {
 impl Peer {
     pub(crate) fn tend_requests(&mut self) {
         let now = self.env.net.now;
-        for mut request in std::mem::take(&mut self.requests.open) {
-            if now < request.next || self.pursue(&mut request) {
+        // The others stay in the list meanwhile, or an expulsion would begin their reviews a second time.
+        while let Some(due) = self.requests.open.iter().position(|request| request.next <= now) {
+            let mut request = self.requests.open.remove(due);
+            if self.pursue(&mut request) {
                 self.requests.open.push(request);
             }
         }
@@ -159,11 +206,18 @@ impl Peer {
             }
             Task::List | Task::Expel(..) if waited >= PATIENCE.0 => return self.conclude(request, None),
             Task::Withdraw(_, Some(code)) => InviteRequest::Withdraw(maker, *code),
+            Task::Spare(branch, Some(code))
+                if let Some(spared) = self.requests.spared.iter().find(|it| it.invite == *branch) =>
+            {
+                InviteRequest::Spare(maker, *code, spared.guest)
+            }
             _ => InviteRequest::List(maker),
         };
         let cell = tree::home_of(&self.env.net.world, maker);
         if let Task::Review(..) = request.task {
             request.next = now + waited.clamp(ASK_AGAIN, REVIEW_AGAIN);
+        } else if let Task::Spare(..) = request.task {
+            request.next = now + (waited / 4).clamp(ASK_AGAIN, SPARE_AGAIN);
         } else if waited >= if request.asker.is_some() { PATIENCE.1 } else { KEEP_RECORDING } {
             let why = format!("the hosts of cell {cell}, which keeps these invites, did not answer; try again later");
             fail(&mut self.env.net, request.asker, &why);
@@ -193,6 +247,7 @@ impl Peer {
                 !is_recorded && !is_full
             }
             &Task::Review(branch, guest) => return self.review(request.maker, branch, guest, makers),
+            Task::Spare(..) => self.spare(&mut request, makers, is_full),
             _ => self.conclude(&mut request, Some(makers)),
         };
         if is_open {
@@ -205,14 +260,48 @@ impl Peer {
     fn review(&mut self, maker: PeerId, branch: Branch, guest: PeerId, makers: &[Maker]) {
         self.requests.reviewed.insert((branch, guest));
         let net = &self.env.net;
-        let has_no_other = |invite: &Found| match invite.recorded {
-            Some(recorded) => recorded.guests.iter().all(|(it, _)| *it == guest),
-            None => invite.guests == [guest],
-        };
-        if let Some(invite) = find(net, maker, makers).remove(&branch).filter(has_no_other) {
-            let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, &invite.maker, invite.key, None));
+        let recorded = find(net, maker, makers).remove(&branch).and_then(|it| it.recorded);
+        let has_no_other = recorded.is_none_or(|it| it.guests.iter().all(|(it, _)| *it == guest));
+        let own = net.lineages.expulsions.to_review(net.me.id).find(|(it, key, _)| it.branch_of(*key) == branch);
+        if let Some((maker, key, _)) = own.filter(|_| has_no_other) {
+            let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, maker, key, None));
             self.on_expulsions(me, &[expulsion], true);
         }
+        self.requests.begin_reviews(&mut self.env.net);
+    }
+
+    /// Returns whether any of the invite's spared guests can still be recorded, and has yet to be.
+    fn spare(&mut self, request: &mut Request, makers: &[Maker], is_full: bool) -> bool {
+        let (net, spared) = (&self.env.net, &mut self.requests.spared);
+        let Task::Spare(branch, code) = &mut request.task else { return false };
+        let Some(invite) = find(net, request.maker, makers).remove(branch).and_then(|it| it.recorded) else {
+            return true;
+        };
+        let (before, is_hopeless) = (spared.len(), is_full || invite.rejection(net.date().as_secs()).is_some());
+        spared.retain(|it| it.invite != *branch || !is_hopeless && !invite.has_guest(it.guest));
+        let (has_progressed, is_open) = (spared.len() < before, spared.iter().any(|it| it.invite == *branch));
+        if code.replace(invite.stub.code).is_none() || has_progressed {
+            (request.began, request.next) = (net.now, net.now);
+        }
+        if has_progressed {
+            self.requests.write_spared(&mut self.env);
+        }
+        is_open
+    }
+
+    fn expel(&mut self, invite: &Found, guest: Option<PeerId>, has_cell_answered: bool) {
+        let (net, maker, branch) = (&self.env.net, invite.maker.peer(), invite.maker.branch_of(invite.key));
+        let (me, expulsion) = (net.me, invite.expulsion(net, guest, has_cell_answered));
+        let is_unrecorded = |fellow: &&PeerId| {
+            guest.is_some_and(|guest| guest != **fellow) && invite.recorded.is_none_or(|it| !it.has_guest(**fellow))
+        };
+        let fellows = invite.guests.iter().filter(is_unrecorded).map(|&guest| Spared { maker, invite: branch, guest });
+        let fellows = Vec::from_iter(fellows.filter(|it| !self.requests.spared.contains(it)));
+        if !fellows.is_empty() {
+            self.requests.spared.extend(fellows);
+            self.requests.write_spared(&mut self.env);
+        }
+        self.on_expulsions(me, &[expulsion], true);
         self.requests.begin_reviews(&mut self.env.net);
     }
 
@@ -242,11 +331,8 @@ impl Peer {
                     return true;
                 }
                 (Task::Withdraw(..), _) => {}
-                (_, recorded) => {
-                    // An only guest goes with its whole invite, and so with any key that it has yet to bring.
-                    let whom = guest.filter(|_| recorded.is_none() || invite.guests.len() > 1);
-                    let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, &invite.maker, invite.key, whom));
-                    self.on_expulsions(me, &[expulsion], true);
+                _ => {
+                    self.expel(invite, guest, makers.is_some());
                     if let Some((Err(message), (client, tag))) = guest.map(|it| self.follow(it)).zip(request.asker) {
                         self.env.disk.wait(Waiter::Reply(client, Box::new(Reply::Error { tag: Some(tag), message })));
                         return false;
@@ -266,10 +352,9 @@ impl Peer {
     fn follow(&mut self, guest: PeerId) -> Result<(), String> {
         let net = &self.env.net;
         let Some(shown) = net.lineages.of(guest).filter(|_| net.lineages.is_admitted(guest)) else { return Ok(()) };
-        match shown.inviter().zip(shown.invite_key()) {
-            Some((maker, key)) if maker.passes_through(net.me.id) => {
-                let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, maker, key, Some(guest)));
-                self.on_expulsions(me, &[expulsion], true);
+        match shown.inviter().and_then(|maker| find(net, maker.peer(), &[]).remove(&shown.branch()?)) {
+            Some(invite) if invite.maker.passes_through(net.me.id) => {
+                self.expel(&invite, Some(guest), false);
                 Ok(())
             }
             _ => Err(format!(
@@ -317,7 +402,7 @@ fn describe(env: &Env, friends: &Friends, id: Branch, Found { maker, guests, rec
         let came_as = recorded.and_then(|it| it.guests.iter().find(|(guest, _)| *guest == peer)).map(|it| plain(&it.1));
         let name = friends.get(peer).name.or(came_as).filter(|name| !name.is_empty());
         let has_moved = net.lineages.of(peer).map(|it| it.branch() != Some(id) && net.lineages.is_admitted(peer));
-        Guest { peer, name, expelled_by: above.or(expulsions.expeller_of_guest(id, peer)), has_moved }
+        Guest { peer, name, expelled_by: expulsions.expeller_of_guest(&maker, id, peer), has_moved }
     };
     let Terms { uses, expires, label } = recorded.map(|it| it.stub.terms.clone()).unwrap_or_default();
     let closed = (above.is_some() || expulsions.closes(id)).then_some(protocol::Rejection::Expelled);

@@ -13,15 +13,22 @@ use crate::message::{Answer, Application, InviteRequest};
 impl Coordinator {
     pub(super) fn on_invite_request(&mut self, desk: &mut Desk, from: Contact, serial: u32, request: InviteRequest) {
         let (now, maker) = (desk.env.net.now, request.maker());
+        let from_above = |code| {
+            let (lineage, invite) = desk.state.invites.find(maker, code)?;
+            lineage.verify(&desk.env.net.world)?.passes_through(from.id).then_some(invite)
+        };
         match request {
             InviteRequest::List(_) => {}
             InviteRequest::Record(permit) => _ = self.record(desk, permit),
             InviteRequest::Withdraw(_, code) => {
-                if let Some((lineage, invite)) = desk.state.invites.find(maker, code)
-                    && lineage.verify(&desk.env.net.world).is_some_and(|it| it.passes_through(from.id))
-                    && !invite.is_withdrawn
-                {
+                if from_above(code).is_some_and(|invite| !invite.is_withdrawn) {
                     self.submit(now, Command::Invites(InviteChange::Withdraw { maker, code }));
+                }
+            }
+            InviteRequest::Spare(_, code, guest) => {
+                if from_above(code).is_some_and(|invite| !invite.has_guest(guest)) {
+                    let (name, date) = (String::new(), desk.env.net.date().as_secs());
+                    self.submit(now, Command::Invites(InviteChange::Use { maker, code, guest, name, date }));
                 }
             }
         }
@@ -34,7 +41,8 @@ impl Coordinator {
         desk.env.net.answer(&asker, self.cell, Answer::Invites { serial, makers, is_full });
     }
 
-    /// Anybody may bring a permit, since its maker has signed it. It is judged by its maker's standing.
+    /// Anybody may bring a permit, since its maker has signed it. It is judged by its maker's standing. One that an
+    /// expulsion has closed is recorded, but admits nobody.
     fn record(&mut self, desk: &mut Desk, permit: Box<Permit>) -> Result<(), Rejection> {
         let net = &desk.env.net;
         let maker = permit.verify(&net.world).ok_or(Rejection::Unknown)?;
@@ -47,10 +55,11 @@ impl Coordinator {
         if desk.state.invites.is_full_for(maker.peer()) {
             return Err(Rejection::Full);
         }
+        let is_closed = net.lineages.expulsions.closes(maker.branch_of(permit.stub.grant.key));
         if desk.state.invites.find(maker.peer(), permit.stub.code).is_none() {
             self.submit(net.now, Command::Invites(InviteChange::Record(permit)));
         }
-        Ok(())
+        if is_closed { Err(Rejection::Expelled) } else { Ok(()) }
     }
 
     pub(super) fn on_application(&mut self, desk: &mut Desk, from: Contact, application: Application) {
@@ -96,7 +105,7 @@ fn verdict(
     let expulsions = &net.lineages.expulsions;
     let (above, branch) = (expulsions.expeller(&lineage), lineage.branch_of(invite.stub.grant.key));
     if invite.has_guest(applicant) {
-        let is_expelled = above.or(expulsions.expeller_of_guest(branch, applicant)).is_some();
+        let is_expelled = expulsions.expeller_of_guest(&lineage, branch, applicant).is_some();
         return Some(if is_expelled {
             Err(Rejection::Expelled)
         } else {

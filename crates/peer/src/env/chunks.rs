@@ -375,6 +375,10 @@ impl Chunks {
         self.copy(net, cell, &Vec::from_iter(wanted.copied()), source, Some(witness));
     }
 
+    pub fn copies_from(&self, cell: CellId, holder: &Contact) -> bool {
+        self.copies.iter().any(|copy| copy.cell == cell && copy.holders.contains(holder))
+    }
+
     /// Puts these among the [`Losses`], if the cell's copy waits for them. They would hold up all else that it is to fetch.
     pub fn go_without(&mut self, now: Time, cell: CellId, lost: &[ChunkRef]) {
         for copy in self.copies.iter_mut().filter(|copy| copy.cell == cell) {

@@ -38,6 +38,7 @@ pub(crate) enum Record {
     Lineage,
     Expulsions,
     Shown,
+    Spared,
 }
 
 impl Record {

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Branch, Chain, Hash, Identity, Lineage, Map, PeerId, Signature, World, encode, encoded_len};
 
 const PURPOSE: &str = "driftmoor expulsion";
+/// The same, by a signer who knew of no other guest of the invite, and could not ask its cell.
+const PURPOSE_TO_REVIEW: &str = "driftmoor expulsion to review";
 /// Every peer keeps them all. Beyond this, the branch that has signed the most loses one.
 const MAX_EXPULSIONS: usize = 1024;
 /// In bytes. One with a long lineage counts for as many as it fills.
@@ -54,6 +56,7 @@ struct Verified {
     /// The branches that its signer is in, from the founder down.
     signer: Vec<Branch>,
     weight: usize,
+    is_to_review: bool,
     signed: Expulsion,
 }
 
@@ -66,7 +69,17 @@ pub(crate) struct Expulsions {
 impl Expulsion {
     /// It counts only if `by` is in the maker's lineage.
     pub fn sign(by: &Identity, maker: &Lineage, invite: PeerId, guest: Option<PeerId>) -> Self {
-        let signature = by.sign(PURPOSE, &encode(&(maker.branch_of(invite), guest)));
+        Self::sign_for(PURPOSE, by, maker, invite, guest)
+    }
+
+    /// Of one guest, whose whole invite is to follow unless its cell has recorded another. The signature keeps that
+    /// intention, so it outlasts the signer's disk, and nobody else can add it.
+    pub fn sign_to_review(by: &Identity, maker: &Lineage, invite: PeerId, guest: PeerId) -> Self {
+        Self::sign_for(PURPOSE_TO_REVIEW, by, maker, invite, Some(guest))
+    }
+
+    fn sign_for(purpose: &str, by: &Identity, maker: &Lineage, invite: PeerId, guest: Option<PeerId>) -> Self {
+        let signature = by.sign(purpose, &encode(&(maker.branch_of(invite), guest)));
         Self { maker: maker.chain(), invite, guest, by: by.id(), signature }
     }
 
@@ -78,8 +91,10 @@ impl Expulsion {
         let mut signer: Vec<_> = signer.branches().collect();
         signer.reverse();
         let id = ExpulsionId::of(target, signer.len());
-        let verified = Verified { id, maker, signer, weight: encoded_len(self).max(SHARE), signed: self.clone() };
-        by.signed(PURPOSE, &encode(&target), &signature).then_some((target, verified))
+        let purpose =
+            [PURPOSE, PURPOSE_TO_REVIEW].into_iter().find(|it| by.signed(it, &encode(&target), &signature))?;
+        let (weight, is_to_review) = (encoded_len(self).max(SHARE), purpose == PURPOSE_TO_REVIEW);
+        Some((target, Verified { id, maker, signer, weight, is_to_review, signed: self.clone() }))
     }
 }
 
@@ -87,11 +102,16 @@ impl Expulsions {
     /// Who expelled this peer, or somebody above it.
     pub fn expeller(&self, lineage: &Lineage) -> Option<PeerId> {
         self.digest?;
-        lineage.ancestry().find_map(|it| self.expeller_of_guest(it.branch()?, it.peer()))
+        self.highest_signer(targets_of(lineage))
     }
 
-    pub fn expeller_of_guest(&self, branch: Branch, guest: PeerId) -> Option<PeerId> {
-        self.all.get(&(branch, None)).or(self.all.get(&(branch, Some(guest)))).map(|it| it.signed.by)
+    pub fn expeller_of_guest(&self, maker: &Lineage, branch: Branch, guest: PeerId) -> Option<PeerId> {
+        self.highest_signer(targets_of(maker).chain([(branch, None), (branch, Some(guest))]))
+    }
+
+    /// Nobody below that one can push its expulsion out.
+    fn highest_signer(&self, targets: impl Iterator<Item = Target>) -> Option<PeerId> {
+        targets.filter_map(|target| self.all.get(&target)).min_by_key(|it| it.signer.len()).map(|it| it.signed.by)
     }
 
     /// Whether anybody who came by this invite has been expelled. It admits no more then, since that peer has its code.
@@ -99,10 +119,10 @@ impl Expulsions {
         self.all.range((branch, None)..).next().is_some_and(|((first, _), _)| *first == branch)
     }
 
-    /// The maker, the invite and the guest of each that `signer` has signed against one guest.
-    pub fn of_single_guests(&self, signer: PeerId) -> impl Iterator<Item = (PeerId, Branch, PeerId)> {
-        let own = self.all.iter().filter(move |(_, it)| it.signed.by == signer);
-        own.filter_map(|(&(branch, guest), it)| Some((it.maker.peer(), branch, guest?)))
+    /// The maker, the invite's key and the guest of each that `signer` has signed to review.
+    pub fn to_review(&self, signer: PeerId) -> impl Iterator<Item = (&Lineage, PeerId, PeerId)> {
+        let own = self.all.values().filter(move |it| it.is_to_review && it.signed.by == signer);
+        own.filter_map(|it| Some((&it.maker, it.signed.invite, it.signed.guest?)))
     }
 
     /// The same at any two peers that know the same. `None` in a world where nobody has been expelled.

@@ -39,7 +39,7 @@ pub(crate) use mirror::{Batch, Mirror, PARENT_TICKS};
 pub(crate) use net::{EXPELLED_COST, Net, Peers, Quest, Signal};
 pub(crate) use providers::Providers;
 pub(crate) use routes::Routes;
-use wire::{Blob, CellId, Hash, Planted, Secrets};
+use wire::{Blob, CellId, ChunkRef, Contact, Hash, PeerId, Planted, Secrets};
 pub(crate) use witnesses::may_second;
 
 use crate::message::Petition;
@@ -63,6 +63,12 @@ impl Env {
         for cell in self.chunks.on_read(&mut self.net, hash, contents.as_ref()) {
             contents.iter().for_each(|contents| self.feeds.on_attachment_read(&mut self.net, cell, contents.clone()));
         }
+    }
+
+    /// Whether `teller` may have these holders dialled for a cell's chunks. It is charged for the strangers among them.
+    pub fn may_fetch_from(&mut self, teller: PeerId, cell: CellId, chunks: &[ChunkRef], holders: &[Contact]) -> bool {
+        let new = holders.iter().filter(|holder| !self.chunks.copies_from(cell, holder));
+        self.chunks.has_all_there_is(cell, chunks) || self.routes.tellers.may_add(&self.net, teller, new)
     }
 
     /// Sends to whoever is thought to coordinate `cell`. If nobody is, it looks, and [`Signal::Routed`] will follow.

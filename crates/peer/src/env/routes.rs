@@ -57,7 +57,7 @@ pub(crate) struct Routes {
     routes: Map<CellId, Route>,
     searching: Vec<CellId>,
     claims: Claims,
-    tellers: Tellers,
+    pub(super) tellers: Tellers,
     pub eras: Eras,
     wake: Option<Time>,
     crowd: Option<Crowd>,
@@ -140,10 +140,9 @@ impl Routes {
         self.crowd.is_some()
     }
 
-    /// Whether any route has this peer for a host.
-    pub fn names(&self, peer: PeerId) -> bool {
-        let hands_on = |route: &Route| route.expelled_host.as_deref().is_some_and(|(host, _)| *host == peer);
-        self.routes.values().any(|route| route.hint.names(peer) || hands_on(route))
+    /// Whether any route has this peer for a host. Of one that has been expelled, hearsay is not enough.
+    pub fn names(&self, net: &Net, peer: PeerId) -> bool {
+        self.routes.keys().any(|&cell| self.heeds(net, cell, peer) || self.may_hand_on(net.now, cell, peer))
     }
 
     /// The route, unless it is hearsay.

@@ -1,7 +1,8 @@
 //! What others can make this peer do by talking of cells.
 //!
-//! A hint is a few hundred bytes, and each stranger that it names may be dialled. A claim is a few bytes, and may cost a
-//! search. Both are repeated by whoever needs them, so one that is dropped here costs only time.
+//! A hint is a few hundred bytes, and each stranger that it names may be dialled. So may the holders that come with a list of
+//! chunks. A claim is a few bytes, and may cost a search. All are repeated by whoever needs them, so one that is dropped
+//! here costs only time.
 
 use std::time::Duration;
 
@@ -28,10 +29,13 @@ pub(super) struct Tellers {
 impl Tellers {
     /// Charges for those in `hint` to whom there is no link, and whom the `known` route does not name.
     pub fn may_name(&mut self, net: &Net, teller: PeerId, hint: &Hint, known: Option<&Hint>) -> bool {
-        let is_stranger = |it: &&Contact| {
-            it.id != net.me.id && !known.is_some_and(|known| known.names(it.id)) && net.links.contact(it.id).is_none()
-        };
-        let count = hint.coordinator.iter().chain(&hint.voters).filter(is_stranger).count() as u32;
+        let named = hint.coordinator.iter().chain(&hint.voters);
+        self.may_add(net, teller, named.filter(|it| !known.is_some_and(|known| known.names(it.id))))
+    }
+
+    /// Charges for those of the `named` to whom there is no link.
+    pub fn may_add<'a>(&mut self, net: &Net, teller: PeerId, named: impl Iterator<Item = &'a Contact>) -> bool {
+        let count = named.filter(|it| it.id != net.me.id && net.links.contact(it.id).is_none()).count() as u32;
         if count == 0 {
             return true;
         }

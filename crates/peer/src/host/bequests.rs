@@ -3,7 +3,7 @@
 //! One of them may be all that hosts a cell, and must be able to hand it on. Nothing shows that the cell is real, and it can
 //! make any number of keys. So all the expelled together get a fixed amount of room in one run of this peer.
 
-use wire::{ChunkRef, PeerId};
+use wire::{ChunkRef, Contact, PeerId};
 
 use crate::env::Env;
 
@@ -22,9 +22,13 @@ impl Bequests {
         !env.net.lineages.is_expelled(from) || self.charge(room_for(env, chunks))
     }
 
-    /// The same for the image in a message, if it has one.
-    pub fn admit_image(&mut self, env: &Env, from: PeerId, message: &group::Message) -> bool {
-        message.image().filter(|_| env.net.lineages.is_expelled(from)).is_none_or(|image| {
+    /// The same for the image in a message, if it has one. That needs only a seat's id, which one of the expelled can
+    /// pass to a key without a lineage. So it counts as theirs until its sender has shown one.
+    pub fn admit_image(&mut self, env: &mut Env, from: &Contact, message: &group::Message) -> bool {
+        let lineages = &env.net.lineages;
+        let is_theirs = lineages.expulsions.digest().is_some() && !lineages.is_admitted(from.id);
+        message.image().filter(|_| is_theirs).is_none_or(|image| {
+            env.net.ask_lineage(from);
             let chunks = room_for(env, &image.checkpoint.chunks.to_vec());
             self.charge(REPLICA_BYTES + wire::encoded_len(message) as u64 + chunks)
         })

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use group::Message;
+use group::{Entry, Message, Payload, Roster};
 use wire::{CellId, ChunkRef, Contact, PeerId, Time};
 
 use crate::Note;
@@ -29,6 +29,11 @@ struct Waiting {
     weight: usize,
 }
 
+/// Beside its bytes, of which it may have only three.
+fn weight_of(entry: &Entry) -> usize {
+    size_of::<Entry>() + if let Payload::Change(change) = &entry.payload { size_of_val(&**change) } else { 0 }
+}
+
 impl Images {
     /// Gives the message back, unless it has an image that must wait.
     pub fn admit(&mut self, env: &mut Env, cell: CellId, from: Contact, message: Message) -> Option<Message> {
@@ -39,17 +44,21 @@ impl Images {
             return Some(message);
         }
         let holders = image.roster.voters().map(|voter| voter.contact).filter(|it| it.id != from.id);
-        let holders = holders.chain([from]).collect();
+        let holders = Vec::from_iter(holders.take(Roster::MAX).chain([from]));
+        if !env.may_fetch_from(from.id, cell, &chunks, &holders) {
+            return None;
+        }
         env.chunks.pin(&chunks);
         let lacking = chunks.iter().filter(|chunk| !env.chunks.has(chunk.hash)).count();
-        let weight = IMAGE_WEIGHT + wire::encoded_len(&message) + lacking * CHUNK_WEIGHT;
+        let entries: usize = image.entries.iter().map(weight_of).sum();
+        let weight = IMAGE_WEIGHT + wire::encoded_len(&message) + entries + lacking * CHUNK_WEIGHT;
         let waiting = Waiting { from, message, chunks: chunks.clone(), until: env.net.now + PATIENCE, weight };
         self.0.insert(cell, waiting).inspect(|earlier| env.chunks.unpin(env.net.now, &earlier.chunks));
         while let Some(dropped) = self.one_too_many().and_then(|cell| self.0.remove(&cell)) {
             env.chunks.unpin(env.net.now, &dropped.chunks);
         }
         if self.0.contains_key(&cell) {
-            env.chunks.gather(&mut env.net, cell, &chunks, holders, from.id);
+            env.chunks.gather(&mut env.net, cell, &chunks, holders.into_iter().collect(), from.id);
         }
         None
     }

@@ -291,7 +291,7 @@ impl Host {
                     && self.has_place_for(env, cell)
             }
         };
-        if ours && !self.bequests.admit_image(env, from.id, &message) {
+        if ours && !self.bequests.admit_image(env, &from, &message) {
             return;
         }
         if ours {
@@ -406,7 +406,9 @@ impl Host {
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
             }
-            SeatTalk::Invite { ahead, ref chunks, .. } if willing && !self.seats.may_list(cell, from.id, chunks) => {
+            SeatTalk::Invite { ahead, ref chunks, ref voters, .. }
+                if willing && !self.seats.may_list(env, cell, from.id, chunks, voters) =>
+            {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
             }
             SeatTalk::Canvass { sample, ahead } if willing && self.may_consider(env, cell) => {

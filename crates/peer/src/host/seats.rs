@@ -80,9 +80,18 @@ impl Seats {
         room || self.invited.contains_key(&cell)
     }
 
-    pub fn may_list(&self, cell: CellId, inviter: PeerId, chunks: &[ChunkRef]) -> bool {
+    /// Whether an offer names few enough chunks, and few enough strangers as their holders.
+    pub fn may_list(
+        &self,
+        env: &mut Env,
+        cell: CellId,
+        inviter: PeerId,
+        chunks: &[ChunkRef],
+        holders: &[Contact],
+    ) -> bool {
         let others = self.invited.iter().filter(|(other, invited)| **other != cell && invited.inviter.id == inviter);
         others.map(|(_, invited)| invited.chunks.len()).sum::<usize>() + chunks.len() <= MAX_LISTED
+            && env.may_fetch_from(inviter, cell, chunks, &holders[..holders.len().min(group::Roster::MAX)])
     }
 
     pub fn keeps(&self, cell: CellId, seat: MemberId) -> bool {

@@ -251,7 +251,11 @@ export type Guest = { peer: PeerId,
 /**
  * Of its own choosing, so two may have the same.
  */
-name: string | null, expelled_by: PeerId | null,
+name: string | null,
+/**
+ * Of several who have, the nearest to the founder.
+ */
+expelled_by: PeerId | null,
 /**
  * Whether its key now plays under another invite. Null if this peer has not met it lately.
  */

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use api::{InviteOptions, Reply, Request};
 use driftmoor_sim::{Sim, Verdict};
-use peer::hostile::{self, Lie};
+use peer::hostile::{self, Demand, Lie};
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::{Blob, CellId, ChunkRef, Contact, Hash, Lane, Packet, PeerId};
 
 use crate::outsiders::{expel, turned_away};
+use crate::pretenders::count_sent;
 use crate::small_worlds::{founded, until_every_group_has, world_of};
 use crate::telling::{Telling, secs};
 
@@ -109,7 +110,11 @@ fn a_caller_that_passes_for_a_coordinator_is_sent_no_permit() {
 
 /// An expelled peer that the founder believes to be all that hosts these cells, since no parent can give birth to them.
 fn lone_witness_of(count: usize) -> (Sim, PeerNo, Vec<CellId>) {
-    let (mut sim, rogue) = (wide_world_of(6), PeerNo(5));
+    lone_witness_in(wide_world_of(6), count)
+}
+
+fn lone_witness_in(mut sim: Sim, count: usize) -> (Sim, PeerNo, Vec<CellId>) {
+    let rogue = PeerNo(5);
     expel(&mut sim, rogue);
     sim.run_for(secs(10));
     [2, 3, 4].into_iter().for_each(|friend| sim.crash(PeerNo(friend), DiskFate::Kept));
@@ -135,6 +140,69 @@ fn the_expelled_can_hand_on_a_large_cell_but_not_fill_a_disk() {
         awaits(&mut sim, cell, chunks[639])
     };
     assert_eq!(Vec::from_iter(cells.into_iter().map(is_copied)), [true, false, false, false]);
+}
+
+#[test]
+fn the_expelled_have_no_more_copied_by_passing_a_seats_id_to_a_caller() {
+    let mut sim = wide_world_of(6);
+    let caller = turned_away(&mut sim);
+    let useless = wire::Invite { code: wire::Code([7; _]), permit: None, ..sim.invite(FOUNDER) };
+    // One that has long been asked for its lineage would count as expelled.
+    sim.crash(caller, DiskFate::Kept);
+    let (mut sim, rogue, cells) = lone_witness_in(sim, 2);
+    sim.restart_with(caller, useless);
+    let is_copied = |cell| {
+        let tape = sim.record(|sim| tell(sim, rogue, FOUNDER, cell, [Lie::Invite]));
+        let to =
+            tape.iter().filter(|it| it.1 == rogue).find_map(|(.., packet)| hostile::seat_in(&packet.head)).unwrap();
+        let chunks = junk(cell, 640, 64 << 10);
+        tell(&mut sim, caller, FOUNDER, cell, [Lie::Image { to, chunks: chunks.clone(), is_later: false }]);
+        sim.run_for(secs(1));
+        awaits(&mut sim, cell, chunks[639])
+    };
+    assert_eq!(Vec::from_iter(cells.into_iter().map(is_copied)), [true, false]);
+    assert!(sim.lineage(caller).is_none());
+}
+
+#[test]
+fn an_expelled_peer_that_once_passed_for_a_host_has_no_long_message_read() {
+    let (mut sim, rogue, cells) = lone_witness_of(1);
+    sim.run_for(secs(310));
+    let (answers, victim) = (count_sent(&mut sim, rogue, "PollTalk Answer"), sim.contact(FOUNDER));
+    for times in [100_000, 1_000] {
+        sim.tamper(rogue, |peer| peer.demand(victim, cells[0], Demand::Poll(times)));
+        sim.run_for(secs(20));
+        assert_eq!(answers.load(Relaxed), usize::from(times == 1_000), "{times} cells");
+    }
+}
+
+#[test]
+fn a_guest_has_only_a_few_dialled_by_naming_holders() {
+    let mut sim = wide_world_of(3);
+    let (cells, dials) = (unborn(&sim, 12), |sim: &Sim| sim.peer(FOUNDER).unwrap().usage().dials);
+    let before = dials(&sim);
+    for round in 0..150 {
+        for &cell in &cells {
+            let nobody = |n| Contact::new(PeerId(made_up(cell, 4 * round + n).0), ([203, 0, 113, 9], 9).into());
+            let chunks = Vec::from_iter((0..4).map(|n| ChunkRef { hash: made_up(cell, 4 * round + n), len: 1 }));
+            tell(&mut sim, PeerNo(2), FOUNDER, cell, [Lie::CopyFrom(chunks, (0..4).map(nobody).collect())]);
+        }
+        sim.run_for(secs(2) / 5);
+    }
+    let dials = dials(&sim) - before;
+    // It may name 240 strangers in that time, and some are tried again.
+    assert!(dials < 360, "{dials} dials");
+}
+
+#[test]
+fn an_image_of_a_million_empty_entries_is_too_heavy_to_wait() {
+    let mut sim = wide_world_of(3);
+    for (cell, entries) in unborn(&sim, 2).into_iter().zip([100_000, 1_000_000]) {
+        let chunks = junk(cell, 16_000, 1);
+        tell(&mut sim, PeerNo(2), FOUNDER, cell, [Lie::LongLog(chunks.clone(), entries)]);
+        sim.run_for(secs(20));
+        assert_eq!(awaits(&mut sim, cell, chunks[0]), entries == 100_000, "{entries} entries");
+    }
 }
 
 #[test]

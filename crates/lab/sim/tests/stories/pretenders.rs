@@ -18,7 +18,7 @@ use crate::telling::{Telling, secs};
 const FRIENDS: [PeerNo; 3] = [PeerNo(0), PeerNo(1), PeerNo(2)];
 
 /// Counts the messages of this kind that `receiver` is sent from now on.
-fn count_sent(sim: &mut Sim, receiver: PeerNo, kind: &'static str) -> Arc<AtomicUsize> {
+pub fn count_sent(sim: &mut Sim, receiver: PeerNo, kind: &'static str) -> Arc<AtomicUsize> {
     let count = Arc::new(AtomicUsize::new(0));
     let counting = count.clone();
     sim.intercept(move |_, _, to, packet| {
@@ -95,6 +95,22 @@ fn a_callers_poll_is_not_answered_if_it_names_more_cells_than_anybody_hosts() {
         sim.run_for(secs(20));
         assert_eq!(answers.load(Relaxed), usize::from(cells == 1_000), "{cells} cells");
     }
+}
+
+#[test]
+fn a_callers_heartbeats_are_bounced_only_while_the_uplink_has_room() {
+    const FLOOD: usize = 100_000;
+    let mut sim = world_of(3);
+    let caller = turned_away(&mut sim);
+    // Nobody hosts it.
+    let cell = CellId(u32::MAX);
+    let tape = sim.record(|sim| tell(sim, caller, FOUNDER, cell, [Lie::Usurp(wire::MemberId(7))]));
+    let (.., heartbeat) = tape.iter().find(|it| it.0 == caller && hostile::is_of_a_group(&it.2.head)).unwrap();
+    let bounces = count_sent(&mut sim, caller, "Body Vacant");
+    (0..FLOOD).for_each(|_| sim.inject(caller, FOUNDER, heartbeat.clone()));
+    sim.run_for(secs(30));
+    let bounces = bounces.load(Relaxed);
+    assert!((1..FLOOD / 4).contains(&bounces), "{bounces} bounces");
 }
 
 /// Each friend comes online alone, and is given a later roster that names the liar.
