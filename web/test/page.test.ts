@@ -212,6 +212,18 @@ test("an island that the player has left is shown as they left it, and not as it
   await west.getByText("5 there").waitFor();
 });
 
+test("an offer that is meant for somebody who has left does not go to anybody else", async () => {
+  const [before, bo] = [structuredClone(peer.scene), ME.replaceAll("1", "2")];
+  peer.arrive(bo, "Bo");
+  await button(page, "Trade").click();
+  await page.locator(".proposal select").selectOption(bo);
+  await page.locator(".proposal section").last().getByRole("button").first().click();
+  expect(await button(page, "Make the offer").isEnabled()).toBe(true);
+  peer.show({ ...before, version: peer.scene.version + 1 });
+  await page.locator(".proposal option", { hasText: /^Bo$/ }).waitFor({ state: "detached" });
+  expect(await button(page, "Make the offer").isEnabled()).toBe(false);
+});
+
 test("keys walk, and with Shift they cross", async () => {
   await page.keyboard.down("d");
   await expect.poll(() => peer.actions[0]?.action).toEqual({ walk: { to: { x: 142, y: 128 } } });

@@ -103,6 +103,11 @@ impl<D: Dialect> Session<D> {
             requests.send(&request).await?;
         }
         self.unanswered.retain(|_, (_, asker)| !asker.is_closed());
+        // The word was about the folder as it was. Another may have been put in its place since.
+        for (_, (_, asker)) in self.unanswered.extract_if(.., |_, (it, _)| matches!(it, Request::Vouch { .. })) {
+            let message = "the peer went away before it answered. Look at its status before you vouch again".into();
+            let _ = asker.send(Reply::Error { tag: None, message });
+        }
         for (request, _) in self.unanswered.values_mut() {
             if let Request::Act { retry, .. } = request {
                 *retry = true;

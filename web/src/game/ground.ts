@@ -54,6 +54,8 @@ export class Ground {
 
   constructor(private readonly game: Game) {
     game.client.on("event", ({ event }) => this.note(flat(event)));
+    // What was settled meanwhile may have left the chunk as it was, and then the view has other dabs on it.
+    game.client.on("view", () => this.known.forEach((it, patch) => it.applied && this.learn(patch, it.hash, it.old)));
     setInterval(() => this.send(), SEND_EVERY_MS);
   }
 

@@ -57,6 +57,7 @@ function Proposal({ game }: Props) {
     (it, slot) => it && slot !== game.me && (slot < LISTED || it.player === partner),
   ) as Figure[];
   const to = others.find(({ player }) => player === partner)?.player ?? null;
+  const hasLeft = Boolean(partner) && to === null;
 
   const more = (kinds: Kind[], kind: Kind) => [...kinds, kind].slice(0, limits.MAX_TRADED);
   const less = (kinds: Kind[], kind: Kind) => kinds.toSpliced(kinds.lastIndexOf(kind), 1);
@@ -100,10 +101,11 @@ function Proposal({ game }: Props) {
         <label>
           With{" "}
           <select
-            value={to ?? ""}
+            value={partner ?? ""}
             onChange={({ currentTarget }) => game.open({ name: "trade", partner: currentTarget.value })}
           >
             <option value="">anybody here</option>
+            {hasLeft && <option value={partner}>somebody who has left</option>}
             {others.map(({ player, name }) => (
               <option key={player} value={player}>
                 {name}
@@ -111,7 +113,7 @@ function Proposal({ game }: Props) {
             ))}
           </select>
         </label>
-        <button class="primary" disabled={!given || give.length + want.length === 0} onClick={offer}>
+        <button class="primary" disabled={!given || hasLeft || give.length + want.length === 0} onClick={offer}>
           Make the offer
         </button>
       </footer>

@@ -188,6 +188,20 @@ async fn a_scene_is_stale_while_its_own_peer_is_paused() {
     within("the mark to be lifted", client.until(|scene| scene.stale.is_none())).await;
 }
 
+#[tokio::test]
+async fn an_owners_word_is_not_passed_on_to_the_peers_next_run() {
+    let mut world = World::of(1).await;
+    let client = crate::Client::in_folder(world.folder(0)).await.unwrap();
+    kill_process(world.pid(0), Signal::STOP).unwrap();
+    let restart = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        world.kill(&[0]).await;
+        world.start(0, &["run"]);
+    };
+    let (vouched, ()) = tokio::join!(client.vouch(false), restart);
+    assert!(vouched.is_err(), "{vouched:?}");
+}
+
 /// Wine can leave a killed program's connection open, and so can a tunnel to a peer on another machine.
 #[tokio::test]
 async fn a_client_gives_up_a_connection_that_has_gone_silent_without_ending() {
