@@ -18,3 +18,6 @@ makes no progress is still dropped. Meanwhile it gets a heartbeat every 5 s, whi
 Without the fix the second and third are not whole after four minutes. With it, all are after 26 to 63 s.
 
 **The cost.** Up to 9,600 entries in a coordinator's memory. The entries that a recruit has missed go ahead of events, as any member's do, so on a line that is nearly full the players wait once for each recruit: up to 3 s in simulation.
+
+**What is left.** An image is often in vain if the cell changes hands while it is on its way, since the next coordinator lacks the entries that follow it. On lines so full that coordinators change all the time even with no voter lost,
+the group was still whole in every run, but after up to 210 s, and a player waited up to 7 s (5 s with none lost). Having every member keep those entries for a recruit made that up to three times as quick, but the players then waited 15 s while it caught up, so it was not kept.
