@@ -95,7 +95,7 @@ impl Group {
     /// have to vote. A learner can wait for an image.
     pub(crate) fn may_follow_into_era(&self, message: &Message) -> bool {
         let rosters = self.rosters();
-        let has_our_rosters = matches!(message.anchor, Anchor::Committed(theirs)
+        let has_our_rosters = matches!(message.anchor.plain(), Anchor::Committed(theirs)
             if Era::of(theirs.epoch) <= self.era() && rosters.iter().all(|roster| roster.index <= theirs.index));
         let has_our_log = matches!(message.body, Body::Canvass { tip, .. } | Body::Vouch { tip, .. }
             if Era::of(tip.epoch) == self.era() && tip >= self.tip());

@@ -113,9 +113,20 @@ pub(crate) enum Anchor {
     /// Its entry at the index that an append follows, or that an answer acknowledges.
     Entry(Epoch, [u8; 4]),
     Committed(Position),
+    /// The same two, from a sender whose word [is secondhand](Message::is_secondhand).
+    SecondhandEntry(Epoch, [u8; 4]),
+    SecondhandCommitted(Position),
 }
 
 impl Anchor {
+    pub(crate) fn plain(self) -> Self {
+        match self {
+            Self::SecondhandEntry(epoch, brief) => Self::Entry(epoch, brief),
+            Self::SecondhandCommitted(position) => Self::Committed(position),
+            plain => plain,
+        }
+    }
+
     /// It lies in no history.
     pub(crate) fn forged() -> Self {
         Self::Committed(Position { index: Index(1), epoch: Epoch(1), chain: Chain([1; 8]), opening: Chain([1; 8]) })
@@ -206,12 +217,16 @@ impl Group {
         }
         let anchor_differs = match message.anchor {
             Anchor::None => false,
-            Anchor::Committed(position) => self.contradicts(&position) || self.has_given_up(message, &position),
-            Anchor::Entry(epoch, brief) => match message.body.anchored_at().and_then(|index| self.link(index)) {
-                Some((ours, chain)) if ours == epoch => chain.brief() != brief,
-                Some(_) if matches!(message.body, Body::Appended { .. }) => return Relation::Irrelevant,
-                _ => false,
-            },
+            Anchor::Committed(position) | Anchor::SecondhandCommitted(position) => {
+                self.contradicts(&position) || self.has_given_up(message, &position)
+            }
+            Anchor::Entry(epoch, brief) | Anchor::SecondhandEntry(epoch, brief) => {
+                match message.body.anchored_at().and_then(|index| self.link(index)) {
+                    Some((ours, chain)) if ours == epoch => chain.brief() != brief,
+                    Some(_) if matches!(message.body, Body::Appended { .. }) => return Relation::Irrelevant,
+                    _ => false,
+                }
+            }
         };
         let body_differs = match &message.body {
             // Raft would pass over those that it takes itself to have.

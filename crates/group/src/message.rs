@@ -138,6 +138,29 @@ impl Message {
         self.entries().iter().any(admits_other) || self.image().is_some_and(names_other)
     }
 
+    /// Whether the sender has left a log that it shared with the addressee on a stranger's word. That is for their owners to weigh.
+    pub fn is_secondhand(&self) -> bool {
+        self.anchor.plain() != self.anchor
+    }
+
+    /// The mark is in the anchor's tag, so that it costs other messages nothing.
+    pub fn mark_as_secondhand(&mut self) {
+        self.anchor = match self.anchor {
+            Anchor::Entry(epoch, brief) => Anchor::SecondhandEntry(epoch, brief),
+            Anchor::Committed(position) => Anchor::SecondhandCommitted(position),
+            other => other,
+        }
+    }
+
+    pub fn is_dismissal(&self) -> bool {
+        matches!(self.body, Body::Removed { .. })
+    }
+
+    /// Whether it may replace the addressee's state, or change its roster.
+    pub fn may_reshape(&self) -> bool {
+        self.image().is_some() || self.entries().iter().any(|entry| matches!(entry.payload, Payload::Change(_)))
+    }
+
     /// Whether it has an image or entries.
     pub fn has_log(&self) -> bool {
         self.image().is_some() || !self.entries().is_empty()

@@ -89,15 +89,14 @@ pub(crate) fn roster(key: Key, value: &[u8]) -> Option<(MemberId, Roster)> {
 
 /// The member whose replica was last set aside on this shelf, to make way for another.
 pub fn set_aside(shelf: &[(Key, Bytes)]) -> Option<MemberId> {
-    let (_, record) = shelf.iter().find(|(key, _)| *key == crate::host::aside_key(CellId(key.shelf)))?;
-    Some(wire::decode::<crate::host::Aside>(record).ok()?.replicas().last()?.me)
+    all_set_aside(shelf).pop()
 }
 
-/// The members whose replicas are set aside on this shelf, each with the index up to which its log is committed.
-pub fn all_set_aside(shelf: &[(Key, Bytes)]) -> Vec<(MemberId, Index)> {
+/// The members whose replicas are set aside on this shelf, the oldest first.
+pub fn all_set_aside(shelf: &[(Key, Bytes)]) -> Vec<MemberId> {
     let record = shelf.iter().find(|(key, _)| *key == crate::host::aside_key(CellId(key.shelf)));
     let aside = record.and_then(|(_, it)| wire::decode::<crate::host::Aside>(it).ok()).unwrap_or_default();
-    aside.replicas().map(|it| (it.me, it.image.committed)).collect()
+    aside.replicas().map(|it| it.me).collect()
 }
 
 /// The group as it will be if all that is in a replica's log is committed.

@@ -668,6 +668,7 @@ impl Host {
         while let Some(cell) = self.dirty.pop() {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             replica.dirty = false;
+            self.asides.get(&cell).inspect(|aside| replica.mind_aside(&env.net, aside));
             env.routes.note_era(&mut env.net, cell, replica.group.era());
             let fate = replica.drive(env, &mut self.outputs);
             replica.take_pulse(env.net.now);

@@ -542,7 +542,12 @@ impl Replica {
                 env.net.links.anticipate(to.id);
             }
         }
-        for output in outputs.drain(..) {
+        for mut output in outputs.drain(..) {
+            if let Output::Send(to, message) = &mut output
+                && self.precaution.as_ref().is_some_and(|it| it.secondhand_to.contains(&to.id))
+            {
+                message.mark_as_secondhand();
+            }
             match output {
                 Output::Send(to, message)
                     if message.is_routine() && self.group.roster().voters().count() >= VOTERS_TO_SPARE =>

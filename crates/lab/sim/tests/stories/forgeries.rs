@@ -184,7 +184,7 @@ fn two_keys_that_take_turns_do_not_push_the_true_log_out() {
                 }
             }
             let kept = peer::stored::all_set_aside(&sim.shelf(friend, island));
-            assert_eq!((kept.len(), kept[0].0), (4, own));
+            assert_eq!((kept.len(), kept[0]), (4, own));
             // Each false log that is taken up is dismissed in its turn.
             for _ in 0..4 {
                 let (to, false_group) = replica(sim, friend, island).unwrap();
@@ -251,5 +251,39 @@ fn a_fellow_does_not_bear_out_its_own_chain_with_another_state_or_roster() {
         [FOUNDER, fellow].into_iter().for_each(|it| sim.restart(it));
         sim.run_for(secs(25));
         assert_eq!(is_kept(&sim), is_blank || is_seated, "{is_blank} {is_seated}");
+    }
+}
+
+/// The one who is misled has missed what was saved last, so its own copy is not enough.
+#[test]
+fn a_fellow_that_a_stranger_has_misled_neither_dismisses_the_others_nor_overwrites_their_logs() {
+    for is_named in [true, false] {
+        let (mut sim, liars, island) = friends_and_liars();
+        let (dupe, others) = (PeerNo(2), [FOUNDER, PeerNo(1)]);
+        sim.crash(dupe, DiskFate::Kept);
+        sim.gets_through(10, FOUNDER);
+        assert!(is_saved(sim.say(FOUNDER, "saved later")));
+        sim.run_for(secs(1));
+        others.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+        let (own, shelf) = (seat(&sim, FOUNDER, island).unwrap(), sim.shelf(FOUNDER, island));
+        let before = replica(&sim, FOUNDER, island);
+
+        sim.restart(dupe);
+        sim.run_for(secs(3));
+        let to = seat(&sim, dupe, island).unwrap();
+        let mut forgery =
+            Forgery { is_blank: true, entries: 9, ..pair(&sim, (LIAR, liars[0]), (to, dupe), Epoch(5000)) };
+        forgery.voters.remove(0);
+        forgery.voters.extend(is_named.then_some((own, sim.contact(FOUNDER))));
+        tell(&mut sim, liars[0], dupe, island, [Lie::Forgery(shelf, forgery)]);
+        sim.run_for(secs(2));
+        liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+        assert_eq!(replica(&sim, dupe, island).unwrap().1.voters.len(), 1 + usize::from(is_named));
+
+        sim.restart(FOUNDER);
+        sim.run_for(secs(60));
+        let runs = replica(&sim, FOUNDER, island) == before;
+        let is_kept = peer::stored::all_set_aside(&sim.shelf(FOUNDER, island)).contains(&own);
+        assert!(runs || is_kept, "named: {is_named}");
     }
 }

@@ -106,6 +106,12 @@ impl Aside {
         self.replicas().flat_map(|stored| stored.image.checkpoint.chunks.to_vec()).collect()
     }
 
+    /// The members of the logs that are held, but for one that only waits for its birth.
+    pub(super) fn left_on_a_strangers_word(&self, date: Duration) -> Vec<PeerId> {
+        let left = self.0.iter().filter(|it| it.is_held(date) && !matches!(it.ground, Ground::Disowned(_)));
+        left.filter_map(Former::roster).flat_map(|(_, roster)| roster.members).map(|it| it.contact.id).collect()
+    }
+
     /// The one that may be pushed out.
     fn spare(&self, date: Duration) -> Option<usize> {
         let never_held = self.0.iter().position(|it| it.held_since.is_none());
@@ -144,8 +150,7 @@ impl Host {
 
     /// Whether we have left a log that `peer` shared on the word of a stranger. Then we can only pass that word on.
     pub(in crate::host) fn is_secondhand(&self, net: &Net, cell: CellId, peer: PeerId) -> bool {
-        let is_left = |it: &&Former| matches!(it.ground, Ground::Displaced | Ground::Precaution | Ground::Outlived);
-        self.formers(cell).filter(is_left).any(|it| it.is_held(net.date()) && it.had_member(peer))
+        self.asides.get(&cell).is_some_and(|aside| aside.left_on_a_strangers_word(net.date()).contains(&peer))
     }
 
     /// Whether the replica has had no other log in its seat than the one that its fellows gave it.

@@ -6,16 +6,20 @@
 //! If the member is removed, the copy is taken up. It lacks whatever the member has acknowledged since, so it is
 //! an outdated disk like any other: a fellow's log brings it up to date, or else only its owner's word lets it go on.
 //!
+//! A member that has been misled would pass the lie on as a fellow. So it marks what it says to its old fellows as secondhand.
+//! They take no dismissal from it, and keep a copy if it reshapes their log. For that it is never refused.
+//!
 //! Whatever was set aside is dropped once one of its own fellows, asked in the very seat that it had there, has the same
 //! history, roster and state as the replica that runs. One whose own log a stranger has changed says nothing.
 
 use group::{Group, Position};
 use wire::{CellId, Contact, Epoch, Hash, Index, PeerId, encode};
 
-use super::aside::{Former, Ground, Teller};
+use super::aside::{Aside, Former, Ground, Teller};
 use crate::cell::{Applied, State};
-use crate::env::Env;
+use crate::env::{Env, Net};
 use crate::host::Host;
+use crate::host::replica::Replica;
 use crate::message::{Comparison, Message};
 
 /// What a running replica remembers of this.
@@ -28,6 +32,8 @@ pub(crate) struct Precaution {
     /// A stranger's entries may lie up to here. Unknown after a start.
     reach: Option<Index>,
     rounds: u32,
+    /// See [`Host::is_secondhand`].
+    pub secondhand_to: Vec<PeerId>,
 }
 
 /// Fellows are asked in each of the first so many rounds of chores, and then once in as many.
@@ -54,6 +60,13 @@ fn fingerprint(env: &Env, group: &Group, index: Index) -> Option<Hash> {
     Some(Hash::of_both(&Hash::of(&encode(&(roster.index, seats, chunks))), &state))
 }
 
+impl Replica {
+    /// Comes before it is driven.
+    pub(in crate::host) fn mind_aside(&mut self, net: &Net, aside: &Aside) {
+        self.precaution.get_or_insert_default().secondhand_to = aside.left_on_a_strangers_word(net.date());
+    }
+}
+
 impl Host {
     /// Gives `message` to the replica, and keeps what a stranger's would overwrite.
     pub(in crate::host) fn step_with_precaution(
@@ -67,18 +80,26 @@ impl Host {
         if let Some(precaution) = replica.precaution.as_mut().filter(|_| message.image().is_some()) {
             precaution.asked = None;
         }
-        if !message.has_log() || !replica.group.is_from_later_roster(from.id, &message) {
-            return replica.step(env, from, message);
+        let replica = &self.replicas[&cell];
+        let (group, teller) = (&replica.group, Teller::stranger(from.id));
+        let has_seat = group.roster().get(group.me()).is_some() && !group.is_halted();
+        if message.is_secondhand() && message.is_dismissal() && has_seat {
+            // The member is an orphan now, unless it hears the same at first hand.
+            return self.touch(cell).into_iter().for_each(|replica| replica.group.shun(from.id));
         }
-        let (before, teller) = (replica.group.end(), Teller::stranger(from.id));
+        let (before, is_strangers) = (group.end(), message.has_log() && group.is_from_later_roster(from.id, &message));
+        let has_room = || self.may_set_aside(&env.net, cell, teller);
+        // One copy will do, or fellows who cannot bear each other out would fill each other's room.
+        let is_passed_on = message.is_secondhand() && message.may_reshape() && self.is_unbroken(cell, group.me());
+        let needs_copy = is_strangers || is_passed_on && has_room();
         let is_copied = replica.precaution.as_ref().is_some_and(|it| it.against == Some((from.id, before)));
-        if !is_copied && !self.may_set_aside(&env.net, cell, teller) {
+        if needs_copy && !is_copied && !has_room() {
             return;
         }
         let Some(replica) = self.replicas.get_mut(&cell) else { return };
-        let copy = (!is_copied).then(|| replica.group.stored());
+        let copy = (needs_copy && !is_copied).then(|| replica.group.stored());
         replica.step(env, from, message);
-        if replica.group.end() == before {
+        if !needs_copy || replica.group.end() == before {
             return;
         }
         let precaution = replica.precaution.get_or_insert_default();
