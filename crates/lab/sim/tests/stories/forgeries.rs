@@ -1,5 +1,7 @@
 //! Peers outside a group give its hosts false logs, one host at a time. None of it may cost the true log.
 
+use std::sync::{Arc, Mutex};
+
 use api::{Admission, Request};
 use driftmoor_sim::{Sim, Verdict};
 use peer::hostile::{self, Forgery, Lie};
@@ -205,25 +207,47 @@ fn an_image_in_the_name_of_an_old_fellow_is_not_that_fellows_word() {
     sim.run_for(secs(10));
     let voters = sim.voters(cell);
     let (host, fellow, liar) = (voters[0], voters[1], sim.all_but(&voters)[0]);
-    let (own, fellows, to) = (seat(&sim, host, cell), seat(&sim, fellow, cell).unwrap(), MemberId(100));
+    let (own, fellows) = (seat(&sim, host, cell), seat(&sim, fellow, cell).unwrap());
     let named = (fellows, sim.contact(fellow));
     sim.peers()
         .filter(|&it| it != host && it != liar)
         .collect::<Vec<_>>()
         .into_iter()
         .for_each(|it| sim.crash(it, DiskFate::Kept));
-    let is_taken = (0..10).any(|_| {
-        tell(&mut sim, liar, host, cell, [Lie::Fenced, Lie::Coordinating { with: Vec::new() }]);
-        displace(&mut sim, liar, host, cell, to, Epoch(5000))
+    let drawn = Arc::new(Mutex::new(None));
+    let noted = drawn.clone();
+    sim.intercept(move |_, from, to, packet| {
+        let is_ready =
+            hostile::kinds_of(&packet.head[1..]).is_some_and(|it| it.0.iter().any(|it| it == "OfferTalk Ready"));
+        if (from, to) == (host, liar) && is_ready {
+            *noted.lock().unwrap() = wire::decode::<MemberId>(&packet.head[packet.head.len() - 8..]).ok();
+        }
+        if to == liar && hostile::is_of_a_group(&packet.head) { Verdict::Drop } else { Verdict::Pass }
     });
-    assert!(is_taken);
+    sim.within(300, "the host takes a false seat", |sim| {
+        tell(
+            sim,
+            liar,
+            host,
+            cell,
+            [Lie::Fenced, Lie::Coordinating { with: Vec::new() }, Lie::Superseded, Lie::Invite],
+        );
+        sim.run_for(secs(1));
+        let to = *drawn.lock().unwrap();
+        if let Some(to) = to {
+            let lie = Lie::Forgery(sim.shelf(host, cell), pair(sim, (LIAR, liar), (to, host), Epoch(5000)));
+            tell(sim, liar, host, cell, [lie]);
+        }
+        seat(sim, host, cell) != own
+    });
+    let to = seat(&sim, host, cell).unwrap();
     sim.all_but(&[host, liar]).into_iter().for_each(|it| sim.restart(it));
     for n in 1..40 {
         for from in [LIAR, fellows] {
             let mut forgery = pair(&sim, (LIAR, liar), (to, host), Epoch(5000 + 2 * n + u64::from(from == fellows)));
             forgery.voters.extend((from == fellows).then_some(named));
             forge(&mut sim, liar, host, cell, Forgery { from, ..forgery });
-            assert!(seat(&sim, host, cell) == own || peer::stored::set_aside(&sim.shelf(host, cell)) == own);
+            assert_eq!(peer::stored::set_aside(&sim.shelf(host, cell)), own);
         }
     }
 }
