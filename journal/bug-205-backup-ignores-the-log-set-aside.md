@@ -11,3 +11,5 @@
 **Test.** The end of `backups::a_lone_voters_world_is_founded_anew_from_its_damaged_log_…`.
 
 **Cost.** `backup` reads those logs.
+
+**A tester of the fix** found that it took what had since been given up too, so that every later `backup` refused to replace the file. Those remains are left out (`backups::what_was_given_up_of_a_log_…`).

@@ -8,6 +8,8 @@
 
 **Fix.** A goodbye that would stop a cell stays for a recruit as for a member. The warning and the refusal count every cell that needs the folder, once it shares any with somebody.
 
-**Test.** `small_worlds::a_goodbye_waits_for_a_friend_who_is_copying_the_only_copy` and `or_says_that_it_could_not`, and the unit test in `peer/src/stored.rs`.
+**Test.** `small_worlds::a_goodbye_waits_for_a_friend_who_is_copying_the_only_copy` and `or_says_that_it_could_not`.
 
 **Cost.** Such a goodbye lasts up to twenty seconds.
+
+**A tester of the fix** found no warning or refusal if the friend had finished no cell at all. Now any friend that the peer has known counts (`small_worlds::also_if_the_friend_has_gone_before_it_had_any_cell`).

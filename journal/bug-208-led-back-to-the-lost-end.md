@@ -14,3 +14,7 @@ coordinator of one. An unconfirmed member also takes no log of an earlier era th
 
 **Cost.** One write for each cell after a loss. If the history that went on is lost in its turn, or was a lie, the peer waits for it until its owner says `vouch --accept-loss`.
 The disk keeps this for the last 64 cells that were shown.
+
+**A tester of the fix** found that the peer's own replica was exempt. Where the lost end had a majority of its own, that led the player back. It now gives no route either, takes no part in its group, and raises `forked`.
+The story then showed that such a replica, as a coordinator, had fed its own player the lost end under the new epoch. A feed now drops its mirror at a later era, and takes nothing more from an earlier one
+(`given_up::nor_does_a_peers_own_replica_of_the_lost_end_lead_its_player_back`).

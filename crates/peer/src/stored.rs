@@ -19,9 +19,13 @@ pub struct Group {
     pub learners: Vec<(MemberId, PeerId)>,
 }
 
-/// How many of a folder's groups have no majority without it. None counts in a world that it shares with nobody.
-pub fn groups_that_depend_on(own: &[(MemberId, Group)]) -> usize {
-    let is_shared = own.iter().any(|(_, it)| it.voters.len() + it.learners.len() > 1);
+/// How many of a folder's cells have no majority without it. None counts in a world that it has shared with nobody.
+pub fn cells_that_depend_on(records: &[(Key, Bytes)]) -> usize {
+    let own = Vec::from_iter(records.iter().filter_map(|(key, value)| group(*key, value)));
+    let friends = records.iter().find(|(key, _)| *key == friends_key());
+    let friends = friends.and_then(|(_, known)| wire::decode::<Vec<protocol::Friend>>(known).ok());
+    let is_shared = friends.is_some_and(|with_itself| with_itself.len() > 1)
+        || own.iter().any(|(_, it)| it.voters.len() + it.learners.len() > 1);
     let depends = |(me, it): &&(MemberId, Group)| it.voters.len() <= 2 && it.voters.iter().any(|(id, _)| id == me);
     if is_shared { own.iter().filter(depends).count() } else { 0 }
 }
@@ -183,18 +187,4 @@ fn replay(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Op
 
 fn read(shelf: &[(Key, Bytes)]) -> Option<Stored> {
     Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_cell_that_nobody_else_has_yet_depends_on_the_folder_unless_the_whole_world_is_its_own() {
-        let [me, friend] = [1, 2].map(|it| (MemberId(it.into()), PeerId([it; 32])));
-        let group = |voters, learners| (me.0, Group { cell: CellId(0), index: Index(1), voters, learners });
-        let (unshared, handed_on) = (group(vec![me], vec![]), group(vec![friend], vec![me]));
-        assert_eq!(groups_that_depend_on(std::slice::from_ref(&unshared)), 0);
-        assert_eq!(groups_that_depend_on(&[unshared, handed_on]), 1);
-    }
 }

@@ -32,7 +32,7 @@ pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<Ex
 
 async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
     store::read_profile(dir, game.id())?.with_context(|| crate::host::no_world(dir))?;
-    let mut folder = Source::open(dir, game.id())?.with_logs_set_aside()?;
+    let mut folder = open_folder(game, dir)?;
     let (world, mut snapshots) = (folder.world, std::mem::take(&mut folder.snapshots));
     let mut draft = Draft::create(file)?;
     let earlier = draft.predecessor(game.id())?;
@@ -129,6 +129,19 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     print(&sheet.0);
     let is_whole = silent.is_empty() && trial.losses == Default::default();
     Ok(if is_whole || client.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// With the remains of the logs that it has set aside, but for what has since been given up.
+fn open_folder(game: &'static dyn Game, dir: &Path) -> Result<Source> {
+    let folder = Source::open(dir, game.id())?;
+    let (sound, mut folder) = (folder.snapshots.len(), folder.with_logs_set_aside()?);
+    if folder.snapshots.len() > sound {
+        let survey = Survey::of(game, folder.world, &folder.snapshots)?;
+        for given_up in folder.snapshots.extract_if(sound.., |it| survey.has_left_behind(it)) {
+            folder.damage.iter_mut().for_each(|damage| _ = damage.reached.remove(&given_up.cell));
+        }
+    }
+    Ok(folder)
 }
 
 /// What a world made of an earlier backup would be.

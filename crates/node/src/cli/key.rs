@@ -73,8 +73,7 @@ async fn stranded_cells(dir: &Path) -> usize {
     }
     // A key must be had from a folder whose log is beyond reading.
     let Ok(records) = store::read_whole(dir) else { return 0 };
-    let groups = records.0.iter().filter_map(|(key, value)| peer::stored::group(*key, value));
-    peer::stored::groups_that_depend_on(&Vec::from_iter(groups))
+    peer::stored::cells_that_depend_on(&Vec::from_iter(records.0))
 }
 
 fn import(dir: &Path, identity: &Identity) -> Result<String> {

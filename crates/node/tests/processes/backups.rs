@@ -367,6 +367,39 @@ async fn among_thirty_friends_each_folder_alone_has_the_whole_world() {
 }
 
 #[tokio::test]
+async fn what_was_given_up_of_a_log_that_was_set_aside_is_in_no_backup() {
+    let mut world = World::of(1).await;
+    let (folder, old) = (world.folder(0), world.folder(0).with_extension("old"));
+    fresh(world.client(0)).await;
+    world.stop(0, Signal::TERM).await;
+    copy_folder(&folder, &old);
+    world.start(0, &["run"]);
+    for cell in [3, 5] {
+        sail(world.client(0), cell).await;
+    }
+    world.stop(0, Signal::TERM).await;
+    fs::rename(folder.join(store::LOG_FILE), old.join(store::DAMAGED_LOG_FILE)).unwrap();
+    fs::remove_dir_all(&folder).unwrap();
+    copy_folder(&old, &folder);
+    world.start(0, &["run"]);
+    let accept = async || world.cli(0, &["vouch", "--accept-loss"]).await.out.contains("took your word").then_some(());
+    eventually("the peer to start", async || world.cli(0, &["status"]).await.out.contains("vouch").then_some(())).await;
+    eventually("the word to be taken", accept).await;
+    let client = Client::in_folder(&folder).await.unwrap();
+    save(&client, Action::Say { text: "from the backup".into() }).await;
+    world.stop(0, Signal::TERM).await;
+
+    let file = back_up(&world, 0, "nightly").await;
+    world.start(0, &["run"]);
+    let hosted = async || client.status().await.unwrap().hosted.len();
+    save(&client, Action::Say { text: "a day later".into() }).await;
+    let before = hosted().await;
+    let ran = world.cli(0, &["backup", &file]).await;
+    assert!(ran.code == 0 && !ran.out.contains("lost"), "{ran:?}");
+    assert_eq!(hosted().await, before);
+}
+
+#[tokio::test]
 async fn a_running_peer_whose_folder_has_no_cell_backs_up_the_whole_world() {
     let (old, mut belongings) = (World::of(1).await, Belongings::default());
     gather(old.client(0), "driftwood").await;

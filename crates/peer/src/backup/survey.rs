@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use game::Game;
+use group::Era;
 use wire::{Bytes, CellId, Hash, Planted, PlayerId, World};
 
 use super::Snapshot;
@@ -16,6 +17,8 @@ pub struct Survey {
     pub(super) rules: &'static dyn Game,
     pub(super) world: World,
     pub(super) cells: BTreeMap<CellId, Newest>,
+    /// That of the newest copy of each.
+    eras: BTreeMap<CellId, Era>,
     /// The copies that newer ones have replaced. An avatar may be in no other.
     pub(super) older: Vec<State>,
     /// The chunks that the snapshots' entries store.
@@ -47,26 +50,30 @@ impl Survey {
         world: World,
         snapshots: impl IntoIterator<Item = &'a Snapshot>,
     ) -> Result<Self, UnreadableCell> {
-        let (cells, older, stored, set_back) = Default::default();
-        let mut survey = Self { rules, world, cells, older, stored, set_back };
+        let (cells, eras, older, stored, set_back) = Default::default();
+        let mut survey = Self { rules, world, cells, eras, older, stored, set_back };
         let mut snapshots = Snapshot::not_given_up(snapshots);
         snapshots.sort_by_key(|it| (it.cell, it.index(it.committed)));
-        let mut eras = BTreeMap::new();
         // A parent's number is lower than its children's.
         for copies in snapshots.chunk_by(|a, b| a.cell == b.cell) {
             let cell = copies[0].cell;
             let first_era =
-                |(parent, child)| Some(survey.cells.get(&parent)?.state().first_era_of(child, eras[&parent]));
+                |(parent, child)| Some(survey.cells.get(&parent)?.state().first_era_of(child, survey.eras[&parent]));
             let first = tree::births(cell).filter_map(first_era).max().unwrap_or_default();
             let era = copies.iter().map(|it| it.era()).max().unwrap_or_default();
             let mut states = copies.iter().filter_map(|it| survey.replay(it, it.entries.len()));
             // Otherwise its birth was given up.
             if era >= first || states.any(|(state, _)| state.has_been_entered_since(first)) {
                 survey.add(copies).ok_or(UnreadableCell(cell))?;
-                eras.insert(cell, era);
+                survey.eras.insert(cell, era);
             }
         }
         Ok(survey)
+    }
+
+    /// Whether one of the snapshots is of an era that its cell has left, or of a birth that was given up.
+    pub fn has_left_behind(&self, snapshot: &Snapshot) -> bool {
+        self.eras.get(&snapshot.cell).is_none_or(|&era| snapshot.era() < era)
     }
 
     /// All copies of one cell, in the order of how far they are committed.

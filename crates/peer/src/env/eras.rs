@@ -33,6 +33,11 @@ impl Eras {
     pub fn rules_out(&self, cell: CellId, hint: &Hint) -> bool {
         is_before(&self.hosted, cell, hint.epoch) || self.goes_back(cell, hint.epoch)
     }
+
+    /// Whether no route may come of it. Our `own` replica may be of the lost end too, if that has a majority without us.
+    pub fn bars(&self, cell: CellId, hint: &Hint, own: bool) -> bool {
+        if own { self.goes_back(cell, hint.epoch) } else { self.rules_out(cell, hint) }
+    }
 }
 
 fn is_before(eras: &Map<CellId, Era>, cell: CellId, epoch: Epoch) -> bool {

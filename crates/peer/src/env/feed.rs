@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use game::Game;
+use group::Era;
 use link::Class;
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Signature, Tick, Time, Version, decode, encode};
 
@@ -148,6 +149,10 @@ impl Feed {
         self.signers.front().is_some_and(|&(_, signer)| signer == peer)
     }
 
+    pub fn has_left_era_of(&self, epoch: Epoch) -> bool {
+        self.signers.front().is_some_and(|&(latest, _)| Era::of(epoch) < Era::of(latest))
+    }
+
     pub fn has_latest_signer(&self, epoch: Epoch, peer: PeerId) -> bool {
         self.signers.front() == Some(&(epoch, peer))
     }
@@ -166,6 +171,8 @@ impl Feed {
 
     pub fn recognise(&mut self, net: &mut Net, epoch: Epoch, coordinator: PeerId, attachment: Option<Hash>) {
         if self.signers.front().is_none_or(|&(latest, _)| latest < epoch) {
+            // Its versions are given out again in a later era.
+            self.mirror.take_if(|mirror| Era::of(mirror.epoch) < Era::of(epoch));
             self.signers.truncate(2);
             self.signers.push_front((epoch, coordinator));
             // The silence was not our parent's fault.

@@ -90,6 +90,9 @@ impl Feeds {
         view: impl FnOnce() -> Bytes,
     ) {
         let feed = self.feeds.entry(cell).or_insert_with(|| Feed::new(net, cell));
+        if feed.has_left_era_of(epoch) {
+            return;
+        }
         feed.until = net.now + LEASE;
         if let Some(parent) = feed.parent.take() {
             net.send(&parent, Message::Feed(cell, FeedTalk::Untap));
@@ -117,7 +120,7 @@ impl Feeds {
         batch.digest = view.map(Batch::digest_of);
         let sealed = seal(net, cell, &batch, view.is_some());
         let size = wire::encoded_len(&sealed);
-        if let Some(feed) = self.feeds.get_mut(&cell) {
+        if let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| !feed.has_left_era_of(batch.epoch)) {
             feed.take(net, batch, sealed);
             self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.pour_at));
             self.stirred = true;

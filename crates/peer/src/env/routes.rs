@@ -326,7 +326,7 @@ impl Routes {
         hint.voters.shrink_to(group::Roster::MAX);
         let own = teller.id == net.me.id;
         let known = self.routes.get(&cell).map(|route| &route.hint);
-        if !own && self.eras.rules_out(cell, &hint) {
+        if self.eras.bars(cell, &hint, own) {
             return;
         }
         if !own && is_heeded && !self.tellers.may_name(net, teller.id, &hint, known) {
@@ -369,7 +369,7 @@ impl Routes {
 
     /// Takes in a hint that the caller has from a source that can be trusted for this cell.
     pub fn vouch(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: Hint) {
-        if teller != net.me.id && self.eras.rules_out(cell, &hint) {
+        if self.eras.bars(cell, &hint, teller == net.me.id) {
             return;
         }
         let route = self.route(net, cell);

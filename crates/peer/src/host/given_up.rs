@@ -42,6 +42,20 @@ impl Replica {
 }
 
 impl Host {
+    /// Whether a message is of a history that had been given up in what this peer has shown, and is not to be heard. No log
+    /// of that is taken. A replica that is of it takes no part in it, or it might coordinate, and feed our own player.
+    pub(super) fn shuns(&self, env: &mut Env, from: PeerId, cell: CellId, message: &group::Message) -> bool {
+        // A member may be in a later era than its log.
+        if !env.routes.eras.goes_back(cell, message.image().map_or(message.epoch(), |image| image.end().0)) {
+            return false;
+        }
+        let is_ours_too = self.replicas.get(&cell).is_some_and(|it| env.routes.eras.goes_back(cell, it.group.epoch()));
+        if is_ours_too && message.progress().is_some() {
+            env.raise(cell, Trouble::Forked, Some(from));
+        }
+        is_ours_too || message.has_log()
+    }
+
     /// If a hosted ancestor shows that a log of `cell` in `era` comes of a birth that was given up, the era that went on.
     pub(super) fn birth_given_up(&self, env: &Env, cell: CellId, era: Era) -> Option<Era> {
         tree::births(cell).find_map(|(parent, child)| self.replicas.get(&parent)?.disowns(env, child, era))

@@ -79,7 +79,7 @@ impl Host {
 
     /// The word on the cells that will wait for this peer or another that has left, if there are any.
     pub fn kept_votes(&self, net: &Net) -> Option<Note> {
-        let is_shared = self.is_shared();
+        let is_shared = self.is_shared() || !net.overlay.contacts().is_empty();
         let waits = |it: &&Replica| is_shared && would_stop(net, &it.group);
         let mut cells = self.voting().filter(waits).chain(self.untold()).map(|replica| replica.cell);
         Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })

@@ -270,9 +270,7 @@ impl Host {
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
             return;
         }
-        // A member may be in a later era than its log.
-        let end = message.image().map_or(message.epoch(), |image| image.end().0);
-        if message.passes_for_another(from.id) || message.has_log() && env.routes.eras.goes_back(cell, end) {
+        if message.passes_for_another(from.id) || self.shuns(env, from.id, cell, &message) {
             return;
         }
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {

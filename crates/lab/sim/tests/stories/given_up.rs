@@ -543,6 +543,40 @@ fn those_who_went_on_keep_their_history_in_whatever_order_all_return() {
 }
 
 #[test]
+fn nor_does_a_peers_own_replica_of_the_lost_end_lead_its_player_back() {
+    for peers in [4, 5] {
+        let mut sim = circle_of(peers, 1);
+        let (friends, rest) = (sim.all_but(&[ANN]), sim.all_but(&[ANN, BO]));
+        leave_in_turn(&mut sim, &friends);
+        sim.leave(ANN);
+        sim.back_up(ANN);
+        sim.peers().for_each(|peer| sim.restart(peer));
+        sim.run_for(secs(20));
+        assert!(is_saved(sim.say(ANN, "given up")));
+        leave_in_turn(&mut sim, &[ANN]);
+        friends.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+        put_back(&mut sim, &[ANN]);
+        accept_together(&mut sim, &[ANN]);
+        sim.gets_through(40, ANN);
+        sim.forget_what_was_seen(BO);
+        sim.restart(BO);
+        sim.gets_through(40, BO);
+        assert!(is_free_of_the_lost_end(&mut sim, BO));
+        leave_in_turn(&mut sim, &[ANN, BO]);
+
+        rest.iter().chain(&[BO]).for_each(|&peer| sim.restart(peer));
+        sim.run_for(secs(30));
+        sim.forget_what_was_seen(BO);
+        assert_is_not_shown_the_lost_end(&mut sim, BO);
+        assert!(!is_saved(sim.say(BO, "into the lost end")));
+        assert!(!sim.status(BO).alarms.is_empty());
+        sim.restart(ANN);
+        sim.gets_through(60, BO);
+        assert!(is_free_of_the_lost_end(&mut sim, BO));
+    }
+}
+
+#[test]
 fn a_voter_whose_player_went_on_before_its_replica_did_is_not_led_back() {
     for has_accepted in [false, true] {
         let (mut sim, owners, holder) = all_but_one_put_back(5);

@@ -76,6 +76,26 @@ fn or_says_that_it_could_not() {
 }
 
 #[test]
+fn also_if_the_friend_has_gone_before_it_had_any_cell() {
+    let mut sim = founded(1, 1);
+    sim.gets_through(5, FOUNDER);
+    for byte in 0..200 {
+        sim.saves(FOUNDER, rules::Action::Write { data: wire::Data(vec![byte; 16_000].into()) });
+    }
+    sim.limit(FOUNDER, peer::Limits { disk: None, upload_kbit: Some(1000) });
+    let friend = sim.join(FOUNDER);
+    sim.gets_through(5, friend);
+    sim.run_for(secs(3));
+    sim.crash(friend, DiskFate::Kept);
+    sim.run_for(secs(10));
+    sim.leave(FOUNDER);
+    assert!(sim.notes().iter().any(|(.., note)| matches!(note, peer::Note::KeptVotes { .. })));
+    let records =
+        [sim.shelf(FOUNDER, wire::CellId(0)), sim.shelf(FOUNDER, wire::CellId(peer::stored::friends_key().shelf))];
+    assert_eq!(peer::stored::cells_that_depend_on(&records.concat()), 1);
+}
+
+#[test]
 fn a_world_of_one_outlives_a_goodbye_a_crash_and_a_power_cut() {
     let mut sim = world_of(1);
     sim.leave(FOUNDER);
