@@ -15,3 +15,4 @@
 
 - Images that lack nothing become replicas, which take memory as well as disk: 60 of 8 MB took over 1 GB. In a small world a friend's lost disk is refilled in just that way, with cells of any size, so no bound tells the two apart. Only an admitted peer can do it.
 - The allowance counts names, not dials. A stranger that has been named is dialled again while claims keep its cell's search open: 640 dials in 30 s were seen, where 180 could be named.
+  `a_guest_has_no_more_dialled_by_keeping_searches_open` is expected to fail.

@@ -87,6 +87,24 @@ fn a_guest_has_only_a_few_dialled_each_second() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 234: strangers that were named once are dialled again and again")]
+fn a_guest_has_no_more_dialled_by_keeping_searches_open() {
+    let mut sim = wide_world_of(3);
+    let (cells, dials) = (unborn(&sim, 24), |sim: &Sim| sim.peer(FOUNDER).unwrap().usage().dials);
+    let before = dials(&sim);
+    for round in 1..=150u32 {
+        for &cell in &cells {
+            let nobody = |n| Contact::new(PeerId(made_up(cell, 4 * round + n).0), ([203, 0, 113, 9], 9).into());
+            let hint = Lie::Hosts((0..4).map(nobody).collect(), round.into());
+            tell(&mut sim, PeerNo(2), FOUNDER, cell, [Lie::Fenced, hint]);
+        }
+        sim.run_for(secs(2) / 5);
+    }
+    let dials = dials(&sim) - before;
+    assert!(dials < 2 * 240, "known issue 234: strangers that were named once are dialled again and again: {dials}");
+}
+
+#[test]
 fn a_caller_that_passes_for_a_coordinator_is_sent_no_permit() {
     let mut sim = world_of(3);
     let caller = turned_away(&mut sim);
