@@ -11,3 +11,6 @@
 **Test.** `clients::a_second_login_fences_the_first`, and "a page that is out of play…" in `web/test/page.test.ts`.
 
 **Cost.** None. A letter that is on its way at the new login may still arrive.
+
+**A tester of the fix** found that a machine which had slept through the new login wrote a letter with the old home, in the second before it heard. A letter that is written by a stale scene now names the home of the
+player's latest letter (`act::tests::a_letter_by_a_stale_scene_…`).

@@ -34,7 +34,7 @@ export class Mail {
   /** With no text it is a calling card, which makes the two friends. Says whether it was saved. */
   async write(friend: { player: PeerId; name: string }, text = "", festival: CellId | null = null): Promise<boolean> {
     const { game } = this;
-    const letter: Letter = { sent: Date.now(), text, home: game.scene.satchel.home, festival };
+    const letter: Letter = { sent: Date.now(), text, home: this.homeToTell(), festival };
     this.told.set(friend.player, letter.home);
     const [name, nonce] = [game.name || "A drifter", drawNonce()];
     if (!(await game.attempts.act({ letter: { name, letter, nonce } }, friend.player))) return false;
@@ -46,6 +46,13 @@ export class Mail {
   async forget(friend: PeerId): Promise<void> {
     await this.game.attempts.act({ forget: { friend } }, this.game.player);
     this.checked = -Infinity;
+  }
+
+  /** A stale scene may be from before the key moved, and friends may have been told of another home since. */
+  private homeToTell(): CellId | null {
+    const { stale, satchel } = this.game.scene;
+    const [latest] = this.friends.flatMap(({ sent }) => sent.slice(-1)).sort((a, b) => b.sent - a.sent);
+    return stale && latest ? latest.home : satchel.home;
   }
 
   private async check(): Promise<void> {

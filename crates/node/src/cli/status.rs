@@ -32,7 +32,7 @@ pub fn describe(status: &Status) -> String {
     let sent = list(sent.map(|(kind, sent)| format!("{kind} {}", bytes(*sent))));
     sheet.section("Uplink", [capacity.unwrap_or("not measured yet".into()), format!("sent: {sent}")]);
 
-    let stalled = "STALLED: this peer saves nothing. Make room on the disk, or replace it";
+    let stalled = "STALLED: this peer saves nothing. Make room on the disk, replace it, or move the folder back";
     let disk = [format!("{} of chunks", bytes(status.chunk_bytes))];
     sheet.section("Disk", disk.into_iter().chain(status.disk_stalled.then(|| stalled.into())));
     sheet.section("Folder", status.restored.into_iter().flat_map(|why| wrap(restored(why))));

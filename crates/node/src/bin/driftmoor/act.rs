@@ -283,7 +283,7 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
     let stale = scene.stale.or(mailbox.stale.filter(|&why| why == api::Staleness::NoMajority));
     let friend = player_called(known.clone().into_iter(), to).map_err(|unsent| stale.map_or(unsent, Unsent::Stale))?;
     let sent = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-    let letter = Letter { sent, text, home: scene.satchel.home, festival: None };
+    let letter = Letter { sent, text, home: home_to_tell(&scene, &mailbox), festival: None };
     let nonce = Some(RandomState::new().hash_one(sent));
     match by(deadline, client.post(friend, Action::Letter { name, letter: letter.clone(), nonce })).await {
         Ok(None) => {}
@@ -295,6 +295,12 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
         complain("your own copy may not have been kept");
     }
     Ok(None)
+}
+
+/// A stale scene may be from before the key moved, and friends may have been told of another home since.
+fn home_to_tell(scene: &Scene, mailbox: &Scene) -> Option<CellId> {
+    let latest = mailbox.friends.iter().filter_map(|friend| friend.sent.last()).max_by_key(|letter| letter.sent);
+    latest.filter(|_| scene.stale.is_some()).map_or(scene.satchel.home, |letter| letter.home)
 }
 
 impl Verb {
@@ -431,5 +437,32 @@ fn player_called<'a>(among: impl Iterator<Item = (PlayerId, &'a str)>, name: &st
         (Some((player, _)), None) => Ok(player),
         (None, _) => Err(Unsent::Breach(Breach::NoSuchPartner)),
         _ => Err(Unsent::Usage(format!("more than one player here fits {name:?}. Use a key from `driftmoor look`"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_letter_by_a_stale_scene_names_the_home_that_friends_were_last_told() {
+        let (player, world) = (wire::PeerId([1; 32]), wire::World::new([0; 32], 1, 9));
+        let sent = vec![Letter { sent: 1, text: String::new(), home: Some(CellId(5)), festival: None }];
+        let scene = |stale| Scene {
+            cell: CellId(0),
+            epoch: wire::Epoch(1),
+            version: wire::Version(0),
+            tick: Tick(0),
+            stale,
+            coordinator: None,
+            voters: Vec::new(),
+            view: rules::Cell::new(&world, CellId(0)).view(),
+            satchel: Default::default(),
+            friends: vec![rules::PenFriend { player, name: "Bo".into(), received: Vec::new(), sent: sent.clone() }],
+            mural: Data::default(),
+            last_action: wire::ActionId(0),
+        };
+        let [current, stale] = [None, Some(Staleness::OutOfTouch)].map(scene);
+        assert_eq!([home_to_tell(&current, &stale), home_to_tell(&stale, &stale)], [None, Some(CellId(5))]);
     }
 }

@@ -196,7 +196,8 @@ pub fn hosting(status: &Status) -> Finding {
     let said = if status.disk_stalled {
         (
             Problem,
-            "Writes have stopped completing, so this peer saves nothing. Make room on the disk, or raise --max-disk."
+            "Writes have stopped completing, so this peer saves nothing. Make room on the disk, or raise --max-disk. \
+             If its folder was moved while it ran, move that back."
                 .into(),
         )
     } else if let Some(why) = status.restored {
