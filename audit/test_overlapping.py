@@ -47,6 +47,8 @@ class Rulings(unittest.TestCase):
         named, other = ({"k": "survey", "thaws": {cell: {"custodian": 0}}} for cell in "12")
         for earlier, silent, ruling in (
             ([named], (0, 1), rulings.THAWS), ([named], (1,), None), ([other], (0, 1), None), ([named, {"k": "settled"}], (0, 1), None),
+            ([named, {"k": "survey", "thaws": {}, "coordinators": [[1, 7, "a"]]}], (0, 1), None),
+            ([named, {"k": "plateau", "cells": 2, "silent": [], "replicas": {}}], (0, 1), None),
         ):
             self.assertEqual(verdicts(["follower"] * 3, True, silent, earlier=[dict(note) for note in earlier]), [ruling])
 

@@ -402,3 +402,33 @@ It read up to `a01778a`.
 
 **Two were then mended as it prescribed, and the pair's excuse only in part.** That asked at the second loss whether the first voter was confirmed, and so forgot that it had been if it was down just then. Now a loss is on
 record until its replica is seen confirmed, and no longer. The twin has a third case for that: the first is mended, and then stopped with its disk kept.
+
+### The sixth reading
+
+A sixth reader, who wrote none of them, read the changes since `bf2873e`, and commit by commit those to tests that were new since. It ran nothing, so its verdicts are by reading.
+
+**The four stories of thin uplinks in `repairs::` are weaker without ground.** A player had 5 s for each action while the group was repaired, and now has 15. The longest wait that [228](bug-228-slow-images-never-refill-a-busy-cell.md)
+records is 7 s, and 15 s is that of the design which it rejects. The median does not see one long wait. The 5 s should come back. A story that then fails should be mended in the peer, or be an expected failure at 5 s beside a copy that allows 8.
+
+**`outages::nor_do_three_or_four` was wrong, but its replacement is weaker than it need be.** Three outsiders hold a branch to a minority, so nine voters are not owed (the ruling on 19). But five at any moment now pass, even if
+recruiting stops there. It should want nine members, of whom at least five vote with three hosts and seven with four, and the same 30 s later.
+**`nor_do_they_after_the_vote_…` lost its cases with three hosts** for the same reason. Those three should come back beside the four with two, with that demand.
+
+**The audit's excuse for a silent custodian has a ground, but is wider than it.** `status` stops naming one after 30 s, and the ruling on 21 still holds then. But the name is kept until the whole world is next whole, so it also excuses
+a cell that has resumed since, and stopped again for another cause. It should be forgotten once a survey shows the cell with a coordinator of a later epoch, or a plateau finds that it answers. The twin needs that case.
+
+**`given_up::he_is_recruited_…` asks more, but has dropped two things.** Its old form wanted Bo recruited while Ann ran on. Now she is restarted first, so it would pass if only that mended it. And once he is recruited nothing bounds her epochs,
+so the two may have deposed each other for a while, as in [196](bug-196-given-up-voter-takes-the-era.md). A handover is a ground for one more epoch only. It should want him recruited before her restart too, and every cell that she had at an epoch at most one higher.
+
+**Two scenes were changed where one should have been added, and are slightly weaker.** In the group's `a_bare_majority_resumes_with_one_…` and `so_it_does_if_its_poll_…`, B now waits 20 s alone, so the timing that showed
+[186](bug-186-marked-voter-of-a-new-pair.md) is no longer run. They should run with no wait as well. The first story of `lost_seats` had nine cells, a goodbye and 15 s, and now has eight, a crash and 12 s. It should run both.
+
+**The rest is as strict or stricter.** The swarm's excuse for a pair is now as narrow as the fifth reading asked. The expected failures of 21, 155, 176, 187 and 194 pass with their scenes and limits. Two scenes of the audit wanted an answer
+from three voters of six, and now leave a true majority. The fuzzer's seeds must reach their handlers. The story of a forged fellow has longer to set its scene, and asserts more. `lodging::` follows its limit back to 6,000, and the floods
+make room as a peer does. The model of thaws gained a property and lost none. Three tests that one commit removed by mistake came back unchanged. No rule of the judge changed.
+
+**Not weaker, but loose.** The stories of thin uplinks allow 240 s for a repair. The audit excuses any majority whose custodian is silent, though half of an even group that has not promised now needs none.
+
+It read up to `15ad437`.
+
+These were then restored as it prescribed, and pass, but for one demand. With four stale hosts the group seated only three of them, and so had five voters and not seven, which the ruling on 19 allows. That story asks for nine members and five voters, at once and 30 s later.

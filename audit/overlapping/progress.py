@@ -62,9 +62,16 @@ def groups_are_whole_again(h):
 
 
 def last_thaw(h, cell, plateau):
-    """`status` stops naming a custodian that has been silent for 30 s. This is the last that it named since the world was whole."""
-    since = max((note["i"] for note in h.notes["settled"] if note["i"] < plateau["i"]), default=-1)
-    return [note["thaws"][cell] for note in h.notes["survey"] if since < note["i"] < plateau["i"] and cell in note["thaws"]][-1:]
+    """`status` stops naming a custodian that has been silent for 30 s. This is the last that it named, unless the cell has gone on since."""
+    named, epoch = [], 0
+    notes = sorted((note for kind in ("survey", "plateau", "settled") for note in h.notes[kind] if note["i"] < plateau["i"]), key=lambda note: note["i"])
+    for note in notes:
+        latest = max((claim[1] for claim in note.get("coordinators", ()) if claim[0] == int(cell)), default=0)
+        if note["k"] == "settled" or note["k"] == "plateau" and int(cell) not in note["silent"] or latest > epoch:
+            named, epoch = [], max(epoch, latest)
+        elif cell in note.get("thaws", ()):
+            named = [note["thaws"][cell]]
+    return named
 
 
 def majorities_resume(h):

@@ -218,6 +218,10 @@ fn a_new_pair_is_undone_behind_the_back_of_one() -> Crew {
 
 /// B comes back with its mark, and polls before it hears from anybody. The poll finds so many later entries.
 fn poll(crew: &mut Crew, later_entries: usize) {
+    poll_and_wait(crew, later_entries, true);
+}
+
+fn poll_and_wait(crew: &mut Crew, later_entries: usize, stays_alone: bool) {
     crew.split("B");
     crew.restart("B");
     let now = crew.now;
@@ -225,7 +229,9 @@ fn poll(crew: &mut Crew, later_entries: usize) {
         group.await_poll();
         (0..later_entries).for_each(|_| assert!(!group.on_later_entry(now), "its disk is not old"));
     });
-    crew.run_for(A_WHILE);
+    if stays_alone {
+        crew.run_for(A_WHILE);
+    }
 }
 
 fn resumes(crew: &mut Crew, names: &str) -> bool {
@@ -236,18 +242,21 @@ fn resumes(crew: &mut Crew, names: &str) -> bool {
 
 #[test]
 fn a_bare_majority_resumes_with_one_that_has_missed_an_undoing() {
-    let mut crew = a_new_pair_is_undone_behind_the_back_of_one();
-    crew.crash("C");
-    poll(&mut crew, 0);
-    assert!(resumes(&mut crew, "AB"));
+    for stays_alone in [false, true] {
+        let mut crew = a_new_pair_is_undone_behind_the_back_of_one();
+        crew.crash("C");
+        poll_and_wait(&mut crew, 0, stays_alone);
+        assert!(resumes(&mut crew, "AB"));
+    }
 }
 
 #[test]
 fn so_it_does_if_its_poll_shows_what_it_has_missed() {
-    for (lost, back, later_entries) in [("C", "AB", 1), ("C", "AB", 3), ("A", "BC", 1)] {
+    let cases = [("C", "AB", 1), ("C", "AB", 3), ("A", "BC", 1)];
+    for ((lost, back, later_entries), stays_alone) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut crew = a_new_pair_is_undone_behind_the_back_of_one();
         crew.crash(lost);
-        poll(&mut crew, later_entries);
+        poll_and_wait(&mut crew, later_entries, stays_alone);
         assert!(resumes(&mut crew, back), "it waits as if it had rebooted");
         crew.assert_agreed(back);
     }

@@ -367,7 +367,10 @@ fn meet_a_friend_who_had_the_only_vote(lost: u32, since: u32) -> Sim {
     sim.run_for(secs(30));
     // Once he is in her group, she may hand a cell over.
     let is_recruited = hosts_only(&mut sim, BO, |it| it.epoch > NEW_ERA && it.voters.len() == 2);
-    assert!(is_recruited || epochs(&mut sim) == before, "she has been deposed");
+    let after = epochs(&mut sim);
+    let handovers = |(before, after): (&Epoch, &Epoch)| after.0 - before.0;
+    assert_eq!(after.len(), before.len());
+    assert!(before.iter().zip(&after).map(handovers).all(|it| it <= u64::from(is_recruited)), "she has been deposed");
     sim
 }
 
@@ -390,6 +393,7 @@ fn a_friend_who_had_the_only_vote_in_the_lost_end_does_not_take_the_new_era() {
 fn he_is_recruited_into_the_history_that_has_outgrown_his() {
     for (lost, since) in [(20, 20), (5, 60)] {
         let mut sim = meet_a_friend_who_had_the_only_vote(lost, since);
+        assert!(hosts_only(&mut sim, BO, |it| it.epoch > NEW_ERA && it.voters.len() == 2), "he is not recruited");
         let said = sim.look(ANN).version;
         sim.crash(ANN, DiskFate::Kept);
         sim.restart(ANN);

@@ -51,6 +51,18 @@ fn one_of_a_pair_takes_its_seats_back_in_a_large_world_though_it_has_no_other_bu
     sim.assert_promises_kept();
 }
 
+#[test]
+fn so_it_does_if_the_third_said_goodbye() {
+    let mut sim = Sim::story("peers.online = 3\npeers.always_on = 2\nworld.cells_per_peer = 3\nworld.cell_kb = 10");
+    sim.leave(PeerNo(2));
+    sim.run_for(secs(15));
+    dwindle(&mut sim, &[]);
+    (0..10).for_each(|_| _ = sim.join(ANN));
+    let cells = Vec::from_iter(cells(&sim));
+    assert!(recovers(&mut sim, &cells));
+    sim.assert_promises_kept();
+}
+
 /// Two voters of a cell that Ann has no seat in vanish first, and are the only ones to come back.
 fn recovers_beside_two_who_were_left_behind(had_bo_a_seat: bool) -> (Sim, bool) {
     let mut sim = world_of(24);

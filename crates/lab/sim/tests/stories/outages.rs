@@ -185,12 +185,22 @@ fn nor_do_they_after_the_vote_has_changed_hands_many_times_and_its_holder_has_re
     for (seed, heirs) in [(1, 1), (6, 1), (2, 3), (3, 8)] {
         mends(stale_hosts_meet_an_heir(seed, 2, heirs), 9);
     }
+    for (seed, heirs) in [(1, 1), (2, 3), (3, 8)] {
+        mends(stale_hosts_meet_an_heir(seed, 3, heirs), 5);
+    }
 }
 
 #[track_caller]
 fn mends((mut sim, players): (Sim, Vec<PeerNo>), voters: usize) {
-    sim.within(60, "the group has recruited", |sim| sim.voters(CellId(0)).len() >= voters);
+    let is_whole = |sim: &mut Sim| {
+        let hosted = sim.coordinator(CellId(0)).and_then(|it| Some(sim.peer(it)?.status().hosted)).unwrap_or_default();
+        let has_nine = hosted.iter().any(|it| it.cell == CellId(0) && it.voters.len() + it.learners.len() >= 9);
+        has_nine && sim.voters(CellId(0)).len() >= voters
+    };
+    sim.within(60, "the group is whole", is_whole);
     players.into_iter().for_each(|player| sim.gets_through(60, player));
+    sim.run_for(secs(30));
+    assert!(is_whole(&mut sim), "{:?}", sim.voters(CellId(0)));
     sim.assert_promises_kept();
 }
 

@@ -79,7 +79,7 @@ fn replaces(mut sim: Sim, lost: usize, seconds: u64) {
         assert!(sim.now() - began < secs(seconds), "still only {:?}", sim.voters(SQUARE));
         sim.run_for(secs(1));
         let asked = sim.now();
-        sim.gets_through(15, player);
+        sim.gets_through(5, player);
         waits.push(sim.now() - asked);
         sim.judge();
     }
