@@ -175,3 +175,47 @@ fn an_invite_names_open_peers_that_are_away_before_newcomers_who_may_be_hidden()
     sim.gets_through(30, newcomer);
     sim.assert_promises_kept();
 }
+
+/// Swarm seed 1200623. Its line is down while new open peers take the place of all that it knew. They try to call it in vain.
+fn a_symmetric_peer_misses_the_change_of_all_open_peers() -> (Sim, PeerNo) {
+    let mut sim = Sim::story(&format!("{HOMES}\npeers.online = 12\nworld.cells_per_peer = 0.1\nworld.cell_kb = 10"));
+    sim.run_for(secs(10));
+    let (old, hermit) =
+        (Vec::from_iter(sim.peers().filter(|peer| nat(&sim, *peer) == Nat::Open)), behind(&sim, Nat::Symmetric));
+    let cut = sim.partition(&[hermit], Direction::Both);
+    let mut new = Vec::new();
+    while new.len() < 2 {
+        let newcomer = sim.join(old[0]);
+        sim.gets_through(20, newcomer);
+        new.extend((nat(&sim, newcomer) == Nat::Open).then_some(newcomer));
+    }
+    for peer in old {
+        sim.run_for(secs(10));
+        sim.crash(peer, DiskFate::Kept);
+    }
+    sim.mend(cut);
+    sim.gets_through(30, new[0]);
+    sim.run_for(secs(30));
+    (sim, hermit)
+}
+
+#[test]
+#[should_panic(expected = "known issue 235: it stays alone")]
+fn a_symmetric_peer_that_knows_no_open_one_finds_the_world_without_the_dht() {
+    let (mut sim, hermit) = a_symmetric_peer_misses_the_change_of_all_open_peers();
+    assert!(sim.run_until(secs(120), |sim| sim.status(hermit).contacts > 0), "known issue 235: it stays alone");
+}
+
+#[test]
+fn it_finds_it_by_the_dht_or_by_a_new_invite() {
+    for has_dht in [true, false] {
+        let (mut sim, hermit) = a_symmetric_peer_misses_the_change_of_all_open_peers();
+        if has_dht {
+            sim.open_rendezvous();
+        } else {
+            sim.rejoin(hermit, behind(&sim, Nat::Cone));
+        }
+        sim.gets_through(90, hermit);
+        sim.assert_promises_kept();
+    }
+}
