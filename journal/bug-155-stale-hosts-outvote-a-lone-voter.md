@@ -10,7 +10,7 @@ believed the true voter. It ran, but could not recruit, and other players were t
 The hosts could not take its word either. They see the same in another past: the cell is frozen with its voters away, and a former member has made up a later roster from its copy of the log.
 
 **The fix.** A signature tells the two apart. Whoever invites a recruit signs a *referral*, which names the roster that it has applied, and hands on those that led to its own seat (`peer/src/host/referrals.rs`).
-A coordinator that meets a host whom its group has left behind shows them. If they lead to it from a member of that host's roster, and from no earlier time, the host is *defunct*, as if a fellow had told it of its removal.
+A coordinator that meets a host whom its group has left behind shows them (and since [203](bug-203-stale-hosts-who-knew-neither.md), so does a member of a frozen group). If they lead to it from a member of that host's roster, and from no earlier time, the host is *defunct*, as if a fellow had told it of its removal.
 That erases nothing and has nobody believed. The host only stops speaking against a later roster, and the lone voter must still find nobody else who does.
 
 **The tests,** in `outages::`: `nor_do_two`, `nor_do_three_or_four` and `nor_do_they_after_the_vote_has_changed_hands_many_times_and_its_holder_has_restarted`.

@@ -103,7 +103,9 @@ impl Testimony {
 
     /// Those who left without hearing of their removal would otherwise vouch for each other for ever.
     fn yields_to(&self, other: &Self) -> bool {
-        self.hint.is_defunct() && self.hint.roster < other.hint.roster && !other.hint.is_defunct()
+        // One of a pair is defunct as soon as the other has lost its seat, but that may be taken back.
+        let may_go_on = !other.hint.is_defunct() || other.hint.voters.len() <= 2;
+        self.hint.is_defunct() && self.hint.roster < other.hint.roster && may_go_on
     }
 
     fn names(&self, other: &Self) -> bool {

@@ -1,4 +1,4 @@
-//! How a coordinator shows a host that has been left behind that it comes from that host's own group.
+//! How a member shows a host that has been left behind that it comes from that host's own group.
 //!
 //! Hosts that missed their removal speak for their old roster, and a lone voter has nobody to second it against them. Its
 //! word will not do, since anybody could say the same of a frozen cell. So whoever invites a recruit signs a *referral*, and
@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Contact, Index, PeerId, Signature, decode, encode};
 
 use super::Host;
+use super::replica::Replica;
 use crate::Key;
 use crate::env::Net;
-use crate::message::{Comparison, Message};
+use crate::message::{Comparison, Hint, Message};
 
 const PURPOSE: &str = "driftmoor referral";
 /// A seat has one more than that of its inviter, so these reach back through as many generations of coordinators.
@@ -79,12 +80,25 @@ impl Referrals {
     }
 }
 
+/// To a host that the replica's group has gone on without.
+fn show(replica: &Replica, net: &mut Net, host: Contact) {
+    if replica.group.roster().on_peer(host.id).is_none() && !replica.referrals.0.is_empty() {
+        net.send(&host, Message::Compare(replica.cell, Comparison::Referred(replica.referrals.clone())));
+    }
+}
+
 impl Host {
     /// `host` has a log that ours goes on from. A coordinator answers so, if its group has gone on without that host.
     pub(super) fn show_referrals(&self, net: &mut Net, cell: CellId, host: Contact) {
-        let Some(replica) = self.replicas.get(&cell).filter(|it| it.keeper.is_some()) else { return };
-        if replica.group.roster().on_peer(host.id).is_none() && !replica.referrals.0.is_empty() {
-            net.send(&host, Message::Compare(cell, Comparison::Referred(replica.referrals.clone())));
+        self.replicas.get(&cell).filter(|it| it.keeper.is_some()).inspect(|replica| show(replica, net, host));
+    }
+
+    /// An orphan's lookup has met `host`. A frozen group has no coordinator to speak for it, and may have to be believed
+    /// by one of its own voters, who has lost its disk.
+    pub fn show_referrals_to_kin(&self, net: &mut Net, cell: CellId, host: Contact, theirs: &Hint) {
+        let Some(replica) = self.replicas.get(&cell) else { return };
+        if theirs.roster < replica.group.roster().index && !theirs.is_defunct() {
+            show(replica, net, host);
         }
     }
 

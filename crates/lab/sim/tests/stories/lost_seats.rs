@@ -63,29 +63,26 @@ fn so_it_does_if_the_third_said_goodbye() {
     sim.assert_promises_kept();
 }
 
-/// Two voters of a cell that Ann has no seat in vanish first, and are the only ones to come back.
-fn recovers_beside_two_who_were_left_behind(had_bo_a_seat: bool) -> (Sim, bool) {
+/// So many voters of a cell that Ann has no seat in vanish first, and are the only ones to come back.
+fn recovers_beside_hosts_who_were_left_behind(count: usize, had_bo_a_seat: bool) {
     let mut sim = world_of(24);
     let is_wanted = |voters: &Vec<_>| !voters.contains(&ANN) && voters.contains(&BO) == had_bo_a_seat;
     let cell = cells(&sim).find(|cell| is_wanted(&sim.voters(*cell))).expect("such a cell");
-    let first = Vec::from_iter(sim.voters(cell).into_iter().filter(|voter| *voter != BO).take(2));
-    let rest = sim.all_but(&[ANN, BO, first[0], first[1]]);
+    let first = Vec::from_iter(sim.voters(cell).into_iter().filter(|voter| *voter != BO).take(count));
+    let rest = sim.all_but(&[&[ANN, BO], &first[..]].concat());
     dwindle(&mut sim, &[&first[..], &rest].concat());
     first.iter().for_each(|peer| sim.restart(*peer));
     (0..10).for_each(|_| _ = sim.join(ANN));
-    let has_recovered = recovers(&mut sim, &[cell]);
-    (sim, has_recovered)
-}
-
-#[test]
-fn so_it_does_though_former_fellows_come_back_who_never_knew_the_other() {
-    let (sim, has_recovered) = recovers_beside_two_who_were_left_behind(true);
-    assert!(has_recovered);
+    assert!(recovers(&mut sim, &[cell]), "it stays frozen beside {count}");
     sim.assert_promises_kept();
 }
 
 #[test]
-#[should_panic(expected = "known issue 203: a cell stays frozen")]
+fn so_it_does_though_former_fellows_come_back_who_never_knew_the_other() {
+    recovers_beside_hosts_who_were_left_behind(2, true);
+}
+
+#[test]
 fn so_it_does_though_former_voters_come_back_who_knew_neither() {
-    assert!(recovers_beside_two_who_were_left_behind(false).1, "known issue 203: a cell stays frozen");
+    [2, 5].into_iter().for_each(|count| recovers_beside_hosts_who_were_left_behind(count, false));
 }
