@@ -325,6 +325,11 @@ impl Group {
         self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(it) if it.needs_poll || it.mark.is_some())
     }
 
+    /// Whether it has asked for a better log, which may never come.
+    pub fn is_fetching(&self) -> bool {
+        matches!(&self.phase, Phase::Unconfirmed(it) if it.fetching.is_some())
+    }
+
     /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
     pub fn await_poll(&mut self) {
         let (rosters, is_needed) = (self.rosters(), |roster: &Roster| roster.depends_on(self.me));

@@ -62,6 +62,10 @@ impl Friends {
         self.known.get(&peer).cloned().unwrap_or(Friend { peer, name: None, last_seen: None })
     }
 
+    pub fn absent(&self, net: &Net) -> Vec<PeerId> {
+        self.known.keys().copied().filter(|&peer| !is_online(net, peer)).collect()
+    }
+
     fn entry(&mut self, peer: PeerId) -> &mut Friend {
         self.known.entry(peer).or_insert(Friend { peer, name: None, last_seen: None })
     }

@@ -222,6 +222,10 @@ pub fn brings_an_image(head: &[u8], of: CellId) -> bool {
     matches!(message_in(head), Some(Message::Group(cell, message)) if cell == of && message.image().is_some())
 }
 
+pub fn delivers_an_avatar(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Petition(_, Petition::Word { word: Word::Deliver(_), .. })))
+}
+
 pub fn tells_of_expulsions(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Admission(AdmissionTalk::Expulsions { .. })))
 }
@@ -422,6 +426,7 @@ impl Peer {
                 Message::Petition(
                     cell,
                     Petition::Enter(Box::new(Entrance {
+                        dead_end: None,
                         login,
                         asked,
                         vitals: net.links.own_vitals(),

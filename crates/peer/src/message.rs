@@ -14,8 +14,8 @@ use wire::{
 
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{
-    Contents, Delivery, Digest, Founding, Login, Maker, Parcel, Promise, Report, RequestKey, Round, Start,
-    TransferNumber, Whereabouts,
+    Contents, DeadEnd, Delivery, Digest, Founding, Login, Maker, Parcel, Promise, Report, RequestKey, Round, Start,
+    Trace, TransferNumber, Whereabouts,
 };
 use crate::env::{Expulsion, ExpulsionId};
 use crate::host::Referrals;
@@ -404,6 +404,7 @@ pub(crate) struct Entrance {
     pub start: Option<Box<(Start, Hint)>>,
     /// The latest that this cell has welcomed the player at.
     pub seen: Option<Position>,
+    pub dead_end: Option<Box<DeadEnd>>,
 }
 
 /// Between cells. Each but `Offer` and `Later` reports something committed, and each may be repeated at any time.
@@ -430,6 +431,9 @@ pub(crate) enum Word {
     Moved(PlayerId, Whereabouts),
     /// From it: it knows of this many crossings.
     Noted(PlayerId, u64),
+    /// From an avatar's home, with a nonce for the answer.
+    Seek(PlayerId, u64),
+    Trace(PlayerId, u64, Trace),
 }
 
 /// From a cell to a player.
@@ -482,6 +486,11 @@ pub(crate) enum Answer {
     NotYet(RequestKey),
     /// This child of mine has not been born.
     Unborn(CellId),
+    /// How the home's search has ended.
+    Found {
+        dead_end: Whereabouts,
+        now: Whereabouts,
+    },
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.

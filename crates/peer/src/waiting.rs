@@ -46,8 +46,9 @@ impl Peer {
         let own_cell = own.as_ref().map(|(cell, _)| *cell);
         let hosted =
             self.host.stalls(net).filter(|(cell, stall)| Some(*cell) != own_cell && !self.has_gone_on(*cell, stall));
+        let missed = self.stall_of_destination().filter(|(cell, _)| Some(*cell) != own_cell);
         let mut all = Vec::<Waiting>::new();
-        for (cell, Stall { cause, needed, absent, .. }) in own.into_iter().chain(hosted) {
+        for (cell, Stall { cause, needed, absent, .. }) in own.into_iter().chain(missed).chain(hosted) {
             let (cause, needed, absent, thaw) = match self.host.progress(net.now, cell) {
                 Some((custodian, Progress { promised, awaited, needed })) => {
                     let cause = if *needed > 0 { Cause::Voters } else { Cause::Promised };
@@ -100,6 +101,14 @@ impl Peer {
         }
         let other = ways.into_iter().find_map(|way| self.stall_on_the_way_to(way, &[]));
         other.or(own).or(Some((cell, Stall::of(Cause::Unknown))))
+    }
+
+    /// A cell that the player could not sail to, and that nobody has handed back since a loss.
+    fn stall_of_destination(&self) -> Option<(CellId, Stall)> {
+        let (net, cell) = (&self.env.net, self.player.unreached()?);
+        let is_led = self.env.routes.coordinator(cell).is_some_and(|it| is_online(net, it.id));
+        let is_missed = !is_led && self.host.has_missed(&self.env, cell);
+        Some(cell).zip(is_missed.then(|| self.guess(self.friends.absent(net))).flatten())
     }
 
     /// That of the cell, or else of the ancestor that would have to give birth to it.

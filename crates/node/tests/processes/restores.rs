@@ -138,7 +138,8 @@ async fn waits_with_nobody_to_ask(how: Restore, counter: Counter) -> World {
 async fn a_backup_copied_afresh_is_caught_by_the_counter_and_runs_only_if_its_owner_accepts_the_loss() {
     let world = waits_with_nobody_to_ask(Restore::CopiedAfresh, Counter::Survives).await;
     assert!(world.cli(LAST, &["vouch", "--not-a-copy"]).await.out.contains("No cell took your word"));
-    assert!(world.cli(LAST, &["vouch", "--accept-loss"]).await.out.contains("cells took your word"));
+    let said = world.cli(LAST, &["vouch", "--accept-loss"]).await.out;
+    assert!(said.contains("cells took your word") && said.contains("forgotten which histories"), "{said}");
     save(world.client(LAST), Action::Say { text: "from the backup".into() }).await;
 }
 

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Epoch, PlayerId, Tick};
 
 use super::lodging::MAX_PRESENT;
-use super::{Departure, Instance, Passport, Past};
+use super::{Departure, Instance, Passport, Past, Traces};
 
 /// How long a place is held: well past the time after which a source gives up.
 const RESERVATION_TICKS: u64 = 10 * Tick::PER_SECOND;
@@ -80,6 +80,7 @@ pub(crate) struct Border {
     /// Places held, and until when.
     reserved: BTreeMap<PlayerId, Tick>,
     pub past: Past,
+    pub traces: Traces,
 }
 
 /// The numbers of one source that must never be taken again: all below `floor`, and those in `above`.
@@ -115,6 +116,18 @@ impl Border {
         let era = Era::of(traveller.epoch);
         let (&floor, _) = self.outbound.iter().find(|(_, (other, it))| other == to && Era::of(it.epoch) == era)?;
         Some((*to, Delivery { number, floor, traveller: traveller.clone(), past: self.past.clone() }))
+    }
+
+    pub fn transfers_of(&self, player: PlayerId) -> impl Iterator<Item = TransferNumber> {
+        self.outbound.iter().filter(move |(_, (_, it))| it.player == player).map(|(&number, _)| number)
+    }
+
+    /// The avatar's home knows of so many crossings.
+    pub(super) fn untrail(&mut self, player: PlayerId, crossings: u64) {
+        if let Some(&trail) = self.trails.get(&player).filter(|trail| trail.crossings <= crossings) {
+            self.trails.remove(&player);
+            self.traces.note_leaver(player, trail.cell);
+        }
     }
 
     pub fn last_sent(&self) -> TransferNumber {

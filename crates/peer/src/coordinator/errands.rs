@@ -95,6 +95,12 @@ impl Coordinator {
             Errand::Deliver(number) => {
                 border.delivery(number).map(|(to, delivery)| (to, Word::Deliver(Box::new(delivery))))
             }
+            // A home that searches for an avatar relies on it that the cell which it names has had it.
+            Errand::TellHome(player)
+                if border.transfers_of(player).any(|it| self.errands.open.contains_key(&Errand::Deliver(it))) =>
+            {
+                return;
+            }
             Errand::TellHome(player) => {
                 let (home, trail) = (tree::home_of(&desk.env.net.world, player), border.trails.get(&player));
                 let is_unknown = trail.is_some() && desk.env.routes.hint(home).is_none();

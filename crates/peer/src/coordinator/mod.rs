@@ -11,6 +11,7 @@ mod budget;
 mod custodian;
 mod errands;
 mod invites;
+mod search;
 mod transfers;
 mod tree;
 
@@ -31,12 +32,13 @@ use self::budget::{ARRIVAL_BYTES, Budget, KNOCK_BYTES};
 use self::custodian::Custodian;
 pub(crate) use self::custodian::VISIT_EVERY;
 use self::errands::{Errand, Errands};
+use self::search::Search;
 use self::transfers::Crossing;
 use crate::Rare;
 use crate::backup::Snapshot;
 use crate::cell::{
     Applied, Badge, Clock, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, RequestKey, State, TransferNumber,
-    tree as family,
+    Whereabouts, tree as family,
 };
 use crate::env::{Batch, Env};
 use crate::message::{Answer, Entrance, Hint, Petition, ThawTalk, Welcome, Word};
@@ -80,6 +82,8 @@ enum Question {
     Knock { login: Login, asked: u32, roster: Index },
     Invites { serial: u32, maker: PeerId },
     Admission(PeerId, wire::CodeId),
+    Trace { home: CellId, player: PlayerId, nonce: u64 },
+    Finding { dead_end: Whereabouts, now: Whereabouts },
 }
 
 /// What a question waits for.
@@ -105,6 +109,7 @@ pub(crate) struct Coordinator {
     /// The same for actions.
     undecided: Map<Badge, Vec<RequestKey>>,
     crossings: Map<PlayerId, Crossing>,
+    searches: Map<PlayerId, Search>,
     errands: Errands,
     births: Map<CellId, Birth>,
     pub custodian: Custodian,
@@ -129,6 +134,7 @@ impl Coordinator {
             under_way: Set::default(),
             undecided: Map::default(),
             crossings: Map::default(),
+            searches: Map::default(),
             errands: Errands::left_in(now, desk.state),
             births: Map::default(),
             custodian: Custodian::left_in(desk),
@@ -254,10 +260,14 @@ impl Coordinator {
     }
 
     fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
-        let (now, Entrance { login, asked, vitals, perch, roster, start, seen }) = (desk.env.net.now, entrance);
+        let (now, Entrance { login, asked, vitals, perch, roster, start, seen, dead_end }) =
+            (desk.env.net.now, entrance);
         if seen.is_some_and(|seen| desk.group.lacks(&seen)) {
             desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
             return desk.env.net.answer(&player, self.cell, Answer::Forked);
+        }
+        if let Some(dead_end) = dead_end {
+            self.on_dead_end(desk, player, login, *dead_end);
         }
         if let Some((_, passport)) = desk.state.passport(player.id) {
             if passport.login.fences(login) {
@@ -417,8 +427,8 @@ impl Coordinator {
     fn ask(&mut self, now: Time, asker: Contact, question: Question) {
         let ahead = match question {
             // The answer tells what came of commands that were submitted for it, or for an earlier copy of it.
-            Question::Invites { .. } | Question::Admission(..) => self.queue.len(),
-            Question::Audit(_) | Question::Snapshot(_) | Question::Knock { .. } => 0,
+            Question::Invites { .. } | Question::Admission(..) | Question::Finding { .. } => self.queue.len(),
+            Question::Audit(_) | Question::Snapshot(_) | Question::Knock { .. } | Question::Trace { .. } => 0,
         };
         self.questions.push((asker, question, Awaited::Commands(ahead)));
         self.propose_by = now;
@@ -439,7 +449,7 @@ impl Coordinator {
     fn send_word(&self, desk: &mut Desk, to: CellId, word: Word) -> bool {
         let net = &desk.env.net;
         let hint = match &word {
-            Word::Offer { .. } | Word::Moved(..) => net.hint_of(desk.group),
+            Word::Offer { .. } | Word::Moved(..) | Word::Seek(..) => net.hint_of(desk.group),
             // A new avatar comes without an offer.
             Word::Deliver(delivery) if delivery.traveller.passport.crossings == 0 => net.hint_of(desk.group),
             _ => Hint::of_coordinator(self.epoch, net.me),
@@ -477,6 +487,10 @@ impl Coordinator {
                     }
                 }
                 Question::Knock { login, asked, roster } => self.welcome(desk, asker, login, asked, roster),
+                Question::Trace { home, player, nonce } => {
+                    self.send_word(desk, home, Word::Trace(player, nonce, desk.state.trace(player)));
+                }
+                Question::Finding { dead_end, now } => self.tell_finding(desk, asker, dead_end, now),
                 Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),
                 Question::Admission(maker, code) => self.answer_application(desk, asker, maker, code),
             }

@@ -7,7 +7,7 @@
 //! it: they have gone on without that birth. Its seats are not taken back, and no route leads to it, so it is born anew.
 //! A stranger may have given us that ancestor, so the cell's log is held, and taken up if its parent turns out to have the birth.
 
-use group::{Doubt, Era, OwnersWord, Position};
+use group::{Doubt, Era, Group, OwnersWord, Position};
 use protocol::Trouble;
 use wire::{CellId, Contact, Epoch, PeerId, Set};
 
@@ -89,16 +89,28 @@ impl Host {
         tree::births(cell).any(lacks) && env.net.is_tiny_world()
     }
 
-    /// Returns the cells that had use for it. A cell has none if an ancestor is about to go on without its birth.
+    /// Whether a cell that this peer lacks was born before a loss that was accepted here. Its log may be with any friend.
+    pub fn has_missed(&self, env: &Env, cell: CellId) -> bool {
+        let parent = tree::parent(cell).and_then(|parent| self.replicas.get(&parent));
+        let parent = parent.filter(|it| it.group.era() > Era::default() && !self.replicas.contains_key(&cell));
+        parent.and_then(|it| it.read(env, |state| state.children.contains_key(&cell))) == Some(true)
+    }
+
+    /// Returns the cells that had use for it. A cell has none if an ancestor may go on, or has, without its birth.
     pub fn take_owners_word(&mut self, env: &Env, word: OwnersWord) -> Vec<CellId> {
         let accepts_loss = matches!(word, OwnersWord::AcceptLoss { .. });
         self.hear_of_era(env.disk.latest_era());
-        let lacks = |(parent, child)| {
-            let parent = self.replicas.get(&parent).filter(|it| it.group.doubt().is_some() && it.group.needs_poll());
+        let may_go_back = |it: &Group| it.doubt().is_some() && (it.needs_poll() || it.is_fetching());
+        let lacks = |(parent, child), era| {
+            let parent =
+                self.replicas.get(&parent).filter(|it| may_go_back(&it.group) || Era::of(it.group.epoch()) > era);
             parent.and_then(|it| it.state_at_the_end(env)).is_some_and(|state| !state.children.contains_key(&child))
         };
-        let is_unborn = |cell: &CellId| accepts_loss && env.net.is_tiny_world() && tree::births(*cell).any(lacks);
-        let (unborn, mut cells) = (Set::from_iter(self.replicas.keys().copied().filter(is_unborn)), Vec::new());
+        let is_unborn = |it: &Replica| {
+            accepts_loss && env.net.is_tiny_world() && tree::births(it.cell).any(|birth| lacks(birth, it.group.era()))
+        };
+        let (unborn, mut cells) =
+            (Set::from_iter(self.replicas.values().filter(|it| is_unborn(it)).map(|it| it.cell)), Vec::new());
         self.touch_where(
             |it| !unborn.contains(&it.cell),
             |it| cells.extend(it.group.take_owners_word(word).then_some(it.cell)),

@@ -47,6 +47,8 @@ pub(super) struct Actions {
     way_since: Option<Time>,
     /// From when to when every one has come to nothing all the same.
     failing: Option<(Time, Time)>,
+    /// Where the last crossing led, if that could not be reached.
+    pub unreached: Option<CellId>,
     /// The cell that a client has been told that it has left, until the player has followed.
     told_left: Option<CellId>,
     /// Requests whose ids cannot be judged yet. Their refusals wait, or a client that tried again would use up its ids.
@@ -101,6 +103,7 @@ impl Actions {
             ids: Ids::new(seed),
             way_since: None,
             failing: None,
+            unreached: None,
             told_left: None,
             early: Vec::new(),
         }
@@ -204,6 +207,10 @@ impl Actions {
     fn conclude(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {
         let Some(open) = self.open.remove(&key) else { return };
         self.note_outcome(net.now, &open, outcome);
+        if let Some((way, from)) = open.way.zip(open.put_to[0]) {
+            let is_unreached = outcome == Outcome::Refused { why: Refusal::DestinationUnavailable };
+            self.unreached = way.end(Grid::of(&net.world), from).filter(|_| is_unreached);
+        }
         if open.can_be_refused() {
             self.ids.came_to_nothing(key);
         }

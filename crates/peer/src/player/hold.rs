@@ -26,6 +26,10 @@ impl Player {
         matches!(self.place, Place::Out(_, Wait::PlayingElsewhere))
     }
 
+    pub fn unreached(&self) -> Option<CellId> {
+        self.actions.unreached
+    }
+
     /// A hold ends only when the clients have their view again.
     pub(super) fn note_ability(&mut self) {
         if let Place::In(visit) = &self.place

@@ -11,8 +11,8 @@ use wire::{CellId, Epoch, Rng};
 use crate::small_worlds::{founded, until_every_group_has, world_of};
 use crate::telling::{Telling, is_saved, secs};
 
-const ANN: PeerNo = PeerNo(0);
-const BO: PeerNo = PeerNo(1);
+pub const ANN: PeerNo = PeerNo(0);
+pub const BO: PeerNo = PeerNo(1);
 /// Every epoch after a loss is later, and no other is.
 const NEW_ERA: Epoch = Epoch(1_000_000);
 
@@ -175,7 +175,7 @@ fn a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_kn
 }
 
 /// Ann is the only voter in her backup. Since then `sailors` have gone to a cell that nobody had entered, and Bo has left.
-fn born_in_the_lost_end(cells: u32, sailors: &[PeerNo]) -> (Sim, CellId) {
+pub fn born_in_the_lost_end(cells: u32, sailors: &[PeerNo]) -> (Sim, CellId) {
     let mut sim = founded(1, cells);
     sim.join(ANN);
     sim.gets_through(5, BO);
@@ -207,7 +207,7 @@ fn give_up_the_evening(sim: &mut Sim) {
 }
 
 #[track_caller]
-fn assert_goes_to_the_new(sim: &mut Sim, player: PeerNo, far: CellId) {
+pub fn assert_goes_to_the_new(sim: &mut Sim, player: PeerNo, far: CellId) {
     sim.gets_through(30, player);
     // A lookup may first have to wait for a friend who is away.
     sim.within(20, "it has sailed", |sim| {
@@ -432,7 +432,7 @@ fn four_old_folders(have_left: bool) -> (Sim, Vec<PeerNo>) {
     (sim, four)
 }
 
-fn accept_together(sim: &mut Sim, owners: &[PeerNo]) {
+pub fn accept_together(sim: &mut Sim, owners: &[PeerNo]) {
     owners.iter().for_each(|&peer| _ = sim.ask(peer, |tag| Request::Vouch { tag, accept_loss: true }));
 }
 
@@ -462,7 +462,7 @@ fn the_only_voter_of_the_lost_end_takes_no_era_from_a_canvass() {
     assert!(hosts_only(&mut sim, FIFTH, |it| it.voters.len() > 1 || it.epoch < NEW_ERA));
 }
 
-fn circle_of(peers: usize, cells: u32) -> Sim {
+pub fn circle_of(peers: usize, cells: u32) -> Sim {
     let mut sim = founded(1, cells);
     for _ in 1..peers {
         let newcomer = sim.join(ANN);
@@ -472,14 +472,14 @@ fn circle_of(peers: usize, cells: u32) -> Sim {
     sim
 }
 
-fn leave_in_turn(sim: &mut Sim, peers: &[PeerNo]) {
+pub fn leave_in_turn(sim: &mut Sim, peers: &[PeerNo]) {
     for &peer in peers {
         sim.leave(peer);
         sim.run_for(secs(3));
     }
 }
 
-fn put_back(sim: &mut Sim, peers: &[PeerNo]) {
+pub fn put_back(sim: &mut Sim, peers: &[PeerNo]) {
     for &peer in peers {
         sim.forget_what_was_seen(peer);
         sim.crash_leaving(peer, DiskFate::Old, |_| Guard { copied: true, ..Guard::default() });

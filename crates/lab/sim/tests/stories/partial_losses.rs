@@ -1,0 +1,246 @@
+//! A loss is accepted in only some cells of a world, since a friend has handed back the later logs of the others.
+
+use api::Cause;
+use driftmoor_sim::{Sim, Verdict};
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::CellId;
+
+use crate::given_up::{
+    ANN, BO, accept_together, assert_goes_to_the_new, born_in_the_lost_end, circle_of, leave_in_turn, put_back,
+};
+use crate::telling::{Telling, is_saved, secs};
+
+const CELLS: u32 = 9;
+
+fn home(sim: &Sim, player: PeerNo) -> CellId {
+    peer::genesis::home_of(sim.population().world(), sim.id(player))
+}
+
+fn sail(sim: &mut Sim, player: PeerNo, cell: CellId) {
+    if sim.cell_of(player) != Some(cell) {
+        sim.travel(player, cell);
+    }
+    sim.run_for(secs(3));
+}
+
+/// Two friends, with every cell born. The three cells are not the sailor's home.
+fn two_friends(sailor: PeerNo) -> (Sim, CellId, [CellId; 3]) {
+    let mut sim = circle_of(2, CELLS);
+    (0..CELLS).for_each(|cell| sail(&mut sim, BO, CellId(cell)));
+    let home = home(&sim, sailor);
+    let others = Vec::from_iter((1..CELLS).map(CellId).filter(|&cell| cell != home));
+    (sim, home, [others[0], others[1], others[2]])
+}
+
+fn withhold_logs(sim: &mut Sim, cells: Vec<CellId>) {
+    let is_withheld = move |it: &wire::Packet| cells.iter().any(|&of| peer::hostile::brings_an_image(&it.head, of));
+    sim.intercept(move |_, _, _, it| if is_withheld(it) { Verdict::Drop } else { Verdict::Pass });
+}
+
+/// Ann's backup has the sailor in the first cell of its `way`. She accepts the loss of the rest in the cells that are `lost`.
+fn lose(sim: &mut Sim, sailor: PeerNo, way: &[CellId], lost: &[CellId]) {
+    sail(sim, sailor, way[0]);
+    sim.run_for(secs(20));
+    leave_in_turn(sim, &[BO, ANN]);
+    sim.back_up(ANN);
+    [ANN, BO].into_iter().for_each(|peer| sim.restart(peer));
+    [ANN, BO].into_iter().for_each(|player| sim.gets_through(20, player));
+    way[1..].iter().for_each(|&cell| sail(sim, sailor, cell));
+    sim.run_for(secs(10));
+    leave_in_turn(sim, &[BO, ANN]);
+    withhold_logs(sim, lost.to_vec());
+    sim.forget_what_was_seen(BO);
+    sim.restart(BO);
+    put_back(sim, &[ANN]);
+    sim.crash(BO, DiskFate::Kept);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(30));
+    accept_together(sim, &[ANN]);
+    sim.run_for(secs(30));
+    sim.restart(BO);
+    sim.run_for(secs(30));
+    for player in [BO, ANN] {
+        sim.leave(player);
+        sim.forget_what_was_seen(player);
+        sim.restart(player);
+        sim.run_for(secs(10));
+    }
+}
+
+fn cells_with(sim: &mut Sim, player: PeerNo) -> Vec<CellId> {
+    let id = sim.id(player);
+    (0..CELLS).map(CellId).filter(|&cell| sim.audit_of(ANN, cell).ledger.avatars.contains(&id)).collect()
+}
+
+#[track_caller]
+fn assert_plays_with_one_avatar(sim: &mut Sim, player: PeerNo) -> CellId {
+    sim.gets_through(40, player);
+    let cell = sim.cell_of(player).unwrap();
+    assert_eq!(cells_with(sim, player), [cell]);
+    let next = CellId((cell.0 + 1) % CELLS);
+    sail(sim, player, next);
+    sim.crash(player, DiskFate::Kept);
+    sim.restart(player);
+    sim.gets_through(40, player);
+    assert_eq!(cells_with(sim, player), [next]);
+    assert!(sim.status(player).waiting.is_empty());
+    cell
+}
+
+#[test]
+fn a_player_whose_arrival_was_given_up_gets_a_new_avatar() {
+    for is_home_lost in [false, true] {
+        let (mut sim, home, [from, to, _]) = two_friends(BO);
+        lose(&mut sim, BO, &[from, to], &[to, home][..1 + usize::from(is_home_lost)]);
+        assert_plays_with_one_avatar(&mut sim, BO);
+    }
+}
+
+#[test]
+fn he_gets_the_old_one_if_a_cell_on_his_way_has_it_again() {
+    let (mut sim, _, [from, by, to]) = two_friends(BO);
+    lose(&mut sim, BO, &[from, by, to], &[from, to]);
+    assert_eq!(assert_plays_with_one_avatar(&mut sim, BO), from);
+}
+
+#[test]
+fn so_he_does_if_he_had_sailed_back_to_that() {
+    let (mut sim, _, [from, by, _]) = two_friends(BO);
+    lose(&mut sim, BO, &[from, by, from], &[from]);
+    assert_eq!(assert_plays_with_one_avatar(&mut sim, BO), from);
+}
+
+#[test]
+fn an_avatar_is_found_though_its_home_and_its_player_have_forgotten_where_it_went() {
+    let (mut sim, home, [from, by, to]) = two_friends(ANN);
+    lose(&mut sim, ANN, &[from, by, to], &[home]);
+    assert_eq!(assert_plays_with_one_avatar(&mut sim, ANN), to);
+}
+
+#[test]
+fn a_player_whose_departure_was_given_up_plays_on_and_takes_the_place_of_the_copy() {
+    let (mut sim, _, [from, to, _]) = two_friends(BO);
+    lose(&mut sim, BO, &[from, to], &[from]);
+    sim.gets_through(40, BO);
+    assert_eq!(cells_with(&mut sim, BO), [from, to]);
+    assert_eq!(sim.cell_of(BO), Some(to));
+    sail(&mut sim, BO, from);
+    assert_plays_with_one_avatar(&mut sim, BO);
+}
+
+/// All the voters of one cell give up a sailor's arrival. Returns him, and that cell.
+fn lose_an_arrival_among_many() -> (Sim, PeerNo, CellId) {
+    let mut sim = circle_of(30, CELLS);
+    let to = CellId(7);
+    (0..CELLS).for_each(|cell| sail(&mut sim, BO, CellId(cell)));
+    sim.run_for(secs(60));
+    let owners = sim.voters(to);
+    let sailor = sim.all_but(&owners).into_iter().rfind(|&it| home(&sim, it) != to).unwrap();
+    let from =
+        (0..CELLS).map(CellId).min_by_key(|&cell| sim.voters(cell).iter().filter(|it| owners.contains(it)).count());
+    let from = from.unwrap();
+    sail(&mut sim, sailor, from);
+    owners.iter().for_each(|&peer| sim.back_up(peer));
+    sail(&mut sim, sailor, to);
+    sim.run_for(secs(5));
+    sim.leave(sailor);
+    owners.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    put_back(&mut sim, &owners);
+    for _ in 0..2 {
+        sim.run_for(secs(20));
+        accept_together(&mut sim, &owners);
+    }
+    sim.run_for(secs(30));
+    sim.peers().for_each(|player| sim.forget_what_was_seen(player));
+    assert_eq!(cells_with(&mut sim, sailor), []);
+    sim.restart(sailor);
+    (sim, sailor, to)
+}
+
+#[test]
+fn among_many_peers_too_a_player_whose_arrival_was_given_up_plays_again() {
+    let (mut sim, sailor, _) = lose_an_arrival_among_many();
+    assert_plays_with_one_avatar(&mut sim, sailor);
+}
+
+#[test]
+fn after_a_loss_an_avatar_that_is_long_on_its_way_is_waited_for() {
+    let (mut sim, sailor, to) = lose_an_arrival_among_many();
+    sim.gets_through(40, sailor);
+    // It has come to coordinate every cell.
+    let strongest = sim.coordinator(to).unwrap();
+    sim.crash(strongest, DiskFate::Kept);
+    sim.run_for(secs(20));
+    let mut was_held = false;
+    // Some may share their coordinator with it, and deliver past the network.
+    for from in (0..CELLS).map(CellId).filter(|&from| from != to) {
+        sail(&mut sim, sailor, from);
+        sim.intercept(
+            |_, _, _, it| if peer::hostile::delivers_an_avatar(&it.head) { Verdict::Drop } else { Verdict::Pass },
+        );
+        assert!(is_saved(sim.act(sailor, Action::Sail { cell: to })));
+        sim.run_for(secs(30));
+        let cells = cells_with(&mut sim, sailor);
+        assert!(cells.is_empty() || cells == [to], "a second avatar is in {cells:?}");
+        was_held |= cells.is_empty();
+        sim.intercept(|_, _, _, _| Verdict::Pass);
+        sim.gets_through(40, sailor);
+        assert_eq!(cells_with(&mut sim, sailor), [to]);
+    }
+    assert!(was_held);
+}
+
+#[test]
+fn a_child_that_was_not_handed_back_with_its_parent_says_whom_it_waits_for() {
+    let (mut sim, far) = born_in_the_lost_end(100, &[BO]);
+    sim.restart(BO);
+    sim.run_for(secs(30));
+    leave_in_turn(&mut sim, &[BO]);
+    withhold_logs(&mut sim, vec![far]);
+    put_back(&mut sim, &[ANN]);
+    sim.restart(BO);
+    sim.run_for(secs(10));
+    sim.crash(BO, DiskFate::Kept);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(30));
+    accept_together(&mut sim, &[ANN]);
+    sim.gets_through(40, ANN);
+    assert!(!is_saved(sim.act(ANN, Action::Sail { cell: far })));
+    let waiting = sim.status(ANN).waiting;
+    let [only] = &waiting[..] else { panic!("{waiting:?}") };
+    assert_eq!((&only.cells[..], only.cause, only.stops_play), (&[far][..], Cause::FormerVoters, false));
+    assert_eq!(Vec::from_iter(only.absent.iter().map(|it| it.peer)), [sim.id(BO)]);
+
+    sim.forget_what_was_seen(BO);
+    sim.restart(BO);
+    sim.run_for(secs(30));
+    // She was its only voter.
+    accept_together(&mut sim, &[ANN]);
+    sim.within(30, "she has sailed", |sim| is_saved(sim.act(ANN, Action::Sail { cell: far })));
+    assert!(sim.status(ANN).waiting.is_empty());
+}
+
+#[test]
+fn a_child_does_not_take_the_word_while_its_parent_waits_for_a_log() {
+    let (mut sim, far) = born_in_the_lost_end(100, &[ANN, BO]);
+    sim.restart(BO);
+    sim.run_for(secs(30));
+    leave_in_turn(&mut sim, &[BO]);
+    let others = Vec::from_iter((0..100).map(CellId).filter(|&cell| cell != far && !sim.voters(cell).is_empty()));
+    withhold_logs(&mut sim, others);
+    put_back(&mut sim, &[ANN]);
+    sim.restart(BO);
+    sim.within(60, "it is handed back", |sim| sim.status(ANN).hosted.iter().any(|it| it.cell == far));
+    sim.run_for(secs(1));
+    sim.crash(BO, DiskFate::Kept);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.forget_what_was_seen(BO);
+    for _ in 0..30 {
+        let reply = sim.ask(ANN, |tag| api::Request::Vouch { tag, accept_loss: true });
+        assert!(matches!(&reply, api::Reply::Vouched { cells, .. } if !cells.contains(&far)), "{reply:?}");
+        sim.run_for(secs(1));
+    }
+    assert_goes_to_the_new(&mut sim, ANN, far);
+}

@@ -1,0 +1,97 @@
+//! What a cell remembers of avatars that are elsewhere, so that one can be found after a loss has broken its trail.
+//! The search is in `coordinator::search`.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Contact, PlayerId};
+
+use super::{Login, Setting, Start, State, Whereabouts};
+
+/// Everybody, in a world of friends. Each takes 35 bytes.
+const MAX_LEAVERS: usize = 64;
+/// More cells than an evening's sailing visits.
+const MAX_STAYS: usize = 16;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Traces {
+    /// The trails that are finished with, the latest last. They lead on if the home goes back in time.
+    leavers: VecDeque<(PlayerId, CellId)>,
+    /// At its home, the cells that an avatar was in before, the latest last. One that goes back in time has it again.
+    stays: BTreeMap<PlayerId, Vec<CellId>>,
+}
+
+/// What a cell has of an avatar.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Trace {
+    Here {
+        crossings: u64,
+    },
+    /// It has left, and its destination or its home has yet to confirm that.
+    Leaving,
+    Left(CellId),
+    Nothing,
+}
+
+/// To an avatar's home: this lead has led nowhere, so search for the avatar.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DeadEnd {
+    pub lead: Whereabouts,
+    pub remembered: Option<CellId>,
+    /// Should no cell have it.
+    pub start: Start,
+}
+
+/// How a search ends. It counts only if the home still has the avatar `at` the same place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    pub player: Contact,
+    pub login: Login,
+    pub at: Whereabouts,
+    /// Where the avatar is, or else where a new one begins.
+    pub now: Whereabouts,
+    pub anew: Option<Start>,
+}
+
+impl Traces {
+    pub(super) fn note_leaver(&mut self, player: PlayerId, to: CellId) {
+        self.leavers.retain(|&(other, _)| other != player);
+        self.leavers.drain(..(self.leavers.len() + 1).saturating_sub(MAX_LEAVERS));
+        self.leavers.push_back((player, to));
+    }
+
+    pub(super) fn note_stay(&mut self, player: PlayerId, cell: CellId) {
+        let stays = self.stays.entry(player).or_default();
+        stays.retain(|&other| other != cell);
+        stays.drain(..(stays.len() + 1).saturating_sub(MAX_STAYS));
+        stays.push(cell);
+    }
+
+    pub fn stays(&self, player: PlayerId) -> impl Iterator<Item = CellId> {
+        self.stays.get(&player).into_iter().flatten().copied()
+    }
+}
+
+impl State {
+    pub fn trace(&self, player: PlayerId) -> Trace {
+        let border = &self.border;
+        if let Some((_, passport)) = self.passport(player) {
+            Trace::Here { crossings: passport.crossings }
+        } else if border.trails.contains_key(&player) || border.transfers_of(player).next().is_some() {
+            Trace::Leaving
+        } else {
+            border.traces.leavers.iter().find(|it| it.0 == player).map_or(Trace::Nothing, |it| Trace::Left(it.1))
+        }
+    }
+
+    pub(super) fn end_search(&mut self, setting: &mut Setting, Finding { player, login, at, now, anew }: Finding) {
+        if self.homed.get(&player.id) != Some(&at) || !setting.world.contains(now.cell) {
+            return;
+        }
+        self.border.traces.note_stay(player.id, at.cell);
+        self.homed.insert(player.id, now);
+        if let Some(start) = anew.filter(|_| self.passport(player.id).is_none()) {
+            self.make_avatar(setting, player, login, Start { cell: now.cell, ..start }, now.crossings);
+        }
+    }
+}
