@@ -6,6 +6,9 @@
 
 **Why it is open.** [No design can mend it](unavoidable.md#a-cell-whose-birth-was-given-up-elsewhere) without taking back actions that nobody has given up.
 
-**What follows from it,** by reading. The parent does not have the child as born. If somebody needs the child while none of its hosts can be found, it is born a second time, and the two raise `forked`.
+**What followed from it.** The parent did not have the child as born. If somebody needed the child while none of its hosts could be found, it was born a second time, and the two forked.
+Now, for an hour after a loss, each coordinator of the parent looks once for every child that it lacks, and adopts those that it finds (`coordinator/adoption.rs`,
+`partial_losses::a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again`). That costs up to 512 lookups, five a second, each time that the parent wakes in that hour.
+A child that no such search finds can still be born twice: nothing tells it from one that was never born.
 
 **Test.** `given_up::beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too` is expected to fail.

@@ -5,6 +5,7 @@
 //! waiting for the old one asks again. Nothing is ever said on the strength of a proposal, only of an applied entry, so
 //! a coordinator that has been deposed without knowing it can be slow but not wrong.
 
+mod adoption;
 mod audience;
 mod births;
 mod budget;
@@ -26,6 +27,7 @@ use wire::{
     Bug, Bytes, CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Signature, Tick, Time, Version, encode,
 };
 
+use self::adoption::Adoption;
 use self::audience::Audience;
 use self::births::Birth;
 use self::budget::{ARRIVAL_BYTES, Budget, KNOCK_BYTES};
@@ -112,6 +114,7 @@ pub(crate) struct Coordinator {
     searches: Map<PlayerId, Search>,
     errands: Errands,
     births: Map<CellId, Birth>,
+    adoption: Option<Adoption>,
     pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
     warm_at: Time,
@@ -137,6 +140,7 @@ impl Coordinator {
             searches: Map::default(),
             errands: Errands::left_in(now, desk.state),
             births: Map::default(),
+            adoption: Adoption::due(desk),
             custodian: Custodian::left_in(desk),
             questions: Vec::new(),
             warm_at: now,
@@ -184,6 +188,7 @@ impl Coordinator {
             && self.queue.is_empty()
             && self.errands.is_empty()
             && self.births.is_empty()
+            && self.adoption.is_none()
             && self.custodian.is_idle()
             && self.questions.is_empty()
     }
@@ -571,7 +576,7 @@ impl Coordinator {
         let roll = self.audience.call_roll(&mut desk.env.net, &mut self.budget);
         let crossings = self.tend_crossings(desk);
         let errands = self.run_errands(desk);
-        let births = self.tend_births(desk);
+        let births = self.tend_births(desk).min(self.tend_adoption(desk));
         let thaws = self.custodian.tend(desk);
         std::mem::take(&mut self.custodian.commands).into_iter().for_each(|it| self.submit(desk.env.net.now, it));
         if !self.audience.is_empty() && desk.env.net.now >= self.warm_at {

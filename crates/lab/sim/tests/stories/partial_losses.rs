@@ -244,3 +244,33 @@ fn a_child_does_not_take_the_word_while_its_parent_waits_for_a_log() {
     }
     assert_goes_to_the_new(&mut sim, ANN, far);
 }
+
+#[test]
+fn a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again() {
+    let (mut sim, root) = (circle_of(40, 100), CellId(0));
+    sim.run_for(secs(60));
+    let owners = sim.voters(root);
+    let sailor = *sim.all_but(&owners).last().unwrap();
+    let unborn = Vec::from_iter((0..100).map(CellId).filter(|&cell| sim.voters(cell).is_empty()).take(8));
+    owners.iter().for_each(|&peer| sim.back_up(peer));
+    unborn.iter().for_each(|&cell| sail(&mut sim, sailor, cell));
+    owners.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    let shared = |cell: &CellId| sim.voters(*cell).iter().filter(|it| owners.contains(it)).count();
+    let far = unborn[..7].iter().copied().min_by_key(shared).unwrap();
+    put_back(&mut sim, &owners);
+    for _ in 0..2 {
+        sim.run_for(secs(20));
+        accept_together(&mut sim, &owners);
+    }
+    sim.run_for(secs(90));
+
+    let hosts = sim.voters(far);
+    hosts.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    let others = sim.all_but(&hosts);
+    for _ in 0..10 {
+        sim.ask(others[0], |tag| api::Request::Audit { tag, cell: far });
+        sim.run_for(secs(3));
+    }
+    let hosts_it = |&peer: &PeerNo| sim.status(peer).hosted.iter().any(|it| it.cell == far);
+    assert_eq!(Vec::from_iter(others.into_iter().filter(hosts_it)), [], "it has been born again");
+}
