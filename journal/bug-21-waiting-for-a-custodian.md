@@ -41,4 +41,4 @@ is no witness for another. A change, a free election and an old disk at once are
 *Cost.* The formats of messages, replicas and a custodian's log. A thaw keeps one more roster, and may need one more promise where its best log is a change behind. A promise that was renounced in vain counts only if its voter stays to make it anew.
 
 *What still waits.* A promiser cannot renounce while its log, or that of one of the half, has a change of voters that it has not applied: with an old disk that change may be in force, and a thaw of its voters decided.
-Nor can one that has missed any change which one of them has applied, though another promiser may.
+Nor can one that has missed any change which one of them has applied, though another promiser may. And one of the half who has itself once taken a promise back in its seat hears no other do so, which a tester saw three times.

@@ -41,7 +41,7 @@ pub enum Lie {
     /// To a player: your avatar is in that cell.
     Elsewhere(CellId),
     /// To a player: take your events from me. After this version, an age has gone by.
-    Feed(Version),
+    Feed(Version, Epoch),
     /// To the member with this id: I have joined the group since you last heard, and coordinate it.
     Usurp(MemberId),
     /// To the member with this id: you have been removed.
@@ -285,7 +285,7 @@ impl Peer {
             Lie::Forked => Message::Answer(cell, Answer::Forked),
             Lie::Gone => Message::Answer(cell, Answer::Elsewhere(None)),
             Lie::Elsewhere(to) => Message::Answer(cell, Answer::Elsewhere(Some((far(to), hint(vec![me]))))),
-            Lie::Feed(after) => {
+            Lie::Feed(after, epoch) => {
                 let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
                 self.env.net.shout(&victim, &Message::Feed(cell, assign));
                 let batch = wire::encode(&Batch::new(epoch, after, Tick(1 << 40), Vec::new()));

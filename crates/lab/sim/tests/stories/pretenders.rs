@@ -61,7 +61,9 @@ fn a_guest_who_passes_for_a_cell_does_not_lock_out_a_player_whose_own_replica_ha
 
 #[test]
 fn nor_by_one_more_word_in_that_cells_name() {
-    let lies = |cell| [Lie::Forked, Lie::Fenced, Lie::Gone, Lie::Elsewhere(cell), Lie::Feed(wire::Version(1))];
+    let lies = |cell| {
+        [Lie::Forked, Lie::Fenced, Lie::Gone, Lie::Elsewhere(cell), Lie::Feed(wire::Version(1), wire::Epoch(1 << 40))]
+    };
     for (victim, word) in FRIENDS.into_iter().flat_map(|it| (0..5).map(move |word| (it, word))) {
         let mut sim = world_of(3);
         let (guest, cell) = (seatless_guest(&mut sim), sim.cell_of(victim).unwrap());

@@ -56,13 +56,17 @@ fn a_stranger_cannot_deliver_an_avatar_though_a_voter_of_the_source_could() {
 #[test]
 fn a_stranger_cannot_make_itself_the_source_of_a_players_events_though_a_voter_could() {
     let (mut sim, Journey { traveller, from, .. }, liar) = border();
-    let lie = Lie::Feed(sim.look(traveller).version);
-    insist(&mut sim, 15, liar, &[traveller], from, &lie);
-    sim.gets_through(2, traveller);
-    assert!(sim.look(traveller).tick.0 < 1 << 40);
+    // Events of a later era are never taken to follow on from the view of an earlier one.
+    let (of_a_later_era, of_this_era) = (wire::Epoch(1 << 40), wire::Epoch(999_999));
+    for epoch in [of_a_later_era, of_this_era] {
+        let lie = Lie::Feed(sim.look(traveller).version, epoch);
+        insist(&mut sim, 15, liar, &[traveller], from, &lie);
+        sim.gets_through(2, traveller);
+        assert!(sim.look(traveller).tick.0 < 1 << 40);
+    }
 
     let voter = sim.voters(from).into_iter().find(|&voter| voter != traveller).unwrap();
-    let lie = Lie::Feed(sim.look(traveller).version);
+    let lie = Lie::Feed(sim.look(traveller).version, of_this_era);
     insist(&mut sim, 8, voter, &[traveller], from, &lie);
     assert!(sim.look(traveller).tick.0 >= 1 << 40);
 }
