@@ -8,7 +8,7 @@ taken up. A false root of a later era did the same to cells that she never named
 **Cause.** A log that was given up hid all beneath it, whoever had said so. And a birth was disowned for good on the word of an ancestor that a stranger had filled.
 
 **Fix.** The rule of bug 223. A member gives up no held log in which it had no seat, and that log is taken up at once. A log whose birth is disowned is held, and taken up when its
-parent has a coordinator and shows the birth. A peer that has itself followed a stranger tells no old fellow that its history was given up.
+parent has a coordinator and shows the birth. A peer that has itself followed a stranger into a later era tells no old fellow that its history was given up (see bug 246).
 
 **Tests.** In `forgeries::`, `a_false_group_that_says_it_was_given_up_…` and `cells_that_a_false_root_has_disowned_…`.
 

@@ -111,7 +111,7 @@ impl Peer {
             Request::Vouch { tag, accept_loss } => {
                 let date = self.env.net.date();
                 let word = if accept_loss { OwnersWord::AcceptLoss { date } } else { OwnersWord::Current };
-                let cells = self.host.take_owners_word(&self.env, word);
+                let cells = self.host.take_owners_word(&mut self.env, word);
                 if accept_loss {
                     self.player.forget_eras(&mut self.env);
                 }

@@ -89,7 +89,7 @@ impl Host {
                 return self.test_group(env, from, custodian, ward);
             }
             DepositTalk::Hold { contents, .. } if !self.may_copy(env, ward, &contents.all()) => return,
-            DepositTalk::Hold { seat: true, .. } if !self.may_be_succeeded(&env.net, ward, from.id) => return,
+            DepositTalk::Hold { seat: true, .. } if !self.may_be_succeeded(&env.net, ward) => return,
             DepositTalk::Hold { contents, sources, seat, .. } => (contents, sources, Errand::Hold { seat }),
             DepositTalk::Wake { founding, .. } if self.founders_seat(ward, &founding).is_none() => {
                 return answer(env, from, custodian, ward, ThawTalk::Woken);
@@ -200,9 +200,9 @@ impl Host {
         if self.replicas.get(&ward).is_some_and(|old| !old.group.is_succeeded_by(&image)) {
             env.raise(ward, Trouble::Forked, Some(asker.id));
         } else if let Some(seat) = self.seats.seat(env.net.now, ward, member)
-            && self.may_be_succeeded(&env.net, ward, asker.id)
-            && self.retire(env, ward, self.custodian(&env.net, ward, asker.id), Ground::Displaced)
+            && self.may_be_succeeded(&env.net, ward)
         {
+            self.retire(env, ward, self.custodian(ward, asker.id), Ground::Displaced);
             tracing::info!(cell = ward.0, custodian = custodian.0, "founding the successor of a frozen group");
             self.fill(env, ward, member, seat, image);
             self.drive(env);

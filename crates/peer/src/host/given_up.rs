@@ -97,7 +97,7 @@ impl Host {
     }
 
     /// Returns the cells that had use for it. A cell has none if an ancestor may go on, or has, without its birth.
-    pub fn take_owners_word(&mut self, env: &Env, word: OwnersWord) -> Vec<CellId> {
+    pub fn take_owners_word(&mut self, env: &mut Env, word: OwnersWord) -> Vec<CellId> {
         let accepts_loss = matches!(word, OwnersWord::AcceptLoss { .. });
         self.hear_of_era(env.disk.latest_era());
         let may_go_back = |it: &Group| it.doubt().is_some() && (it.needs_poll() || it.is_fetching());
@@ -115,6 +115,7 @@ impl Host {
             |it| !unborn.contains(&it.cell),
             |it| cells.extend(it.group.take_owners_word(word).then_some(it.cell)),
         );
+        cells.iter().filter(|_| accepts_loss).for_each(|&cell| self.let_holds_lapse(env, cell));
         cells
     }
 
@@ -123,8 +124,8 @@ impl Host {
             && let Some(later) = self.birth_given_up(env, cell, replica.group.era())
             && env.net.is_tiny_world()
             && replica.read(env, |state| state.has_been_entered_since(later)) == Some(false)
-            && self.retire(env, cell, Teller::stranger(env.net.me.id), Ground::Disowned(replica.group.era()))
         {
+            self.retire(env, cell, Teller::stranger(env.net.me.id), Ground::Disowned(replica.group.era()));
             env.routes.forget(&mut env.net, cell);
         }
         for child in tree::children(&env.net.world, cell).map(CellId) {
@@ -143,10 +144,10 @@ impl Host {
         env.report_fork(cell, other);
         let group = &self.replicas[&cell].group;
         let (ours, their_era) = (group.position(), Era::of(theirs.epoch));
-        let may_say = group.coordinator().is_some() && !self.is_secondhand(&env.net, cell, other.id);
+        let may_say = |era| group.coordinator().is_some() && !self.is_era_secondhand(&env.net, cell, other.id, era);
         let answer = match Era::of(ours.epoch) {
             era if era < their_era => Comparison::History(ours),
-            era if era > their_era && may_say => Comparison::GivenUp(era),
+            era if era > their_era && may_say(era) => Comparison::GivenUp(era),
             _ => return,
         };
         env.net.send(&other, Message::Compare(cell, answer));

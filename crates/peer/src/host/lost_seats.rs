@@ -35,7 +35,7 @@ impl Host {
             self.called_seats.note(cell, message.addressee());
         }
         if let Some(era) = self.birth_given_up(env, cell, Era::of(message.epoch())) {
-            if !tree::births(cell).any(|(parent, _)| self.is_secondhand(&env.net, parent, from.id)) {
+            if !tree::births(cell).any(|(parent, _)| self.is_era_secondhand(&env.net, parent, from.id, era)) {
                 env.net.send(&from, Message::Compare(cell, Comparison::GivenUp(era)));
             }
         } else if self.may_have_lost(&env.net, from.id, cell, message, message.roster())
@@ -64,9 +64,9 @@ impl Host {
     pub(super) fn reclaim(&mut self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
         let Some(image) = self.returned_seat(env, from, cell, message) else { return };
         let (now, rng) = (env.net.now, env.net.rng.fork());
-        if let Some(group) = Group::reclaim(now, message.addressee(), image.clone(), rng, env.planted)
-            && self.retire(env, cell, Teller::stranger(from.id), Ground::Displaced)
-        {
+        if let Some(group) = Group::reclaim(now, message.addressee(), image.clone(), rng, env.planted) {
+            // Even a member may only be passing on what a stranger gave it.
+            self.retire(env, cell, Teller::stranger(from.id), Ground::Displaced);
             self.insert(env, cell, group, Clock::new(now));
             self.seats.vacate(env, cell);
         }
@@ -87,9 +87,7 @@ impl Host {
             // A stranger to the replica is heard only if the disk is in doubt already, or its own group has long been silent.
             let is_orphaned = group.adrift_since().is_some_and(|since| net.now - since >= ORPHANED);
             let is_heard = self.has_member(cell, teller) || group.doubt() > Some(Doubt::Unproven) || is_orphaned;
-            // Even a member may only be passing on what a stranger gave it.
-            let has_room = self.may_set_aside(net, cell, Teller::stranger(teller));
-            is_idle && is_heard && group.may_be_followed_by(message) && has_room
+            is_idle && is_heard && group.may_be_followed_by(message)
         };
         self.replicas.get(&cell).is_none_or(|replica| may_be_left_over(&replica.group))
             && !self.seats.is_unfilled(cell, message.addressee())

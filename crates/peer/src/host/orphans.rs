@@ -4,7 +4,7 @@
 //! erases nothing: the replica runs on, and is only *set aside* on disk when its place is needed for a new seat. It is
 //! taken up again, with any promise that binds it, if that seat is lost. A running replica is stopped on the word of two
 //! (see [`outlived`]), and not even then among a few friends. Nor is it given up while it has a chunk that its successor lacks.
-//! What has been set aside cannot be pushed out by strangers: [`aside`] has the rule.
+//! There is room for only a few that have been set aside: [`aside`] says which stay.
 
 mod aside;
 mod outlived;
@@ -158,28 +158,18 @@ impl Host {
     /// Whether a new seat in the cell could be filled.
     pub(super) fn has_place_for(&self, env: &Env, cell: CellId) -> bool {
         let Some(Replica { group, superseded_by, .. }) = self.replicas.get(&cell).map(Box::as_ref) else { return true };
-        let Some(&teller) = superseded_by.as_deref() else { return false };
-        self.may_set_aside(&env.net, cell, teller)
-            && !group.is_halted()
-            && !group.is_suspended()
-            && self.successor(env, cell).is_some()
+        superseded_by.is_some() && !group.is_halted() && !group.is_suspended() && self.successor(env, cell).is_some()
     }
 
     /// What the word of a custodian's voter is worth against the cell's replica. One that has promised has asked for a successor.
-    /// One that the same voter woke needs no room, or a custodian that keeps its coordinator would run out of founders.
-    pub(super) fn custodian(&self, net: &Net, cell: CellId, id: PeerId) -> Teller {
-        let has_promised = self.replicas.get(&cell).is_some_and(|it| it.group.is_suspended());
-        let is_its_own =
-            self.formers(cell).next_back().is_some_and(|it| it.teller == id && it.ground == Ground::Displaced);
-        Teller { id, is_fellow: has_promised || is_its_own && !self.may_set_aside(net, cell, Teller::stranger(id)) }
+    pub(super) fn custodian(&self, cell: CellId, id: PeerId) -> Teller {
+        Teller { id, is_fellow: self.replicas.get(&cell).is_some_and(|it| it.group.is_suspended()) }
     }
 
-    /// Whether the cell's replica, if there is one, may give way to a successor that `teller` founds.
-    pub(super) fn may_be_succeeded(&self, net: &Net, cell: CellId, teller: PeerId) -> bool {
-        let Some(old) = self.replicas.get(&cell) else { return true };
+    /// Whether the cell's replica, if there is one, may give way to a successor that a custodian founds.
+    pub(super) fn may_be_succeeded(&self, net: &Net, cell: CellId) -> bool {
         // Anybody may pass for a custodian among friends, where no true thaw begins.
-        let is_credible = old.group.is_suspended() || !is_needed_at_once(net);
-        is_credible && self.may_set_aside(net, cell, self.custodian(net, cell, teller))
+        self.replicas.get(&cell).is_none_or(|old| old.group.is_suspended() || !is_needed_at_once(net))
     }
 
     /// Sets the cell's replica aside, if this image will fill a new seat in its place.
@@ -187,7 +177,7 @@ impl Host {
         let fills = self.seats.keeps(cell, seat) && Group::can_fill(seat, image) && self.has_place_for(env, cell);
         let Some(old) = self.replicas.get(&cell).filter(|old| fills && old.group.me() != seat) else { return };
         let Some(&teller) = old.superseded_by.as_deref() else { return };
-        _ = self.retire(env, cell, teller, Ground::Displaced);
+        self.retire(env, cell, teller, Ground::Displaced);
     }
 
     /// A chunk that no member has may come of a log that was set aside.

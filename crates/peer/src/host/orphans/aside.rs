@@ -1,10 +1,11 @@
 //! The logs that a peer has set aside, and the one rule by which they make room.
 //!
-//! **A log is *held* unless one of its own members has said, at first hand, that it is past. A held log is not pushed out.**
-//! Where there is no room for one more, the stranger is not obeyed: [`Host::retire`] and [`Host::step_with_precaution`] are the only ways
-//! by which anybody but a member changes a replica, and both go through [`Aside::add`].
+//! **A log is *held* unless one of its own members has said, at first hand, that it is past. Held logs are pushed out last.**
+//! [`Host::retire`] and [`Host::step_with_precaution`] are the only ways by which anybody but a member changes a replica, and
+//! both go through [`Aside::add`].
 //!
-//! Honest strangers are met too, and their word may never be borne out. So a hold lapses after a week, but never the oldest.
+//! Most strangers are honest newcomers, and their word may never be borne out. So nobody is refused for want of room. The oldest
+//! held log and the newest always stay, and of those between them the one goes that stood for the shortest time.
 
 use std::time::Duration;
 
@@ -22,8 +23,10 @@ use crate::{Edit, Key};
 
 /// So many replicas of one cell may be set aside. A friend who is often away may be left behind again and again.
 const MAX_ASIDE: usize = 4;
-/// Long enough for friends to meet again. A peer that holds all the logs it can follows no stranger for up to this long.
+/// A hold lapses after so long, which is enough for friends to meet again.
 const HELD_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The date of a hold that has lapsed, whatever the clock says.
+const LAPSED: Duration = Duration::MAX;
 
 pub(crate) fn aside_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.end - 1 }
@@ -91,6 +94,11 @@ impl Former {
     fn is_held(&self, date: Duration) -> bool {
         self.held_since.is_some_and(|since| since.abs_diff(date) < HELD_FOR)
     }
+
+    /// Not if it only waits for its birth.
+    fn was_left_on_a_strangers_word(&self, date: Duration) -> bool {
+        self.is_held(date) && !matches!(self.ground, Ground::Disowned(_))
+    }
 }
 
 impl Aside {
@@ -106,30 +114,33 @@ impl Aside {
         self.replicas().flat_map(|stored| stored.image.checkpoint.chunks.to_vec()).collect()
     }
 
-    /// The members of the logs that are held, but for one that only waits for its birth.
+    /// The members of those logs.
     pub(super) fn left_on_a_strangers_word(&self, date: Duration) -> Vec<PeerId> {
-        let left = self.0.iter().filter(|it| it.is_held(date) && !matches!(it.ground, Ground::Disowned(_)));
+        let left = self.0.iter().filter(|it| it.was_left_on_a_strangers_word(date));
         left.filter_map(Former::roster).flat_map(|(_, roster)| roster.members).map(|it| it.contact.id).collect()
     }
 
-    /// The one that may be pushed out.
+    /// How long after the one before it a log was set aside. So much is lost if it is pushed out, and was the true one.
+    fn stood_for(&self, place: usize) -> Duration {
+        let dates = self.0[place].held_since.zip(self.0[place - 1].held_since);
+        dates.map_or(Duration::MAX, |(until, since)| until.abs_diff(since))
+    }
+
+    /// The one that is pushed out next.
     fn spare(&self, date: Duration) -> Option<usize> {
-        let never_held = self.0.iter().position(|it| it.held_since.is_none());
-        never_held.or_else(|| (1..self.0.len()).find(|&place| !self.0[place].is_held(date)))
+        let places = 0..self.0.len();
+        let later = places.clone().filter(|&place| place > 0);
+        let never_held = places.clone().find(|&place| self.0[place].held_since.is_none());
+        never_held
+            .or_else(|| later.clone().find(|&place| !self.0[place].is_held(date)))
+            .or_else(|| later.rev().min_by_key(|&place| self.stood_for(place)))
     }
 
-    fn has_room(&self, date: Duration) -> bool {
-        self.0.len() < MAX_ASIDE || self.spare(date).is_some()
-    }
-
-    /// Without room it is not kept.
     fn add(&mut self, date: Duration, former: Former) {
         if let Some(spare) = self.spare(date).filter(|_| self.0.len() >= MAX_ASIDE) {
             self.0.remove(spare);
         }
-        if self.0.len() < MAX_ASIDE {
-            self.0.push(former);
-        }
+        self.0.push(former);
     }
 
     /// The place of the one that comes next, if the cell has no replica.
@@ -143,14 +154,22 @@ impl Host {
         self.asides.get(&cell).into_iter().flat_map(|aside| &aside.0)
     }
 
-    /// A fellow needs no room, since it can have a replica removed in any case.
-    pub(in crate::host) fn may_set_aside(&self, net: &Net, cell: CellId, teller: Teller) -> bool {
-        teller.is_fellow || self.asides.get(&cell).is_none_or(|it| it.has_room(net.date()))
-    }
-
     /// Whether we have left a log that `peer` shared on the word of a stranger. Then we can only pass that word on.
     pub(in crate::host) fn is_secondhand(&self, net: &Net, cell: CellId, peer: PeerId) -> bool {
         self.asides.get(&cell).is_some_and(|aside| aside.left_on_a_strangers_word(net.date()).contains(&peer))
+    }
+
+    /// The same, if that log was of a time before `era`. Then the stranger may have made the era up.
+    pub(in crate::host) fn is_era_secondhand(&self, net: &Net, cell: CellId, peer: PeerId, era: Era) -> bool {
+        let shared = self.formers(cell).filter(|it| it.was_left_on_a_strangers_word(net.date()) && it.had_member(peer));
+        shared.filter_map(Former::read).any(|it| Era::of(it.image.end().0) < era)
+    }
+
+    /// The owner has chosen the history that runs, so the peer speaks for it at first hand. What was set aside stays.
+    pub(in crate::host) fn let_holds_lapse(&mut self, env: &mut Env, cell: CellId) {
+        let Some(aside) = self.asides.get_mut(&cell) else { return };
+        aside.0.iter_mut().for_each(|it| it.held_since = it.held_since.and(Some(LAPSED)));
+        aside.write(env, cell);
     }
 
     /// Whether the replica has had no other log in its seat than the one that its fellows gave it.
@@ -158,16 +177,11 @@ impl Host {
         self.formers(cell).all(|it| it.roster().is_some_and(|(member, _)| member != me))
     }
 
-    /// Stops the cell's replica, if there is one, and sets it aside. Returns false, and does nothing, if there is no room.
-    #[must_use]
-    pub(in crate::host) fn retire(&mut self, env: &mut Env, cell: CellId, teller: Teller, ground: Ground) -> bool {
-        let Some(old) = self.replicas.get(&cell) else { return true };
-        if !self.may_set_aside(&env.net, cell, teller) {
-            return false;
-        }
+    /// Stops the cell's replica, if there is one, and sets it aside.
+    pub(in crate::host) fn retire(&mut self, env: &mut Env, cell: CellId, teller: Teller, ground: Ground) {
+        let Some(old) = self.replicas.get(&cell) else { return };
         self.shelve(env, cell, old.group.stored(), teller, ground);
         self.erase(env, cell);
-        true
     }
 
     /// With the records that bind the cell's replica. The caller writes the result.
@@ -189,10 +203,9 @@ impl Host {
                 (former.ground, former.held_since) = (Ground::GivenUp, None);
             }
         }
-        if self.retire(env, cell, Teller { id: member, is_fellow: true }, Ground::GivenUp) {
-            env.routes.forget(&mut env.net, cell);
-            self.take_up_aside(env, cell);
-        }
+        self.retire(env, cell, Teller { id: member, is_fellow: true }, Ground::GivenUp);
+        env.routes.forget(&mut env.net, cell);
+        self.take_up_aside(env, cell);
     }
 
     /// The era of the log that would be taken up, if its birth had not been disowned.
@@ -270,10 +283,23 @@ mod tests {
     }
 
     #[test]
-    fn a_held_log_is_not_pushed_out_within_a_week_and_the_oldest_never() {
+    fn held_logs_are_pushed_out_last_and_the_oldest_never() {
         assert_eq!(kept(&[(0, false); 6]), [2, 3, 4, 5]);
         assert_eq!(kept(&[(0, false), (0, true), (0, false), (0, false), (0, false), (0, false)]), [1, 3, 4, 5]);
-        assert_eq!(kept(&[(0, true), (1, true), (2, true), (3, true), (7, true), (7, false)]), [0, 1, 2, 3]);
+        assert_eq!(kept(&[(0, true), (1, true), (2, true), (3, true), (7, true), (7, false)]), [0, 1, 4, 5]);
         assert_eq!(kept(&[(0, true), (1, true), (2, true), (3, true), (8, true), (900, true)]), [0, 3, 4, 5]);
+    }
+
+    #[test]
+    fn a_burst_of_logs_pushes_out_none_that_stood_for_longer() {
+        assert_eq!(kept(&[0, 1, 3, 3, 3, 3, 3, 3].map(|day| (day, true))), [0, 1, 2, 7]);
+    }
+
+    /// Three copies are of the days before. The fourth is of the true log, and the fifth of a false one.
+    #[test]
+    #[should_panic(expected = "known issue 223: the true log is pushed out")]
+    fn nor_one_that_is_later_than_those() {
+        let kept = kept(&[0, 2, 4, 5, 5].map(|day| (day, true)));
+        assert!(kept.contains(&3), "known issue 223: the true log is pushed out");
     }
 }

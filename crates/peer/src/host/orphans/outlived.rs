@@ -22,9 +22,7 @@ impl Former {
 
 impl Host {
     pub(super) fn outlive(&mut self, env: &mut Env, cell: CellId, teller: Teller) {
-        if !self.retire(env, cell, teller, Ground::Outlived) {
-            return;
-        }
+        self.retire(env, cell, teller, Ground::Outlived);
         // They have said nothing of that one's history.
         self.take_up_aside(env, cell);
         if env.net.world.thaws {

@@ -1,13 +1,13 @@
 //! Logs that a stranger changes, and how its word is borne out.
 //!
 //! A member that has been away must take the log of one who has joined since, and a former member knows enough to pass for
-//! that. So the replica as it was is copied aside, and without room for the copy the stranger's log is not taken.
+//! that. So the replica as it was is copied aside.
 //!
 //! If the member is removed, the copy is taken up. It lacks whatever the member has acknowledged since, so it is
 //! an outdated disk like any other: a fellow's log brings it up to date, or else only its owner's word lets it go on.
 //!
 //! A member that has been misled would pass the lie on as a fellow. So it marks what it says to its old fellows as secondhand.
-//! They take no dismissal from it, and keep a copy if it reshapes their log. For that it is never refused.
+//! They take no dismissal from it, and keep a copy if it reshapes their log.
 //!
 //! Whatever was set aside is dropped once one of its own fellows, asked in the very seat that it had there, has the same
 //! history, roster and state as the replica that runs. One whose own log a stranger has changed says nothing.
@@ -88,14 +88,10 @@ impl Host {
             return self.touch(cell).into_iter().for_each(|replica| replica.group.shun(from.id));
         }
         let (before, is_strangers) = (group.end(), message.has_log() && group.is_from_later_roster(from.id, &message));
-        let has_room = || self.may_set_aside(&env.net, cell, teller);
         // One copy will do, or fellows who cannot bear each other out would fill each other's room.
         let is_passed_on = message.is_secondhand() && message.may_reshape() && self.is_unbroken(cell, group.me());
-        let needs_copy = is_strangers || is_passed_on && has_room();
+        let needs_copy = is_strangers || is_passed_on;
         let is_copied = replica.precaution.as_ref().is_some_and(|it| it.against == Some((from.id, before)));
-        if needs_copy && !is_copied && !has_room() {
-            return;
-        }
         let Some(replica) = self.replicas.get_mut(&cell) else { return };
         let copy = (needs_copy && !is_copied).then(|| replica.group.stored());
         replica.step(env, from, message);

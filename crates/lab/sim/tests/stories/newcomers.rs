@@ -1,0 +1,123 @@
+//! Guests bring friends while a small world's regulars are away, and go for good. Nobody is left to bear a newcomer out.
+
+use api::{Request, Role};
+use driftmoor_sim::Sim;
+use peer::Guard;
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+use wire::{CellId, Epoch};
+
+use crate::small_worlds::world_of;
+use crate::telling::{Telling, is_saved, secs};
+
+const ANN: PeerNo = PeerNo(0);
+const BO: PeerNo = PeerNo(1);
+const ROOT: CellId = CellId(0);
+
+/// Whether they all vote in every cell of the first.
+fn all_vote(sim: &mut Sim, peers: &[PeerNo]) -> bool {
+    let hosted = sim.status(peers[0]).hosted;
+    !hosted.is_empty() && hosted.iter().all(|it| peers.iter().all(|peer| sim.voters(it.cell).contains(peer)))
+}
+
+/// Returns the friend, whom the regulars have come back to.
+#[track_caller]
+fn hand_on_to_a_friend(sim: &mut Sim, guest: PeerNo, regulars: &[PeerNo]) -> PeerNo {
+    regulars.iter().for_each(|&it| sim.leave(it));
+    let friend = sim.join(guest);
+    sim.gets_through(20, friend);
+    sim.run_for(secs(10));
+    assert!(is_saved(sim.say(friend, &format!("{friend} was here"))));
+    sim.leave(guest);
+    regulars.iter().for_each(|&it| sim.restart(it));
+    sim.run_for(secs(20));
+    let all = [&[friend], regulars].concat();
+    sim.within(40, &format!("the regulars have followed {friend}"), |sim| match regulars {
+        // Of two, only one may vote.
+        &[regular] => {
+            let (own, theirs) = (sim.status(regular).hosted, sim.status(friend).hosted);
+            theirs.iter().all(|it| own.iter().any(|own| (own.cell, own.epoch) == (it.cell, it.epoch)))
+        }
+        _ => all_vote(sim, &all),
+    });
+    friend
+}
+
+fn follow_many_newcomers(regulars: &[PeerNo]) {
+    let (mut sim, mut guest) = (world_of(regulars.len() + 1), PeerNo(regulars.len() as _));
+    for _ in 0..7 {
+        guest = hand_on_to_a_friend(&mut sim, guest, regulars);
+    }
+    assert_eq!(peer::stored::all_set_aside(&sim.shelf(ANN, ROOT)).len(), 4);
+    sim.leave(guest);
+    regulars.iter().for_each(|&it| sim.gets_through(20, it));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn one_regular_follows_any_number_of_newcomers_in_a_row() {
+    follow_many_newcomers(&[ANN]);
+}
+
+#[test]
+fn two_regulars_follow_any_number_of_newcomers_in_a_row() {
+    follow_many_newcomers(&[ANN, BO]);
+}
+
+/// Ann's backup has her as the only voter. She accepts the loss of an evening with Bo, who is away by then.
+fn loss_after_a_newcomer() -> Sim {
+    let mut sim = world_of(3);
+    let friend = hand_on_to_a_friend(&mut sim, PeerNo(2), &[ANN, BO]);
+    [friend, BO, ANN].into_iter().for_each(|it| sim.leave(it));
+    assert!(peer::stored::set_aside(&sim.shelf(ANN, ROOT)).is_some());
+    sim.back_up(ANN);
+    [ANN, BO].into_iter().for_each(|it| sim.restart(it));
+    sim.gets_through(20, BO);
+    sim.run_for(secs(10));
+    (0..60).for_each(|_| assert!(is_saved(sim.say(ANN, "given up"))));
+    sim.run_for(secs(3));
+    sim.leave(BO);
+    [ANN, BO].into_iter().for_each(|it| sim.forget_what_was_seen(it));
+    sim.crash_leaving(ANN, DiskFate::Old, |_| Guard { copied: true, ..Guard::default() });
+    sim.restart(ANN);
+    sim.run_for(secs(10));
+    sim.ask(ANN, |tag| Request::Vouch { tag, accept_loss: true });
+    sim.run_for(secs(20));
+    assert!(sim.status(ANN).hosted.iter().all(|it| it.role == Role::Coordinator));
+    sim
+}
+
+#[track_caller]
+fn assert_bo_comes_into_the_new_era(mut sim: Sim) {
+    sim.restart(BO);
+    sim.within(90, "Bo has the history that went on", |sim| {
+        let hosted = sim.status(BO).hosted;
+        hosted.len() == sim.status(ANN).hosted.len() && hosted.iter().all(|it| it.epoch > Epoch(1_000_000))
+    });
+    sim.run_for(secs(10));
+    sim.leave(ANN);
+    sim.gets_through(30, BO);
+}
+
+#[test]
+fn a_loss_that_is_accepted_after_a_newcomer_reaches_the_other_regular() {
+    for restarts in [false, true] {
+        let mut sim = loss_after_a_newcomer();
+        if restarts {
+            sim.leave(ANN);
+            sim.restart(ANN);
+        }
+        assert_bo_comes_into_the_new_era(sim);
+    }
+}
+
+#[test]
+fn so_it_does_if_another_newcomer_comes_before_that_regular_is_back() {
+    let mut sim = loss_after_a_newcomer();
+    let guest = sim.join(ANN);
+    sim.gets_through(20, guest);
+    sim.run_for(secs(10));
+    let friend = hand_on_to_a_friend(&mut sim, guest, &[ANN]);
+    sim.leave(friend);
+    assert_bo_comes_into_the_new_era(sim);
+}
