@@ -5,13 +5,14 @@ use wire::{ActionId, Bytes, CellId, Contact, Epoch, Index, MemberId, PlayerId, T
 
 pub use crate::cell::RequestKey;
 use crate::cell::{
-    Contents, Delivery, Founding, Instance, Login, Passport, State, TransferNumber, Traveller, Whereabouts, tree,
+    Contents, Delivery, Founding, Instance, Login, Passport, Report, State, TransferNumber, Traveller, Whereabouts,
+    tree,
 };
 use crate::env::Batch;
 use crate::host::{Referrals, referrals_key};
 use crate::message::{
     AdmissionTalk, Answer, ChunkTalk, Comparison, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Known, Message,
-    OfferTalk, Petition, PollTalk, RouteTalk, Sealed, SeatTalk, ThawTalk, Word,
+    OfferTalk, Petition, PollTalk, RouteTalk, Sealed, SeatTalk, ThawTalk, Wants, Word,
 };
 use crate::{Key, Peer};
 
@@ -84,6 +85,8 @@ pub enum Lie {
     Succeed(CellId),
     /// This ward of mine has a successor, of the seat that is kept on this shelf alone, and from the log that is there.
     Thawed(CellId, Vec<(Key, Bytes)>),
+    /// This ward of mine was thawed long ago.
+    Succeeded(CellId),
     /// To the poll with this nonce: I host far more of it than you do.
     Ahead(u64),
     /// I host it, and these are its voters, of whom the first coordinates. The number is of the epoch and the roster.
@@ -376,6 +379,11 @@ impl Peer {
                     custodian: cell,
                     talk: Box::new(DepositTalk::Wake { founding, sources: vec![me] }),
                 }
+            }
+            Lie::Succeeded(ward) => {
+                let (round, successor, moves) = (Default::default(), Index(1 << 50), Vec::new());
+                let report = Report { round, successor, thaw: None, claimant: None, moves, has_room: true };
+                Message::Answer(cell, Answer::Thaw { ward, report, wants: Wants { promises: false, log: false } })
             }
             Lie::Ahead(nonce) => Message::Poll(nonce, PollTalk::Answer(vec![(cell, Known::Hosted(Index(1 << 40)))])),
             Lie::Hosts(voters, number) => {

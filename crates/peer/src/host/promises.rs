@@ -37,8 +37,10 @@ const EAGER: Duration = Duration::from_secs(30);
 /// Inquiries that speak in one round of chores. It keeps a voter within its allowance at a custodian.
 const AT_ONCE: usize = 128;
 
+pub(super) const BOND: u64 = group::records::SPARE.start + 2;
+
 pub(crate) fn bond_key(cell: CellId) -> Key {
-    Key { shelf: cell.0, slot: group::records::SPARE.start + 2 }
+    Key { shelf: cell.0, slot: BOND }
 }
 
 #[derive(Default)]
@@ -190,7 +192,6 @@ impl Host {
         if self.replicas.contains_key(&cell) && self.promises.0.contains_key(&cell) {
             self.touch(cell);
         }
-        self.on_successor(env, custodian, cell, report.successor);
         let line = tree::custodians(&env.net.world, cell);
         let Some(place) = line.iter().position(|&it| it == custodian) else { return };
         for &later in &line[place + 1..] {

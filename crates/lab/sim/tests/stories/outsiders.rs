@@ -294,6 +294,41 @@ fn an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_re
     sim.within(10, "it is taken up", |sim| replica(sim, host, cell).is_some_and(|(member, _)| member == old));
 }
 
+#[test]
+fn nor_is_it_erased_if_the_liar_passes_for_the_cells_custodian_too() {
+    let mut sim = Sim::story("peers.online = 30\nworld.cells_per_peer = 0.3\nworld.cell_kb = 0\nworld.thaws = true");
+    let (cell, custodian) = (CellId(0), crate::thaws::MIDDLE);
+    sim.run_for(secs(10));
+    let (voters, keepers) = (sim.voters(cell), sim.voters(custodian));
+    let host = *voters.iter().find(|it| !keepers.contains(it)).unwrap();
+    let others = sim.all_but(&[voters, keepers].concat());
+    let (liar, dupe, away) = (others[0], others[1], sim.all_but(&others));
+    let lineage = sim.lineage(liar).unwrap().chain();
+    let lie_until = |sim: &mut Sim, victim, cell, lies: &[Lie], is_done: &dyn Fn(&Sim) -> bool| {
+        (0..300).any(|_| {
+            let (victim, all) = (sim.contact(victim), [&[Lie::Lineage(lineage.clone()), Lie::Fenced], lies].concat());
+            sim.tamper(liar, |peer| all.into_iter().for_each(|lie| peer.lie(victim, cell, lie)));
+            sim.run_for(secs(1));
+            is_done(sim)
+        })
+    };
+    away.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    let (old, _) = replica(&sim, host, cell).unwrap();
+    let lies = [Lie::Coordinating { with: Vec::new() }, Lie::LostSeatIn(sim.shelf(host, cell))];
+    assert!(lie_until(&mut sim, dupe, cell, &lies, &|sim| replica(sim, dupe, cell).is_some()), "the dupe is seated");
+
+    sim.restart(host);
+    let lies = [Lie::Coordinating { with: vec![sim.contact(dupe)] }, Lie::Superseded];
+    assert!(lie_until(&mut sim, host, cell, &lies, &|sim| replica(sim, host, cell).is_none()), "it believes the two");
+    let lies = [Lie::Coordinating { with: Vec::new() }, Lie::Succeeded(cell)];
+    let is_erased = |sim: &Sim| peer::stored::set_aside(&sim.shelf(host, cell)) != Some(old);
+    assert!(!lie_until(&mut sim, host, custodian, &lies, &is_erased), "it is erased");
+
+    [liar, dupe, host].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    away.iter().for_each(|&peer| sim.restart(peer));
+    sim.within(10, "it is taken up", |sim| replica(sim, host, cell).is_some_and(|(member, _)| member == old));
+}
+
 /// A host is away while its groups go on. Returns how many replicas it had, and how many it keeps aside once all have stopped.
 fn left_behind(is_among_strangers: bool) -> (usize, usize) {
     let mut sim = Sim::story("peers.online = 12\nworld.cells_per_peer = 3\nworld.cell_kb = 0");

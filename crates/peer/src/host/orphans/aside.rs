@@ -6,6 +6,7 @@
 //!
 //! Most strangers are honest newcomers, and their word may never be borne out. So nobody is refused for want of room. The oldest
 //! held log and the newest always stay, and of those between them the one goes that stood for the shortest time.
+//! A replica that has promised gives way to its custodian unheld. A stranger can pass for that, so the oldest such stays too.
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use wire::{Bytes, CellId, ChunkRef, MemberId, PeerId, decode, encode};
 
 use crate::cell::Clock;
 use crate::env::{Env, Net};
+use crate::host::promises::BOND;
 use crate::host::referrals::{Referrals, referrals_key};
 use crate::host::{Host, bond_key, diverged_key};
 use crate::{Edit, Key};
@@ -91,6 +93,12 @@ impl Former {
         self.roster().is_some_and(|(_, roster)| roster.on_peer(peer).is_some())
     }
 
+    /// It had promised, and gave way to a custodian that was none of its members.
+    fn was_succeeded(&self) -> bool {
+        let has_promised = self.slots.iter().any(|(slot, _)| *slot == BOND);
+        has_promised && self.ground == Ground::Displaced && !self.had_member(self.teller)
+    }
+
     fn is_held(&self, date: Duration) -> bool {
         self.held_since.is_some_and(|since| since.abs_diff(date) < HELD_FOR)
     }
@@ -128,7 +136,8 @@ impl Aside {
 
     /// The one that is pushed out next.
     fn spare(&self, date: Duration) -> Option<usize> {
-        let places = 0..self.0.len();
+        let succeeded = self.0.iter().position(Former::was_succeeded);
+        let places = (0..self.0.len()).filter(|&place| Some(place) != succeeded);
         let later = places.clone().filter(|&place| place > 0);
         let never_held = places.clone().find(|&place| self.0[place].held_since.is_none());
         never_held
@@ -301,5 +310,15 @@ mod tests {
     fn nor_one_that_is_later_than_those() {
         let kept = kept(&[0, 2, 4, 5, 5].map(|day| (day, true)));
         assert!(kept.contains(&3), "known issue 223: the true log is pushed out");
+    }
+
+    #[test]
+    fn the_first_that_gave_way_to_a_custodian_is_not_pushed_out() {
+        let mut aside = Aside::default();
+        for number in 0..6 {
+            let (teller, slots) = (PeerId([number; 32]), vec![(BOND, Bytes::new())]);
+            aside.add(Duration::ZERO, Former { teller, ground: Ground::Displaced, held_since: None, slots });
+        }
+        assert_eq!(Vec::from_iter(aside.0.iter().map(|it| it.teller.0[0])), [0, 3, 4, 5]);
     }
 }

@@ -1,15 +1,13 @@
 //! Replicas that two peers have said to be left behind.
 //!
 //! The first may have lied, and seated the second. So the replica is stopped and set aside. It is erased only on the word of
-//! one of its own fellows, from the very seat that it had there, or of the custodian that has thawed it, since a thaw leaves
-//! no such seat. Otherwise the peer's next start takes it up, as if the peer had been away and had heard nothing.
+//! one of its own fellows, from the very seat that it had there. Otherwise the peer's next start takes it up, as if the peer
+//! had been away and had heard nothing. So it does after a thaw, which leaves no such seat: a stranger can pass for a custodian.
 
 use group::{Doubt, Group};
 use wire::{CellId, Index, MemberId, PeerId};
 
 use super::aside::{Former, Ground, Teller};
-use super::is_needed_at_once;
-use crate::cell::tree;
 use crate::env::Env;
 use crate::host::Host;
 
@@ -25,9 +23,6 @@ impl Host {
         self.retire(env, cell, teller, Ground::Outlived);
         // They have said nothing of that one's history.
         self.take_up_aside(env, cell);
-        if env.net.world.thaws {
-            self.watch_thaw(env.net.now, cell);
-        }
     }
 
     /// Our seat, if our log has gone on without the asker. Not if a stranger may have changed that log under us.
@@ -38,22 +33,10 @@ impl Host {
 
     /// `peer` has found our history in its own, which went on without us while it had this seat.
     pub(super) fn on_fellows_word(&mut self, env: &mut Env, cell: CellId, seat: MemberId, peer: PeerId) {
-        // Otherwise the word may be about the one that runs.
-        if !self.replicas.contains_key(&cell) {
-            self.erase_last_outlived(env, cell, |it| it.had_fellow(seat, peer));
-        }
-    }
-
-    /// Only the first of the cell's custodians is heard, so that a stranger cannot choose one whose hosts are all away.
-    pub(in crate::host) fn on_successor(&mut self, env: &mut Env, custodian: CellId, cell: CellId, successor: Index) {
-        if tree::custodians(&env.net.world, cell).first() == Some(&custodian) && !is_needed_at_once(&env.net) {
-            self.erase_last_outlived(env, cell, |it| it.roster().is_some_and(|(_, roster)| roster.index < successor));
-        }
-    }
-
-    fn erase_last_outlived(&mut self, env: &mut Env, cell: CellId, is_past: impl Fn(&Former) -> bool) {
         let last = self.asides.get(&cell).and_then(|aside| aside.0.last());
-        if last.is_some_and(|it| it.ground == Ground::Outlived && is_past(it))
+        // If a replica runs, the word may be about that one.
+        if !self.replicas.contains_key(&cell)
+            && last.is_some_and(|it| it.ground == Ground::Outlived && it.had_fellow(seat, peer))
             && let Some(mut aside) = self.drop_aside(env, cell)
         {
             aside.0.pop();
