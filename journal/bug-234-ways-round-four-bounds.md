@@ -11,8 +11,14 @@
 
 **Cost.** An honest member's image that comes ahead of its lineage uses some of the 64 MB. A recruit that is told of over 120 strangers by one peer at once puts the further offers off.
 
-**Left.**
+## Two more
 
-- Images that lack nothing become replicas, which take memory as well as disk: 60 of 8 MB took over 1 GB. In a small world a friend's lost disk is refilled in just that way, with cells of any size, so no bound tells the two apart. Only an admitted peer can do it.
-- The allowance counts names, not dials. A stranger that has been named is dialled again while claims keep its cell's search open: 640 dials in 30 s were seen, where 180 could be named.
-  `a_guest_has_no_more_dialled_by_keeping_searches_open` is expected to fail.
+**Strangers who had been named once were dialled again and again,** while claims kept their cell's search open: 640 dials in 30 s, where 180 could be named. The allowance counted names, and not questions.
+While a claim is open, each question to one who has never answered is now charged to whoever named it: one a second, and sixty at once (`env/tellers.rs`). Test: `a_guest_has_no_more_dialled_by_keeping_searches_open`.
+*Cost:* where one witness has named many dead voters, a claim may be proven later, or by the lookup.
+
+**Images that lacked nothing became replicas without end:** 60 of 8 MB took up to 2 GB of memory. A friend's lost disk is refilled in just that way, so no bound on the sender tells the two apart. The victim's own replicas do:
+images of a cell whose birth is missing from an ancestor that has a coordinator share 32 MB in one run (`host/unborn.rs`). Test: `a_guest_has_only_so_much_memory_filled_with_replicas_of_unborn_cells`.
+*Cost:* a sleeping ancestor's log is replayed for each image. Once the room is used up, the image of a newborn cell waits until the ancestor has caught up.
+
+**Limit.** The bound needs an ancestor that works and has never given up an end. And the liar is a voter of the few replicas that it does give, or of any cell that it has had born, with all that a lying voter can do.

@@ -34,6 +34,10 @@ impl Claims {
         self.0.iter().filter(|claim| claim.from.id == sender).count()
     }
 
+    pub fn are_about(&self, cell: CellId) -> bool {
+        self.0.iter().any(|claim| claim.cell == cell)
+    }
+
     /// Returns whether there was room.
     pub fn hold(&mut self, now: Time, cell: CellId, from: Contact, message: Option<Message>) -> bool {
         let room = self.of(now, from.id) < MAX_OF_ONE_SENDER;

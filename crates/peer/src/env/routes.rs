@@ -66,6 +66,8 @@ pub(crate) struct Routes {
 #[derive(Default)]
 struct Route {
     hint: Hint,
+    /// Who has last named somebody in it.
+    teller: Option<PeerId>,
     /// After this, `hint` is hearsay.
     vouched_until: Time,
     /// It rests on witnesses, and our own replica has not borne it out.
@@ -432,7 +434,9 @@ impl Routes {
             voters.filter(|&&voter| Some(voter) != hint.coordinator && witnesses::is_near(net, cell, voter.id));
         let asked = hint.coordinator.iter().chain(others).filter(|it| it.id != teller && it.id != net.me.id);
         for asked in asked.take(SECONDS_ASKED).collect::<Vec<_>>() {
-            net.send(asked, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
+            if !self.claims.are_about(cell) || self.tellers.may_ask(net, teller, asked.id) {
+                net.send(asked, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
+            }
         }
     }
 
@@ -448,7 +452,7 @@ impl Routes {
 
         if hint.roster >= known.roster && (hint.roster > Index(0) || !hint.voters.is_empty()) {
             if !hint.voters.is_empty() {
-                (known.roster, known.voters) = (hint.roster, hint.voters);
+                (known.roster, known.voters, route.teller) = (hint.roster, hint.voters, Some(teller));
                 known.voters.truncate(group::Roster::MAX);
             }
             known.footing = hint.footing;
@@ -461,7 +465,7 @@ impl Routes {
             && !awaits_call
             && (hint.epoch > known.epoch || hint.epoch == known.epoch && known.coordinator.is_none())
         {
-            (known.epoch, known.coordinator) = (hint.epoch, hint.coordinator);
+            (known.epoch, known.coordinator, route.teller) = (hint.epoch, hint.coordinator, Some(teller));
         }
 
         let confirmed = vouched && firsthand && known.epoch == hint.epoch;
@@ -635,7 +639,8 @@ impl Routes {
     }
 
     fn run_round(&mut self, net: &mut Net, cell: CellId) {
-        let Some(Route { hint, vouched_until, is_witnessed, search: Some(search), .. }) = self.routes.get_mut(&cell)
+        let Some(Route { hint, vouched_until, is_witnessed, teller, search: Some(search), .. }) =
+            self.routes.get_mut(&cell)
         else {
             return;
         };
@@ -661,11 +666,14 @@ impl Routes {
             };
             // Our own replica may have come to life since, or been handed the cell, and no other host may be there to say so.
             let own = (search.round == 0 || net.is_small_world() || hint.voters.is_empty()).then_some(net.me);
+            let payer = teller.filter(|_| (hearsay || *is_witnessed) && self.claims.are_about(cell));
             for asked in
                 hint.coordinator.iter().chain(others.filter(|&&voter| Some(voter) != hint.coordinator)).chain(&own)
             {
                 let roster = if *is_witnessed && asked.id == net.me.id { Index(0) } else { roster };
-                net.send(asked, Message::Route(cell, RouteTalk::Where { doubt, roster }));
+                if payer.is_none_or(|payer| self.tellers.may_ask(net, payer, asked.id)) {
+                    net.send(asked, Message::Route(cell, RouteTalk::Where { doubt, roster }));
+                }
             }
 
             let lost = hint.voters.is_empty() && (hint.coordinator.is_none() || search.round > 0);

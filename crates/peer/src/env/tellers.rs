@@ -13,6 +13,8 @@ use crate::message::Hint;
 
 /// A teller may name two strangers a second, which is as many dials as the links let anybody ask for.
 const STRANGER: Duration = Duration::from_millis(500);
+/// Whoever keeps a search open has them asked again, and each question is dialled a few times.
+const QUESTION: Duration = Duration::from_secs(1);
 /// A newcomer knows nobody, and may be told of a dozen groups at once.
 const STRANGERS_CREDIT: Duration = Duration::from_secs(60);
 /// Keys cost little, so all who are not heeded share four claims a second.
@@ -23,6 +25,7 @@ const CLAIMS_CREDIT: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub(super) struct Tellers {
     strangers: Map<PeerId, Time>,
+    questions: Map<PeerId, Time>,
     claims: Time,
 }
 
@@ -41,6 +44,15 @@ impl Tellers {
         }
         self.strangers.retain(|_, paid_at| net.now < *paid_at);
         charge(self.strangers.entry(teller).or_default(), net.now, STRANGER * count, STRANGERS_CREDIT)
+    }
+
+    /// Charges the `teller` who has named this peer, if it has never answered.
+    pub fn may_ask(&mut self, net: &Net, teller: PeerId, asked: PeerId) -> bool {
+        if asked == net.me.id || net.links.vitals(asked).is_some() {
+            return true;
+        }
+        self.questions.retain(|_, paid_at| net.now < *paid_at);
+        charge(self.questions.entry(teller).or_default(), net.now, QUESTION, STRANGERS_CREDIT)
     }
 
     /// For the claim of somebody who is not heeded.

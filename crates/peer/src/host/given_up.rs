@@ -20,7 +20,7 @@ use crate::message::{Comparison, Hint, Message};
 
 impl Replica {
     /// Looks at the committed state without waking the cell.
-    fn read<T>(&self, env: &Env, look: impl Fn(&State) -> T) -> Option<T> {
+    pub(super) fn read<T>(&self, env: &Env, look: impl Fn(&State) -> T) -> Option<T> {
         let (group, out) = (Some(&self.group).filter(|it| !it.is_halted())?, &mut Applied::default());
         let mut replay =
             || State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), group.history(), out);

@@ -34,6 +34,12 @@ fn weight_of(entry: &Entry) -> usize {
     size_of::<Entry>() + if let Payload::Change(change) = &entry.payload { size_of_val(&**change) } else { 0 }
 }
 
+/// About what the image in this message takes in memory.
+pub(super) fn weight_in_memory(message: &Message) -> usize {
+    let entries: usize = message.image().into_iter().flat_map(|image| &image.entries).map(weight_of).sum();
+    IMAGE_WEIGHT + wire::encoded_len(message) + entries
+}
+
 impl Images {
     /// Gives the message back, unless it has an image that must wait.
     pub fn admit(&mut self, env: &mut Env, cell: CellId, from: Contact, message: Message) -> Option<Message> {
@@ -50,8 +56,7 @@ impl Images {
         }
         env.chunks.pin(&chunks);
         let lacking = chunks.iter().filter(|chunk| !env.chunks.has(chunk.hash)).count();
-        let entries: usize = image.entries.iter().map(weight_of).sum();
-        let weight = IMAGE_WEIGHT + wire::encoded_len(&message) + entries + lacking * CHUNK_WEIGHT;
+        let weight = weight_in_memory(&message) + lacking * CHUNK_WEIGHT;
         let waiting = Waiting { from, message, chunks: chunks.clone(), until: env.net.now + PATIENCE, weight };
         self.0.insert(cell, waiting).inspect(|earlier| env.chunks.unpin(env.net.now, &earlier.chunks));
         while let Some(dropped) = self.one_too_many().and_then(|cell| self.0.remove(&cell)) {

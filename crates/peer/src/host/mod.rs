@@ -23,6 +23,7 @@ mod sealed;
 mod seats;
 mod stalls;
 mod strained;
+mod unborn;
 mod votes;
 
 use std::cmp::Reverse;
@@ -80,6 +81,7 @@ pub(crate) struct Host {
     called_seats: CalledSeats,
     images: Images,
     bequests: Bequests,
+    weight_of_the_unborn: usize,
     promises: Promises,
     deposits: Deposits,
     allowance: Allowance,
@@ -311,6 +313,9 @@ impl Host {
 
     /// Gives a message to the replica, which its image may first have to make.
     fn step(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
+        if !self.admits_if_unborn(env, cell, &message) {
+            return;
+        }
         self.reclaim(env, from, cell, &message);
         message.image().inspect(|image| self.make_way(env, cell, message.addressee(), image));
         if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {

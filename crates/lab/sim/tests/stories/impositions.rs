@@ -87,7 +87,6 @@ fn a_guest_has_only_a_few_dialled_each_second() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 234: strangers that were named once are dialled again and again")]
 fn a_guest_has_no_more_dialled_by_keeping_searches_open() {
     let mut sim = wide_world_of(3);
     let (cells, dials) = (unborn(&sim, 24), |sim: &Sim| sim.peer(FOUNDER).unwrap().usage().dials);
@@ -101,7 +100,7 @@ fn a_guest_has_no_more_dialled_by_keeping_searches_open() {
         sim.run_for(secs(2) / 5);
     }
     let dials = dials(&sim) - before;
-    assert!(dials < 2 * 240, "known issue 234: strangers that were named once are dialled again and again: {dials}");
+    assert!(dials < 2 * 240, "{dials} dials");
 }
 
 #[test]
@@ -221,6 +220,19 @@ fn an_image_of_a_million_empty_entries_is_too_heavy_to_wait() {
         sim.run_for(secs(20));
         assert_eq!(awaits(&mut sim, cell, chunks[0]), entries == 100_000, "{entries} entries");
     }
+}
+
+#[test]
+fn a_guest_has_only_so_much_memory_filled_with_replicas_of_unborn_cells() {
+    let mut sim = wide_world_of(3);
+    let cells = unborn(&sim, 8);
+    for &cell in &cells {
+        // Each takes about 10 MB.
+        tell(&mut sim, PeerNo(2), FOUNDER, cell, [Lie::LongLog(Vec::new(), 200_000)]);
+        sim.run_for(secs(5));
+    }
+    let hosted = sim.status(FOUNDER).hosted.iter().filter(|it| cells.contains(&it.cell)).count();
+    assert!((1..=3).contains(&hosted), "{hosted} replicas");
 }
 
 #[test]
