@@ -42,3 +42,4 @@ is no witness for another. A change, a free election and an old disk at once are
 
 *What still waits.* A promiser cannot renounce while its log, or that of one of the half, has a change of voters that it has not applied: with an old disk that change may be in force, and a thaw of its voters decided.
 Nor can one that has missed any change which one of them has applied, though another promiser may. And one of the half who has itself once taken a promise back in its seat hears no other do so, which a tester saw three times.
+`custodians::so_it_does_if_that_one_has_missed_a_change_of_voters` shows the missed change, and is expected to fail.

@@ -176,6 +176,34 @@ fn so_does_a_bare_majority_of_it_that_has_only_one_who_promised() {
     sim.within(60, "the cell resumes", |sim| runs(sim, cell));
 }
 
+/// It was away while the ninth voter was removed.
+#[test]
+#[should_panic(expected = "known issue 21: a promiser that has missed a change of voters waits for its custodian")]
+fn so_it_does_if_that_one_has_missed_a_change_of_voters() {
+    let (mut sim, cell) = world();
+    let coordinator = sim.coordinator(cell).unwrap();
+    let mut followers = voters_at(&sim, coordinator, cell);
+    followers.retain(|voter| *voter != coordinator);
+    kill(&mut sim, &followers[..2]);
+    let free = &followers[2..6];
+    sim.within(10, "one is shed", |sim| free.iter().all(|it| voters_at(sim, *it, cell).len() == 8));
+    let behind = *followers[..2].iter().find(|it| voters_at(&sim, free[0], cell).contains(it)).unwrap();
+    kill(&mut sim, free);
+    sim.run_for(secs(40));
+    sim.restart(behind);
+    sim.within(60, "it has promised", |sim| stored::custodian(&sim.shelf(behind, cell)).is_some());
+    lose_custodians(&mut sim, cell);
+    kill(&mut sim, &[&[coordinator], &followers[6..]].concat());
+    restart(&mut sim, free);
+    let has_resumed = sim.run_until(secs(60), |sim| runs(sim, cell));
+    let is_free = |it: &PeerNo| stored::custodian(&sim.shelf(*it, cell)).is_none();
+    assert!(
+        has_resumed || free.iter().all(is_free) && voters_at(&sim, free[0], cell).len() == 8,
+        "the scene is not set"
+    );
+    assert!(has_resumed, "known issue 21: a promiser that has missed a change of voters waits for its custodian");
+}
+
 /// For all that they can tell, a later copy of one of the three has promised too.
 #[test]
 fn but_nobody_takes_a_promise_back_where_five_of_eight_have_given_one() {
