@@ -8,7 +8,7 @@ use stage::scenario::Direction;
 use wire::{CellId, Data, Epoch, Hash, Index};
 
 use crate::telling::{Telling, secs};
-use crate::thaws::{all_have, power_cut, ward};
+use crate::thaws::{all_have, has_given_way, power_cut, ward};
 
 struct Frozen {
     sim: Sim,
@@ -127,7 +127,7 @@ fn a_superseded_replica_is_kept_until_the_successor_has_the_page_that_its_log_ma
     frozen.await_page(150);
     let Frozen { mut sim, cell, voters, .. } = frozen;
     let late = voters[8];
-    sim.within(150, "the old replica goes", |sim| sim.shelf(late, cell).is_empty() || sim.voters(cell).contains(&late));
+    sim.within(150, "the old replica goes", |sim| has_given_way(sim, late, cell));
 }
 
 #[test]
