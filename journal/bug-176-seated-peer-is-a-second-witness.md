@@ -14,7 +14,7 @@ Only a fellow in the very seat that it had in the replica's roster has it erased
 `outsiders::orphans_leave_the_disk_if_their_fellows_have_gone_on_and_stay_aside_if_only_strangers_have`.
 
 **Cost.** A field on the wire and a variant on disk. A peer that was away until none of its fellows was left keeps its old replicas, which count against `--max-disk`, and runs them as orphans
-for a while after each start. A host that was misled does not serve the cell until it starts again. A lone voter's log, or one that is known to be old, stays on disk but is not run again.
+for a while after each start. A host that was misled does not serve the cell until it starts again. A lone voter's log, or one that is known to be old, stays on disk: bug 240 says when it runs again.
 
 **Two ways round, closed since.**
 

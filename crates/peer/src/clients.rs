@@ -12,6 +12,7 @@ use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 
 use crate::admission::Task;
 use crate::cell::{Mail, tree};
+use crate::host::Revival;
 use crate::inquiries::Subject;
 use crate::player::Asked;
 use crate::{ClientId, Peer};
@@ -114,6 +115,10 @@ impl Peer {
                 let cells = self.host.take_owners_word(&mut self.env, word);
                 if accept_loss {
                     self.player.forget_eras(&mut self.env);
+                }
+                if accept_loss && cells.is_empty() {
+                    // They take no word that was given before their owner could see them.
+                    self.host.take_up_the_outlived(&mut self.env, Revival::OnTheOwnersWord);
                 }
                 self.env.net.reply(client, Reply::Vouched { tag, cells });
             }

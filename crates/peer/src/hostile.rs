@@ -112,6 +112,7 @@ pub struct Forgery {
     pub from: MemberId,
     pub to: MemberId,
     pub voters: Vec<(MemberId, Contact)>,
+    pub learners: Vec<(MemberId, Contact)>,
     pub entries: u64,
     /// That of the entries.
     pub epoch: Epoch,
@@ -306,12 +307,14 @@ impl Peer {
                 let image = sequel(image, to);
                 Message::Group(cell, group::Message::forged_image(to, image, true))
             }
-            Lie::Forgery(shelf, Forgery { from, to, voters, entries, epoch, is_blank, is_returned }) => {
+            Lie::Forgery(shelf, Forgery { from, to, voters, learners, entries, epoch, is_blank, is_returned }) => {
                 let Some(mut image) = read(&shelf).map(|it| it.image) else { return };
                 let entry = group::Entry { epoch, payload: group::Payload::Data(Bytes::new()) };
                 image.entries.extend(vec![entry; entries as usize]);
                 image.committed = image.end().1;
                 image.roster = group::Roster { index: image.committed, ..group::Roster::of_voters(&voters) };
+                let learner = |(id, contact)| group::Member { id, contact, voter: false };
+                image.roster.members.extend(learners.into_iter().map(learner));
                 if is_blank {
                     image = self.blanked(cell, image);
                 }

@@ -20,7 +20,7 @@ use crate::env::{
 };
 use crate::friends::Friends;
 use crate::habit::Habit;
-use crate::host::Host;
+use crate::host::{Host, Revival};
 use crate::inquiries::Inquiries;
 use crate::message::{Answer, ChunkTalk, FeedTalk, Message, PollTalk, RouteTalk};
 use crate::player::Player;
@@ -172,6 +172,7 @@ impl Peer {
         let mut player = Player::new(&mut env, name, invite, remembered);
         // What a folder saw before it was restored may be older than what its player has seen since.
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
+        host.take_up_the_outlived(&mut env, Revival::AfterTheStart);
         player.recall(&mut env, last_seen, record(Record::Shown));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;

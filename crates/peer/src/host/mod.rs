@@ -41,6 +41,7 @@ use self::deposits::Deposits;
 use self::images::Images;
 use self::limits::Allowance;
 use self::lost_seats::CalledSeats;
+pub(crate) use self::orphans::Revival;
 use self::orphans::is_needed_at_once;
 pub(crate) use self::orphans::{Aside, aside_key};
 pub(crate) use self::poll::FormerCells;
@@ -138,7 +139,7 @@ impl Host {
                 }
             }
         }
-        host.take_up_the_outlived(env);
+        host.take_up_the_outlived(env, Revival::AtTheStart);
         doubt.into_iter().for_each(|doubt| host.doubt_disk(doubt));
         env.chunks.spare_the_rest(env.net.now);
         Ok(host)

@@ -18,6 +18,7 @@ use wire::{CellId, Contact, MemberId, PeerId};
 
 pub(crate) use self::aside::{Aside, aside_key};
 pub(super) use self::aside::{Ground, Teller};
+pub(crate) use self::outlived::Revival;
 pub(super) use self::precautions::Precaution;
 use super::Host;
 use super::replica::Replica;
@@ -29,10 +30,17 @@ use crate::message::{Answer, Comparison, FeedTalk, Hint, Message, OfferTalk};
 pub(super) const ORPHANED: Duration = Duration::from_secs(30);
 /// It does so in one of this many tours of the replicas.
 const TOURS_A_LOOK: u32 = 3;
+/// A majority that is in reach has a coordinator well within this time.
+const ELECTION: Duration = Duration::from_secs(10);
 
 /// Whether groups have too few peers to do without this one. While it starts, those whom it remembers may pass for running.
 pub(super) fn is_needed_at_once(net: &Net) -> bool {
     net.is_small_world() || net.is_tiny_world()
+}
+
+/// Whether the replica may be no more than a seat that somebody has [returned](super::lost_seats), with a log of any contents.
+pub(super) fn rests_on_hearsay(group: &Group) -> bool {
+    group.doubt() == Some(Doubt::Outdated)
 }
 
 impl Host {
@@ -62,7 +70,8 @@ impl Host {
                 let lacked = Vec::from_iter(replica.chunks().into_iter().filter(|chunk| !env.chunks.has(chunk.hash)));
                 env.chunks.recover(&mut env.net, cell, &lacked, replica.members().chain([from]).collect());
                 let seat = self.seat_that_outlives(cell, &self.replicas[&cell].group, from.id, theirs.index);
-                let is_secondhand = self.is_secondhand(&env.net, cell, from.id);
+                let is_secondhand =
+                    self.is_secondhand(&env.net, cell, from.id) || rests_on_hearsay(&self.replicas[&cell].group);
                 env.net.send(&from, Message::Compare(cell, Comparison::Compatible { lacked, seat, is_secondhand }));
                 self.show_referrals(&mut env.net, cell, from);
             }
@@ -94,8 +103,13 @@ impl Host {
             Message::Answer(cell, _) | Message::Feed(cell, FeedTalk::Assign { .. }) => cell,
             _ => return false,
         };
-        let works =
-            |own: Hint| !own.is_stranded() && own.coordinator.is_some_and(|it| net.standing(it.id) == Standing::Up);
+        // A word that ends the session can also wait for an election.
+        let is_final = matches!(message, Message::Answer(_, Answer::Forked | Answer::Fenced(_)));
+        let adrift_since = self.replicas.get(&cell).and_then(|it| it.group.adrift_since());
+        let may_wait = is_final && adrift_since.is_none_or(|since| net.now - since < ELECTION);
+        let works = |own: Hint| {
+            !own.is_stranded() && (may_wait || own.coordinator.is_some_and(|it| net.standing(it.id) == Standing::Up))
+        };
         let is_gainsaid = !self.has_member(cell, from) && self.hint(net, cell).is_some_and(works);
         if is_gainsaid {
             self.touch(cell).into_iter().for_each(|replica| replica.group.hail());

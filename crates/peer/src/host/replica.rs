@@ -10,7 +10,7 @@ use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 use super::consistency::{Consistency, Finding};
 use super::heir::Heir;
 use super::keeper::Keeper;
-use super::orphans::{Precaution, Teller};
+use super::orphans::{Precaution, Teller, rests_on_hearsay};
 use super::ousting::Ousting;
 use super::referrals::Referrals;
 use super::sealed::{Draft, Sealed};
@@ -544,7 +544,8 @@ impl Replica {
         }
         for mut output in outputs.drain(..) {
             if let Output::Send(to, message) = &mut output
-                && self.precaution.as_ref().is_some_and(|it| it.secondhand_to.contains(&to.id))
+                && (self.precaution.as_ref().is_some_and(|it| it.secondhand_to.contains(&to.id))
+                    || message.is_dismissal() && rests_on_hearsay(&self.group))
             {
                 message.mark_as_secondhand();
             }

@@ -7,7 +7,7 @@ use driftmoor_sim::{Sim, Verdict};
 use peer::hostile::{self, Forgery, Lie};
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
-use wire::{CellId, Epoch, MemberId};
+use wire::{CellId, Contact, Epoch, MemberId};
 
 use crate::outsiders::replica;
 use crate::pretenders::tell;
@@ -64,7 +64,7 @@ fn pair(sim: &Sim, (from, liar): (MemberId, PeerNo), (to, victim): (MemberId, Pe
     let voters = vec![(from, sim.contact(liar)), (to, sim.contact(victim))];
     // A peer takes no seat under a roster that is earlier than one it has left.
     let entries = if to.0 < 1000 { 1 + to.0 % 100 } else { 1 };
-    Forgery { from, to, voters, entries, epoch, is_blank: false, is_returned: false }
+    Forgery { from, to, voters, learners: Vec::new(), entries, epoch, is_blank: false, is_returned: false }
 }
 
 fn forge(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, forgery: Forgery) {
@@ -310,4 +310,231 @@ fn a_fellow_that_a_stranger_has_misled_neither_dismisses_the_others_nor_overwrit
         let is_kept = peer::stored::all_set_aside(&sim.shelf(FOUNDER, island)).contains(&own);
         assert!(runs || is_kept, "named: {is_named}");
     }
+}
+
+fn outlive_and_restart(sim: &mut Sim, liars: [PeerNo; 2], host: PeerNo, cell: CellId) {
+    sim.within(300, "it believes the two", |sim| {
+        for liar in liars {
+            let claim = Lie::Hosts(liars.map(|it| sim.contact(it)).to_vec(), 1 << 19);
+            tell(sim, liar, host, cell, [Lie::Fenced, claim, Lie::Superseded]);
+        }
+        sim.run_for(secs(1));
+        seat(sim, host, cell).is_none()
+    });
+    [liars[0], liars[1], host].into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    sim.restart(host);
+}
+
+#[test]
+fn a_log_that_two_strangers_have_stopped_runs_again_though_it_is_outdated() {
+    let (mut sim, cell) = (Sim::story("peers.online = 22\nworld.cells_per_peer = 0.25\nworld.cell_kb = 0"), ROOT);
+    sim.run_for(secs(10));
+    let voters = sim.voters(cell);
+    let (host, liars) = (voters[0], [0, 1].map(|n| sim.all_but(&voters)[n]));
+    let own = seat(&sim, host, cell).unwrap();
+    sim.intercept(move |_, _, to, packet| {
+        if liars.contains(&to) && hostile::is_of_a_group(&packet.head) { Verdict::Drop } else { Verdict::Pass }
+    });
+    voters[1..].iter().for_each(|&voter| sim.crash(voter, DiskFate::Kept));
+    sim.within(60, "its copy is taken up", |sim| {
+        let forgery = pair(sim, (LIAR, liars[0]), (own, host), Epoch(5000));
+        forge(sim, liars[0], host, cell, forgery);
+        tell(sim, liars[0], host, cell, [Lie::Dismiss(own)]);
+        sim.run_for(secs(1));
+        peer::stored::is_outdated(&sim.shelf(host, cell))
+    });
+    outlive_and_restart(&mut sim, liars, host, cell);
+    sim.within(10, "it is taken up", |sim| seat(sim, host, cell) == Some(own));
+    voters[1..].iter().for_each(|&voter| sim.restart(voter));
+    sim.within(60, "it is confirmed", |sim| !peer::stored::is_outdated(&sim.shelf(host, cell)));
+}
+
+#[test]
+fn so_does_that_of_one_of_a_pair_on_its_owners_word() {
+    let (mut sim, cell) = (Sim::story("peers.online = 22\nworld.cells_per_peer = 0.25\nworld.cell_kb = 0"), ROOT);
+    sim.run_for(secs(10));
+    let voters = sim.voters(cell);
+    let [liars @ .., host, partner] = [0, 1, 2, 3].map(|n| sim.all_but(&voters)[n]);
+    voters.iter().for_each(|&voter| sim.crash(voter, DiskFate::Kept));
+    sim.within(300, "it is seated", |sim| {
+        let forgery = Forgery { is_returned: true, ..pair(sim, (LIAR, partner), (MemberId(100), host), Epoch(5000)) };
+        let (claim, log) =
+            (Lie::Hosts(vec![sim.contact(partner)], 5), Lie::Forgery(sim.shelf(voters[0], cell), forgery));
+        tell(sim, partner, host, cell, [Lie::Fenced, claim, log]);
+        sim.run_for(secs(1));
+        seat(sim, host, cell).is_some()
+    });
+    sim.crash(partner, DiskFate::Kept);
+    outlive_and_restart(&mut sim, liars, host, cell);
+    sim.run_for(secs(20));
+    assert_eq!(seat(&sim, host, cell), None);
+    sim.ask(host, |tag| Request::Vouch { tag, accept_loss: true });
+    sim.within(10, "it is taken up", |sim| seat(sim, host, cell).is_some());
+}
+
+fn seats_of(sim: &Sim, friends: &[PeerNo], cell: CellId) -> Vec<(MemberId, Contact)> {
+    friends.iter().map(|&it| (seat(sim, it, cell).unwrap(), sim.contact(it))).collect()
+}
+
+/// A log with these members, in which the liar has no vote.
+fn log_of(sim: &Sim, liar: PeerNo, voters: &[(MemberId, Contact)], learners: &[(MemberId, Contact)]) -> Forgery {
+    let (voters, learners) = (voters.to_vec(), [learners, &[(LIAR, sim.contact(liar))]].concat());
+    let (from, to, epoch) = (LIAR, voters[0].0, Epoch(5000));
+    Forgery { from, to, voters, learners, entries: 9, epoch, is_blank: true, is_returned: false }
+}
+
+fn has_true_log(sim: &Sim, friend: PeerNo, cell: CellId, before: &Option<(MemberId, peer::stored::Group)>) -> bool {
+    let own = before.as_ref().unwrap().0;
+    replica(sim, friend, cell) == *before || peer::stored::all_set_aside(&sim.shelf(friend, cell)).contains(&own)
+}
+
+/// A friend has lost its disk, and is given its old seat with a false log. Returns whether the founder keeps the true one.
+fn outlasts_a_returned_seat(is_vouched_for: bool) -> bool {
+    let (mut sim, liars, island) = friends_and_liars();
+    let (wiped, invite) = (PeerNo(1), sim.invite(liars[1]));
+    let (seats, shelf) = (seats_of(&sim, &[wiped, FOUNDER], island), sim.shelf(FOUNDER, island));
+    let before = replica(&sim, FOUNDER, island);
+    let forgery = log_of(&sim, liars[0], &seats[..1], &seats[1..]);
+    sim.crash(wiped, DiskFate::Empty);
+    [FOUNDER, PeerNo(2)].into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    sim.restart(FOUNDER);
+    sim.run_for(secs(3));
+    let lie = Lie::Forgery(shelf.clone(), Forgery { to: seats[1].0, ..forgery.clone() });
+    tell(&mut sim, liars[0], FOUNDER, island, [lie]);
+    sim.run_for(secs(2));
+    assert_ne!(replica(&sim, FOUNDER, island), before);
+    sim.crash(FOUNDER, DiskFate::Kept);
+    sim.restart_with(wiped, invite);
+    sim.within(60, "it takes the seat back", |sim| {
+        let lie = Lie::Forgery(shelf.clone(), Forgery { is_returned: true, ..forgery.clone() });
+        tell(sim, liars[0], wiped, island, [lie]);
+        sim.run_for(secs(1));
+        seat(sim, wiped, island).is_some()
+    });
+    sim.crash(liars[0], DiskFate::Kept);
+    if is_vouched_for {
+        sim.run_for(secs(30));
+        sim.ask(wiped, |tag| Request::Vouch { tag, accept_loss: true });
+        sim.run_for(secs(10));
+    }
+    sim.restart(FOUNDER);
+    sim.run_for(secs(60));
+    has_true_log(&sim, FOUNDER, island, &before)
+}
+
+#[test]
+fn a_seat_that_was_taken_back_bears_nothing_out_until_it_is_confirmed() {
+    assert!(outlasts_a_returned_seat(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue 241: the true log is erased")]
+fn nor_once_it_has_been_confirmed_in_a_false_log() {
+    assert!(outlasts_a_returned_seat(true), "known issue 241: the true log is erased");
+}
+
+#[test]
+fn two_seats_that_were_taken_back_dismiss_nobody_until_they_are_confirmed() {
+    let (mut sim, liars, island) = friends_and_liars();
+    let (dupes, invites) = ([PeerNo(1), PeerNo(2)], [(); 2].map(|()| sim.invite(liars[1])));
+    let (seats, shelf) = (seats_of(&sim, &dupes, island), sim.shelf(FOUNDER, island));
+    let before = replica(&sim, FOUNDER, island);
+    sim.crash(FOUNDER, DiskFate::Kept);
+    dupes.into_iter().for_each(|it| sim.crash(it, DiskFate::Empty));
+    for ((dupe, invite), &(to, _)) in dupes.into_iter().zip(invites).zip(&seats) {
+        sim.restart_with(dupe, invite);
+        sim.within(60, "it takes the seat back", |sim| {
+            let forgery = Forgery { to, is_returned: true, ..log_of(sim, liars[0], &seats, &[]) };
+            tell(sim, liars[0], dupe, island, [Lie::Forgery(shelf.clone(), forgery)]);
+            sim.run_for(secs(1));
+            seat(sim, dupe, island).is_some()
+        });
+    }
+    sim.crash(liars[0], DiskFate::Kept);
+    sim.restart(FOUNDER);
+    sim.run_for(secs(60));
+    assert!(has_true_log(&sim, FOUNDER, island, &before));
+}
+
+#[test]
+fn a_false_log_in_the_seat_of_a_disowned_one_dismisses_nobody() {
+    let (mut sim, liars, island) = friends_and_liars();
+    let dupes = [PeerNo(1), PeerNo(2)];
+    let (seats, shelf) = (seats_of(&sim, &dupes, island), sim.shelf(FOUNDER, island));
+    let before = replica(&sim, FOUNDER, island);
+    FRIENDS.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    for (dupe, (own, _)) in dupes.into_iter().zip(seats.clone()) {
+        sim.restart(dupe);
+        let to = MemberId(100);
+        sim.within(60, "it takes a false root", |sim| {
+            let forgery = pair(sim, (LIAR, liars[0]), (to, dupe), LATER_ERA);
+            forge(sim, liars[0], dupe, ROOT, Forgery { is_returned: true, is_blank: true, ..forgery });
+            seat(sim, dupe, ROOT) == Some(to)
+        });
+        sim.within(30, "it gives the island up", |sim| seat(sim, dupe, island).is_none());
+        take_seat_away(&mut sim, liars[0], dupe, ROOT, &[Lie::Dismiss(to)]);
+        let forgery = Forgery { to: own, is_returned: true, ..log_of(&sim, liars[0], &seats, &[]) };
+        tell(&mut sim, liars[0], dupe, island, [Lie::Forgery(shelf.clone(), forgery)]);
+        sim.run_for(secs(2));
+        assert_eq!(seat(&sim, dupe, island), Some(own));
+        sim.crash(dupe, DiskFate::Kept);
+    }
+    liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    FRIENDS.into_iter().for_each(|it| sim.restart(it));
+    sim.run_for(secs(60));
+    assert!(has_true_log(&sim, FOUNDER, island, &before));
+}
+
+#[test]
+#[should_panic(expected = "known issue 242: a saved action is lost")]
+fn an_old_copy_does_not_keep_a_member_from_copying_its_log_before_a_misled_fellow_replaces_it() {
+    let (mut sim, liars, island) = friends_and_liars();
+    let (dupe, others) = (PeerNo(2), [FOUNDER, PeerNo(1)]);
+    // The true log and one empty entry. Each keeps a copy, so none bears another out.
+    let (seats, shelf) = (seats_of(&sim, &FRIENDS, island), sim.shelf(FOUNDER, island));
+    let harmless = Forgery { is_blank: false, entries: 1, epoch: Epoch(100), ..log_of(&sim, liars[0], &seats, &[]) };
+    each_alone(&mut sim, |sim, friend| {
+        let forgery = Forgery { to: seat(sim, friend, island).unwrap(), ..harmless.clone() };
+        tell(sim, liars[0], friend, island, [Lie::Forgery(shelf.clone(), forgery)]);
+    });
+    sim.gets_through(60, FOUNDER);
+    sim.run_for(secs(60));
+    sim.crash(dupe, DiskFate::Kept);
+    sim.gets_through(10, FOUNDER);
+    assert!(is_saved(sim.say(FOUNDER, "saved later")));
+    sim.run_for(secs(1));
+    others.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    let is_on_a_disk = |sim: &Sim| {
+        let mut records = FRIENDS.into_iter().flat_map(|friend| sim.shelf(friend, island));
+        records.any(|(_, value)| value.windows(11).any(|it| it == b"saved later"))
+    };
+    assert!(is_on_a_disk(&sim));
+    sim.restart(dupe);
+    sim.run_for(secs(3));
+    let forgery = Forgery { to: seats[2].0, ..log_of(&sim, liars[0], &seats, &[]) };
+    let lie = Lie::Forgery(sim.shelf(FOUNDER, island), forgery);
+    tell(&mut sim, liars[0], dupe, island, [lie]);
+    sim.run_for(secs(2));
+    others.into_iter().for_each(|it| sim.restart(it));
+    sim.run_for(secs(10));
+    assert!(is_on_a_disk(&sim), "known issue 242: a saved action is lost");
+}
+
+#[test]
+#[should_panic(expected = "known issue 243: the false cell stays")]
+fn a_false_cell_that_elects_a_coordinator_gives_way_once_the_liar_has_gone() {
+    let (mut sim, liars, island) = friends_and_liars();
+    let (seats, shelf) = (seats_of(&sim, &FRIENDS[1..], island), sim.shelf(FOUNDER, island));
+    each_alone(&mut sim, |sim, friend| {
+        let forgery = Forgery { to: seat(sim, friend, island).unwrap(), ..log_of(sim, liars[0], &seats, &[]) };
+        tell(sim, liars[0], friend, island, (friend != FOUNDER).then(|| Lie::Forgery(shelf.clone(), forgery)));
+    });
+    liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    sim.run_for(secs(60));
+    FRIENDS.into_iter().for_each(|it| _ = sim.ask(it, |tag| Request::Vouch { tag, accept_loss: true }));
+    let is_back = |sim: &mut Sim| {
+        sim.run_for(secs(1));
+        sim.is_in_play(FOUNDER) && sim.look(FOUNDER).view.chat.iter().any(|it| it.text == "in the beginning")
+    };
+    assert!(sim.run_until(secs(60), is_back), "known issue 243: the false cell stays");
 }

@@ -78,6 +78,24 @@ fn nor_by_one_more_word_in_that_cells_name() {
 }
 
 #[test]
+fn nor_by_saying_so_while_the_cell_elects() {
+    for lie in [Lie::Forked, Lie::Fenced] {
+        let mut sim = world_of(3);
+        let (guest, cell) = (seatless_guest(&mut sim), sim.cell_of(FOUNDER).unwrap());
+        sim.run_for(secs(5));
+        let coordinator = sim.coordinator(cell).unwrap();
+        let victim = FRIENDS.into_iter().find(|&it| it != coordinator && sim.cell_of(it) == Some(cell)).unwrap();
+        sim.crash(coordinator, DiskFate::Kept);
+        for _ in 0..150 {
+            tell(&mut sim, guest, victim, cell, [Lie::Coordinating { with: Vec::new() }, lie.clone()]);
+            sim.run_for(secs(1) / 30);
+        }
+        sim.crash(guest, DiskFate::Kept);
+        sim.gets_through(15, victim);
+    }
+}
+
+#[test]
 fn an_expelled_peer_raises_no_alarm_by_the_member_ids_that_it_knows() {
     let (mut sim, rogue, cell) = (world_of(4), PeerNo(3), CellId(0));
     expel(&mut sim, rogue);

@@ -103,9 +103,9 @@ impl Former {
         self.held_since.is_some_and(|since| since.abs_diff(date) < HELD_FOR)
     }
 
-    /// Not if it only waits for its birth.
-    fn was_left_on_a_strangers_word(&self, date: Duration) -> bool {
-        self.is_held(date) && !matches!(self.ground, Ground::Disowned(_))
+    /// Not if it only waits for its birth, unless the `seat` of the replica that runs is its own.
+    fn was_left_on_a_strangers_word(&self, date: Duration, seat: Option<MemberId>) -> bool {
+        self.is_held(date) && (!matches!(self.ground, Ground::Disowned(_)) || self.roster().map(|it| it.0) == seat)
     }
 }
 
@@ -123,8 +123,8 @@ impl Aside {
     }
 
     /// The members of those logs.
-    pub(super) fn left_on_a_strangers_word(&self, date: Duration) -> Vec<PeerId> {
-        let left = self.0.iter().filter(|it| it.was_left_on_a_strangers_word(date));
+    pub(super) fn left_on_a_strangers_word(&self, date: Duration, seat: Option<MemberId>) -> Vec<PeerId> {
+        let left = self.0.iter().filter(|it| it.was_left_on_a_strangers_word(date, seat));
         left.filter_map(Former::roster).flat_map(|(_, roster)| roster.members).map(|it| it.contact.id).collect()
     }
 
@@ -165,12 +165,14 @@ impl Host {
 
     /// Whether we have left a log that `peer` shared on the word of a stranger. Then we can only pass that word on.
     pub(in crate::host) fn is_secondhand(&self, net: &Net, cell: CellId, peer: PeerId) -> bool {
-        self.asides.get(&cell).is_some_and(|aside| aside.left_on_a_strangers_word(net.date()).contains(&peer))
+        let seat = self.replicas.get(&cell).map(|it| it.group.me());
+        self.asides.get(&cell).is_some_and(|aside| aside.left_on_a_strangers_word(net.date(), seat).contains(&peer))
     }
 
     /// The same, if that log was of a time before `era`. Then the stranger may have made the era up.
     pub(in crate::host) fn is_era_secondhand(&self, net: &Net, cell: CellId, peer: PeerId, era: Era) -> bool {
-        let shared = self.formers(cell).filter(|it| it.was_left_on_a_strangers_word(net.date()) && it.had_member(peer));
+        let (date, seat) = (net.date(), self.replicas.get(&cell).map(|it| it.group.me()));
+        let shared = self.formers(cell).filter(|it| it.was_left_on_a_strangers_word(date, seat) && it.had_member(peer));
         shared.filter_map(Former::read).any(|it| Era::of(it.image.end().0) < era)
     }
 

@@ -8,13 +8,28 @@ use group::{Doubt, Group};
 use wire::{CellId, Index, MemberId, PeerId};
 
 use super::aside::{Former, Ground, Teller};
+use super::rests_on_hearsay;
 use crate::env::Env;
 use crate::host::Host;
 
+/// When a log that was stopped runs again.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Revival {
+    AtTheStart,
+    /// It is known to be old, which is to say nothing of the rest of the disk.
+    AfterTheStart,
+    /// Its group needed it, so every poll would find the whole disk old.
+    OnTheOwnersWord,
+}
+
 impl Former {
-    /// A log that is known to be old, or a lone voter's that would be found so, would cast doubt on the whole disk at every start.
-    fn may_run_again(&self) -> bool {
-        self.read().is_some_and(|it| it.doubt() != Some(Doubt::Outdated) && it.image.roster.voters().count() > 1)
+    fn revival(&self) -> Option<Revival> {
+        let log = self.read().filter(|_| self.ground == Ground::Outlived)?;
+        Some(match (log.image.roster.voters().count(), log.doubt() == Some(Doubt::Outdated)) {
+            (2.., false) => Revival::AtTheStart,
+            (3.., true) => Revival::AfterTheStart,
+            _ => Revival::OnTheOwnersWord,
+        })
     }
 }
 
@@ -28,7 +43,8 @@ impl Host {
     /// Our seat, if our log has gone on without the asker. Not if a stranger may have changed that log under us.
     pub(super) fn seat_that_outlives(&self, cell: CellId, group: &Group, asker: PeerId, at: Index) -> Option<MemberId> {
         let (me, roster) = (group.me(), group.roster());
-        (roster.index > at && roster.on_peer(asker).is_none() && self.is_unbroken(cell, me)).then_some(me)
+        (roster.index > at && roster.on_peer(asker).is_none() && self.is_unbroken(cell, me) && !rests_on_hearsay(group))
+            .then_some(me)
     }
 
     /// `peer` has found our history in its own, which went on without us while it had this seat.
@@ -44,11 +60,10 @@ impl Host {
         }
     }
 
-    /// At the peer's start.
-    pub(in crate::host) fn take_up_the_outlived(&mut self, env: &mut Env) {
+    pub(crate) fn take_up_the_outlived(&mut self, env: &mut Env, occasion: Revival) {
         for cell in Vec::from_iter(self.asides.keys().copied().filter(|cell| !self.replicas.contains_key(cell))) {
             let formers = self.asides.get_mut(&cell).into_iter().flat_map(|aside| &mut aside.0);
-            let outlived = formers.filter(|it| it.ground == Ground::Outlived && it.may_run_again());
+            let outlived = formers.filter(|it| it.revival().is_some_and(|it| it <= occasion));
             if outlived.map(|it| it.ground = Ground::Displaced).count() > 0 {
                 self.take_up_aside(env, cell);
             }

@@ -16,6 +16,7 @@ use group::{Group, Position};
 use wire::{CellId, Contact, Epoch, Hash, Index, PeerId, encode};
 
 use super::aside::{Aside, Former, Ground, Teller};
+use super::rests_on_hearsay;
 use crate::cell::{Applied, State};
 use crate::env::{Env, Net};
 use crate::host::Host;
@@ -63,7 +64,8 @@ fn fingerprint(env: &Env, group: &Group, index: Index) -> Option<Hash> {
 impl Replica {
     /// Comes before it is driven.
     pub(in crate::host) fn mind_aside(&mut self, net: &Net, aside: &Aside) {
-        self.precaution.get_or_insert_default().secondhand_to = aside.left_on_a_strangers_word(net.date());
+        self.precaution.get_or_insert_default().secondhand_to =
+            aside.left_on_a_strangers_word(net.date(), Some(self.group.me()));
     }
 }
 
@@ -135,6 +137,7 @@ impl Host {
         if seat(asker.id).is_some()
             && seat(env.net.me.id) == Some(group.me())
             && self.is_unbroken(cell, group.me())
+            && !rests_on_hearsay(group)
             && !group.contradicts(&theirs)
             && let Some(fingerprint) = fingerprint(env, group, theirs.index)
         {
