@@ -17,3 +17,6 @@ A disowned log marks its members while another log runs in its very seat. An hon
 **Open.** A peer that has lost its log has nothing by which to tell a false one. Once that is confirmed, by its owner's `vouch --accept-loss` or, by reading, by the liar as the other voter,
 it speaks at first hand, and the true log is erased. A mark for the whole life of the seat would close this. It was not tried: honest friends who cannot bear each other out pile up
 copies, and each then speaks at second hand for a week. Test: `forgeries::nor_once_it_has_been_confirmed_in_a_false_log`, expected to fail.
+
+In the first scene, run again with real peers, the two others now keep the true log. But the island stays stopped: both are outdated disks, the third voter has no replica,
+and `vouch --accept-loss` waits for all three. That has no test of its own.
