@@ -34,6 +34,8 @@ const HOLDERS: usize = SHED_FLOOR;
 /// Time for a lookup, for each holder to check who asks, and for a copy. Those who are asked again go on where they were.
 const LONGEST_VISIT: Duration = Duration::from_secs(20);
 const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// Time to find that a holder has gone, and for another to take its place.
+const RELEASE_WAITS: Duration = Duration::from_secs(8);
 /// For founders that have all that they need to answer once more.
 const ROLL_CALL: Duration = Duration::from_secs(2);
 /// How often the custodians that are earlier in line are asked whether they have a thaw of the same ward.
@@ -80,6 +82,7 @@ struct Ward {
     offer: Option<(PeerId, Promise)>,
     /// All who have promised meanwhile, without their lists of chunks. They may be gone before a log as good as theirs is deposited.
     early: Vec<(PeerId, Box<Promise>)>,
+    releases_at: Option<Time>,
     /// The best log with the gaps filled that this voter has chunks for. Its promise counts only once that is deposited.
     fill: Option<(PeerId, Contents)>,
     /// The last visit found nobody who has the best log, so an equal one will do, or a lesser that has enough promises.
@@ -202,7 +205,7 @@ impl Custodian {
                     .inspect(|it| self.on_promise(desk, cell, it, from.id, promise));
             }
             ThawTalk::Claim(roster, promise) => self.on_claim(desk, from, cell, roster, promise.map(|it| *it)),
-            ThawTalk::Release { round, member } if thaw.is_some() => {
+            ThawTalk::Release { round, member } if thaw.is_some() && self.ward(now, cell).may_release(now, from.id) => {
                 self.submit(cell, ThawCommand::Release { round, voter: (member, from.id) })
             }
             ThawTalk::Cede(rival, parcel)
@@ -356,7 +359,7 @@ impl Custodian {
             wake = wake.min(ward.compare(desk, cell)).min(ward.end_muster(desk, cell));
             let Some(thaw) = custody.thaws.get(&cell) else {
                 (ward.visit, ward.offer, ward.fill, ward.claimants.offer, ward.is_lost) = Default::default();
-                (ward.check_at, ward.hosts, ward.witnesses, ward.early) = Default::default();
+                (ward.check_at, ward.hosts, ward.witnesses, ward.early, ward.releases_at) = Default::default();
                 if founding.is_some() || custody.parcels.contains_key(&cell) {
                     ward.due = now + VISIT_EVERY;
                 }
@@ -397,6 +400,12 @@ impl Ward {
 
     fn has_offer(&self) -> bool {
         self.offer.is_some() || self.fill.is_some()
+    }
+
+    /// A release ends the round, and the early promises of others with it. So it waits a little for their deposit.
+    fn may_release(&mut self, now: Time, voter: PeerId) -> bool {
+        let others_wait = self.visit.is_some() && self.early.iter().any(|(early, _)| *early != voter);
+        !others_wait || now >= *self.releases_at.get_or_insert(now + RELEASE_WAITS)
     }
 
     fn keep_early(&mut self, voter: PeerId, promise: &Promise) {
@@ -661,6 +670,7 @@ impl Visit {
     /// Every other round it asks more peers, in the place of any that are gone or full. Only the first round trusts that
     /// the known sources will do. Those who are `sure` to have all will do in any round.
     fn ask(&mut self, net: &mut Net, custodian: CellId, ward: CellId, mut sources: Vec<Contact>, sure: &[Contact]) {
+        self.willing.retain(|&peer| net.standing(peer) != Standing::Down || self.held.iter().any(|it| it.0.id == peer));
         if self.rounds.is_multiple_of(2) {
             self.asked = self.near.len().min(self.asked + self.wanted().saturating_sub(self.willing.len()));
         }

@@ -18,6 +18,10 @@ use crate::{Effect, Limits, Note};
 
 /// Chunks asked for at once. With 64 KB pages this fills about half of a 50 Mbit/s downlink.
 const MAX_ASKED: usize = 8;
+/// One voter may have the only logs of a hundred frozen cells, and stay for seconds. A round trip for each would be too slow,
+/// so a deposit's chunk may be asked of a holder that still owes a few small ones.
+const SMALL: u32 = 4 << 10;
+const SMALL_AT_ONCE: usize = 4;
 /// A holder's uplink is shared by all its recruits.
 const ASK_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a holder that was busy, or lacked a chunk, is left alone.
@@ -509,7 +513,9 @@ impl Chunks {
             for holder in
                 copy.holders.iter().cycle().skip(copy.turn % copy.holders.len().max(1)).take(copy.holders.len())
             {
-                let engaged = self.asked.iter().any(|ask| ask.holder.id == holder.id) || is_shunned(holder);
+                let mut asks = self.asked.iter().filter(|ask| ask.holder.id == holder.id);
+                let may_overlap = |ask: &Ask| copy.witness.is_none() && ask.chunk.len <= SMALL;
+                let engaged = asks.clone().count() >= SMALL_AT_ONCE || !asks.all(may_overlap) || is_shunned(holder);
                 // Where many say goodbye at once, there may be no other holder.
                 let answers = net.standing(holder.id) == Standing::Up || good == 0 && net.is_leaving(holder.id);
                 if self.asked.len() >= MAX_ASKED || engaged || !answers {
