@@ -247,7 +247,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 173: [A replica that was set aside was dropped on the word of the group that replaced it](bug-173-aside-dropped-on-the-new-groups-word.md)
 - 174: [Members that were out of date called off a thaw](bug-174-outdated-members-called-off-a-thaw.md)
 - 175: [With many frozen cells, voters that stayed for 40 s were not counted](bug-175-many-wards-outlasted-a-visit.md)
-- 176: [A peer that a liar has seated can be the second word that erases a replica](bug-176-seated-peer-is-a-second-witness.md)
+- 176: [A peer that a liar had seated was the second word that erased a replica](bug-176-seated-peer-is-a-second-witness.md)
 - 177: [A former member had a cell erased by an image and a dismissal](bug-177-erased-by-an-image.md)
 - 178: [Permits and letters went to whomever a believed route named](bug-178-secrets-to-a-named-caller.md)
 - 179: [An only guest came back with a new key](bug-179-only-guest-comes-back.md)
@@ -258,14 +258,65 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 184: [An expelled peer had cells born](bug-184-expelled-has-cells-born.md)
 - 185: [A peer that was turned away drew a seat for a birth](bug-185-caller-draws-a-seat.md)
 - 186: [A voter that had only crashed waited as if it had rebooted](bug-186-marked-voter-of-a-new-pair.md)
-- 187: [Two branches that share a world keep its groups at seven voters](bug-187-two-branches-share-a-world.md)
+- 187: [Two branches that share a world kept its groups at seven voters](bug-187-two-branches-share-a-world.md)
 - 188: [A thaw gave up a page that its promisers had in their logs](bug-188-thaw-dropped-a-page-that-logs-had.md)
 - 189: [A lost last sector passed for a torn write](bug-189-last-sector.md)
 - 190: [The last forwarder quit before the hidden leavers had handed on](bug-190-forwarder-quits-too-soon.md)
 - 191: [A coordinator went by the lineage from before a peer's restart](bug-191-stale-lineage.md)
 - 192: [Leavers shed one voter of an odd group in vain](bug-192-shed-in-vain.md)
 - 193: [Two strained stayers passed a cell to and fro, and shed no leaver](bug-193-strained-stayers-shed-no-leaver.md)
-- 194: [One of a pair did not take its seat back in a large world (open)](bug-194-pair-in-a-large-world.md)
+- 194: [One of a pair did not take its seat back in a large world](bug-194-pair-in-a-large-world.md)
 - 195: [A log that another custodian ceded could reopen a gap](bug-195-ceded-log-reopens-a-gap.md)
 - 196: [A friend who had the only vote in a history that was given up took the new era](bug-196-given-up-voter-takes-the-era.md)
-- 197: [The only voter of a history that was given up is never recruited into the one that went on (open)](bug-197-given-up-voter-stays-outdated.md)
+- 197: [The only voter of a history that was given up was never recruited into the one that went on](bug-197-given-up-voter-stays-outdated.md)
+- 198: [A neighbour's time went back on the page after a glimpse that failed](bug-198-neighbours-time-goes-back.md)
+- 199: [A backup that was never downloaded kept the launcher from making another](bug-199-unfetched-backup-blocks-the-launcher.md)
+- 200: [A Great Beacon hastened the time before it stood](bug-200-beacon-works-backwards.md)
+- 201: [A caller at six addresses held every session that a peer would answer](bug-201-callers-hold-every-session.md)
+- 202: [Hosts that had been left behind kept one of a pair from its lost seat](bug-202-stale-hosts-and-a-lost-seat.md)
+- 203: [Hosts that knew neither of a pair kept one of it from its lost seat](bug-203-stale-hosts-who-knew-neither.md)
+- 204: [A peer whose folder was moved confirmed into nothing, or wrote over another folder's log](bug-204-folder-moved-under-a-running-peer.md)
+- 205: [`backup` left out a log that had been set aside](bug-205-backup-ignores-the-log-set-aside.md)
+- 206: [A goodbye took a cell's only copy from a friend who was fetching it, without a word](bug-206-only-copy-leaves-without-a-word.md)
+- 207: [An epoch carried the new era into the end that was given up](bug-207-an-epoch-carries-the-era.md)
+- 208: [A player who had gone on was led back to the end that was given up](bug-208-led-back-to-the-lost-end.md)
+- 209: [An era was drawn hours ahead of the date](bug-209-era-hours-ahead.md)
+- 210: [A cell that was handed back without its birth went on](bug-210-cell-handed-back-without-its-birth.md)
+- 211: [Beyond a few friends, a cell that was born in a lost end stays in use (open)](bug-211-cell-of-a-lost-end-stays-in-use.md)
+- 212: [A cell froze though three of the five voters that the faults had met were running](bug-212-demoted-voter-not-recalled.md)
+- 213: [A replica that had been left behind could take minutes to find that out](bug-213-orphan-looked-by-chance.md)
+- 214: [`look` went backward after a full disk and a crash](bug-214-look-after-a-full-disk.md)
+- 215: [A fenced page told friends the player's old home](bug-215-fenced-run-posts.md)
+- 216: [A running peer that had no cell could not make a backup](bug-216-backup-without-a-seat.md)
+- 217: [A forwarder quit under open leavers who could not reach the one who stayed](bug-217-forwarder-of-a-cut-pair.md)
+- 218: [The Rust client gave an owner's word to the peer's next run](bug-218-word-goes-to-the-next-run.md)
+- 219: [An offer for somebody who had just left went to anybody](bug-219-offer-goes-to-anybody.md)
+- 220: [The page could draw ground without its latest dabs](bug-220-ground-skips-dabs.md)
+- 221: [Groups never found outsiders that their coordinators' routing tables lacked](bug-221-outsiders-beyond-the-table.md)
+- 222: [One key without a seat ended islands on every host, through "given up"](bug-222-given-up-buries-the-true-replica.md)
+- 223: [A former member pushed the true log out, or left no room for it](bug-223-precaution-is-not-kept.md)
+- 224: [A former member spoke in an old fellow's name, and had the true replica dropped](bug-224-liar-names-a-fellow-as-coordinator.md)
+- 225: [An honest fellow bore out a true chain with a false state or roster](bug-225-true-chain-false-state.md)
+- 226: [One false claim and one answer locked a player out until she restarted](bug-226-one-answer-locks-a-player-out.md)
+- 227: [A fellow that a stranger had misled overwrote the others' logs](bug-227-misled-fellow-passes-a-lie-on.md)
+- 228: [On thin uplinks a busy cell never replaces its lost voters](bug-228-slow-images-never-refill-a-busy-cell.md)
+- 229: [A deposit that could not be fetched raises a false `chunk_lost`](bug-229-deposit-raises-a-false-chunk-lost.md)
+- 230: [A claim that its island has forgotten blocks every other](bug-230-forgotten-claim-blocks-every-other.md)
+- 231: [A folder that is emptied by hand and used again backs up the old world's cells](bug-231-reused-folder-backs-up-the-old-world.md)
+- 232: [`expel` took a fellow guest too, and let an only guest come back](bug-232-review-expels-a-fellow-guest.md)
+- 233: [The founder could not expel whom a guest had expelled](bug-233-expelled-already.md)
+- 234: [Four bounds had a way round](bug-234-ways-round-four-bounds.md)
+- 235: [Without the DHT, a peer behind a symmetric router outlives every open peer that it knew (open)](bug-235-no-open-peer-left-to-call.md)
+- 236: [A player was locked out after a loss that was accepted in only some cells](bug-236-avatar-nowhere-after-a-partial-loss.md)
+- 237: [`vouch --accept-loss` dropped a protection without a word](bug-237-accept-loss-forgot-eras-silently.md)
+- 238: [A cell that was not handed back with its parent could not be reached, and `status` showed nothing](bug-238-missed-child-showed-nothing.md)
+- 239: [A child took the owner's word before its parent, or after it](bug-239-child-took-the-word-first.md)
+- 240: [A log that two strangers had stopped while it was outdated never ran again](bug-240-outlived-outdated-log.md)
+- 241: [A seat that a liar had returned made a false log first-hand (partly open)](bug-241-returned-seat.md)
+- 242: [An old copy keeps a member from making the one that counts (open)](bug-242-no-second-copy.md)
+- 243: [A false cell stays after the liar has gone (open)](bug-243-false-cell-stays.md)
+- 244: [A guest's one word locked a player out while her cell changed its coordinator](bug-244-lock-out-during-an-election.md)
+- 245: [Five honest newcomers in a week locked a small world's regulars out](bug-245-newcomers-lock-the-regulars-out.md)
+- 246: [After one honest newcomer, an accepted loss never reached the other friend](bug-246-held-log-hides-an-accepted-loss.md)
+- 247: [Cells whose logs one voter had were not thawed, though it stayed half a minute](bug-247-deposits-of-one-voter-come-too-late.md)
+- 248: [A home that was ahead after a partial loss stopped its player at a false fork](bug-248-home-ahead-of-its-avatar.md)

@@ -20,4 +20,4 @@ That erases nothing and has nobody believed. The host only stops speaking agains
 
 **What is left.** Referrals reach back 32 generations. They begin afresh with a thaw's founders and with a seat that is taken back, and count for nothing if one on the way was signed by a peer that the host knows to be expelled, for which it must have seen that one's lineage.
 Hosts from before such a break hold out as they did, until they are stopped for six minutes: `it_recruits_once_they_have_been_stopped_and_their_word_has_lapsed`.
-The two stories in `referrals::` show the thaw and the seat, and are expected to fail. The expelled signer has none: in four worlds the hosts refused such referrals, and the lone voter recruited all the same. Why was not traced.
+Two stories in `referrals::` show the thaw and the seat, and are expected to fail. That of the expelled signer passes: in four worlds the hosts refused such referrals, and the lone voter recruited all the same. Why was not traced.

@@ -432,3 +432,28 @@ make room as a peer does. The model of thaws gained a property and lost none. Th
 It read up to `15ad437`.
 
 These were then restored as it prescribed, and pass, but for one demand. With four stale hosts the group seated only three of them, and so had five voters and not seven, which the ruling on 19 allows. That story asks for nine members and five voters, at once and 30 s later.
+
+### The seventh reading
+
+A seventh reader, who wrote none of them, read the changes since `15ad437`, and commit by commit what was removed from stories that were new since. It ran nothing, so its verdicts are by reading.
+
+**`aside::tests::held_logs_are_pushed_out_last_…` is weaker, and by more than its ground.** Four held logs all stayed for a week, and now two of them go. [245](bug-245-newcomers-lock-the-regulars-out.md) is a ground for the first,
+which makes room for a fifth held log, and that loss has its expected failure. But the second is pushed out by a log that is not held, which the old rule just did not keep, and nobody was refused for that.
+The third case should want `[0, 1, 2, 4]`: where four are held, one that is not is dropped, unless it is the first that gave way to a custodian. If the peer needs that log, the case should be an expected failure of 223.
+
+**Three stories of thaws are weaker, with a ground.** Two in `thaws::` and `thawed_pages::a_superseded_replica_is_kept_…` wanted the old replica erased, which [176](bug-176-seated-peer-is-a-second-witness.md) forbids on a custodian's word.
+They now want it stopped and set aside, in the same times. But an erased replica could never run again, and this one runs after each start, which none of them tries. `a_cell_resumes_with_all_that_it_saved_…` should then restart
+the late voters, and 120 s later want again that each has given way, that the successor keeps a seat, that the player gets through with its satchel, and that the promises are kept.
+
+**The story of an expelled signer in `referrals::` was removed where it should have been turned.** It was new, and expected to fail, but the lone voter recruited, and nobody traced why.
+It should come back as an ordinary test, with its scene and limit.
+
+**What the sixth reader prescribed is restored, but for one demand.** The 5 s, the cases with three hosts, the nine members and the second look, the audit's narrower excuse and its twin, Bo's recruiting and Ann's epochs, and both timings of
+the two scenes are there. `nor_do_three_or_four` wants five voters with four hosts, not seven. That has a ground, since the group need not seat all four, and the story is stricter than it was. It could want seven wherever all four are seated.
+
+**The rest is as strict or stricter.** The expected failures of 203 and of the dials in 234 pass with their scenes and limits, and the first also with five hosts. The stranger's feed is tried in two eras, and only its control has moved.
+A replica that is kept must now run. `--accept-loss` must say more. Some helpers became public, a forgery can name learners, and the recorded formats follow the new messages. No model, no rule of the judge and no excuse of the swarm changed.
+
+It read up to `bc48d47`.
+
+The first three were then restored as it prescribed. The story of four stale hosts still asks for five voters.

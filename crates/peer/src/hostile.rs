@@ -221,6 +221,10 @@ pub fn brings_a_new_era(head: &[u8], with_its_log: bool) -> bool {
     group::Era::of(message.epoch()) > group::Era::default() && (message.has_log() || !with_its_log)
 }
 
+pub fn is_a_petition_to(head: &[u8], cell: CellId) -> bool {
+    matches!(message_in(head), Some(Message::Petition(to, _)) if to == cell)
+}
+
 /// Whether a packet has an image of this cell.
 pub fn brings_an_image(head: &[u8], of: CellId) -> bool {
     matches!(message_in(head), Some(Message::Group(cell, message)) if cell == of && message.image().is_some())

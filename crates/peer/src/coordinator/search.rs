@@ -1,7 +1,7 @@
 //! A home's search for an avatar whose trail has come to a dead end, since a loss was accepted in only some cells.
 //!
 //! The home asks every cell that the avatar is known to have been in, and every cell that those name. Each answers after a
-//! commit. The player is led to the copy with the most crossings. Only if all have answered, and none has one, is a new
+//! commit. The player is led to the copy with the most crossings. Only if all have answered twice, and none has one, is a new
 //! avatar made.
 //!
 //! Where no cell has gone back in time this never makes a second avatar, however slow a crossing is. A home hears of a
@@ -27,6 +27,8 @@ pub(super) struct Search {
     /// Where the home had the avatar when the search began.
     at: Whereabouts,
     traces: Map<CellId, Option<Trace>>,
+    /// All have answered once already, and none had it.
+    is_repeated: bool,
 }
 
 impl Coordinator {
@@ -43,7 +45,8 @@ impl Coordinator {
             let known = [self.cell, at.cell, dead_end.lead.cell].into_iter().chain(dead_end.remembered);
             let cells = known.chain(state.border.traces.stays(player.id)).filter(|&cell| net.world.contains(cell));
             let traces = cells.map(|cell| (cell, None)).collect();
-            self.searches.insert(player.id, Search { nonce: net.rng.u64(..), player, login, dead_end, at, traces });
+            let nonce = net.rng.u64(..);
+            self.searches.insert(player.id, Search { nonce, player, login, dead_end, at, traces, is_repeated: false });
         }
         let search = &self.searches[&player.id];
         for (&cell, _) in search.traces.iter().filter(|(_, trace)| trace.is_none()) {
@@ -77,6 +80,16 @@ impl Coordinator {
     }
 
     fn conclude_search(&mut self, desk: &mut Desk, player: PlayerId) {
+        // A home that is ahead hears of no crossing, and one may have ended between two cells' answers.
+        let is_here = |trace: &Option<Trace>| matches!(trace, Some(Trace::Here { .. }));
+        if let Some(search) =
+            self.searches.get_mut(&player).filter(|it| !it.is_repeated && !it.traces.values().any(is_here))
+        {
+            (search.nonce, search.is_repeated) = (desk.env.net.rng.u64(..), true);
+            search.traces.values_mut().for_each(|trace| *trace = None);
+            let (cells, nonce) = (Vec::from_iter(search.traces.keys().copied()), search.nonce);
+            return cells.into_iter().for_each(|cell| _ = self.send_word(desk, cell, Word::Seek(player, nonce)));
+        }
         let Some(Search { player, login, dead_end, at, traces, .. }) = self.searches.remove(&player) else { return };
         let copies = traces.iter().filter_map(|(&cell, trace)| match *trace {
             Some(Trace::Here { crossings }) => Some(Whereabouts { cell, crossings }),

@@ -49,7 +49,9 @@ impl Player {
             return;
         }
         self.dead_end = None;
-        if !self.logged_in || now.crossings > dead_end.crossings {
+        // The dead end may be the word of a home that is ahead, and nothing that was shown.
+        let follows_on = self.welcomed.is_some_and(|last| now == last || now.crossings > last.crossings);
+        if !self.logged_in || now.crossings > dead_end.crossings || follows_on {
             self.follow_lead(env, now, env.net.now);
         } else if now != dead_end {
             self.stop_at_fork(env, dead_end.cell, home);

@@ -112,6 +112,24 @@ fn so_he_does_if_he_had_sailed_back_to_that() {
     assert_eq!(assert_plays_with_one_avatar(&mut sim, BO), from);
 }
 
+/// His home has not gone back, and so takes no notice of his crossings until they are more than before.
+#[test]
+fn a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player() {
+    for seconds in [4, 6, 8, 11] {
+        let (mut sim, _, [from, by, to]) = two_friends(BO);
+        lose(&mut sim, BO, &[from, by, from, by, from], &[from]);
+        assert_plays_with_one_avatar(&mut sim, BO);
+        sail(&mut sim, BO, to);
+        let is_of_his_cell = move |it: &wire::Packet| peer::hostile::is_a_petition_to(&it.head, to);
+        sim.intercept(move |_, _, _, it| if is_of_his_cell(it) { Verdict::Drop } else { Verdict::Pass });
+        sim.request(BO, api::Request::Look { tag: 1 << 20 });
+        sim.run_for(secs(seconds));
+        sim.intercept(|_, _, _, _| Verdict::Pass);
+        sim.run_for(secs(20));
+        assert_eq!(assert_plays_with_one_avatar(&mut sim, BO), to);
+    }
+}
+
 #[test]
 fn an_avatar_is_found_though_its_home_and_its_player_have_forgotten_where_it_went() {
     let (mut sim, home, [from, by, to]) = two_friends(ANN);

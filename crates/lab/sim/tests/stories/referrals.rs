@@ -1,7 +1,8 @@
 //! Two stale hosts meet a lone voter whose referrals do not lead back to them. `outages` has those whose referrals do.
 
-use api::Request;
+use api::{Reply, Request};
 use driftmoor_sim::Sim;
+use peer::hostile::Lie;
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::CellId;
@@ -9,6 +10,9 @@ use wire::CellId;
 use crate::custodians::{kill, restart, runs};
 use crate::telling::{Telling, secs};
 use crate::thaws::ROOT;
+
+/// The slot in which a member keeps its referrals.
+const REFERRALS: u64 = 11;
 
 /// Worlds in whose root none of the `heirs` has a seat, and two of its voters that have vanished.
 fn worlds(keys: &str, heirs: &[PeerNo]) -> impl Iterator<Item = (Sim, Vec<PeerNo>)> {
@@ -35,12 +39,19 @@ fn all_leave_but(sim: &mut Sim, staying: &[PeerNo]) {
 }
 
 /// The stale hosts come back with fourteen newcomers, who ask for the cell before they have met its `last` voter.
-fn assert_it_recruits(mut sim: Sim, cell: CellId, last: PeerNo, stale: &[PeerNo]) {
+/// Before that the `visitors` show them their lineages, by which alone anybody knows a peer to be expelled.
+fn assert_it_recruits(mut sim: Sim, cell: CellId, last: PeerNo, stale: &[PeerNo], visitors: &[PeerNo]) {
     assert_eq!(sim.voters(cell), [last], "the scene is not set");
     let contacts = Vec::from_iter(stale.iter().chain([&last]).map(|peer| sim.contact(*peer)));
     let invites = Vec::from_iter((0..14).map(|_| wire::Invite { contacts: contacts.clone(), ..sim.invite(last) }));
     sim.pause(last);
-    restart(&mut sim, stale);
+    restart(&mut sim, &[stale, visitors].concat());
+    for &visitor in visitors {
+        let (chain, hosts) = (sim.lineage(visitor).unwrap().chain(), &contacts[..stale.len()]);
+        sim.tamper(visitor, |peer| hosts.iter().for_each(|host| peer.lie(*host, cell, Lie::Lineage(chain.clone()))));
+        sim.run_for(secs(3));
+    }
+    kill(&mut sim, visitors);
     let newcomers = Vec::from_iter(invites.into_iter().map(|invite| sim.join_with(invite)));
     sim.run_for(secs(5));
     newcomers.into_iter().for_each(|peer| sim.request(peer, Request::Snapshot { tag: 1 << 30, cell }));
@@ -49,6 +60,33 @@ fn assert_it_recruits(mut sim: Sim, cell: CellId, last: PeerNo, stale: &[PeerNo]
     let has_recruited = sim.run_until(secs(60), |sim| sim.voters(cell).len() >= 5);
     sim.assert_promises_kept();
     assert!(has_recruited, "known issue 155: stale hosts hold out");
+}
+
+/// Not every world has a signer that can be expelled without the stale hosts.
+#[test]
+fn a_lone_voter_recruits_though_its_inviter_has_been_expelled() {
+    for (mut sim, stale) in worlds("", &[FOUNDER]) {
+        let guests = Vec::from_iter(sim.all_but(&[FOUNDER]).into_iter().map(|it| (it, sim.lineage(it).unwrap())));
+        let spared = Vec::from_iter(stale.iter().map(|it| sim.lineage(*it).unwrap()));
+        all_leave_but(&mut sim, &[FOUNDER]);
+        // It brings the news to the stale hosts.
+        let messenger = sim.join(FOUNDER);
+        sim.gets_through(30, messenger);
+        let mut visitors = vec![messenger];
+        let (_, referrals) = sim.shelf(FOUNDER, ROOT).into_iter().find(|(key, _)| key.slot == REFERRALS).unwrap();
+        for (guest, lineage) in guests {
+            let (maker, invite) = (lineage.inviter().unwrap().peer(), lineage.branch().unwrap());
+            let has_signed = referrals.windows(32).any(|bytes| bytes == lineage.peer().0);
+            if has_signed && spared.iter().all(|it| it.branches().all(|branch| branch != invite)) {
+                let reply = sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest: None });
+                assert!(matches!(reply, Reply::Invitations { .. }), "the scene is not set");
+                visitors.push(guest);
+            }
+        }
+        sim.run_for(secs(10));
+        sim.leave(messenger);
+        assert_it_recruits(sim, ROOT, FOUNDER, &stale, &visitors);
+    }
 }
 
 #[test]
@@ -64,7 +102,7 @@ fn a_lone_voter_recruits_though_it_has_taken_its_seat_back() {
         sim.restart_with(bo, invite);
         sim.run_for(secs(30));
         sim.leave(ann);
-        assert_it_recruits(sim, ROOT, bo, &stale);
+        assert_it_recruits(sim, ROOT, bo, &stale, &[]);
     }
 }
 
@@ -82,5 +120,5 @@ fn a_lone_voter_recruits_though_it_was_seated_by_a_thaw() {
     let last = sim.voters(cell).into_iter().find(|it| !old.contains(it)).expect("the scene is not set");
     sim.run_for(secs(10));
     all_leave_but(&mut sim, &[last]);
-    assert_it_recruits(sim, cell, last, &old[..2]);
+    assert_it_recruits(sim, cell, last, &old[..2], &[]);
 }

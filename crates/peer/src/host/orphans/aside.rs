@@ -147,6 +147,11 @@ impl Aside {
 
     fn add(&mut self, date: Duration, former: Former) {
         if let Some(spare) = self.spare(date).filter(|_| self.0.len() >= MAX_ASIDE) {
+            // One that a member has called past does not push out one that is held.
+            let is_first_succeeded = former.was_succeeded() && !self.0.iter().any(Former::was_succeeded);
+            if former.held_since.is_none() && !is_first_succeeded && self.0[spare].is_held(date) {
+                return;
+            }
             self.0.remove(spare);
         }
         self.0.push(former);
@@ -297,7 +302,7 @@ mod tests {
     fn held_logs_are_pushed_out_last_and_the_oldest_never() {
         assert_eq!(kept(&[(0, false); 6]), [2, 3, 4, 5]);
         assert_eq!(kept(&[(0, false), (0, true), (0, false), (0, false), (0, false), (0, false)]), [1, 3, 4, 5]);
-        assert_eq!(kept(&[(0, true), (1, true), (2, true), (3, true), (7, true), (7, false)]), [0, 1, 4, 5]);
+        assert_eq!(kept(&[(0, true), (1, true), (2, true), (3, true), (7, true), (7, false)]), [0, 1, 2, 4]);
         assert_eq!(kept(&[(0, true), (1, true), (2, true), (3, true), (8, true), (900, true)]), [0, 3, 4, 5]);
     }
 

@@ -1,0 +1,13 @@
+# 248. A home that was ahead after a partial loss stopped its player at a false fork
+
+**Found by** a tester of [bug 236](bug-236-avatar-nowhere-after-a-partial-loss.md), on real processes.
+
+**How it showed.** A player's cell had gone back, and his home had not. He played on. At the next delay he knocked at home, was led to the old dead end, and was told that the history had forked, until he restarted.
+
+**Cause.** The search found his one avatar with fewer crossings than the dead end, which was taken for what his clients had been shown. By reading, such a home also hears of no new crossing, so one that ended during a search could have led to a second avatar.
+
+**Fix.** The finding is compared with where this run was last welcomed. And a search that finds nothing asks every cell again before it makes an avatar.
+
+**Test.** `partial_losses::a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player`. The second asking has no test of its own.
+
+**Cost.** A new avatar takes one more round of questions.
