@@ -4,7 +4,7 @@
 
 **How it showed.** A player's cell had gone back, and his home had not. He played on. At the next delay he knocked at home, was led to the old dead end, and was told that the history had forked, until he restarted.
 
-**Cause.** The search found his one avatar with fewer crossings than the dead end, which was taken for what his clients had been shown. By reading, such a home also hears of no new crossing, so one that ended during a search could have led to a second avatar.
+**Cause.** The search found his one avatar with fewer crossings than the dead end, which was taken for what his clients had been shown. Such a home also hears of no new crossing, so one that ended during a search went unnoticed: the same tester then got a second, empty avatar.
 
 **Fix.** The finding is compared with where this run was last welcomed. And a search that finds nothing asks every cell again before it makes an avatar.
 
