@@ -11,4 +11,4 @@ apart froze four cells.
 
 **Test.** `small_worlds::one_pause_of_the_voters_does_not_hold_up_the_next_failover`: 2.5 s with pauses and without, where it was 4.5.
 
-**Cost.** The guard sets in one lapse later. Two pauses of one peer within eight seconds still slow a failover.
+**Cost.** The guard sets in one lapse later. Two pauses of one peer within eight seconds still slowed a failover: see [249](bug-249-two-pauses-slow-a-failover.md).

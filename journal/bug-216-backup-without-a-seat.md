@@ -4,7 +4,7 @@
 
 **How it showed.** Among twelve, a peer with no seat and no `copies/` yet was told to run while a friend was online.
 
-**Cause.** Since this round the gathering ends when a round brings nothing new, and the first had nothing to ask.
+**Cause.** Since an earlier fix the gathering ends when a round brings nothing new, and the first had nothing to ask.
 
 **Fix.** Such a first round does not count, so the survey's wish for the root is heard.
 

@@ -254,7 +254,7 @@ Two changes had no entry. An ignored model check of a thaw, with a change of vot
 - The lab's players act on a scene whose mural has not come. A peer waits 1.2 s for it, so `join_ms` and `cross_ms` leave
   out the rest of a slower one.
 
-## The round of bug fixes
+## With the fixes of the review's bugs
 
 A second reader, who wrote none of them, read every change to an existing test since `ac880b5` against its diff, and ran nothing. Mechanical changes are left out.
 
@@ -294,7 +294,7 @@ A second reader, who wrote none of them, read every change to an existing test s
 It read up to `e161155`. **The three rows in bold were then mended** as it prescribed: `ground::` has its eight rounds again, and digs two patches in each
 for certain; the two stories log their changes; and the swarm wants the third voter gone.
 
-### Later in the round
+### With later fixes
 
 Another reader, who wrote none of them, read the changes since `e161155` in the same way, and the swarm's excuses for refilled seats again.
 

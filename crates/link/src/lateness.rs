@@ -15,6 +15,8 @@ const PUNCTUAL: Duration = Duration::from_millis(10);
 const MAX_LAPSE: Duration = Duration::from_secs(1);
 /// The first after a punctual while counts for less still. A starved peer soon has another.
 const FIRST_LAPSE: Duration = Duration::from_millis(100);
+/// No starved peer is punctual for so long.
+const A_WHILE: Duration = Duration::from_secs(2);
 /// Lost time fades over about this long.
 const MEMORY: Duration = Duration::from_secs(8);
 
@@ -31,7 +33,8 @@ impl Lateness {
         let lapse = now - due.max(self.noted);
         if lapse > PUNCTUAL {
             let lost = self.lost(now);
-            (self.lost, self.noted) = (lost + lapse.min(if lost.is_zero() { FIRST_LAPSE } else { MAX_LAPSE }), now);
+            let is_first = lost.is_zero() || due.max(self.noted) - self.noted > A_WHILE;
+            (self.lost, self.noted) = (lost + lapse.min(if is_first { FIRST_LAPSE } else { MAX_LAPSE }), now);
         }
     }
 

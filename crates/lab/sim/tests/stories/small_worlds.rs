@@ -1,5 +1,7 @@
 //! Worlds with fewer peers than a group has seats, and their growing up.
 
+use std::time::Duration;
+
 use driftmoor_sim::Sim;
 use rules::Action;
 use stage::scenario::DiskFate;
@@ -273,25 +275,37 @@ fn an_island_that_was_born_just_before_a_crash_ages_while_its_host_is_away() {
     assert!(passed >= 950, "only {passed} tenths of a second have passed");
 }
 
+/// Over each of four voters as the victim, after two others have been paused so many times each.
+fn longest_failover(pauses: usize) -> Duration {
+    let failover = |victim| {
+        let mut sim = world_of(4);
+        let paused = &sim.all_but(&[victim])[..2];
+        for &voter in paused.iter().cycle().take(2 * pauses) {
+            sim.pause(voter);
+            sim.run_for(secs(2));
+            sim.resume(voter);
+            sim.run_for(secs(1));
+        }
+        sim.crash(victim, DiskFate::Kept);
+        let since = sim.now();
+        let is_shed = |sim: &mut Sim| born(sim).iter().all(|&cell| !sim.voters(cell).contains(&victim));
+        sim.within(10, "it has lost its votes", is_shed);
+        sim.now() - since
+    };
+    (0..4).map(PeerNo).map(failover).max().unwrap()
+}
+
 #[test]
 fn one_pause_of_the_voters_does_not_hold_up_the_next_failover() {
-    let longest_failover = |paused: usize| {
-        let failover = |victim| {
-            let mut sim = world_of(4);
-            for &voter in &sim.all_but(&[victim])[..paused] {
-                sim.pause(voter);
-                sim.run_for(secs(2));
-                sim.resume(voter);
-                sim.run_for(secs(1));
-            }
-            sim.crash(victim, DiskFate::Kept);
-            let since = sim.now();
-            let is_shed = |sim: &mut Sim| born(sim).iter().all(|&cell| !sim.voters(cell).contains(&victim));
-            sim.within(10, "it has lost its votes", is_shed);
-            sim.now() - since
-        };
-        (0..4).map(PeerNo).map(failover).max().unwrap()
-    };
-    let (usual, after_pauses) = (longest_failover(0), longest_failover(2));
+    let (usual, after_pauses) = (longest_failover(0), longest_failover(1));
     assert!(after_pauses < usual + secs(3) / 4, "it took {after_pauses:?}, and without pauses {usual:?}");
+}
+
+#[test]
+fn nor_do_several_that_are_seconds_apart() {
+    let usual = longest_failover(0);
+    for pauses in [2, 3] {
+        let after_pauses = longest_failover(pauses);
+        assert!(after_pauses < usual + secs(3) / 4, "it took {after_pauses:?}, and without pauses {usual:?}");
+    }
 }

@@ -118,6 +118,19 @@ fn the_last_to_quit_opens_the_world_alone() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 17: one of those who quit at the same moment waits for the others")]
+fn so_does_any_of_those_who_quit_at_the_same_moment() {
+    let mut sim = world(1, 3, 0);
+    let everybody: Vec<_> = sim.peers().collect();
+    say_goodbye(&mut sim, &everybody, Duration::ZERO);
+    sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.restart(BEN);
+    sim.run_for(secs(30));
+    let is_open = cells(&sim).all(|cell| sim.coordinator(cell).is_some());
+    assert!(is_open, "known issue 17: one of those who quit at the same moment waits for the others");
+}
+
+#[test]
 fn absent_learners_keep_no_friend_from_a_seat_just_after_a_start() {
     let mut sim = world(1, 12, 0);
     sim.leave(ADA);
@@ -156,6 +169,16 @@ fn the_only_voter_stays_until_a_far_friend_has_its_votes() {
         assert_no_cell_is_frozen(&mut sim);
         sim.gets_through(10, ADA);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 103: a goodbye that overlaps none takes over two seconds")]
+fn that_takes_two_seconds_at_most() {
+    let mut sim = world(1, 2, 1);
+    sim.peers().for_each(|peer| sim.condition(peer, |line| line.delay = Duration::from_millis(400)));
+    sim.run_for(secs(10));
+    let took = say_goodbye(&mut sim, &[SPARE], Duration::ZERO);
+    assert!(took <= secs(2), "known issue 103: a goodbye that overlaps none takes over two seconds");
 }
 
 #[test]

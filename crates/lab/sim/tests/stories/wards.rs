@@ -73,7 +73,8 @@ fn members_that_only_believe_their_cell_to_run_do_not_call_off_its_thaw() {
 }
 
 /// Six of the root's voters stay. Four other peers stay for half a minute more than the rest, and then four others come.
-fn thaw_hundreds(lines: &str, between: u64, least_staying: usize) {
+/// Returns the cells that six voters have been online for, and that are still frozen.
+fn thaw_hundreds(lines: &str, between: u64, least_staying: usize) -> Vec<CellId> {
     let shape = "peers.online = 20\nworld.cell_kb = 1\nworld.cells_per_peer = 15\nworld.thaws = true";
     let mut sim = Sim::story(&format!("{shape}\n{lines}\nplayers.actions_per_s = 0.1"));
     sim.run_for(secs(20));
@@ -97,17 +98,24 @@ fn thaw_hundreds(lines: &str, between: u64, least_staying: usize) {
     restart(&mut sim, second);
     sim.run_for(secs(70));
     due.retain(|&cell| !runs(&mut sim, cell));
-    assert_eq!(due, []);
     sim.assert_promises_kept();
+    due
 }
 
 #[test]
 fn half_a_minute_will_do_for_the_voters_of_hundreds_of_wards() {
-    thaw_hundreds("peers.uplink_mbit = [[1, 20]]", 0, 0);
+    assert_eq!(thaw_hundreds("peers.uplink_mbit = [[1, 20]]", 0, 0), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue 175: half a minute does not do")]
+fn so_it_will_on_thin_lines() {
+    let frozen = thaw_hundreds("peers.uplink_mbit = [[1, 1]]", 0, 0);
+    assert!(frozen.is_empty(), "known issue 175: half a minute does not do for {}", frozen.len());
 }
 
 /// Some home lines are too slow for all logs to be deposited in time, but each cell has a voter that stays.
 #[test]
 fn a_promise_counts_though_its_voter_has_gone_before_a_log_as_good_is_deposited() {
-    thaw_hundreds("", 30, 1);
+    assert_eq!(thaw_hundreds("", 30, 1), []);
 }
