@@ -12,4 +12,4 @@
 
 **Cost.** A lone founder learns its outside address from its first guest only once that has been admitted.
 
-**Left.** An admitted peer is still believed, and so is whoever a lonely peer has called because the DHT's record named it. The next trial undoes either, and SECURITY.md says so.
+**Left.** An admitted peer is still believed. The next trial undoes that, and SECURITY.md says so. One whom a lonely peer had called was believed too, until [bug 253](bug-253-dialled-caller-names-the-address.md).

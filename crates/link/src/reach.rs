@@ -5,8 +5,8 @@
 //! two helpers saw the same address shows what kind of router hides us. A caller that knows us proves nothing, so in a
 //! world where everybody knows everybody the answer may stay unknown. There indirect probes find the way without it.
 //!
-//! Anybody who has seen an invite can call, so a helper must be a partner or have been admitted. A peer that knows no such
-//! one, as a newcomer does, asks those whom it has called itself.
+//! Anybody who has seen an invite can call, and can have itself dialled, so a helper must be a partner or have been
+//! admitted. A peer that knows no such one waits until it does.
 //!
 //! An open peer pays for one trial when it starts and one every [`AGAIN`]. A wrong verdict costs only time.
 
@@ -126,13 +126,6 @@ impl Links {
         self.table.find(peer).inspect(|&slot| self.table[slot].is_admitted = is_admitted);
     }
 
-    /// Says that a peer has been put out of the world. It then counts as a caller, whoever began the link.
-    pub fn set_expelled(&mut self, peer: PeerId) {
-        if let Some(slot) = self.table.find(peer) {
-            (self.table[slot].is_admitted, self.table[slot].is_caller) = (false, true);
-        }
-    }
-
     /// Names the partner through which strangers are to call.
     pub fn set_go_between(&mut self, now: Time, via: Option<GoBetween>) {
         self.move_to(now, self.outside.addr, via);
@@ -187,8 +180,7 @@ impl Links {
         let rank = |link: &Link| {
             (!outside.is_telling(link.contact.addr), Some(link.id()) == last, link.is_partner(), self.rng.u32(..))
         };
-        let knows_any = self.table.iter().any(|(_, link)| link.is_known() && link.is_at_hand(now));
-        let is_fit = |link: &Link| link.is_at_hand(now) && (link.is_known() || !knows_any && !link.is_caller);
+        let is_fit = |link: &Link| link.is_at_hand(now) && link.is_known();
         let Some(helper) = self.table.best(is_fit, rank) else {
             (self.outside.wake, self.outside.gap) =
                 (now + self.outside.gap.min(STEP), (2 * self.outside.gap).min(STEP));

@@ -119,7 +119,7 @@ pub(crate) fn is_trusted(net: &mut Net, contact: Contact) -> bool {
 /// Tells the layers below, which keep their own note of who is admitted, that a peer has been expelled.
 pub(super) fn shut_out(net: &mut Net, peer: PeerId) {
     net.overlay.remove(peer);
-    net.links.set_expelled(peer);
+    net.links.set_admitted(peer, false);
 }
 
 /// Tells the routing table that a peer is alive, if it may have it.

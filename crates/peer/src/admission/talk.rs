@@ -25,6 +25,7 @@ impl Peer {
                     false => super::gate::shut_out(net, from.id),
                 }
                 if net.lineages.is_admitted(from.id) {
+                    net.links.set_admitted(from.id, true);
                     self.env.routes.on_admitted(net, from.id);
                 }
                 is_news.then(|| self.host.on_peer(from.id, false));
