@@ -90,3 +90,14 @@ These need no second past.
 - **Not each of those who quit at the same moment can open the world** ([17](bug-17-goodbyes-together.md)). If each could, two of them could do so apart, and there would be two histories. One of them could be given all votes, but the
   others would then wait for that one, where now any majority will do. `votes::so_does_any_of_those_who_quit_at_the_same_moment` is expected to fail.
 - **Half a minute does not do for a thaw on every line** ([175](bug-175-many-wards-outlasted-a-visit.md)). A log that only one voter has must cross that voter's uplink, and hundreds of them take longer on a thin one. `wards::so_it_will_on_thin_lines` is expected to fail.
+
+## Two witnesses of a child that was never born
+
+A parent has accepted a loss. Two admitted peers say that they host a child that it lacks, and name each other. Then they go offline, and a player needs the child.
+
+- In one past, the child was born in the lost end, and has saved actions. It must wait for its voters, since a second birth would give it two histories.
+- In the other, the two lied. The child must be born, or it never is.
+
+Only the lost end knew. A saved action comes first, so the parent takes the child for born. It listens for an hour after the loss and no longer, and never to one witness alone.
+
+`partial_losses::nor_do_two_who_bear_each_other_out` shows the lie, and is expected to fail. `a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again` shows the other past.

@@ -1,7 +1,7 @@
 //! A parent that has accepted a loss looks for children whose births it has given up.
 //!
 //! Beyond a few friends such a child stays in use. If its parent did not have it as born, it would be born a second time as
-//! soon as none of its hosts could be found.
+//! soon as none of its hosts could be found. Nothing undoes an adoption, so it takes two witnesses, where a route can rest on one.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use wire::{CellId, Time};
 use super::{Coordinator, Desk};
 use crate::cell::{Command, tree};
 
-/// After this a parent adopts nothing, since a false route to an unborn child would keep that from being born for good.
+/// After this a parent adopts nothing, since two false witnesses of an unborn child would keep that from being born for good.
 const AFTER_A_LOSS: Duration = Duration::from_secs(3600);
 const BETWEEN_LOOKUPS: Duration = Duration::from_millis(200);
 /// Steps for which the last lookup is given time.
@@ -48,10 +48,10 @@ impl Coordinator {
         let children = tree::children(&desk.env.net.world, self.cell);
         let is_unborn = |child: &CellId| !state.children.contains_key(child);
         if let Some(child) = adoption.steps.by_ref().map(CellId).find(is_unborn).filter(|it| children.contains(&it.0)) {
-            desk.env.routes.search(&mut desk.env.net, child);
+            desk.env.routes.open_inquest(&mut desk.env.net, child);
         }
         for child in children.map(CellId).filter(is_unborn) {
-            if desk.env.routes.vouched(now, child).is_some_and(|hint| !hint.voters.is_empty())
+            if desk.env.routes.pursue_inquest(&mut desk.env.net, child)
                 && !self.queue.iter().any(|it| matches!(it, Command::Adopt(other) if *other == child))
             {
                 self.submit(now, Command::Adopt(child));

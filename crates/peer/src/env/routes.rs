@@ -74,6 +74,7 @@ struct Route {
     is_witnessed: bool,
     renew_at: Time,
     witnesses: Option<Box<Witnesses>>,
+    inquest: Option<Box<parents::Inquest>>,
     /// One who has been expelled and seems to be all that hosts the cell. Until then it may invite us, and nothing else.
     expelled_host: Option<Box<(PeerId, Time)>>,
     /// A petition has been kept back until the coordinator has shown its lineage.
@@ -334,6 +335,7 @@ impl Routes {
         if !own && is_heeded && !self.tellers.may_name(net, teller.id, &hint, known) {
             return;
         }
+        self.hear_at_inquest(net, cell, teller, &hint);
         if own && hint.coordinator.is_some_and(|it| net.standing(it.id) == Standing::Up) && !hint.is_stranded() {
             self.prefer_own(net.now, cell, &hint);
         }

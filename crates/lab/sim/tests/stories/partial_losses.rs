@@ -2,6 +2,7 @@
 
 use api::Cause;
 use driftmoor_sim::{Sim, Verdict};
+use peer::hostile::Lie;
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
@@ -10,6 +11,7 @@ use wire::CellId;
 use crate::given_up::{
     ANN, BO, accept_together, assert_goes_to_the_new, born_in_the_lost_end, circle_of, leave_in_turn, put_back,
 };
+use crate::pretenders::tell;
 use crate::telling::{Telling, is_saved, secs};
 
 const CELLS: u32 = 9;
@@ -291,4 +293,51 @@ fn a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again() {
     }
     let hosts_it = |&peer: &PeerNo| sim.status(peer).hosted.iter().any(|it| it.cell == far);
     assert_eq!(Vec::from_iter(others.into_iter().filter(hosts_it)), [], "it has been born again");
+}
+
+/// The root's voters have accepted a loss. Some peers pass for an unborn child at each of them, while it still waits for
+/// its owner's word, and then go away. Returns whether that child can be born.
+fn is_born_after_a_false_claim(keys: usize) -> bool {
+    let (mut sim, root) = (circle_of(20, 100), CellId(0));
+    sim.run_for(secs(60));
+    let owners = sim.voters(root);
+    let (others, far) = (sim.all_but(&owners), crate::impositions::unborn(&sim, 1)[0]);
+    let (liars, claimed) = (&others[..keys], Vec::from_iter(others[..keys].iter().map(|&it| sim.contact(it))));
+    owners.iter().for_each(|&peer| sim.back_up(peer));
+    let sailor = *others.last().unwrap();
+    let lost = crate::impositions::unborn(&sim, 2)[1];
+    sail(&mut sim, sailor, lost);
+    owners.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    put_back(&mut sim, &owners);
+    // Or their unaltered code would take the claim back.
+    let altered = liars.to_vec();
+    sim.intercept(move |_, from, _, it| {
+        let is_denial =
+            || peer::hostile::kinds_of(&it.head[1..]).is_some_and(|it| it.0.contains(&"RouteTalk NotHere".into()));
+        if altered.contains(&from) && is_denial() { Verdict::Drop } else { Verdict::Pass }
+    });
+    for second in 0..100 {
+        for (&liar, &owner) in liars.iter().flat_map(|liar| owners.iter().map(move |owner| (liar, owner))) {
+            tell(&mut sim, liar, owner, far, [Lie::Fenced, Lie::Hosts(claimed.clone(), 5)]);
+        }
+        if [30, 50].contains(&second) {
+            accept_together(&mut sim, &owners);
+        }
+        sim.run_for(secs(1));
+    }
+    assert!(sim.voters(far).is_empty(), "the scene is not set");
+    liars.iter().for_each(|&liar| sim.crash(liar, DiskFate::Kept));
+    sim.run_for(secs(310));
+    (0..5).any(|_| matches!(sim.ask(sailor, |tag| api::Request::Audit { tag, cell: far }), api::Reply::Audit { .. }))
+}
+
+#[test]
+fn a_stranger_who_passes_for_an_unborn_child_after_a_loss_does_not_keep_it_from_being_born() {
+    assert!(is_born_after_a_false_claim(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue 251: the cell is never born")]
+fn nor_do_two_who_bear_each_other_out() {
+    assert!(is_born_after_a_false_claim(2), "known issue 251: the cell is never born");
 }
