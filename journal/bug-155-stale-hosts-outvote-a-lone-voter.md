@@ -18,6 +18,24 @@ That erases nothing and has nobody believed. The host only stops speaking agains
 
 **The cost.** A signature for each invitation. About 100 bytes for each generation of coordinators, and 3.3 KB at most, in an invitation and beside each replica. The wire and the disk have new versions.
 
-**What is left.** Referrals reach back 32 generations. They begin afresh with a thaw's founders and with a seat that is taken back, and count for nothing if one on the way was signed by a peer that the host knows to be expelled, for which it must have seen that one's lineage.
-Hosts from before such a break hold out as they did, until they are stopped for six minutes: `it_recruits_once_they_have_been_stopped_and_their_word_has_lapsed`.
-Two stories in `referrals::` show the thaw and the seat, and are expected to fail. That of the expelled signer passes: in four worlds the hosts refused such referrals, and the lone voter recruited all the same. Why was not traced.
+## Seats that come by no invitation
+
+Referrals at first began afresh with a thaw's founders and with a seat that is taken back, and hosts from before held out as they had.
+
+- **A seat that is taken back** asks its fellows to refer it, at once and on each tour until it is confirmed. Any member's referrals will do: a host's roster either has that member, or is from before it came.
+- **A thaw's founders** are chosen when the voters may all be gone, by any coordinator of the custodian. So a promiser refers a key that it makes for the purpose, and the key goes with its log's manifest: a *mandate*.
+  Whoever wakes a founder signs with the best log's. The founders get the signature, and not the key.
+
+*Tests,* in `referrals::`: `a_lone_voter_recruits_though_it_has_taken_its_seat_back` and `…_it_was_seated_by_a_thaw`, which were expected to fail, and `so_it_does_though_another_coordinator_of_the_custodian_ended_the_thaw`.
+
+*Cost.* A signature for each promise and each call to a founder. A promise, and a thaw in its custodian's log, grow by 135 bytes and the promiser's referrals. A thaw counts as two generations. The wire, the disk and the rules have new versions.
+Whoever has had a promise in a custodian's log can show a chain to the hosts of that roster, even once it has been expelled.
+
+## What is left
+
+Referrals reach back 32 generations, and no trimming lifts that. A host can trust only the signature of a member that it knew, so each roster that shares no member with the last needs one of its own.
+Even a loop, in which one peer signs twice, is needed by the hosts of the time between its two seats.
+
+They also count for nothing if one on the way was signed by a peer that the host knows to be expelled, for which it must have seen that one's lineage.
+Hosts from before either break hold out as they did, until they are stopped for six minutes: `it_recruits_once_they_have_been_stopped_and_their_word_has_lapsed`.
+`referrals::a_lone_voter_recruits_after_more_than_32_generations` is expected to fail. The story of the expelled signer passes: in four worlds the hosts refused such referrals, and the lone voter recruited all the same. Why was not traced.

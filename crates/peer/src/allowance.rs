@@ -113,7 +113,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A look at every cell that it names.
         Message::Poll(_, PollTalk::Ask(_)) => 250,
         // Some dozens of signatures to check, at worst.
-        Message::Compare(_, Comparison::Referred(_)) => 20,
+        Message::Compare(_, Comparison::Referred(_) | Comparison::Unreferred) => 20,
         // A few kilobytes, and a write.
         Message::Friends { .. } => 250,
         Message::Route(_, RouteTalk::Afar(_)) | Message::Petition(_, Petition::Mail(..)) => 100,

@@ -10,6 +10,7 @@ use crate::cell::{
     Whereabouts, signed_form,
 };
 use crate::env::{Batch, Stamp};
+use crate::host::referrals::Mandate;
 use crate::host::{Aside, FormerCells, Prepared, Referrals};
 use crate::message::Message;
 
@@ -33,7 +34,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
     let schema = schema.with::<wire::Chain>().with::<Vec<crate::env::Expulsion>>();
     let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
-    let schema = schema.with::<Referrals>().with::<Vec<crate::admission::Spared>>();
+    let schema = schema.with::<Referrals>().with::<Mandate>().with::<Vec<crate::admission::Spared>>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 

@@ -384,7 +384,7 @@ impl Peer {
                 Message::Deposit {
                     ward,
                     custodian: cell,
-                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me] }),
+                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me], referrals: Referrals::default() }),
                 }
             }
             Lie::Succeeded(ward) => {

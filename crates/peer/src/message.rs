@@ -123,6 +123,7 @@ impl Message {
                 Comparison::History(_) | Comparison::Forked | Comparison::GivenUp(_) => Needs::Fellowship(*cell),
                 Comparison::Followed(_) => Needs::Fellowship(*cell),
                 Comparison::Compatible { .. } | Comparison::BorneOut(..) | Comparison::Referred(_) => Needs::Admission,
+                Comparison::Unreferred | Comparison::Referring(_) => Needs::Fellowship(*cell),
             },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
@@ -337,7 +338,7 @@ pub(crate) enum DepositTalk {
     /// `is_claimed` is held beside the best, not in its place.
     Hold { contents: Contents, sources: Vec<Contact>, seat: bool, is_claimed: bool },
     /// The custodian has committed this successor.
-    Wake { founding: Founding, sources: Vec<Contact> },
+    Wake { founding: Founding, sources: Vec<Contact>, referrals: Referrals },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -666,6 +667,10 @@ pub(crate) enum Comparison {
     GivenUp(Era),
     /// Follows `Compatible`, from a coordinator whose group has gone on without the receiver: this is how I came by my seat.
     Referred(Referrals),
+    /// Between members: I have taken my seat back, and have no referrals for it.
+    Unreferred,
+    /// These lead to you.
+    Referring(Referrals),
 }
 
 /// Between a lone voter that cannot prove its disk current, and whoever it remembers.

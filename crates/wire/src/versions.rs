@@ -7,9 +7,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// Raised whenever a message between peers changes its encoding or meaning.
-pub const WIRE_VERSION: u16 = 20;
+pub const WIRE_VERSION: u16 = 21;
 /// Raised whenever a record in the data folder changes its encoding or meaning.
-pub const DISK_VERSION: u16 = 15;
+pub const DISK_VERSION: u16 = 16;
 
 /// Names a game's rules. A log holds actions, not their results, so under other rules it tells another history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use group::{Rank, Roster};
 use serde::{Deserialize, Serialize};
-use wire::{Bug, CellId, ChunkRef, Contact, Epoch, Hash, Index, MemberId, PeerId, Planted, encode};
+use wire::{Bug, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Index, MemberId, PeerId, Planted, encode};
 
 /// Twice a parent's children. A voter that finds no room turns to the next custodian.
 const MAX_THAWS: usize = 1024;
@@ -26,6 +26,8 @@ const MAX_THAWS: usize = 1024;
 const MAX_PROMISES: usize = 2 * Roster::MAX;
 /// Of one ward's promises, ever. A voter whose promise was ceded may come at any time, and must be told where it went.
 const MAX_MOVES: usize = 4 * MAX_PROMISES;
+/// In bytes, which the longest chain of referrals does not fill.
+const MAX_MANDATE: usize = 4 << 10;
 
 /// A promise counts only in the round in which it was asked for, and every release begins another. So one that arrives
 /// late cannot count after its voter has been told that it is free.
@@ -121,6 +123,8 @@ pub(crate) struct Manifest {
     /// How often each member was known to have renounced a promise, if at all.
     pub renounced: Vec<(MemberId, u32)>,
     pub contents: Contents,
+    /// By which the founders of a successor are referred: see `host/referrals.rs`.
+    pub mandate: Bytes,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +150,8 @@ pub(crate) struct Successor {
     pub roster: Index,
     /// Until the founders have woken.
     pub founding: Option<Founding>,
+    /// That of the best log, for as long.
+    pub mandate: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -252,7 +258,8 @@ impl Manifest {
     /// A voter that is named twice would count twice.
     fn is_sound(&self) -> bool {
         let peers = BTreeSet::from_iter(self.voters.iter().map(|&(_, peer)| peer));
-        self.voters.len().max(self.renounced.len()) <= Roster::MAX && peers.len() == self.voters.len()
+        let is_small = self.voters.len().max(self.renounced.len()) <= Roster::MAX && self.mandate.len() <= MAX_MANDATE;
+        is_small && peers.len() == self.voters.len()
     }
 
     pub fn has_renounced(&self, member: MemberId) -> bool {
@@ -498,13 +505,13 @@ impl Custody {
             (ThawCommand::CallOff(round), Some(thaw)) if round == thaw.round => _ = self.thaws.remove(&ward),
             (ThawCommand::Decide { image, founders }, Some(thaw)) => {
                 let Some(best) = thaw.winner(planted).filter(|best| best.contents.image == image) else { return };
-                let (roster, contents) = (best.rank.successor(), best.contents.clone());
+                let (roster, contents, mandate) = (best.rank.successor(), best.contents.clone(), best.mandate.clone());
                 let founding = Some(Founding { roster, contents, after: thaw.epoch, founders });
-                self.successors.insert(ward, Successor { roster, founding });
+                self.successors.insert(ward, Successor { roster, founding, mandate });
                 self.thaws.remove(&ward);
             }
             (ThawCommand::Settle(roster), _) if roster == superseded => {
-                self.successors.entry(ward).and_modify(|successor| successor.founding = None);
+                self.successors.entry(ward).and_modify(|it| (it.founding, it.mandate) = Default::default());
             }
             _ => {}
         }

@@ -24,6 +24,7 @@ use super::Desk;
 use crate::Rare;
 use crate::cell::{Bond, Claim, Command, Contents, Founding, Promise, Report, Thaw, ThawCommand, tree};
 use crate::env::{Net, Quest};
+use crate::host::Referrals;
 use crate::message::{Answer, DepositTalk, Message, Petition, ThawTalk, Wants};
 use crate::placement::Spread;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
@@ -630,8 +631,10 @@ impl Ward {
             desk.env.routes.warm(&mut desk.env.net, cell);
         }
         let sources: Vec<_> = founders.chain(callers).collect();
+        let mandate = &desk.state.custody.successors.get(&cell)?.mandate;
         for founder in needed {
-            let wake = DepositTalk::Wake { founding: founding.clone(), sources: sources.clone() };
+            let referrals = Referrals::by_mandate(&desk.env.net, cell, mandate, founder.id);
+            let wake = DepositTalk::Wake { founding: founding.clone(), sources: sources.clone(), referrals };
             desk.env.net.send(&founder, Message::Deposit { ward: cell, custodian, talk: Box::new(wake) });
         }
         None

@@ -12,6 +12,7 @@ use wire::{Blob, Bytes, CellId, Contact, Hash, Index, Time, decode};
 
 use super::Host;
 use super::orphans::Ground;
+use super::referrals::Referrals;
 use super::replica::Replica;
 use super::sealed::remake;
 use crate::cell::{Contents, Founding, tree};
@@ -57,7 +58,7 @@ enum Errand {
         seat: bool,
     },
     /// With the parts of the image that have been read.
-    Wake(Founding, BTreeMap<Hash, Bytes>),
+    Wake(Founding, Referrals, BTreeMap<Hash, Bytes>),
 }
 
 impl Deposits {
@@ -94,8 +95,9 @@ impl Host {
             DepositTalk::Wake { founding, .. } if self.founders_seat(ward, &founding).is_none() => {
                 return answer(env, from, custodian, ward, ThawTalk::Woken);
             }
-            DepositTalk::Wake { founding, sources } => {
-                (founding.contents.clone(), sources, Errand::Wake(founding, BTreeMap::new()))
+            DepositTalk::Wake { founding, sources, referrals } => {
+                let referrals = Some(referrals).filter(Referrals::is_sound).unwrap_or_default();
+                (founding.contents.clone(), sources, Errand::Wake(founding, referrals, BTreeMap::new()))
             }
         };
         if self.deposits.held.len() >= MAX_DEPOSITS && !self.deposits.held.contains_key(&key) {
@@ -172,7 +174,7 @@ impl Host {
     /// Whatever fails here is tried again when the custodian next asks.
     pub fn on_image_read(&mut self, env: &mut Env, ward: CellId, hash: Hash, contents: Blob) {
         let Some(deposit) = self.deposits.held.get_mut(&(ward, false)) else { return };
-        let (Some((asker, custodian, Errand::Wake(founding, parts))), Blob::Bytes(part)) =
+        let (Some((asker, custodian, Errand::Wake(founding, referrals, parts))), Blob::Bytes(part)) =
             (&mut deposit.errand, contents)
         else {
             return;
@@ -180,7 +182,7 @@ impl Host {
         parts.insert(hash, part);
         let parts: Option<Vec<_>> = founding.contents.image.iter().map(|it| Some(&parts.get(&it.hash)?[..])).collect();
         let Some(encoded) = parts.map(|parts| parts.concat()) else { return };
-        let (asker, custodian, founding) = (*asker, *custodian, founding.clone());
+        let (asker, custodian, founding, referrals) = (*asker, *custodian, founding.clone(), referrals.clone());
         deposit.errand = None;
 
         let image = decode::<Image>(&encoded).ok().and_then(|it| it.succeeded_by(&founding.founders, founding.after));
@@ -205,6 +207,7 @@ impl Host {
             self.retire(env, ward, self.custodian(ward, asker.id), Ground::Displaced);
             tracing::info!(cell = ward.0, custodian = custodian.0, "founding the successor of a frozen group");
             self.fill(env, ward, member, seat, image);
+            self.take_referrals(env, ward, referrals);
             self.drive(env);
             answer(env, asker, custodian, ward, ThawTalk::Woken);
         }

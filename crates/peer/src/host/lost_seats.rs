@@ -69,6 +69,7 @@ impl Host {
             self.retire(env, cell, Teller::stranger(from.id), Ground::Displaced);
             self.insert(env, cell, group, Clock::new(now));
             self.seats.vacate(env, cell);
+            self.ask_for_referrals(&mut env.net, cell);
         }
     }
 

@@ -17,7 +17,7 @@ mod ousting;
 mod poll;
 mod promises;
 mod recruiting;
-mod referrals;
+pub(crate) mod referrals;
 mod replica;
 mod sealed;
 mod seats;

@@ -76,6 +76,9 @@ impl Host {
                 self.show_referrals(&mut env.net, cell, from);
             }
             Comparison::Referred(referrals) => self.on_referrals(&env.net, cell, from.id, &referrals),
+            Comparison::Unreferred => self.refer_fellow(&mut env.net, cell, from),
+            Comparison::Referring(_) if replica.group.roster().on_peer(from.id).is_none() => {}
+            Comparison::Referring(referrals) => self.take_referrals(env, cell, referrals),
             Comparison::Compatible { lacked, is_secondhand, .. } => {
                 if is_successor && remake(env, || replica.group.image(), &lacked) {
                     // It has asked too soon, and asks again on hearing this.
@@ -119,6 +122,7 @@ impl Host {
 
     /// The tour has come to this cell. Orphans take turns, so that an outage brings no burst of lookups.
     pub(super) fn look_for_kin(&mut self, env: &mut Env, cell: CellId) {
+        self.ask_for_referrals(&mut env.net, cell);
         let Some(replica) = self.replicas.get_mut(&cell) else { return };
         replica.tours = (replica.tours + 1) % TOURS_A_LOOK;
         let is_orphaned = replica.group.adrift_since().is_some_and(|since| env.net.now - since >= ORPHANED);

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use group::{Doubt, Group};
 use link::Condition;
-use wire::{Blob, CellId, ChunkRef, Time, encode};
+use wire::{Blob, Bytes, CellId, ChunkRef, Time, encode};
 
 use super::Host;
 use super::sealed::{made_by, remake};
@@ -68,7 +68,7 @@ struct Bound {
     bond: Bond,
     /// The batch that has the bond.
     written: u64,
-    /// Its chunks are pinned.
+    /// Its chunks are pinned. Its mandate is made before it is first sent.
     manifest: Manifest,
     is_held: bool,
     wants_log: bool,
@@ -88,7 +88,8 @@ impl Bound {
         env.chunks.pin(&contents.all());
         parts.into_iter().for_each(|(name, part)| env.chunks.store(&mut env.net, name, part));
         let voters = image.roster.voters().map(|voter| (voter.id, voter.contact.id)).collect();
-        let manifest = Manifest { rank: image.rank(), voters, renounced: group.renounced(), contents };
+        let (renounced, mandate) = (group.renounced(), Bytes::new());
+        let manifest = Manifest { rank: image.rank(), voters, renounced, contents, mandate };
         Self { bond, written: 0, manifest, is_held: false, wants_log: false }
     }
 }
@@ -182,6 +183,10 @@ impl Host {
         let (mut in_turn, mut spoken) = (Vec::from_iter(&mut self.promises.0), 0);
         in_turn.sort_by_key(|(_, inquiry)| inquiry.asked);
         for (&cell, inquiry) in in_turn {
+            let unsigned = inquiry.bound.as_mut().filter(|bound| bound.manifest.mandate.is_empty());
+            if let Some((bound, replica)) = unsigned.zip(self.replicas.get(&cell)) {
+                bound.manifest.mandate = replica.referrals.mandate(&env.net, cell, &replica.group);
+            }
             inquiry.tend(env, cell, adrift(cell, inquiry), spoken < AT_ONCE);
             spoken += usize::from(inquiry.asked == env.net.now);
         }

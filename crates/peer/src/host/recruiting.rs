@@ -41,7 +41,7 @@ const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
 pub(super) struct Recruiter {
     cell: CellId,
     /// Our own.
-    referrals: Referrals,
+    pub referrals: Referrals,
     search: Search,
     fruitless: u32,
     /// Peers have appeared since the search began.

@@ -5,18 +5,22 @@
 //! hands on those that led to its own seat. One of them was signed by a member of the old roster, while that or a later one
 //! was in force. A stranger has none such, and nor has a member that was removed before.
 //!
+//! Two kinds of seat come by no invitation. One that is taken back is referred by a fellow. A thaw's founders are not known when
+//! the voters promise, so each promise refers a key that is made for the purpose, and gives it to the custodian: a [`Mandate`].
+//!
 //! The host then stops speaking against later rosters, and that is all: the claimant is believed only if nobody else does.
 
 use group::records::SPARE;
 use group::{Era, Group};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, Contact, Index, PeerId, Signature, decode, encode};
+use wire::{Bytes, CellId, Contact, Hash, Identity, Index, PeerId, Signature, decode, encode};
 
 use super::Host;
+use super::orphans::rests_on_hearsay;
 use super::replica::Replica;
-use crate::Key;
-use crate::env::Net;
+use crate::env::{Env, Net};
 use crate::message::{Comparison, Hint, Message};
+use crate::{Edit, Key};
 
 const PURPOSE: &str = "driftmoor referral";
 /// A seat has one more than that of its inviter, so these reach back through as many generations of coordinators.
@@ -26,7 +30,7 @@ pub(crate) fn referrals_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: SPARE.start + 3 }
 }
 
-/// The oldest first. Each is for the signer of the next, and the last for their holder. A founder has none.
+/// The oldest first. Each is for the signer of the next, and the last for their holder. The founders of a newborn cell have none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Referrals(Box<[Referral]>);
 
@@ -36,6 +40,13 @@ struct Referral {
     /// The one that its signer had applied.
     roster: (Era, Index),
     signature: Signature,
+}
+
+/// Lets whoever has a promise refer the founders of a successor. Like a member's id, it goes no further than the custodian's log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Mandate {
+    secret: [u8; 32],
+    referrals: Referrals,
 }
 
 fn roster_of(group: &Group) -> (Era, Index) {
@@ -62,10 +73,28 @@ impl Referrals {
 
     /// What their holder gives to a recruit.
     pub fn passed_on(&self, net: &Net, cell: CellId, group: &Group, recruit: PeerId) -> Self {
-        let roster = roster_of(group);
-        let signature = net.identity.sign(PURPOSE, &signed_form(net, cell, roster, recruit));
+        self.extended(net, &net.identity, cell, roster_of(group), recruit)
+    }
+
+    /// The encoded [`Mandate`] that goes with their holder's promise.
+    pub fn mandate(&self, net: &Net, cell: CellId, group: &Group) -> Bytes {
+        // Other hosts may have applied a change that the promiser has only logged.
+        let roster = (group.era(), group.last_index());
+        let key = Identity::from_secret(Hash::of(&encode(&(PURPOSE, net.identity.secret(), cell, roster))).0);
+        encode(&Mandate { secret: key.secret(), referrals: self.extended(net, &net.identity, cell, roster, key.id()) })
+    }
+
+    /// What a custodian gives to a founder.
+    pub fn by_mandate(net: &Net, cell: CellId, mandate: &Bytes, founder: PeerId) -> Self {
+        let Ok(Mandate { secret, referrals }) = decode(mandate) else { return Self::default() };
+        let Some(last) = referrals.0.last() else { return Self::default() };
+        referrals.extended(net, &Identity::from_secret(secret), cell, last.roster, founder)
+    }
+
+    fn extended(&self, net: &Net, signer: &Identity, cell: CellId, roster: (Era, Index), recruit: PeerId) -> Self {
+        let signature = signer.sign(PURPOSE, &signed_form(net, cell, roster, recruit));
         let kept = &self.0[self.0.len().saturating_sub(MAX_REFERRALS - 1)..];
-        Self(kept.iter().copied().chain([Referral { by: net.me.id, roster, signature }]).collect())
+        Self(kept.iter().copied().chain([Referral { by: signer.id(), roster, signature }]).collect())
     }
 
     /// Whether they lead from a member of this group, no earlier than its roster, to `holder`.
@@ -99,6 +128,33 @@ impl Host {
         let Some(replica) = self.replicas.get(&cell) else { return };
         if theirs.roster < replica.group.roster().index && !theirs.is_defunct() {
             show(replica, net, host);
+        }
+    }
+
+    /// For a seat that has been taken back. The tour asks again for as long as that is unconfirmed.
+    pub(super) fn ask_for_referrals(&self, net: &mut Net, cell: CellId) {
+        let Some(replica) = self.replicas.get(&cell) else { return };
+        let (group, me) = (&replica.group, net.me.id);
+        if replica.referrals.0.is_empty() && rests_on_hearsay(group) && group.roster().depends_on(group.me()) {
+            let fellows = replica.members().filter(|member| member.id != me);
+            fellows.for_each(|fellow| net.send(&fellow, Message::Compare(cell, Comparison::Unreferred)));
+        }
+    }
+
+    /// A member gains no say by this, since it could sign the same for anybody.
+    pub(super) fn refer_fellow(&self, net: &mut Net, cell: CellId, fellow: Contact) {
+        let Some(replica) = self.replicas.get(&cell).filter(|_| self.has_member(cell, fellow.id)) else { return };
+        let referrals = replica.referrals.passed_on(net, cell, &replica.group, fellow.id);
+        net.send(&fellow, Message::Compare(cell, Comparison::Referring(referrals)));
+    }
+
+    /// For a replica that has none.
+    pub(super) fn take_referrals(&mut self, env: &mut Env, cell: CellId, referrals: Referrals) {
+        let replica = self.replicas.get_mut(&cell).filter(|it| it.referrals.0.is_empty() && referrals.is_sound());
+        if let Some((replica, record)) = replica.zip(referrals.record()) {
+            env.disk.edit(Edit::Put(referrals_key(cell), record));
+            replica.keeper.iter_mut().for_each(|keeper| keeper.recruiter.referrals = referrals.clone());
+            replica.referrals = referrals;
         }
     }
 

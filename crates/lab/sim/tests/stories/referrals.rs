@@ -1,4 +1,4 @@
-//! Two stale hosts meet a lone voter whose referrals do not lead back to them. `outages` has those whose referrals do.
+//! Two stale hosts meet a lone voter whose referrals lead back to them by more than a few invitations. `outages` has the rest.
 
 use api::{Reply, Request};
 use driftmoor_sim::Sim;
@@ -9,7 +9,7 @@ use wire::CellId;
 
 use crate::custodians::{kill, restart, runs};
 use crate::telling::{Telling, secs};
-use crate::thaws::ROOT;
+use crate::thaws::{ROOT, wards_of_root};
 
 /// The slot in which a member keeps its referrals.
 const REFERRALS: u64 = 11;
@@ -40,7 +40,7 @@ fn all_leave_but(sim: &mut Sim, staying: &[PeerNo]) {
 
 /// The stale hosts come back with fourteen newcomers, who ask for the cell before they have met its `last` voter.
 /// Before that the `visitors` show them their lineages, by which alone anybody knows a peer to be expelled.
-fn assert_it_recruits(mut sim: Sim, cell: CellId, last: PeerNo, stale: &[PeerNo], visitors: &[PeerNo]) {
+fn recruits(mut sim: Sim, cell: CellId, last: PeerNo, stale: &[PeerNo], visitors: &[PeerNo]) -> bool {
     assert_eq!(sim.voters(cell), [last], "the scene is not set");
     let contacts = Vec::from_iter(stale.iter().chain([&last]).map(|peer| sim.contact(*peer)));
     let invites = Vec::from_iter((0..14).map(|_| wire::Invite { contacts: contacts.clone(), ..sim.invite(last) }));
@@ -59,7 +59,7 @@ fn assert_it_recruits(mut sim: Sim, cell: CellId, last: PeerNo, stale: &[PeerNo]
     sim.resume(last);
     let has_recruited = sim.run_until(secs(60), |sim| sim.voters(cell).len() >= 5);
     sim.assert_promises_kept();
-    assert!(has_recruited, "known issue 155: stale hosts hold out");
+    has_recruited
 }
 
 /// Not every world has a signer that can be expelled without the stale hosts.
@@ -85,12 +85,11 @@ fn a_lone_voter_recruits_though_its_inviter_has_been_expelled() {
         }
         sim.run_for(secs(10));
         sim.leave(messenger);
-        assert_it_recruits(sim, ROOT, FOUNDER, &stale, &visitors);
+        assert!(recruits(sim, ROOT, FOUNDER, &stale, &visitors));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue 155: stale hosts hold out")]
 fn a_lone_voter_recruits_though_it_has_taken_its_seat_back() {
     let (ann, bo) = (FOUNDER, PeerNo(1));
     for (mut sim, stale) in worlds("peers.always_on = 2", &[ann, bo]) {
@@ -102,12 +101,11 @@ fn a_lone_voter_recruits_though_it_has_taken_its_seat_back() {
         sim.restart_with(bo, invite);
         sim.run_for(secs(30));
         sim.leave(ann);
-        assert_it_recruits(sim, ROOT, bo, &stale, &[]);
+        assert!(recruits(sim, ROOT, bo, &stale, &[]));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue 155: stale hosts hold out")]
 fn a_lone_voter_recruits_though_it_was_seated_by_a_thaw() {
     let (mut sim, cell) = crate::custodians::world();
     let old = sim.voters(cell);
@@ -120,5 +118,45 @@ fn a_lone_voter_recruits_though_it_was_seated_by_a_thaw() {
     let last = sim.voters(cell).into_iter().find(|it| !old.contains(it)).expect("the scene is not set");
     sim.run_for(secs(10));
     all_leave_but(&mut sim, &[last]);
-    assert_it_recruits(sim, cell, last, &old[..2], &[]);
+    assert!(recruits(sim, cell, last, &old[..2], &[]));
+}
+
+/// All voters have gone before the founders are woken, and so has the coordinator to whom they promised.
+#[test]
+fn so_it_does_though_another_coordinator_of_the_custodian_ended_the_thaw() {
+    let (mut sim, cell) = crate::custodians::world();
+    let (old, custodian) = (sim.voters(cell), sim.coordinator(ROOT).unwrap());
+    kill(&mut sim, &old[..5]);
+    sim.run_for(secs(30));
+    kill(&mut sim, &old[5..]);
+    restart(&mut sim, &old[2..4]);
+    sim.within(60, "six have promised", |sim| wards_of_root(sim).contains(&(cell, 6)));
+    kill(&mut sim, &[old[2], old[3], custodian]);
+    sim.within(90, "the cell is thawed", |sim| runs(sim, cell));
+    sim.judge();
+    let last = sim.voters(cell)[0];
+    sim.run_for(secs(10));
+    all_leave_but(&mut sim, &[last]);
+    assert!(recruits(sim, cell, last, &old[..2], &[]));
+}
+
+/// The only vote passes from one newcomer to the next.
+fn recruits_after(heirs: usize) -> bool {
+    let (mut sim, stale) = worlds("", &[FOUNDER]).next().unwrap();
+    all_leave_but(&mut sim, &[FOUNDER]);
+    let last = (0..heirs).fold(FOUNDER, |last, _| {
+        let heir = sim.join(last);
+        sim.gets_through(30, heir);
+        sim.run_for(secs(5));
+        sim.leave(last);
+        heir
+    });
+    recruits(sim, ROOT, last, &stale, &[])
+}
+
+#[test]
+#[should_panic(expected = "known issue 155: stale hosts hold out")]
+fn a_lone_voter_recruits_after_more_than_32_generations() {
+    assert!(recruits_after(24), "the scene is not set");
+    assert!(recruits_after(33), "known issue 155: stale hosts hold out");
 }

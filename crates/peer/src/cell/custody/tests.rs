@@ -8,8 +8,14 @@ const WARD: CellId = CellId(1);
 fn after(voters: &[(MemberId, PeerId)], promisers: &[(MemberId, PeerId)]) -> Custody {
     let (mut custody, planted) = (Custody::default(), Planted::default());
     custody.obey(WARD, ThawCommand::Begin, planted);
-    let rank = Image::first(Roster::of_voters(&[]), wire::Bytes::new(), ChunkList::default()).rank();
-    let manifest = Manifest { rank, voters: voters.into(), renounced: Vec::new(), contents: Contents::default() };
+    let rank = Image::first(Roster::of_voters(&[]), Bytes::new(), ChunkList::default()).rank();
+    let manifest = Manifest {
+        rank,
+        voters: voters.into(),
+        renounced: Vec::new(),
+        contents: Contents::default(),
+        mandate: Bytes::new(),
+    };
     for &(member, voter) in promisers {
         let promise = Box::new(Promise { round: Round(0), member, epoch: Epoch(1), manifest: manifest.clone() });
         custody.obey(WARD, ThawCommand::Promise { voter, promise, is_deposited: true }, planted);
