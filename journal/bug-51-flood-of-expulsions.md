@@ -10,7 +10,4 @@ they are passed on, so a flood holds up only itself. That order now also tells a
 **Tests.** `expulsions::a_flood_of_expulsions_fills_no_uplink_or_disk_and_holds_up_no_true_one`, in which a peer sends about 300 kbit/s. `long_lineages_take_no_more_room_…` and
 `a_guest_of_a_shared_invite_does_not_push_out_what_a_fellow_guest_signed` in `env/expulsions.rs`.
 
-**Cost.** Fewer than 1,024 expulsions fit if their lineages are long. During a flood, what a peer hears may wait half a minute to be written. What it signs is written at once.
-
-**Why 1,024 of any length cannot be kept.** Each must carry its signer's lineage, of up to 13 KB, or nobody could check it. So one guest could make every peer fetch, hold and rewrite 13 MB, which is this bug.
-The bound on floods comes first. Those who are fewer than five invites from the founder lose nothing.
+**Cost.** Fewer than 1,024 expulsions fitted if their lineages were long, until [bug 252](bug-252-fewer-expulsions-were-kept.md). During a flood, what a peer hears may wait half a minute to be written. What it signs is written at once.

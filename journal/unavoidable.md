@@ -81,16 +81,6 @@ So the founder chooses, and a world without thaws has no such wait.
 
 `custodians::with_thaws_a_bare_majority_resumes_without_the_custodian_that_some_of_it_promised_to` shows the wait, and is expected to fail.
 
-## Three that time or a line forbids
-
-These need no second past.
-
-- **A goodbye cannot always hand over in two seconds** ([103](bug-103-a-far-goodbye.md), [206](bug-206-only-copy-leaves-without-a-word.md)). A friend who is still copying needs the whole cell first, and 3 MB take 12 s at 2 Mbit/s.
-  A far friend needs some round trips, each of which may take most of a second. So the leaver either stays longer, or closes the world. It stays. `votes::that_takes_two_seconds_at_most` is expected to fail.
-- **Not each of those who quit at the same moment can open the world** ([17](bug-17-goodbyes-together.md)). If each could, two of them could do so apart, and there would be two histories. One of them could be given all votes, but the
-  others would then wait for that one, where now any majority will do. `votes::so_does_any_of_those_who_quit_at_the_same_moment` is expected to fail.
-- **Half a minute does not do for a thaw on every line** ([175](bug-175-many-wards-outlasted-a-visit.md)). A log that only one voter has must cross that voter's uplink, and hundreds of them take longer on a thin one. `wards::so_it_will_on_thin_lines` is expected to fail.
-
 ## Two witnesses of a child that was never born
 
 A parent has accepted a loss. Two admitted peers say that they host a child that it lacks, and name each other. Then they go offline, and a player needs the child.
@@ -101,3 +91,13 @@ A parent has accepted a loss. Two admitted peers say that they host a child that
 Only the lost end knew. A saved action comes first, so the parent takes the child for born. It listens for an hour after the loss and no longer, and never to one witness alone.
 
 `partial_losses::nor_do_two_who_bear_each_other_out` shows the lie, and is expected to fail. `a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again` shows the other past.
+
+## Three that time or a line forbids
+
+These need no second past.
+
+- **A goodbye cannot always hand over in two seconds** ([103](bug-103-a-far-goodbye.md), [206](bug-206-only-copy-leaves-without-a-word.md)). A friend who is still copying needs the whole cell first, and 3 MB take 12 s at 2 Mbit/s.
+  A far friend needs some round trips, each of which may take most of a second. So the leaver either stays longer, or closes the world. It stays. `votes::that_takes_two_seconds_at_most` is expected to fail.
+- **Not each of those who quit at the same moment can open the world** ([17](bug-17-goodbyes-together.md)). If each could, two of them could do so apart, and there would be two histories. One of them could be given all votes, but the
+  others would then wait for that one, where now any majority will do. `votes::so_does_any_of_those_who_quit_at_the_same_moment` is expected to fail.
+- **Half a minute does not do for a thaw on every line** ([175](bug-175-many-wards-outlasted-a-visit.md)). A log that only one voter has must cross that voter's uplink, and hundreds of them take longer on a thin one. `wards::so_it_will_on_thin_lines` is expected to fail.

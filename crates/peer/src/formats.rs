@@ -32,7 +32,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<(CellId, crate::player::Extent)>>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
-    let schema = schema.with::<wire::Chain>().with::<Vec<crate::env::Expulsion>>();
+    let schema = schema.with::<wire::Chain>().with::<crate::env::StoredExpulsions>();
     let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
     let schema = schema.with::<Referrals>().with::<Mandate>().with::<Vec<crate::admission::Spared>>();
     formats::check!("records", wire::DISK_VERSION, schema);

@@ -151,6 +151,11 @@ impl Lineage {
         self.0.origin.as_ref().map(|(.., link)| link.grant.key)
     }
 
+    /// The last of its chain.
+    pub fn link(&self) -> Option<Link> {
+        self.0.origin.as_ref().map(|&(.., link)| link)
+    }
+
     /// This one, its inviter's, and so on up to the founder's.
     pub fn ancestry(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |lineage| lineage.inviter())
@@ -172,7 +177,7 @@ impl Lineage {
     }
 
     pub fn chain(&self) -> Chain {
-        let mut links: Vec<_> = self.ancestry().filter_map(|it| it.0.origin.as_ref().map(|&(.., link)| link)).collect();
+        let mut links: Vec<_> = self.ancestry().filter_map(Self::link).collect();
         links.reverse();
         Chain { founder: self.ancestry().last().unwrap_or(self).peer(), links }
     }
@@ -191,6 +196,14 @@ impl Drop for Node {
 impl PartialEq for Lineage {
     fn eq(&self, other: &Self) -> bool {
         self.0.digest == other.0.digest
+    }
+}
+
+impl Eq for Lineage {}
+
+impl std::hash::Hash for Lineage {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.0.digest.hash(state);
     }
 }
 

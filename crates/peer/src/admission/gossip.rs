@@ -100,7 +100,7 @@ impl Gossip {
         let admitted: Vec<_> =
             net.lineages.known().map(|it| it.peer()).filter(|&it| !net.lineages.is_expelled(it)).collect();
         let before = net.lineages.expulsions.ids();
-        let news = one_message(net.lineages.expulsions.merge(&net.world, expulsions).into_iter());
+        let news = net.lineages.expulsions.merge(&net.world, &one_message(expulsions.iter().cloned()));
         if news.is_empty() {
             return false;
         }
@@ -130,7 +130,8 @@ impl Gossip {
             return;
         }
         let unpushed = std::mem::take(&mut self.unpushed);
-        let due = net.lineages.expulsions.in_turn().filter_map(|(id, it)| Some((id, *unpushed.get(&id)?, it.clone())));
+        let due =
+            net.lineages.expulsions.in_turn(|id| unpushed.contains_key(id)).map(|(id, it)| (id, unpushed[&id], it));
         for (id, teller, expulsion) in Vec::from_iter(due.take(MAX_UNPUSHED)) {
             if !self.pushing.has_credit(net.now) {
                 self.unpushed.insert(id, teller);
@@ -147,7 +148,7 @@ impl Gossip {
     /// What another peer told of can be had again. What this one has signed cannot wait.
     fn write(&mut self, net: &Net, disk: &mut Disk, is_own: bool) {
         if self.is_unwritten && (is_own || self.writing.has_credit(net.now)) {
-            let record = encode(&Vec::from_iter(net.lineages.expulsions.except(&[])));
+            let record = encode(&net.lineages.expulsions.stored());
             self.is_unwritten = false;
             self.writing.add(net.now, record.len(), WRITE_RATE);
             disk.put_casually(Record::Expulsions, record);

@@ -1,23 +1,29 @@
 //! The expulsions that a peer knows of. They form a set that only grows, so any two peers can merge theirs, in any order
 //! and without a clock. Each is signed, so it does not matter who passes one on.
 
+mod tree;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wire::{Branch, Chain, Hash, Identity, Lineage, Map, PeerId, Signature, World, encode, encoded_len};
+
+use self::tree::{StoredTree, Tree};
 
 const PURPOSE: &str = "driftmoor expulsion";
 /// The same, by a signer who knew of no other guest of the invite, and could not ask its cell.
 const PURPOSE_TO_REVIEW: &str = "driftmoor expulsion to review";
 /// Every peer keeps them all. Beyond this, the branch that has signed the most loses one.
 const MAX_EXPULSIONS: usize = 1024;
-/// In bytes. One with a long lineage counts for as many as it fills.
+/// In the lineages of their makers, each counted once. With this many the set fills 1 MB.
+const MAX_LINKS: usize = 4500;
+/// In bytes. One that is longer takes the turns of as many as it fills.
 const SHARE: usize = 1000;
 
-/// As it is sent and stored.
+/// As it is sent. It is held with its maker's lineage, and stored with that one's place in a tree.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Expulsion {
-    maker: Chain,
+pub(crate) struct Expulsion<Maker = Chain> {
+    maker: Maker,
     /// The key of one of that peer's invites.
     invite: PeerId,
     /// One who came by it, or else all of them.
@@ -25,6 +31,12 @@ pub(crate) struct Expulsion {
     /// The maker, or anybody above it.
     by: PeerId,
     signature: Signature,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredExpulsions {
+    makers: StoredTree,
+    all: Vec<Expulsion<usize>>,
 }
 
 type Target = (Branch, Option<PeerId>);
@@ -44,26 +56,39 @@ fn bits_of(target: &Target) -> u64 {
     Hash::of(&encode(target)).0[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
 }
 
+/// The two that would take this peer itself.
+fn own_targets_of(lineage: &Lineage) -> impl Iterator<Item = Target> {
+    lineage.branch().into_iter().flat_map(|branch| [(branch, None), (branch, Some(lineage.peer()))])
+}
+
 /// Each expulsion that would take this peer.
 fn targets_of(lineage: &Lineage) -> impl Iterator<Item = Target> {
-    let links = lineage.ancestry().filter_map(|it| Some((it.branch()?, it.peer())));
-    links.flat_map(|(branch, guest)| [(branch, None), (branch, Some(guest))])
+    lineage.ancestry().flat_map(own_targets_of)
 }
 
 struct Verified {
     id: ExpulsionId,
-    maker: Lineage,
-    /// The branches that its signer is in, from the founder down.
-    signer: Vec<Branch>,
+    signer: Lineage,
+    /// The signer's.
+    depth: usize,
+    /// What it costs to pass on, in bytes.
     weight: usize,
     is_to_review: bool,
-    signed: Expulsion,
+    signed: Expulsion<Lineage>,
 }
 
 #[derive(Default)]
 pub(crate) struct Expulsions {
     all: BTreeMap<Target, Verified>,
+    /// In the order in which they are passed on.
+    turns: Vec<Target>,
     digest: Option<Hash>,
+}
+
+impl<Maker> Expulsion<Maker> {
+    fn with<Other>(&self, maker: Other) -> Expulsion<Other> {
+        Expulsion { maker, invite: self.invite, guest: self.guest, by: self.by, signature: self.signature }
+    }
 }
 
 impl Expulsion {
@@ -87,18 +112,30 @@ impl Expulsion {
         let Self { invite, guest, by, signature, .. } = *self;
         let maker = self.maker.verify(world)?;
         let target = (maker.branch_of(invite), guest);
-        let signer = maker.ancestry().filter(|lineage| lineage.peer() == by).last()?;
-        let mut signer: Vec<_> = signer.branches().collect();
-        signer.reverse();
-        let id = ExpulsionId::of(target, signer.len());
+        let signer = maker.ancestry().filter(|lineage| lineage.peer() == by).last()?.clone();
+        let depth = signer.depth();
+        let id = ExpulsionId::of(target, depth);
         let purpose =
             [PURPOSE, PURPOSE_TO_REVIEW].into_iter().find(|it| by.signed(it, &encode(&target), &signature))?;
         let (weight, is_to_review) = (encoded_len(self).max(SHARE), purpose == PURPOSE_TO_REVIEW);
-        Some((target, Verified { id, maker, signer, weight, is_to_review, signed: self.clone() }))
+        Some((target, Verified { id, signer, depth, weight, is_to_review, signed: self.with(maker) }))
     }
 }
 
 impl Expulsions {
+    pub fn load(world: &World, stored: StoredExpulsions) -> Self {
+        let whole = |it: &Expulsion<usize>| Some(it.with(stored.makers.chain(it.maker)?));
+        let mut set = Self::default();
+        set.merge(world, &Vec::from_iter(stored.all.iter().filter_map(whole)));
+        set
+    }
+
+    pub fn stored(&self) -> StoredExpulsions {
+        let (tree, places) = self.makers();
+        let all = self.all.values().zip(places).map(|(it, place)| it.signed.with(place)).collect();
+        StoredExpulsions { makers: tree.stored(), all }
+    }
+
     /// Who expelled this peer, or somebody above it.
     pub fn expeller(&self, lineage: &Lineage) -> Option<PeerId> {
         self.digest?;
@@ -111,7 +148,7 @@ impl Expulsions {
 
     /// Nobody below that one can push its expulsion out.
     fn highest_signer(&self, targets: impl Iterator<Item = Target>) -> Option<PeerId> {
-        targets.filter_map(|target| self.all.get(&target)).min_by_key(|it| it.signer.len()).map(|it| it.signed.by)
+        targets.filter_map(|target| self.all.get(&target)).min_by_key(|it| it.depth).map(|it| it.signed.by)
     }
 
     /// Whether anybody who came by this invite has been expelled. It admits no more then, since that peer has its code.
@@ -122,7 +159,7 @@ impl Expulsions {
     /// The maker, the invite's key and the guest of each that `signer` has signed to review.
     pub fn to_review(&self, signer: PeerId) -> impl Iterator<Item = (&Lineage, PeerId, PeerId)> {
         let own = self.all.values().filter(move |it| it.is_to_review && it.signed.by == signer);
-        own.filter_map(|it| Some((&it.maker, it.signed.invite, it.signed.guest?)))
+        own.filter_map(|it| Some((&it.signed.maker, it.signed.invite, it.signed.guest?)))
     }
 
     /// The same at any two peers that know the same. `None` in a world where nobody has been expelled.
@@ -147,53 +184,92 @@ impl Expulsions {
     }
 
     /// Those of the branches that have signed least come first, so that a flood holds up only itself.
-    pub fn in_turn(&self) -> impl Iterator<Item = (ExpulsionId, &Expulsion)> {
-        self.ranked().into_iter().map(|target| &self.all[&target]).map(|it| (it.id, &it.signed))
+    pub fn in_turn(&self, is_wanted: impl Fn(&ExpulsionId) -> bool) -> impl Iterator<Item = (ExpulsionId, Expulsion)> {
+        let wanted = self.turns.iter().map(|target| &self.all[target]).filter(move |it| is_wanted(&it.id));
+        wanted.map(|it| (it.id, it.signed.with(it.signed.maker.chain())))
     }
 
     /// `known` is in order.
     pub fn except(&self, known: &[ExpulsionId]) -> impl Iterator<Item = Expulsion> {
-        self.in_turn().filter(|(id, _)| known.binary_search(id).is_err()).map(|(_, it)| it.clone())
+        self.in_turn(|id| known.binary_search(id).is_err()).map(|(_, it)| it)
     }
 
     /// Returns those that are new. It stops at a forgery, so a sender's signatures are checked in vain only once.
     pub fn merge(&mut self, world: &World, expulsions: &[Expulsion]) -> Vec<Expulsion> {
-        let before = self.ids();
+        let (before, mut has_changed) = (self.ids(), false);
         for (target, verified) in expulsions.iter().map_while(|expulsion| expulsion.verify(world)) {
-            if self.all.get(&target).is_none_or(|known| verified.signer.len() < known.signer.len()) {
+            if self.all.get(&target).is_none_or(|known| verified.depth < known.depth) {
                 self.all.insert(target, verified);
+                has_changed = true;
             }
         }
-        // An expulsion inside a branch that has been expelled says nothing more. But a signer can push out its own, so
-        // it must not stand in for that of anybody above it.
-        self.digest = self.digest.or((!self.all.is_empty()).then_some(Hash([0; 32])));
-        let is_moot = |(branch, guest): &Target, it: &Verified| {
-            let wider = targets_of(&it.maker).chain(guest.map(|_| (*branch, None)));
-            wider.filter_map(|target| self.all.get(&target)).any(|wider| wider.signer.len() <= it.signer.len())
-        };
-        let moot: Vec<_> = self.all.iter().filter(|(target, it)| is_moot(target, it)).map(|(it, _)| *it).collect();
-        moot.iter().for_each(|target| _ = self.all.remove(target));
-        while self.all.values().map(|it| it.weight).sum::<usize>() > MAX_EXPULSIONS * SHARE {
-            self.ranked().pop().inspect(|target| _ = self.all.remove(target));
+        if !has_changed {
+            return Vec::new();
         }
-        self.digest = self.digest.map(|_| Hash::of(&encode(&self.ids())));
+        self.drop_the_moot();
+        while let Some(target) = self.one_too_many() {
+            self.all.remove(&target);
+        }
+        self.turns = self.ranked(Vec::from_iter(self.all.values().map(|it| it.weight)));
+        self.digest = Some(Hash::of(&encode(&self.ids())));
         self.except(&before).collect()
     }
 
-    /// By how much has been signed in each branch that the signer is in, from the founder down, and then by the signer.
-    /// The last is the one to drop. So a peer that signs without end, with any number of keys, pushes out only its own.
-    fn ranked(&self) -> Vec<Target> {
-        let (mut of_branch, mut of_signer) = (Map::<Branch, usize>::default(), Map::<_, usize>::default());
-        for it in self.all.values() {
-            it.signer.iter().for_each(|branch| *of_branch.entry(*branch).or_default() += it.weight);
-            *of_signer.entry(it.signed.by).or_default() += it.weight;
+    /// With the place of each expulsion's maker.
+    fn makers(&self) -> (Tree, Vec<usize>) {
+        let mut tree = Tree::default();
+        let places = Vec::from_iter(self.all.values().map(|it| tree.add(&it.signed.maker)));
+        (tree, places)
+    }
+
+    /// An expulsion inside a branch that has been expelled says nothing more. But a signer can push out its own, so
+    /// it must not stand in for that of anybody above it.
+    fn drop_the_moot(&mut self) {
+        let (tree, places) = self.makers();
+        let depth_of = |target| self.all.get(&target).map(|it| it.depth);
+        let highest = Vec::from_iter(tree.lineages().map(|it| own_targets_of(it).filter_map(depth_of).min()));
+        let is_moot = |((&(branch, guest), it), place): ((&Target, &Verified), usize)| {
+            let wider = tree.path(place).map(|place| highest[place]).chain(guest.map(|_| depth_of((branch, None))));
+            wider.flatten().any(|depth| depth <= it.depth).then_some((branch, guest))
+        };
+        for target in Vec::from_iter(self.all.iter().zip(places).filter_map(is_moot)) {
+            self.all.remove(&target);
         }
-        let mut targets: Vec<_> = self.all.keys().copied().collect();
-        targets.sort_by_cached_key(|target| {
-            let Verified { signer, signed, .. } = &self.all[target];
-            Vec::from_iter(signer.iter().map(|branch| of_branch[branch]).chain([of_signer[&signed.by]]))
-        });
-        targets
+    }
+
+    /// It is of the branch that has most of what there is too much of.
+    fn one_too_many(&self) -> Option<Target> {
+        if self.all.len() > MAX_EXPULSIONS {
+            return self.ranked(vec![1; self.all.len()]).pop();
+        }
+        let (tree, places) = Some(self.makers()).filter(|(tree, _)| tree.links() > MAX_LINKS)?;
+        let users = tree.totals(places.iter().map(|&place| (place, 1)));
+        let share_of_links = |&place: &usize| tree.path(place).map(|place| MAX_EXPULSIONS / users[place]).sum();
+        self.ranked(places.iter().map(share_of_links).collect()).pop()
+    }
+
+    /// By the weight of all that has been signed in each branch that the signer is in, from the founder down, and then by
+    /// the signer. So a peer that signs without end, with any number of keys, comes last with its own alone.
+    fn ranked(&self, weights: Vec<usize>) -> Vec<Target> {
+        let mut tree = Tree::default();
+        let places = Vec::from_iter(self.all.values().map(|it| tree.add(&it.signer)));
+        let (mut of_branch, mut of_signer) = (Map::<_, usize>::default(), Map::<_, usize>::default());
+        for (it, weight) in self.all.values().zip(&weights) {
+            *of_signer.entry(it.signed.by).or_default() += weight;
+        }
+        for (lineage, total) in tree.lineages().zip(tree.totals(places.iter().copied().zip(weights))) {
+            *of_branch.entry(lineage.branch()).or_default() += total;
+        }
+        let of_place = Vec::from_iter(tree.lineages().map(|it| of_branch[&it.branch()]));
+        let rank = |((&target, it), place): ((&Target, &Verified), usize)| {
+            let upwards = [of_signer[&it.signed.by]].into_iter().chain(tree.path(place).map(|place| of_place[place]));
+            let mut rank = Vec::from_iter(upwards);
+            rank.reverse();
+            (rank, target)
+        };
+        let mut ranks = Vec::from_iter(self.all.iter().zip(places).map(rank));
+        ranks.sort();
+        ranks.into_iter().map(|(_, target)| target).collect()
     }
 }
 
@@ -314,6 +390,34 @@ mod tests {
         }
     }
 
+    /// Each peer of a world of 40,000 was invited by an earlier one, drawn at random.
+    #[test]
+    fn a_large_world_keeps_as_many_as_a_small_one() {
+        let (family, mut rng) = (Family::new(), wire::Rng::with_seed(1));
+        let inviters = Vec::from_iter((0..40_000).map(|peer| rng.u32(..peer.max(1))));
+        let line = |peer| {
+            let mut line = Vec::from_iter(
+                std::iter::successors(Some(peer), |&it| Some(inviters[it as usize])).take_while(|&it| it > 0),
+            );
+            line.reverse();
+            line
+        };
+        // None of them has invited anybody, so no expulsion covers another.
+        let guests = (1..40_000).rev().filter(|peer| !inviters.contains(peer)).take(MAX_EXPULSIONS);
+        let wide = Vec::from_iter(guests.map(|guest| family.expel(inviters[guest as usize], &line(guest))));
+        let (maker, key) = (family.line(&Vec::from_iter(1..64)), identity(63));
+        let deep =
+            Vec::from_iter((0..MAX_EXPULSIONS as u32).map(|n| Expulsion::sign(&key, &maker, identity(n).id(), None)));
+        for all in [wide, deep] {
+            let mut set = Expulsions::default();
+            set.merge(&family.0, &all);
+            assert_eq!(set.ids().len(), MAX_EXPULSIONS);
+            let record = encode(&set.stored());
+            assert!(record.len() < 1 << 20);
+            assert_eq!(Expulsions::load(&family.0, wire::decode(&record).unwrap()).digest(), set.digest());
+        }
+    }
+
     #[test]
     fn long_lineages_take_no_more_room_and_are_passed_on_last() {
         let (family, mut set) = (Family::new(), Expulsions::default());
@@ -321,6 +425,30 @@ mod tests {
         let spam = (0..100).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
         set.merge(&family.0, &Vec::from_iter(spam.chain([family.expel(1, &[1, 70])])));
         let kept = Vec::from_iter(set.except(&[]));
-        assert!(encoded_len(&kept) < 1 << 20 && kept[0].by == identity(1).id());
+        assert!(encoded_len(&set.stored()) < 1 << 20 && kept[0].by == identity(1).id());
+    }
+
+    /// Peer 2 signs for makers whose lineages have only its own in common.
+    fn of_separate_lines(family: &Family, count: u32, links: u32) -> Vec<Expulsion> {
+        let line = |n: u32| Vec::from_iter([2].into_iter().chain((0..=links).map(|step| 2000 + 100 * n + step)));
+        (0..count).map(|n| family.expel(2, &line(n))).collect()
+    }
+
+    #[test]
+    fn lineages_that_share_nothing_take_no_more_room_and_push_out_nobody_elses() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let guests = Vec::from_iter((100..1040).map(|guest| [1, 3, 4, 5, 6, 7, 8, guest]));
+        set.merge(&family.0, &Vec::from_iter(guests.iter().map(|it| family.expel(8, it))));
+        set.merge(&family.0, &of_separate_lines(&family, 84, 60));
+        assert!(set.ids().len() < MAX_EXPULSIONS && encoded_len(&set.stored()) < 1 << 20);
+        assert!(guests.iter().all(|it| set.expeller(&family.line(it)).is_some()));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 252: fewer are kept")]
+    fn as_many_are_kept_whatever_their_lineages() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        set.merge(&family.0, &of_separate_lines(&family, MAX_EXPULSIONS as u32, 5));
+        assert_eq!(set.ids().len(), MAX_EXPULSIONS, "known issue 252: fewer are kept");
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use wire::{Bytes, Chain, Lineage, Map, PeerId, Time, World, decode};
 
-use super::{Expulsion, Expulsions};
+use super::Expulsions;
 
 /// As many as a peer can have links.
 const MAX_ACQUAINTANCES: usize = 8192;
@@ -42,11 +42,8 @@ impl Lineages {
     /// From the peer's two records. A founder needs none, since the world names it.
     pub fn load(world: &World, me: PeerId, chain: Option<&Bytes>, expulsions: Option<&Bytes>) -> Self {
         let recorded = || decode::<Chain>(chain?).ok()?.verify(world).filter(|own| own.peer() == me);
-        let mut lineages = Self { own: Lineage::of_founder(world, me).or_else(recorded), ..Self::default() };
-        lineages
-            .expulsions
-            .merge(world, &expulsions.and_then(|all| decode::<Vec<Expulsion>>(all).ok()).unwrap_or_default());
-        lineages
+        let expulsions = Expulsions::load(world, expulsions.and_then(|all| decode(all).ok()).unwrap_or_default());
+        Self { own: Lineage::of_founder(world, me).or_else(recorded), expulsions, others: Map::default() }
     }
 
     pub fn of(&self, peer: PeerId) -> Option<&Lineage> {

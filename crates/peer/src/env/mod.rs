@@ -28,6 +28,8 @@ pub(crate) use census::Census;
 pub(crate) use chunks::{Chunks, Reader, Source};
 pub(crate) use crowd::Company;
 pub(crate) use disk::{Disk, PEER_SHELF, Record, Stamp, Waiter};
+#[cfg(test)]
+pub(crate) use expulsions::StoredExpulsions;
 pub(crate) use expulsions::{Expulsion, ExpulsionId, Expulsions};
 pub(crate) use feed::sign_pass;
 pub(crate) use feeds::Feeds;
