@@ -16,5 +16,5 @@ continues the one in its file, and now consults the annals too.
 **Tests.** `forks::nor_after_thousands_of_elections`, `a_history_that_branched_off_within_an_epoch_is_told_apart_however_long_ago`, and
 `a_member_that_is_thousands_of_elections_behind_catches_up`. In `peer/src/backup`, `a_copy_of_another_history_continues_no_older_one_…`.
 
-**Cost.** Nine bytes an election in each checkpoint and image, on disk and in memory, up to 900 KB. A true laggard that is over 100,000 elections behind raises a false alarm.
+**Cost.** Nine bytes an election in each checkpoint and image, on disk and in memory, up to 900 KB. A true laggard that is over 100,000 elections behind raises a false alarm ([bug 254](bug-254-false-alarm-beyond-the-annals.md)).
 The formats of messages and records have changed.

@@ -92,6 +92,39 @@ Only the lost end knew. A saved action comes first, so the parent takes the chil
 
 `partial_losses::nor_do_two_who_bear_each_other_out` shows the lie, and is expected to fail. `a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again` shows the other past.
 
+## A later era on one peer's word
+
+B is online alone. A, whom B's replica does not name, shows B's player the cell in a later era, and goes offline. Then B's fellows return, with a majority in the earlier era.
+
+- In one past, A was the only voter before B's time, has gone on from a backup, and has saved B's actions. To follow the fellows would take those back.
+- In the other, A made it all up. Promise 4 wants B to play with its fellows.
+
+A liar can send all that the honest A sent. A saved action comes first, so B waits and raises `forked`. Its owner can ask A which past it was, and end the wait with `vouch --accept-loss`.
+
+`false_eras::nor_is_it_shut_out_by_one_who_has_made_an_era_up` shows the wait, and is expected to fail. `a_player_is_not_led_back_from_an_era_that_one_stranger_to_its_replica_has_shown` shows the other past.
+
+## A replica from before the annals
+
+A replica returns whose last entry is older than all the elections that its group remembers.
+
+- In one past, it was merely away, and should catch up.
+- In the other, it has a second history, with saved actions that are nowhere else. It must be kept, and its owner told.
+
+Any election may begin a second history, so the group would have to remember each, and an image must fit a message. A saved action comes first, so the replica is kept and raises `forked`.
+
+`forks::so_does_one_from_before_the_annals` shows the false alarm, and is expected to fail.
+
+## A new key or a fellow guest
+
+The only known guest of an open invite has been expelled, and the maker's home cell is silent. A key that nobody in reach has met shows a lineage through that invite.
+
+- In one past, it is a friend whom the cell admitted while the signer was away. It must play, and its votes may be what that cell needs to answer again.
+- In the other, the expelled guest has signed it.
+
+The two lineages are alike, and only the cell knows. So the key plays until the cell answers. A signer who would rather lose such a friend can expel the whole invite.
+
+`expulsions::so_does_that_of_an_open_one` shows the new key, and is expected to fail. `a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_who_seems_the_only_one` shows the other past.
+
 ## Three that time or a line forbids
 
 These need no second past.

@@ -101,6 +101,8 @@ pub enum Lie {
     LostSeat(Vec<wire::ChunkRef>),
     /// You have lost your seat beside me. Here is the log that is on this shelf, with a later roster of us two.
     LostSeatIn(Vec<(Key, Bytes)>),
+    /// To the question with this serial: here is the audit of a newborn, in a later era.
+    Audit(protocol::Tag),
     /// This is my lineage.
     Lineage(wire::Chain),
 }
@@ -197,6 +199,16 @@ pub fn poll_in(head: &[u8]) -> Option<u64> {
 /// The seat that a recruit is ready to fill.
 pub fn seat_in(head: &[u8]) -> Option<MemberId> {
     if let Message::Offer(_, OfferTalk::Ready(seat)) = message_in(head)? { Some(seat) } else { None }
+}
+
+/// The serial of a request for an audit.
+pub fn audit_in(head: &[u8]) -> Option<protocol::Tag> {
+    if let Message::Petition(_, Petition::Audit(serial)) = message_in(head)? { Some(serial) } else { None }
+}
+
+/// What an applicant is given.
+pub fn stub_in(head: &[u8]) -> Option<wire::Stub> {
+    if let Message::Answer(_, Answer::Admission(Ok(granted))) = message_in(head)? { Some(granted.1) } else { None }
 }
 
 pub fn is_a_permit(head: &[u8]) -> bool {
@@ -414,6 +426,10 @@ impl Peer {
             Lie::LostSeatIn(shelf) => {
                 let Some(stored) = read(&shelf) else { return };
                 Message::Group(cell, group::Message::forged_return(MemberId(2), sequel(stored.image, MemberId(2))))
+            }
+            Lie::Audit(serial) => {
+                let audit = State::new(Instance::create(self.env.game, &world, cell)).audit();
+                Message::Answer(cell, Answer::Audit(serial, epoch, Box::new(audit)))
             }
             Lie::Lineage(chain) => Message::Admission(AdmissionTalk::Lineage(chain, None)),
         };

@@ -155,6 +155,28 @@ fn a_member_that_is_thousands_of_elections_behind_catches_up() {
     assert!(crew.forks.is_empty());
 }
 
+/// Beside a state that nearly fills an image, the annals reach back 16,000 elections.
+#[test]
+#[should_panic(expected = "known issue 254: it is taken for another history")]
+fn so_does_one_from_before_the_annals() {
+    let mut crew = Crew::of("ABC");
+    crew.assert_agreed("ABC");
+    crew.split("C");
+    hold_elections(&mut crew, 16_100);
+    crew.save("AB", "the cell fills up");
+    crew.run_for(Duration::from_secs(3));
+    for name in ['A', 'B'] {
+        let state = vec![0; 14 << 20].into();
+        crew.with_group(name, |group| group.save_checkpoint(group.applied(), state, Default::default(), 0));
+    }
+    // Or the crew itself would stop at the alarm.
+    crew.deceived = true;
+    crew.heal();
+    crew.run_for(A_WHILE);
+    assert!(crew.forks.is_empty(), "known issue 254: it is taken for another history");
+    crew.assert_agreed("ABC");
+}
+
 /// Both histories have the opening of C's epoch. The other one ends that epoch sooner.
 #[test]
 fn a_history_that_branched_off_within_an_epoch_is_told_apart_however_long_ago() {

@@ -3,7 +3,7 @@
 //!
 //! Only a withdrawal and a limited invite need the cell. If it does not answer, an unlimited invite carries its own permit,
 //! and lists and expulsions make do with the lineages that this peer has been shown. Only the cell knows whether a guest
-//! was the only one of its invite, so it is asked afterwards about each who seemed so when this peer expelled it. And it is
+//! was the only one of an open invite, so it is asked afterwards about each who seemed so when this peer expelled it. And it is
 //! told of the fellow guests who went ahead on a long invite, or it would turn them away now that the invite is closed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use protocol::{Guest, Invitation, Reply, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{Branch, Bytes, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Terms, Time, decode, encode};
 
-use crate::cell::{MAX_LABEL, Maker, Recorded, tree};
+use crate::cell::{MAX_LABEL, Maker, Recorded, State, tree};
 use crate::env::{Env, Expulsion, Net, Record, Waiter};
 use crate::friends::Friends;
 use crate::message::{InviteRequest, Petition};
@@ -88,11 +88,11 @@ struct Found<'a> {
 impl Found<'_> {
     /// An only guest goes with its whole invite, and so with any key that it has yet to bring. One with a known fellow
     /// goes alone, whatever is learned later.
-    fn expulsion(&self, net: &Net, guest: Option<PeerId>, has_cell_answered: bool) -> Expulsion {
+    fn expulsion(&self, net: &Net, guest: Option<PeerId>, knows_all_guests: bool) -> Expulsion {
         let (by, maker, key) = (&net.identity, &self.maker, self.key);
         match guest {
             Some(_) if self.guests.len() > 1 => Expulsion::sign(by, maker, key, guest),
-            Some(guest) if !has_cell_answered => Expulsion::sign_to_review(by, maker, key, guest),
+            Some(guest) if !knows_all_guests => Expulsion::sign_to_review(by, maker, key, guest),
             _ => Expulsion::sign(by, maker, key, None),
         }
     }
@@ -289,9 +289,24 @@ impl Peer {
         is_open
     }
 
+    /// Whether our own replica of the maker's home shows, however old it is, that the cell can have recorded no other guest.
+    fn has_room_for_no_other(&self, invite: &Found, guest: PeerId) -> bool {
+        let (maker, chain) = (invite.maker.peer(), invite.maker.chain());
+        let is_closed = |it: &Recorded| {
+            (it.is_withdrawn || it.stub.terms.uses == Some(1)) && it.guests.iter().all(|(it, _)| *it == guest)
+        };
+        let shows_it = |state: &State| {
+            let mut invites = state.invites.of(maker).filter(|it| it.lineage == chain).flat_map(|it| &it.invites);
+            invites.any(|it| it.stub.grant.key == invite.key && is_closed(it))
+        };
+        self.host.read(&self.env, tree::home_of(&self.env.net.world, maker), shows_it) == Some(true)
+    }
+
     fn expel(&mut self, invite: &Found, guest: Option<PeerId>, has_cell_answered: bool) {
         let (net, maker, branch) = (&self.env.net, invite.maker.peer(), invite.maker.branch_of(invite.key));
-        let (me, expulsion) = (net.me, invite.expulsion(net, guest, has_cell_answered));
+        let knows_all_guests =
+            has_cell_answered || guest.is_some_and(|guest| self.has_room_for_no_other(invite, guest));
+        let (me, expulsion) = (net.me, invite.expulsion(net, guest, knows_all_guests));
         let is_unrecorded = |fellow: &&PeerId| {
             guest.is_some_and(|guest| guest != **fellow) && invite.recorded.is_none_or(|it| !it.has_guest(**fellow))
         };

@@ -42,6 +42,11 @@ impl Replica {
 }
 
 impl Host {
+    /// What our own replica has committed, which may be old.
+    pub fn read<T>(&self, env: &Env, cell: CellId, look: impl Fn(&State) -> T) -> Option<T> {
+        self.replicas.get(&cell)?.read(env, look)
+    }
+
     /// Whether a message is of a history that had been given up in what this peer has shown, and is not to be heard. No log
     /// of that is taken. A replica that is of it takes no part in it, or it might coordinate, and feed our own player.
     pub(super) fn shuns(&self, env: &mut Env, from: PeerId, cell: CellId, message: &group::Message) -> bool {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use api::{Reply, Request};
 use driftmoor_sim::{Sim, Verdict};
+use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::{Blob, CellId, Hash, Identity, Lane, Lineage, MAX_DEPTH, Packet, PeerId};
 
@@ -137,4 +138,64 @@ fn a_player_who_looked_before_the_news_came_is_still_told_that_it_is_expelled() 
     sim.request(guest, Request::Look { tag: 99 });
     sim.run_for(secs(12));
     assert!(sim.was_told(guest, since, |reply| matches!(reply, Reply::Error { tag: Some(99), .. })));
+}
+
+/// The founder is online alone, and expels the only guest of an invite. Returns whether it refuses a new key of that invite.
+fn refuses_a_new_key_at_once(uses: Option<u32>, is_withdrawn: bool) -> bool {
+    let mut sim = crate::small_worlds::world_of(3);
+    let options = api::InviteOptions { uses, ..Default::default() };
+    let Reply::Invite { invite, .. } = sim.ask(FOUNDER, |tag| Request::Invite { tag, options }) else { panic!() };
+    let (invite, mut rogue) = (invite.parse::<wire::Invite>().unwrap(), FOUNDER);
+    let tape = sim.record(|sim| rogue = sim.join_with(invite.clone()));
+    sim.gets_through(20, rogue);
+    // The other half of the invite's key, which its cell gives to each guest.
+    let stub = tape.iter().find_map(|(.., packet)| peer::hostile::stub_in(&packet.head)).unwrap();
+    let (maker, key) = (sim.lineage(FOUNDER).unwrap(), Identity::from_secret([9; 32]).id());
+    let new_key = stub.admit(sim.population().world(), &maker, invite.code, key).unwrap();
+    if is_withdrawn {
+        sim.ask(FOUNDER, |tag| Request::Withdraw { tag, maker: maker.peer(), invite: new_key.branch().unwrap() });
+    }
+    sim.run_for(secs(10));
+    let lineage = sim.lineage(rogue).unwrap();
+    sim.all_but(&[FOUNDER, rogue]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.pause(rogue);
+    let (maker, invite, guest) = (maker.peer(), lineage.branch().unwrap(), Some(lineage.peer()));
+    let reply = sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest });
+    assert!(matches!(reply, Reply::Invitations { is_complete: false, .. }), "the scene is not set: {reply:?}");
+    knows(&sim, FOUNDER, &new_key)
+}
+
+#[test]
+fn the_only_guest_of_an_invite_that_admits_no_more_goes_with_its_branch_while_the_makers_home_is_silent() {
+    assert!(refuses_a_new_key_at_once(Some(1), false));
+    assert!(refuses_a_new_key_at_once(None, true));
+}
+
+#[test]
+#[should_panic(expected = "known issue 255: a new key plays")]
+fn so_does_that_of_an_open_one() {
+    assert!(refuses_a_new_key_at_once(None, false), "known issue 255: a new key plays");
+}
+
+#[test]
+fn a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_who_seems_the_only_one() {
+    for uses in [None, Some(2)] {
+        let mut sim = crate::small_worlds::world_of(3);
+        let options = api::InviteOptions { uses, ..Default::default() };
+        let Reply::Invite { invite, .. } = sim.ask(FOUNDER, |tag| Request::Invite { tag, options }) else { panic!() };
+        let rogue = sim.join_with(invite.parse().unwrap());
+        sim.gets_through(20, rogue);
+        sim.run_for(secs(10));
+        sim.crash(FOUNDER, DiskFate::Kept);
+        let fellow = sim.join_with(invite.parse().unwrap());
+        sim.gets_through(40, fellow);
+        let fellows = sim.lineage(fellow).unwrap();
+        // Its log is to stay behind.
+        sim.all_but(&[FOUNDER, rogue]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        sim.intercept(|_, _, _, it| if peer::hostile::is_of_a_group(&it.head) { Verdict::Drop } else { Verdict::Pass });
+        sim.restart(FOUNDER);
+        sim.run_for(secs(10));
+        let expelled = expel(&mut sim, FOUNDER, rogue);
+        assert!(knows(&sim, FOUNDER, &expelled) && !knows(&sim, FOUNDER, &fellows));
+    }
 }

@@ -30,7 +30,7 @@ pub fn count_sent(sim: &mut Sim, receiver: PeerNo, kind: &'static str) -> Arc<At
 }
 
 /// It declines every seat.
-fn seatless_guest(sim: &mut Sim) -> PeerNo {
+pub fn seatless_guest(sim: &mut Sim) -> PeerNo {
     let (invite, guest) = (sim.invite(FOUNDER), PeerNo(sim.peers().count() as _));
     sim.intercept(move |_, _, to, packet| {
         let is_offer = || hostile::kinds_of(&packet.head[1..]).is_some_and(|it| it.0[0] == "Message Seat");
