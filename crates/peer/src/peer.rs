@@ -399,7 +399,7 @@ impl Peer {
         // Also on a disk that has stalled, which may be for want of the room that they take.
         chunks.collect(net, self.host.room_for_spares(chunks), disk.durable_before(net.now));
         if condition == Condition::Sick {
-            return;
+            return disk.fail_replies(net);
         }
         // A burst, such as the elections after a start, leaves the queues far longer than they need to be.
         net.effects.shrink_to(QUEUE_ROOM);

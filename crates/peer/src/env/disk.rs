@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use group::{Doubt, Era};
+use protocol::Reply;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Contact, Rng, Time, encode};
 
+use super::Net;
 use crate::message::Message;
 use crate::{Batch, Counter, Edit, Guard, Key, Mark};
 
@@ -93,7 +95,7 @@ pub(crate) enum Waiter {
     Player,
     /// A message that vouches for what was written.
     Send(Contact, Box<Message>),
-    Reply(crate::ClientId, Box<protocol::Reply>),
+    Reply(crate::ClientId, Box<Reply>),
 }
 
 pub(crate) struct Disk {
@@ -205,6 +207,22 @@ impl Disk {
     pub fn next_released(&mut self) -> Option<Waiter> {
         let durable = self.durable();
         self.waiters.pop_front_if(|(seq, _)| *seq <= durable).map(|(_, waiter)| waiter)
+    }
+
+    /// The disk has stalled. A client that waits for it is told so, before it gives up without knowing why.
+    pub fn fail_replies(&mut self, net: &mut Net) {
+        self.waiters.retain(|(_, waiter)| {
+            let Waiter::Reply(client, reply) = waiter else { return true };
+            let tag = match **reply {
+                Reply::Invitations { tag, .. } => Some(tag),
+                Reply::Error { tag, .. } => tag,
+                _ => return true,
+            };
+            let message = "this peer's disk is full or stalled, so it cannot keep what it knows of invites and \
+                           expulsions. Make room, and try again";
+            net.reply(*client, Reply::Error { tag, message: message.into() });
+            false
+        });
     }
 
     pub fn is_idle(&self) -> bool {

@@ -8,7 +8,7 @@ use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::{Blob, CellId, Hash, Identity, Lane, Lineage, MAX_DEPTH, Packet, PeerId};
 
-use crate::small_worlds::{founded, until_every_group_has};
+use crate::small_worlds::{founded, until_every_group_has, world_of};
 use crate::telling::{Telling, secs};
 
 /// `Frame::Message`, and `Message::Admission`.
@@ -197,5 +197,30 @@ fn a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_wh
         sim.run_for(secs(10));
         let expelled = expel(&mut sim, FOUNDER, rogue);
         assert!(knows(&sim, FOUNDER, &expelled) && !knows(&sim, FOUNDER, &fellows));
+    }
+}
+
+#[test]
+fn an_expulsion_that_a_full_disk_cannot_keep_says_so_and_can_be_repeated() {
+    for full_for in [0, 10] {
+        let (mut sim, guest) = (world_of(4), PeerNo(3));
+        let lineage = sim.lineage(guest).unwrap();
+        let (maker, invite) = (lineage.inviter().unwrap().peer(), lineage.branch().unwrap());
+        sim.condition(FOUNDER, |disk| disk.disk_full = true);
+        sim.run_for(secs(full_for));
+        let expulsion = Request::Expel { tag: 1 << 20, maker, invite, guest: Some(lineage.peer()) };
+        for request in [expulsion, Request::Invitations { tag: 1 << 21, maker }] {
+            let asked = sim.now();
+            sim.request(FOUNDER, request);
+            let says_why = |it: &Reply| matches!(it, Reply::Error { message, .. } if message.contains("disk is full"));
+            sim.within(8, "the owner is told why", |sim| sim.was_told(FOUNDER, asked, says_why));
+            sim.run_for(secs(1));
+        }
+        sim.condition(FOUNDER, |_| ());
+        sim.run_for(secs(5));
+        expel(&mut sim, FOUNDER, guest);
+        sim.crash(FOUNDER, DiskFate::UnsyncedLost);
+        sim.restart(FOUNDER);
+        assert!(knows(&sim, FOUNDER, &lineage));
     }
 }
