@@ -55,7 +55,7 @@ These were judged by reasoning, not measured.
 - **Leaving as a goodbye does,** shedding first and copying after. It frees the disk sooner, but one owner's thrift would
   leave groups at eight voters, and many owners' at five.
 - **Putting the cell's size in the canvass.** It would have changed every run's bytes. Instead a peer that finds a cell too
-  big remembers it. Something was needed: the peer with the fewest seats wins every canvass, so without that memory a
+  big remembers it, until it has the room. Something was needed: the peer with the fewest seats wins every canvass, so without that memory a
   limited peer would be invited and decline for ever, and the group stay short.
 - **Declining births.** In a world of five or fewer a birth needs every peer, so one full disk would close all new islands.
 

@@ -39,6 +39,7 @@ const AMPLE: u64 = 16 << 20;
 /// A canvass does not say how big its cell is.
 const USUAL_CELL: u64 = 2 << 20;
 /// Cells that proved too big. A peer with few seats wins every canvass, and would keep those from being repaired.
+/// Each is considered again once there is the room that it would have taken.
 const MAX_TOO_BIG: usize = 32;
 /// Longer than a line of chat or a crossing, and shorter than what fills a disk.
 const BULK: usize = 2 << 10;
@@ -54,7 +55,7 @@ const HAND_OVER_AGAIN: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Allowance {
     limits: Limits,
-    too_big: VecDeque<CellId>,
+    too_big: VecDeque<(CellId, u64)>,
     credits: Map<CellId, Credits>,
     /// The commit index at which entries were last ignored, and the first epoch in which they were.
     ignored: Map<CellId, (Epoch, Index)>,
@@ -107,7 +108,8 @@ impl Host {
     }
 
     pub(super) fn may_consider(&self, env: &Env, cell: CellId) -> bool {
-        self.at_limit(&env.chunks).is_none() && !self.allowance.too_big.contains(&cell)
+        let is_too_big = |&(other, more): &(CellId, u64)| other == cell && !self.fits(&env.chunks, DECLINE, more);
+        self.at_limit(&env.chunks).is_none() && !self.allowance.too_big.iter().any(is_too_big)
     }
 
     pub(super) fn may_copy(&mut self, env: &Env, cell: CellId, chunks: &[ChunkRef]) -> bool {
@@ -115,10 +117,11 @@ impl Host {
         let more = env.chunks.room_to_pin(chunks);
         // A cell that grows while it is copied is not given up lightly.
         let percent = if self.seats.copying().any(|copying| copying == cell) { RETIRE } else { DECLINE };
-        let fits = !self.is_over(&env.chunks, percent, more) && !self.is_brimful(&env.chunks, more);
-        if !fits && !self.allowance.too_big.contains(&cell) {
+        let fits = self.fits(&env.chunks, percent, more);
+        if !fits {
+            self.allowance.too_big.retain(|&(other, _)| other != cell);
             self.allowance.too_big.truncate(MAX_TOO_BIG - 1);
-            self.allowance.too_big.push_front(cell);
+            self.allowance.too_big.push_front((cell, more));
         }
         fits
     }
@@ -259,6 +262,10 @@ impl Host {
 
     fn is_over(&self, chunks: &Chunks, percent: u64, more: u64) -> bool {
         self.share(percent).is_some_and(|share| self.needed(chunks) + more > share)
+    }
+
+    fn fits(&self, chunks: &Chunks, percent: u64, more: u64) -> bool {
+        !self.is_over(chunks, percent, more) && !self.is_brimful(chunks, more)
     }
 
     /// Spare chunks count here, since they cannot be erased at once.

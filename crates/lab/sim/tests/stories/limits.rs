@@ -66,6 +66,21 @@ fn a_cell_that_is_too_big_for_the_most_willing_peer_is_mended_by_another() {
 }
 
 #[test]
+fn a_peer_that_found_a_cell_too_big_takes_a_seat_in_it_once_it_has_the_room() {
+    let mut sim = Sim::story("peers.online = 10\nworld.cells_per_peer = 0.1\nworld.cell_kb = 6000");
+    let (cell, voters) = (CellId(0), sim.voters(CellId(0)));
+    let outsider = sim.all_but(&voters)[0];
+    sim.limit(outsider, disk(6 * MB));
+    sim.crash(voters[0], DiskFate::UnsyncedLost);
+    sim.run_for(secs(40));
+    assert_eq!((sim.voters(cell).len(), sim.status(outsider).at_limit), (8, None));
+    // As when its other cells have shrunk, or been handed on.
+    sim.limit(outsider, disk(12 * MB));
+    sim.within(60, "it has the seat", |sim| sim.voters(cell).contains(&outsider));
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn a_peer_that_nobody_can_replace_refuses_bulk_at_its_limit_but_nothing_else_and_collects_old_murals() {
     let (mut sim, peer) = (Sim::story("peers.online = 1\nworld.cells_per_peer = 1"), PeerNo(0));
     let room = sim.status(peer).chunk_bytes + 2 * MB;
