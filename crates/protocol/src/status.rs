@@ -158,9 +158,10 @@ pub enum Trouble {
     )]
     Disputed,
     #[error(
-        "there are two histories, most likely because a whole disk was rolled back. They are never merged. If one was \
-         given up with `vouch --accept-loss`, this is settled once all play together again. Agree which \
-         to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`"
+        "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which \
+         to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`. \
+         But if one was given up with `vouch --accept-loss`, this is settled once all play together again, and a restart \
+         then clears this alarm"
     )]
     Forked,
     #[error(

@@ -1,6 +1,6 @@
 //! Guests bring friends while a small world's regulars are away, and go for good. Nobody is left to bear a newcomer out.
 
-use api::{Request, Role};
+use api::{Request, Role, Trouble};
 use driftmoor_sim::Sim;
 use peer::Guard;
 use stage::PeerNo;
@@ -120,4 +120,23 @@ fn so_it_does_if_another_newcomer_comes_before_that_regular_is_back() {
     let friend = hand_on_to_a_friend(&mut sim, guest, &[ANN]);
     sim.leave(friend);
     assert_bo_comes_into_the_new_era(sim);
+}
+
+/// An alarm lasts, since somebody may not have heard that an evening was given up. It has to say how it ends.
+#[test]
+fn the_alarm_about_a_loss_that_is_settled_says_to_restart_and_is_gone_after_that() {
+    let mut sim = loss_after_a_newcomer();
+    sim.restart(BO);
+    sim.run_for(secs(120));
+    for friend in [ANN, BO] {
+        let alarms = sim.status(friend).alarms;
+        assert!(!alarms.is_empty() && alarms.iter().all(|it| it.trouble == Trouble::Forked), "{alarms:?}");
+        assert!(alarms[0].to_string().contains("a restart then clears this alarm"), "{}", alarms[0]);
+        sim.leave(friend);
+        sim.forget_what_was_seen(friend);
+        sim.restart(friend);
+        sim.gets_through(30, friend);
+    }
+    sim.run_for(secs(120));
+    assert_eq!([ANN, BO].map(|friend| sim.status(friend).alarms), [[], []]);
 }
