@@ -19,5 +19,23 @@ Without the fix the second and third are not whole after four minutes. With it, 
 
 **The cost.** Up to 9,600 entries in a coordinator's memory. The entries that a recruit has missed go ahead of events, as any member's do, so on a line that is nearly full the players wait once for each recruit: up to 3 s in simulation.
 
-**What is left.** An image is often in vain if the cell changes hands while it is on its way, since the next coordinator lacks the entries that follow it. On lines so full that coordinators change all the time even with no voter lost,
-the group was still whole in every run, but after up to 210 s, and a player waited up to 7 s (5 s with none lost). Having every member keep those entries for a recruit made that up to three times as quick, but the players then waited 15 s while it caught up, so it was not kept.
+**A tester of the fix** saw six voters still after 200 s, in one round of eleven, while the cell kept changing hands. No figure is promised for a repair, but GUARANTEES.md says that a lost voter is replaced. In simulation a somewhat busier cell
+was not whole after 400 s: its events overran whichever line coordinated it, so it was handed on every second or two. Each handover forgets the recruits, and an image that is on its way is often in vain.
+
+**The second fix.** A coordinator that has handed a short group over for want of uplink keeps it if it has it again 45 s to six minutes later, unless a voter has a much stronger line (`HOLD_FOR_REPAIR` in `host/keeper.rs`).
+The test is `a_cell_that_overruns_each_voter_in_turn_…`. Three voters lost, 400 kbit/s, one simulated run each:
+
+| players | actions a second, each | whole after, before | now |
+| --- | --- | --- | --- |
+| 20 | 1.5 | 59 s | 68 s |
+| 20 | 2 | 163 s, 69 s | 205 s, 111 s |
+| 20 | 3 | 88 s, 166 s | 198 s, 181 s |
+| 20 | 4 | not in 400 s, twice | 178 s, 183 s |
+| 14 | 6 | not in 400 s | 143 to 193 s in six runs |
+| 30 | 2 | 316 s, not in 400 s | 233 s, 193 s |
+
+So it costs time where the handovers would have ended well, and there a player waits over 5 s up to two more times. A coordinator whose line turns bad in those minutes hands over only to a much stronger one.
+The tester's own round was not traced, and was not run again.
+
+**What is left.** Where the players leave nothing of any voter's line, the images do not get through, and the group stays short until they ease off: `so_does_one_whose_players_leave_nothing_of_any_line` is expected to fail.
+Having every member keep the entries that follow a recruit's image made slow repairs up to three times as quick, but the players then waited 15 s while it caught up, so it was not kept.

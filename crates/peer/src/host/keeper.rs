@@ -4,6 +4,7 @@
 //! long run of deaths as long as they are noticed one by one. [`votes`] says who is shed and who promoted,
 //! and the [`Recruiter`] fills the seats.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use group::{Change, Group, Liveness, Member, Standing};
@@ -51,6 +52,9 @@ const EMPTY_HANDOVER_GAP: Duration = Duration::from_millis(250);
 const TOO_LATE_TO_HAND_OVER: Duration = Duration::from_millis(300);
 /// A round trip that takes most of a handover's time.
 const FAR: Duration = Duration::from_millis(400);
+/// A cell may overrun each voter's line in turn, and each handover begins its repair again. If it is still short of voters
+/// this long after it first overran ours, we keep it. But not for ever, since there may be nobody to recruit.
+const HOLD_FOR_REPAIR: Range<Duration> = Duration::from_secs(45)..Duration::from_secs(360);
 
 pub(super) struct Keeper {
     cell: CellId,
@@ -64,12 +68,21 @@ pub(super) struct Keeper {
     crowd_round: Time,
     /// Our uplink at the last look.
     uplink_kbit: u32,
+    /// When we first handed the cell over for want of uplink while it was short of voters. It outlasts the epoch.
+    pub overrun_at: Option<Time>,
 }
 
 impl Keeper {
     /// `orphans` players have lost their coordinator. If they are a crowd, the members have long measured themselves,
     /// and whoever happened to win the election makes way for a better one at once.
-    pub fn new(now: Time, cell: CellId, epoch: Epoch, orphans: usize, referrals: Referrals) -> Self {
+    pub fn new(
+        now: Time,
+        cell: CellId,
+        epoch: Epoch,
+        orphans: usize,
+        referrals: Referrals,
+        overrun_at: Option<Time>,
+    ) -> Self {
         let (handover_at, crowd_round) = if orphans >= CROWD { (now, now) } else { (now + SETTLE_IN, Time(0)) };
         Self {
             cell,
@@ -80,6 +93,7 @@ impl Keeper {
             handover_at,
             crowd_round,
             uplink_kbit: 0,
+            overrun_at,
         }
     }
 
@@ -260,9 +274,15 @@ impl Keeper {
     }
 
     /// Hands over if somebody's cost is well under `to_beat`.
-    fn seek_relief(&self, net: &mut Net, group: &mut Group, (watchers, crowd): (usize, usize), to_beat: u32) {
-        if group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER {
+    fn seek_relief(&mut self, net: &mut Net, group: &mut Group, (watchers, crowd): (usize, usize), to_beat: u32) {
+        self.overrun_at.take_if(|at| net.now - *at >= HOLD_FOR_REPAIR.end);
+        let is_due = self.overrun_at.is_some_and(|at| HOLD_FOR_REPAIR.contains(&(net.now - at)));
+        let sets_back = watchers > SMALL_CELL && would_set_back_a_repair(net, group);
+        if group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER && !(sets_back && is_due) {
             self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
+            if sets_back && group.is_handing_over() && net.links.own_vitals().is_strained() {
+                self.overrun_at.get_or_insert(net.now);
+            }
         }
     }
 
@@ -337,6 +357,14 @@ impl Keeper {
         let (peer, _) = self.strained.last_to_retire().filter(|&(_, asked)| net.now - asked < RECRUIT_SILENCE)?;
         group.roster().on_peer(peer).map(|member| member.id)
     }
+}
+
+/// Whether the group is short of voters, and a handover would only give it to a line like ours.
+fn would_set_back_a_repair(net: &Net, group: &Group) -> bool {
+    group.roster().voters().count() < GROUP_SIZE
+        && !net.is_small_world()
+        && !net.links.is_uplink_shared()
+        && !group.roster().voters().any(|voter| is_much_stronger(net, voter.contact.id))
 }
 
 fn is_much_stronger(net: &Net, peer: PeerId) -> bool {

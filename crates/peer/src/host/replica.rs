@@ -66,6 +66,8 @@ pub(super) struct Replica {
     awake: Option<Box<Awake>>,
     skimming: Option<Box<Skimming>>,
     pub keeper: Option<Box<Keeper>>,
+    /// Kept from one keeper for the next.
+    overrun_at: Option<Time>,
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
     pub wanted_by: Option<Box<Contact>>,
     /// The last to say that its group has gone on without it.
@@ -126,6 +128,7 @@ impl Replica {
             awake: None,
             skimming: None,
             keeper: None,
+            overrun_at: None,
             wanted_by: None,
             superseded_by: None,
             precaution: None,
@@ -424,6 +427,7 @@ impl Replica {
     fn drop_keeper(&mut self, env: &mut Env) {
         if let Some(keeper) = self.keeper.take() {
             env.net.note(Note::SteppedDown { cell: self.cell, epoch: keeper.epoch });
+            self.overrun_at = keeper.overrun_at;
             keeper.recruiter.disband(&mut env.net);
         }
     }
@@ -574,7 +578,8 @@ impl Replica {
                 Output::Elected { epoch, handover } => {
                     self.drop_keeper(env);
                     let (orphans, referrals) = (if handover { 0 } else { self.crowd() }, self.referrals.clone());
-                    self.keeper = Some(Box::new(Keeper::new(env.net.now, cell, epoch, orphans, referrals)));
+                    self.keeper =
+                        Some(Box::new(Keeper::new(env.net.now, cell, epoch, orphans, referrals, self.overrun_at)));
                     env.net.note(Note::Elected { cell, epoch, handover });
                     elected = true;
                 }

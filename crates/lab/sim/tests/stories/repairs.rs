@@ -107,3 +107,33 @@ fn a_small_crowd_on_thin_uplinks_replaces_three_voters() {
 fn a_crowd_on_thin_uplinks_replaces_four_voters() {
     replaces(on_thin_uplinks(60, 1000, 1.0), 4, 240);
 }
+
+/// The cell's own events overrun whichever line coordinates it. Returns how many vote, once nine do or five minutes are up.
+fn voters_of_an_overrun_cell(actions_per_s: f64) -> (usize, Sim) {
+    let mut sim = on_thin_uplinks(14, 400, actions_per_s);
+    let (coordinator, voters) = (sim.coordinator(SQUARE), sim.voters(SQUARE));
+    let lost = Vec::from_iter(voters.into_iter().filter(|it| Some(*it) != coordinator).take(3));
+    lost.iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
+    let count = |sim: &Sim| sim.voters(SQUARE).iter().filter(|voter| !lost.contains(voter)).count();
+    for _ in 0..300 {
+        sim.run_for(secs(1));
+        sim.judge();
+        if count(&sim) >= 9 {
+            break;
+        }
+    }
+    (count(&sim), sim)
+}
+
+#[test]
+fn a_cell_that_overruns_each_voter_in_turn_stays_with_one_until_it_has_replaced_three() {
+    let (voters, sim) = voters_of_an_overrun_cell(6.0);
+    assert!(voters >= 9, "still only {voters}");
+    sim.assert_promises_kept();
+}
+
+#[test]
+#[should_panic(expected = "known issue 228: it is still short of voters")]
+fn so_does_one_whose_players_leave_nothing_of_any_line() {
+    assert!(voters_of_an_overrun_cell(20.0).0 >= 9, "known issue 228: it is still short of voters");
+}
