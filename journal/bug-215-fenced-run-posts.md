@@ -13,4 +13,4 @@
 **Cost.** None. A letter that is on its way at the new login may still arrive.
 
 **A tester of the fix** found that a machine which had slept through the new login wrote a letter with the old home, in the second before it heard. A letter that is written by a stale scene now names the home of the
-player's latest letter (`act::tests::a_letter_by_a_stale_scene_…`).
+player's latest letter (`act::tests::a_letter_by_a_stale_scene_…`, and "a letter that is written by a stale scene…" for the page).

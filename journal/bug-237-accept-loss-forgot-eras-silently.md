@@ -8,6 +8,6 @@
 
 **Fix.** It says so, whether or not a cell takes the word.
 
-**Test.** The process test in `restores.rs` that accepts a loss reads the sentence.
+**Test.** The process test in `restores.rs` that accepts a loss reads the sentence, both when cells take the word and when none does.
 
 **Cost.** None.

@@ -199,6 +199,19 @@ test("a page that is out of play tells no friend where the player lives", async 
   await expect.poll(posts).not.toEqual([]);
 });
 
+test("a letter that is written by a stale scene names the home that friends were last told", async () => {
+  const card = { sent: 1, text: "", home: 5, festival: null };
+  const friends = [{ player: ME.replaceAll("1", "2"), name: "Bo", sent: [card], received: [] }];
+  await button(page, "Friends").click();
+  peer.show({ ...peer.scene, stale: "out_of_touch" });
+  await staleMark(page).waitFor();
+  peer.afar.set(null, { stale: "out_of_touch", friends });
+  await page.getByLabel("Your letter").fill("Hello");
+  await page.getByLabel("Your letter").press("Enter");
+  const post = () => peer.requests.find(({ type }) => type === "post");
+  await expect.poll(post).toMatchObject({ action: { letter: { letter: { text: "Hello", home: 5 } } } });
+});
+
 test("an island that the player has left is shown as they left it, and not as it was glimpsed before", async () => {
   const [home, west] = [structuredClone(peer.scene), page.getByRole("button", { name: "Cross west" })];
   const homeWith = (present: number, version: number) => ({ ...home, version, view: { ...home.view, present } });

@@ -141,6 +141,8 @@ async fn a_backup_copied_afresh_is_caught_by_the_counter_and_runs_only_if_its_ow
     let said = world.cli(LAST, &["vouch", "--accept-loss"]).await.out;
     assert!(said.contains("cells took your word") && said.contains("forgotten which histories"), "{said}");
     save(world.client(LAST), Action::Say { text: "from the backup".into() }).await;
+    let said = world.cli(LAST, &["vouch", "--accept-loss"]).await.out;
+    assert!(said.contains("No cell took your word") && said.contains("forgotten which histories"), "{said}");
 }
 
 #[tokio::test]
