@@ -19,3 +19,6 @@ and his key never played again. `doctor` called it a bug.
 
 **What is left** is what the owner gave up. A cell that gives up a departure has the avatar again, beside the one that sailed on. The player plays the one that its peer remembers, and the other stays offline until he sails there
 and takes its place (`a_player_whose_departure_was_given_up_…`). Neither can be erased, since either may have saved actions since. A copy that no cell leads to any more is not found, and stays offline beside the new avatar.
+
+Both copies have what he carried, and both can be used. That breaks promise 3, though only after `--accept-loss`, which says that it gives that up. When the two meet he has each item once ([256](bug-256-copies-that-meet-double-their-items.md)).
+But one that he has parted with meanwhile comes back, which [cannot be ruled out](unavoidable.md#an-item-whose-departure-was-given-up).

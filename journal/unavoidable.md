@@ -125,6 +125,19 @@ The two lineages are alike, and only the cell knows. So the key plays until the 
 
 `expulsions::so_does_that_of_an_open_one` shows the new key, and is expected to fail. `a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_who_seems_the_only_one` shows the other past.
 
+## An item whose departure was given up
+
+A puts back a backup in which B's avatar is in a cell, with an item, and accepts the loss. B and the hosts of the other cells are out of reach.
+
+- In one past, B never left, and this is the only copy of the item. It must be kept, and B must be able to give it away on coming back.
+- In the other, B sailed to a cell that has not gone back, and gave the item to C there. That is saved, so C has it.
+
+Nothing at A differs, so B has the item in both. Nor does anything differ at C's cell from a past with no loss, so C keeps it too. The only record that the item had left is in the end that was given up.
+The same holds for an item that lay on the ground or in a chest. A search of the whole world could find some such items afterwards, but only to take back somebody's saved action, and not once they have been spent.
+So `vouch --accept-loss` says that items may be duplicated. [A new world from the copies](../docs/BACKUPS.md), which sees all cells at once, has each at most once.
+
+`partial_losses::what_he_has_parted_with_meanwhile_does_not_come_back` shows the second item, and is expected to fail.
+
 ## Three that time or a line forbids
 
 These need no second past.

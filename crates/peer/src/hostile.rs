@@ -237,6 +237,10 @@ pub fn is_a_petition_to(head: &[u8], cell: CellId) -> bool {
     matches!(message_in(head), Some(Message::Petition(to, _)) if to == cell)
 }
 
+pub fn is_within_the_group(head: &[u8], of: CellId) -> bool {
+    matches!(message_in(head), Some(Message::Group(cell, _)) if cell == of)
+}
+
 /// Whether a packet has an image of this cell.
 pub fn brings_an_image(head: &[u8], of: CellId) -> bool {
     matches!(message_in(head), Some(Message::Group(cell, message)) if cell == of && message.image().is_some())

@@ -180,7 +180,8 @@ impl Cell {
     /// Takes an avatar in: next to `beside` if that player's is here, or else on the shore that faces `from`.
     ///
     /// The avatar has already left its last cell, so this never fails. If all 65,536 slots are taken it arrives
-    /// absent, and if its player somehow has an avatar here already, that one is given its things.
+    /// absent. If its player has an avatar here already, as after a loss, that one is given its claim, and the
+    /// things that it lacks.
     pub fn arrive(&mut self, avatar: Avatar, from: CellId, beside: Option<PlayerId>, present: bool, out: &mut Effects) {
         let Avatar { player, name, mut satchel } = avatar;
         // In a world founded from backups, a claim that the island has forgotten must not stand in the way of another.
@@ -193,10 +194,11 @@ impl Cell {
 
         let slot = self.slot_of(player).or_else(|| self.view.vacancy().filter(|_| present));
         let presence = slot.map_or(Presence::Absent(at), Presence::Present);
-        let newcomer = Resident { name, satchel, presence };
+        let (home, newcomer) = (satchel.home, Resident { name, satchel, presence });
         let resident = self.residents.entry(player).or_insert(newcomer);
-        resident.presence = presence;
-        resident.satchel.items.extend(&items);
+        (resident.presence, resident.satchel.home) = (presence, home.or(resident.satchel.home));
+        let lacked = Vec::from_iter(items.iter().filter(|&&item| resident.satchel.all().all(|own| own != item)));
+        resident.satchel.items.extend(lacked);
         let (name, items) = (resident.name.clone(), items.iter().map(|item| item.id).collect());
         self.emit(Event::Arrived { slot, player, name, at, from, items }, out);
     }

@@ -1,9 +1,13 @@
 //! A loss is accepted in only some cells of a world, since a friend has handed back the later logs of the others.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use api::Cause;
 use driftmoor_sim::{Sim, Verdict};
 use peer::hostile::Lie;
-use rules::Action;
+use rules::{Action, ItemId};
 use stage::PeerNo;
 use stage::scenario::DiskFate;
 use wire::CellId;
@@ -132,6 +136,63 @@ fn a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player() {
     }
 }
 
+fn is_of_kind(packet: &wire::Packet, kind: &str) -> bool {
+    peer::hostile::kinds_of(&packet.head[1..]).is_some_and(|(kinds, _)| kinds.iter().any(|it| it == kind))
+}
+
+/// The destination answers the search before the delivery, and the source after it. So neither has the avatar.
+#[test]
+fn a_crossing_that_ends_between_two_answers_to_a_search_makes_no_second_avatar() {
+    let (mut sim, home, [from, source, to]) = two_friends(BO);
+    lose(&mut sim, BO, &[[from, source]; 6].concat()[..11], &[from]);
+    (0..5).for_each(|_| _ = sim.join(ANN));
+    sim.run_for(secs(20));
+
+    // A peer speaks to itself past the network. So Bo must not coordinate, and the source must have a coordinator of its own.
+    sim.condition(BO, |line| line.delay = secs(1) / 10);
+    sim.crash(BO, DiskFate::Kept);
+    sim.run_for(secs(10));
+    sim.restart(BO);
+    sim.run_for(secs(30));
+    let barred = [home, to].map(|cell| sim.coordinator(cell));
+    let seeks = Arc::new(AtomicU32::new(0));
+    let withhold = |sim: &mut Sim, the_delivery: bool, the_answer: bool| {
+        let seeks = seeks.clone();
+        sim.intercept(move |_, sender, receiver, it| {
+            let asks = |cell| peer::hostile::is_a_petition_to(&it.head, cell);
+            let is_seek = asks(source) && is_of_kind(it, "Word Seek");
+            seeks.fetch_add(is_seek.into(), Relaxed);
+            let shows_the_way = sender == BO && (asks(source) || asks(to)) || is_of_kind(it, "Answer Welcome");
+            let is_withheld = barred.contains(&Some(receiver)) && peer::hostile::is_within_the_group(&it.head, source)
+                || the_delivery && peer::hostile::delivers_an_avatar(&it.head)
+                || the_answer && (is_seek || shows_the_way);
+            if is_withheld { Verdict::Drop } else { Verdict::Pass }
+        })
+    };
+    withhold(&mut sim, false, false);
+    sim.request(ANN, api::Request::Audit { tag: 1 << 20, cell: source });
+    sim.run_for(secs(15));
+    sail(&mut sim, BO, source);
+    withhold(&mut sim, true, false);
+    assert!(is_saved(sim.act(BO, Action::Sail { cell: to })));
+    // Or it would forget the first answers.
+    let keep_the_home_awake = |sim: &mut Sim| {
+        sim.audit_of(ANN, home);
+        sim.run_for(secs(1));
+    };
+    for (is_delivered, seconds) in [(false, 15), (true, 8)] {
+        withhold(&mut sim, !is_delivered, true);
+        (0..seconds).for_each(|_| keep_the_home_awake(&mut sim));
+        assert_eq!(cells_with(&mut sim, BO), [to][..usize::from(is_delivered)]);
+    }
+    assert!(seeks.load(Relaxed) > 0, "there was no search");
+    withhold(&mut sim, false, false);
+    (0..20).for_each(|_| keep_the_home_awake(&mut sim));
+    assert_eq!(cells_with(&mut sim, BO), [to]);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    assert_eq!(assert_plays_with_one_avatar(&mut sim, BO), to);
+}
+
 #[test]
 fn an_avatar_is_found_though_its_home_and_its_player_have_forgotten_where_it_went() {
     let (mut sim, home, [from, by, to]) = two_friends(ANN);
@@ -148,6 +209,48 @@ fn a_player_whose_departure_was_given_up_plays_on_and_takes_the_place_of_the_cop
     assert_eq!(sim.cell_of(BO), Some(to));
     sail(&mut sim, BO, from);
     assert_plays_with_one_avatar(&mut sim, BO);
+}
+
+/// Returns an item that both copies have, and the cell of the one that is offline.
+fn lose_a_departure() -> (Sim, ItemId, CellId) {
+    let (mut sim, _, [from, to, _]) = two_friends(BO);
+    sim.saves(BO, Action::Gather { node: None });
+    lose(&mut sim, BO, &[from, to], &[from]);
+    sim.gets_through(40, BO);
+    assert_eq!(sim.cell_of(BO), Some(to));
+    let [item] = satchel(&mut sim)[..] else { panic!("he has gathered one") };
+    (sim, item, from)
+}
+
+fn satchel(sim: &mut Sim) -> Vec<ItemId> {
+    sim.look(BO).satchel.all().map(|item| item.id).collect()
+}
+
+#[test]
+fn he_then_has_once_what_both_of_them_carried() {
+    let (mut sim, item, from) = lose_a_departure();
+    sail(&mut sim, BO, from);
+    assert_eq!(satchel(&mut sim), [item]);
+    assert_plays_with_one_avatar(&mut sim, BO);
+    assert_eq!(satchel(&mut sim), [item]);
+}
+
+#[test]
+fn and_keeps_a_homestead_that_he_has_claimed_meanwhile() {
+    let (mut sim, _, from) = lose_a_departure();
+    let homestead = sim.cell_of(BO);
+    sim.saves(BO, Action::Claim { title: "Haven".into() });
+    sail(&mut sim, BO, from);
+    assert_eq!(sim.look(BO).satchel.home, homestead);
+}
+
+#[test]
+#[should_panic(expected = "known issue 236: he has dropped it, and has it again")]
+fn what_he_has_parted_with_meanwhile_does_not_come_back() {
+    let (mut sim, item, from) = lose_a_departure();
+    sim.saves(BO, Action::Drop { item });
+    sail(&mut sim, BO, from);
+    assert!(!satchel(&mut sim).contains(&item), "known issue 236: he has dropped it, and has it again");
 }
 
 /// All the voters of one cell give up a sailor's arrival. Returns him, and that cell.
