@@ -17,6 +17,8 @@ pub(crate) const PEER_SHELF: u32 = u32::MAX;
 
 /// A write that takes this long means that the disk has stopped, and the peer counts as down.
 const STALL: Duration = Duration::from_secs(3);
+/// Clients wait so much longer for it. A busy disk often recovers by then, and they give up by themselves soon after.
+const CLIENTS_PATIENCE: Duration = Duration::from_secs(4);
 
 /// A coordinator writes while its entry travels to the followers and back, so a write this quick costs nothing.
 const HIDDEN_WRITE: Duration = Duration::from_millis(60);
@@ -211,6 +213,9 @@ impl Disk {
 
     /// The disk has stalled. A client that waits for it is told so, before it gives up without knowing why.
     pub fn fail_replies(&mut self, net: &mut Net) {
+        if net.now < self.stalls_at() || net.now - self.stalls_at() < CLIENTS_PATIENCE {
+            return;
+        }
         self.waiters.retain(|(_, waiter)| {
             let Waiter::Reply(client, reply) = waiter else { return true };
             let tag = match **reply {

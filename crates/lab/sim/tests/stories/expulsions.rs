@@ -213,7 +213,7 @@ fn an_expulsion_that_a_full_disk_cannot_keep_says_so_and_can_be_repeated() {
             let asked = sim.now();
             sim.request(FOUNDER, request);
             let says_why = |it: &Reply| matches!(it, Reply::Error { message, .. } if message.contains("disk is full"));
-            sim.within(8, "the owner is told why", |sim| sim.was_told(FOUNDER, asked, says_why));
+            sim.within(10, "the owner is told why", |sim| sim.was_told(FOUNDER, asked, says_why));
             sim.run_for(secs(1));
         }
         sim.condition(FOUNDER, |_| ());
