@@ -1,13 +1,12 @@
 //! Disks that hold less than any copy would: [`X`] may take its seat back with another member's log, and one more member
 //! may come back with the oldest disk there is.
 //!
-//! The group is that of [`Restarts`]. The second old disk is known for what it is, and is never confirmed here, so all
+//! The group is that of [`Restarts`](super::Restarts). The second old disk is known for what it is, and is never confirmed here, so all
 //! that it can do is to answer.
 
-use stateright::{Model, Property};
-
 use super::log::MEMBERS;
-use super::{MemberId, Members, NEW, NOTHING_LOST, ONE_COORDINATOR, ONE_HISTORY, Process, Restarts, Role, State, X};
+use super::variant::{Rules, Variant};
+use super::{MemberId, Members, NEW, Process, ProcessId, Role, State, X};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guard {
@@ -19,15 +18,10 @@ pub enum Guard {
     OldDiskIsNoWitness,
 }
 
-#[derive(Clone, Copy)]
-pub struct LostDisks {
-    pub group: Restarts,
-    pub without: Option<Guard>,
-}
+pub type LostDisks = Variant<Guard>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    Group(super::Step),
     /// In place of a copy of its own disk, [`NEW`] starts from this member's log.
     Reclaim(MemberId),
     GoBack(MemberId),
@@ -51,62 +45,40 @@ impl LostDisks {
         let place = usize::from(process.committed().last().configuration);
         matches!(self.group.configurations[..=place], [.., before, now] if before == Members::of(&[X]) && now.len() == 2)
     }
-
-    fn keeps(&self, promise: &'static str, state: &State) -> bool {
-        (self.group.property(promise).condition)(&self.group, state)
-    }
 }
 
-impl Model for LostDisks {
-    type State = State;
-    type Action = Step;
+impl Rules for LostDisks {
+    type Step = Step;
+    const ELECTED: (ProcessId, &'static str) = (NEW, "the restarted member is elected");
 
-    fn init_states(&self) -> Vec<State> {
-        self.group.init_states()
-    }
-
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        let mut of_group = Vec::new();
-        self.group.actions(state, &mut of_group);
-        steps.extend(of_group.into_iter().map(Step::Group));
-        let members = (X + 1..MEMBERS).filter(|&member| state.kinds[member] != 0);
+    fn own_steps(state: &State) -> Vec<Step> {
+        let (members, mut steps) = ((X + 1..MEMBERS).filter(|&member| state.kinds[member] != 0), Vec::new());
         if state.processes[NEW].role == Role::Stopped {
             steps.extend(members.clone().map(Step::Reclaim));
         }
         if members.clone().all(|member| state.processes[member].takes_part()) {
             steps.extend(members.map(Step::GoBack));
         }
+        steps
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
-        let mut state = *before;
+    fn take(&self, state: &mut State, step: Step) -> Option<()> {
         match step {
-            Step::Group(super::Step::Ask(member))
-                if !state.processes[member].takes_part() && self.without != Some(Guard::OldDiskIsNoWitness) =>
-            {
-                return None;
-            }
-            Step::Group(super::Step::Confirm)
-                if self.has_just_been_joined(&state.processes[NEW]) && self.without != Some(Guard::NoLossInNewPair) =>
-            {
-                return None;
-            }
-            Step::Group(step) => return self.group.next_state(before, step),
-            Step::Reclaim(donor) => self.reclaim(&mut state, donor)?,
+            Step::Reclaim(donor) => self.reclaim(state, donor)?,
             Step::GoBack(member) => state.processes[member] = Process::default(),
         }
-        Some(state)
+        Some(())
     }
 
-    fn properties(&self) -> Vec<Property<Self>> {
-        let always = Property::<Self>::always;
-        vec![
-            always(ONE_COORDINATOR, |model, state| model.keeps(ONE_COORDINATOR, state)),
-            always(ONE_HISTORY, |model, state| model.keeps(ONE_HISTORY, state)),
-            always(NOTHING_LOST, |model, state| model.keeps(NOTHING_LOST, state)),
-            Property::sometimes("the restarted member is elected", |_, state: &State| {
-                state.processes[NEW].is_coordinator()
-            }),
-        ]
+    fn forbids(&self, state: &State, step: super::Step) -> bool {
+        match step {
+            super::Step::Ask(member) => {
+                !state.processes[member].takes_part() && self.without != Some(Guard::OldDiskIsNoWitness)
+            }
+            super::Step::Confirm => {
+                self.has_just_been_joined(&state.processes[NEW]) && self.without != Some(Guard::NoLossInNewPair)
+            }
+            _ => false,
+        }
     }
 }

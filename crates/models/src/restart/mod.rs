@@ -20,6 +20,7 @@ pub mod marked;
 mod steps;
 mod symmetry;
 pub mod thaw;
+pub mod variant;
 
 use stateright::{Model, Property};
 
