@@ -11,4 +11,5 @@ Now, for an hour after a loss, each coordinator of the parent looks once for eve
 `partial_losses::a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again`). That costs up to 512 lookups, five a second, each time that the parent wakes in that hour.
 A child that no such search finds can still be born twice: nothing tells it from one that was never born.
 
-**Test.** `given_up::beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too` is expected to fail.
+**Tests.** `given_up::beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too` is expected to fail. So is
+`partial_losses::a_child_whose_hosts_are_away_when_its_birth_is_given_up_is_not_born_again`, which shows the second birth.

@@ -368,8 +368,8 @@ fn a_child_does_not_take_the_word_while_its_parent_waits_for_a_log() {
     assert_goes_to_the_new(&mut sim, ANN, far);
 }
 
-#[test]
-fn a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again() {
+/// The root's voters are back in folders from before a child's birth. Returns them, and that child.
+fn before_a_birth() -> (Sim, Vec<PeerNo>, CellId) {
     let (mut sim, root) = (circle_of(40, 100), CellId(0));
     sim.run_for(secs(60));
     let owners = sim.voters(root);
@@ -381,21 +381,48 @@ fn a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again() {
     let shared = |cell: &CellId| sim.voters(*cell).iter().filter(|it| owners.contains(it)).count();
     let far = unborn[..7].iter().copied().min_by_key(shared).unwrap();
     put_back(&mut sim, &owners);
+    (sim, owners, far)
+}
+
+fn accept_and_search(sim: &mut Sim, owners: &[PeerNo]) {
     for _ in 0..2 {
         sim.run_for(secs(20));
-        accept_together(&mut sim, &owners);
+        accept_together(sim, owners);
     }
     sim.run_for(secs(90));
+}
 
+/// Its hosts miss the parent's search. The hour in which that is made has not even ended when the child is needed.
+#[test]
+#[should_panic(expected = "known issue 211: the cell is born twice")]
+fn a_child_whose_hosts_are_away_when_its_birth_is_given_up_is_not_born_again() {
+    let (mut sim, mut owners, far) = before_a_birth();
     let hosts = sim.voters(far);
     hosts.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
-    let others = sim.all_but(&hosts);
+    owners.retain(|owner| !hosts.contains(owner));
+    accept_and_search(&mut sim, &owners);
+    assert!(crate::custodians::runs(&mut sim, CellId(0)), "the scene is not set");
+    assert_eq!(founders_of_another(&mut sim, far, &hosts), [], "known issue 211: the cell is born twice");
+}
+
+#[test]
+fn a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again() {
+    let (mut sim, owners, far) = before_a_birth();
+    accept_and_search(&mut sim, &owners);
+    let hosts = sim.voters(far);
+    hosts.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    assert_eq!(founders_of_another(&mut sim, far, &hosts), [], "it has been born again");
+}
+
+/// Those who come to host the cell when it is asked for while its `hosts` are away.
+fn founders_of_another(sim: &mut Sim, far: CellId, hosts: &[PeerNo]) -> Vec<PeerNo> {
+    let others = sim.all_but(hosts);
     for _ in 0..10 {
         sim.ask(others[0], |tag| api::Request::Audit { tag, cell: far });
         sim.run_for(secs(3));
     }
     let hosts_it = |&peer: &PeerNo| sim.status(peer).hosted.iter().any(|it| it.cell == far);
-    assert_eq!(Vec::from_iter(others.into_iter().filter(hosts_it)), [], "it has been born again");
+    others.into_iter().filter(hosts_it).collect()
 }
 
 /// The root's voters have accepted a loss. Some peers pass for an unborn child at each of them, while it still waits for
