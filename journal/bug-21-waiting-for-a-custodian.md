@@ -32,14 +32,18 @@ and a custodian does not count a promise beside one that tells it to be renounce
 
 That needs one more rule of the custodian. The best log may be a change of voters behind another promiser's, and a quorum of those earlier voters need not meet the half. So it then demands a quorum of the later ones too.
 
-*The model* has seven new guards, and fails without each. It holds for four voters, also as they come from three or five and go to three or five, with an old disk. It has one renunciation in a scene, so a voter that has ever renounced
-is no witness for another. A change, a free election and an old disk at once are too much for it: three voters becoming four, and four becoming three, were stopped after minutes with no failure. Two scripted elections stand in.
+*The model* has seven new guards, and fails without each. It holds for four voters, also as they come from three or five and go to three or five, with an old disk. A change, a free election and an old disk at once are too much for it: three voters becoming four, and four becoming three, were stopped after minutes with no failure. Two scripted elections stand in.
 
 *Tests,* in `custodians::`: `an_even_group_resumes_without_the_custodian_that_half_of_it_promised_to`, `so_does_a_bare_majority_of_it_that_has_only_one_who_promised`,
 `but_nobody_takes_a_promise_back_where_five_of_eight_have_given_one` and `a_promise_that_was_taken_back_counts_in_no_later_thaw`.
 
 *Cost.* The formats of messages, replicas and a custodian's log. A thaw keeps one more roster, and may need one more promise where its best log is a change behind. A promise that was renounced in vain counts only if its voter stays to make it anew.
 
+*One who has renounced is a witness for another.* At first it was not, since the model had one renunciation in a scene, and a tester saw that wait three times. But a witness is unbound, so its own promise was either released,
+or renounced before half of the voters. Take the first promise of a thaw's quorum to have been so renounced: its witnesses in that quorum promised afterwards, and tell of it.
+The model now has two renunciations, by different voters. With an old disk it holds for four voters without an election, and as they come from three or go to three. With an election, and as they come from five or go to five,
+it holds with sound disks. With an old disk those three scenes were stopped after minutes with no failure. Test: `custodians::so_it_does_if_one_of_the_half_has_itself_taken_a_promise_back`.
+
 *What still waits.* A promiser cannot renounce while its log, or that of one of the half, has a change of voters that it has not applied: with an old disk that change may be in force, and a thaw of its voters decided.
-Nor can one that has missed any change which one of them has applied, though another promiser may. And one of the half who has itself once taken a promise back in its seat hears no other do so, which a tester saw three times.
-`custodians::so_it_does_if_that_one_has_missed_a_change_of_voters` shows the missed change, and is expected to fail.
+Nor can one that has missed any change which one of them has applied, though another promiser may. The model fails without that guard, which it calls `Steady`.
+`custodians::so_it_does_if_that_one_has_a_change_of_voters_under_way` and `so_it_does_if_that_one_has_missed_a_change_of_voters` show the two waits, and are expected to fail.

@@ -65,9 +65,9 @@ impl Group {
         self.lives.renounced().filter(|&(member, _)| self.roster().get(member).is_some()).collect()
     }
 
-    /// The suspended do not get here. One who has itself renounced may still be counted at a custodian.
+    /// The suspended do not get here. A custodian may still hold a promise that this member has renounced, but counts it in no quorum.
     pub(crate) fn on_renounce(&mut self, asker: MemberId) {
-        if self.lives.renounced_by(self.me) == 0 && self.roster().get(asker).is_some() {
+        if self.roster().get(asker).is_some() {
             let rosters = self.rosters();
             let last_of_others = rosters.iter().rfind(|it| !it.has_voters_of(&rosters[0]));
             self.tell(asker, Body::Unbound { roster: last_of_others.unwrap_or(&rosters[0]).index });

@@ -33,7 +33,7 @@ const fn scene(configurations: &'static [Members], opening: &'static [Step], las
         loses_logs: false,
         cedes: false,
         keeps_claims: false,
-        renounces: false,
+        renunciations: 0,
         without: None,
     }
 }
@@ -145,7 +145,7 @@ fn a_promise_binds_until_its_custodian_has_committed_a_release() {
 }
 
 const fn renouncing(scene: Thaws) -> Thaws {
-    Thaws { renounces: true, ..scene }
+    Thaws { renunciations: 1, ..scene }
 }
 
 const FOUR_VOTERS: Thaws = renouncing(scene(&[FOUR], OF_FOUR, 2));
@@ -188,4 +188,12 @@ fn and_where_they_are_about_to() {
     needs(Guard::Steady, FOUR_THAT_BECOME_THREE, NOT_RELIED_ON);
     needs(Guard::NewsTravels, FOUR_THAT_BECOME_THREE, NOT_RELIED_ON);
     needs(Guard::Confirmed, FOUR_AND_A_CANDIDATE_AHEAD, NOT_RELIED_ON);
+}
+
+#[test]
+fn one_who_has_broken_free_may_be_among_the_half_for_another() {
+    let larger = [FOUR_VOTERS, FOUR_THAT_WERE_FIVE, FOUR_THAT_BECOME_FIVE].map(sound_disks);
+    for scene in [without_elections(FOUR_VOTERS), FOUR_THAT_BECOME_THREE].into_iter().chain(larger) {
+        verify(Thaws { renunciations: 2, ..scene });
+    }
 }

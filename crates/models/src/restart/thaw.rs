@@ -12,7 +12,7 @@ use std::hash::{Hash, Hasher};
 
 use stateright::{Model, Property};
 
-use self::renunciation::Part;
+use self::renunciation::{MAX_RENUNCIATIONS, News, Part};
 use super::log::{Log, MAX_LEN, MEMBERS};
 use super::{MemberId, Members, NEW, Process, ProcessId, Restarts, Role, X};
 
@@ -79,8 +79,8 @@ pub struct Thaws {
     pub cedes: bool,
     /// Whether a promise may be kept as a claim, to be counted or discarded later.
     pub keeps_claims: bool,
-    /// Whether one voter may renounce its promise.
-    pub renounces: bool,
+    /// How many voters may renounce their promises: two at most.
+    pub renunciations: usize,
     pub without: Option<Guard>,
 }
 
@@ -125,10 +125,10 @@ pub enum Step {
     Follow(ProcessId),
     /// Where a whole thaw is one step, the process promises first.
     Renounce(ProcessId),
-    /// This process hears of that, and answers.
-    Witness(ProcessId),
+    /// This process hears of the renunciation with this number, and answers.
+    Witness(usize, ProcessId),
     /// The one who renounces has enough answers.
-    BreakFree,
+    BreakFree(usize),
     /// The process makes its promise anew, and stops renouncing if it did.
     StandBy(ProcessId),
     /// A bit for each process that promises.
@@ -146,7 +146,7 @@ struct Promise {
     custodian: usize,
     round: u8,
     copy: Replica,
-    has_heard: bool,
+    news: News,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -158,9 +158,9 @@ struct Custodian {
     best: Option<Replica>,
     claim: Option<(MemberId, Replica)>,
     has_thawed: bool,
-    /// Whose promises tell of the renunciation, and whether the best log's did.
-    heard: [bool; MEMBERS],
-    best_has_heard: bool,
+    /// What each promise tells, and what the best log's did.
+    heard: [News; MEMBERS],
+    news_of_best: News,
     /// The place of the latest configuration that a promiser had applied. It is kept only where voters renounce.
     latest: u8,
 }
@@ -177,9 +177,8 @@ struct Voter {
     /// The custodian and the round. It is on the disk, and so in any copy of that.
     bound: Option<(usize, u8)>,
     sent: Option<Promise>,
-    /// Of the renunciation.
-    has_heard: bool,
-    part: Part,
+    news: News,
+    parts: [Part; MAX_RENUNCIATIONS],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -189,8 +188,8 @@ pub struct State {
     custodians: [Custodian; 2],
     cession: Option<Cession>,
     successors: [Option<Log>; 2],
-    /// A thaw has needed the promise that was renounced.
-    has_relied: bool,
+    /// For each set of renunciations, as bits, whether a thaw would have had no quorum without their promises.
+    has_relied: [bool; 1 << MAX_RENUNCIATIONS],
 }
 
 impl Hash for State {
@@ -203,13 +202,13 @@ impl Hash for State {
         let ceded = |member| self.cession.map(|it| (it.from.held[member], it.from.heard[member]));
         let tag = |member| fingerprint((self.voters[member], held(member), ceded(member)));
         self.cession
-            .map(|it| (it.round, it.from.round, it.from.best, it.from.best_has_heard, it.from.latest))
+            .map(|it| (it.round, it.from.round, it.from.best, it.from.news_of_best, it.from.latest))
             .hash(hasher);
         self.has_relied.hash(hasher);
         self.group.hash_tagged(std::array::from_fn(tag), hasher);
         (
             self.voters[NEW],
-            self.custodians.map(|it| (it.round, it.best, it.has_thawed, it.best_has_heard, it.latest)),
+            self.custodians.map(|it| (it.round, it.best, it.has_thawed, it.news_of_best, it.latest)),
             self.successors,
         )
             .hash(hasher);
@@ -271,7 +270,7 @@ impl Thaws {
                 if step == super::Step::CopyDisk {
                     state.voters[NEW].bound = state.voters[X].bound;
                 }
-                self.spread_news(state, step);
+                (0..self.renunciations).for_each(|nth| self.spread_news(state, nth, step));
             }
             Step::Promise { process, custodian } => self.promise(state, process, custodian)?,
             Step::Accept(process) => self.accept(state, process)?,
@@ -281,12 +280,12 @@ impl Thaws {
             }
             Step::Believe(custodian) => {
                 let (member, copy) = state.custodians[custodian].claim.take()?;
-                self.hold(&mut state.custodians[custodian], member, copy, false);
+                self.hold(&mut state.custodians[custodian], member, copy, News::default());
             }
             Step::Discard(custodian) => state.custodians[custodian].claim = None,
             Step::Withdraw { custodian, member } => {
                 let custodian = self.next_round(state, custodian)?;
-                (custodian.held[member], custodian.copies[member], custodian.heard[member]) = (false, None, false);
+                (custodian.held[member], custodian.copies[member], custodian.heard[member]) = Default::default();
             }
             Step::CallOff(custodian) => self.next_round(state, custodian)?.close(),
             Step::GoOn(process) => {
@@ -316,15 +315,15 @@ impl Thaws {
                 first.held = std::array::from_fn(|member| first.held[member] || from.held[member]);
                 first.heard = std::array::from_fn(|it| if from.held[it] { from.heard[it] } else { first.heard[it] });
                 if from.best.map(rank) > first.best.map(rank) {
-                    first.best_has_heard = from.best_has_heard;
+                    first.news_of_best = from.news_of_best;
                 }
                 first.latest = first.latest.max(from.latest);
                 first.best = first.best.into_iter().chain(from.best).max_by_key(|&copy| rank(copy));
             }
             Step::Follow(process) => state.voters[process].bound = Some(state.moved(process)?),
             Step::Renounce(process) => self.renounce(state, process)?,
-            Step::Witness(process) => self.witness(state, process)?,
-            Step::BreakFree => self.break_free(state)?,
+            Step::Witness(nth, process) => self.witness(state, nth, process)?,
+            Step::BreakFree(nth) => self.break_free(state, nth)?,
             Step::StandBy(process) => self.stand_by(state, process)?,
             Step::Thaw { custodian, processes } => {
                 for process in (0..=NEW).filter(|process| processes >> process & 1 == 1) {
@@ -346,7 +345,7 @@ impl Thaws {
             own.role = Role::Follower;
         }
         let voter = &mut state.voters[process];
-        let sent = Promise { custodian, round, copy: (own.log, own.commit), has_heard: voter.has_heard };
+        let sent = Promise { custodian, round, copy: (own.log, own.commit), news: voter.news };
         (voter.bound, voter.sent) = (Some((custodian, round)), Some(sent));
         Some(())
     }
@@ -358,17 +357,17 @@ impl Thaws {
     }
 
     fn accept(&self, state: &mut State, process: ProcessId) -> Option<()> {
-        self.receive(state, process).map(|(custodian, it)| self.hold(custodian, member(process), it.copy, it.has_heard))
+        self.receive(state, process).map(|(custodian, it)| self.hold(custodian, member(process), it.copy, it.news))
     }
 
-    fn hold(&self, custodian: &mut Custodian, member: MemberId, copy: Replica, has_heard: bool) {
-        (custodian.held[member], custodian.heard[member]) = (true, has_heard);
-        if self.renounces && self.has(Guard::LatestRoster) {
+    fn hold(&self, custodian: &mut Custodian, member: MemberId, copy: Replica, news: News) {
+        (custodian.held[member], custodian.heard[member]) = (true, news);
+        if self.renunciations > 0 && self.has(Guard::LatestRoster) {
             custodian.latest = custodian.latest.max(copy.0.at(copy.1).configuration);
         }
         custodian.copies[member] = self.loses_logs.then_some(copy);
         if custodian.best.is_none_or(|best| rank(copy) > rank(best) && self.has(Guard::BestLog)) {
-            (custodian.best, custodian.best_has_heard) = (Some(copy), has_heard);
+            (custodian.best, custodian.news_of_best) = (Some(copy), news);
         }
     }
 
@@ -380,7 +379,8 @@ impl Thaws {
     }
 
     fn decide(&self, state: &mut State, custodian: usize) -> Option<()> {
-        let (renounced, void) = (state.renounced_at(custodian), self.void_at(state, custodian));
+        let renounced: [_; MAX_RENUNCIATIONS] = std::array::from_fn(|nth| state.renounced_at(custodian, nth));
+        let void: [_; MAX_RENUNCIATIONS] = std::array::from_fn(|nth| self.void_at(state, custodian, nth));
         let custodian = &mut state.custodians[custodian];
         let (log, commit) = custodian.best?;
         let applied = if self.has(Guard::RosterOfBestLog) { log.at(commit).configuration } else { 0 };
@@ -391,11 +391,17 @@ impl Thaws {
         };
         let had_better = |voter: MemberId| custodian.copies[voter].is_some_and(|copy| rank(copy) > rank((log, commit)));
         let counts = |voter| {
-            custodian.held[voter] && void != Some(voter) && !(had_better(voter) && self.has(Guard::NoneHadBetter))
+            custodian.held[voter]
+                && !void.contains(&Some(voter))
+                && !(had_better(voter) && self.has(Guard::NoneHadBetter))
         };
         let rosters = [applied, applied.max(custodian.latest)].map(|it| self.group.configurations[usize::from(it)]);
         require(rosters.into_iter().all(|voters| voters.count(counts) >= needed(voters)))?;
-        state.has_relied |= rosters[1].count(|voter| counts(voter) && renounced != Some(voter)) < needed(rosters[1]);
+        for (set, has_relied) in state.has_relied.iter_mut().enumerate() {
+            let is_in_set =
+                |voter| (0..MAX_RENUNCIATIONS).any(|nth| set >> nth & 1 == 1 && renounced[nth] == Some(voter));
+            *has_relied |= rosters[1].count(|voter| counts(voter) && !is_in_set(voter)) < needed(rosters[1]);
+        }
         custodian.close();
         (custodian.round, custodian.has_thawed) = (custodian.round + 1, true);
         *state.successors.iter_mut().find(|successor| successor.is_none())? = Some(log);
@@ -406,7 +412,7 @@ impl Thaws {
 impl Custodian {
     fn close(&mut self) {
         (self.held, self.copies, self.best, self.claim) = Default::default();
-        (self.heard, self.best_has_heard, self.latest) = Default::default();
+        (self.heard, self.news_of_best, self.latest) = Default::default();
     }
 
     fn claim_of(&self, member: MemberId) -> Option<Replica> {
@@ -439,7 +445,7 @@ impl Model for Thaws {
                     state.voters[process].bound.is_none() && state.group.processes[process].role != Role::Stopped
                 };
                 let all = (0..=NEW).filter(can_promise).fold(0u8, |all, process| all | 1 << process);
-                let least = if self.without.is_none() { 3 - u32::from(self.renounces) } else { 1 };
+                let least = if self.without.is_none() { 3 - self.renunciations as u32 } else { 1 };
                 let sets = (1..=all).filter(|set| set & !all == 0 && set.count_ones() >= least);
                 steps.extend(sets.map(|processes| Step::Thaw { custodian, processes }));
                 continue;
@@ -456,9 +462,11 @@ impl Model for Thaws {
             steps.extend((0..=NEW).map(Step::Claim));
             steps.extend((0..self.custodians).flat_map(|it| [Step::Believe(it), Step::Discard(it)]));
         }
-        if self.renounces {
-            steps.extend((0..=NEW).flat_map(|it| [Step::Renounce(it), Step::Witness(it), Step::StandBy(it)]));
-            steps.push(Step::BreakFree);
+        if self.renunciations > 0 {
+            steps.extend((0..=NEW).flat_map(|it| [Step::Renounce(it), Step::StandBy(it)]));
+        }
+        for nth in 0..self.renunciations {
+            steps.extend((0..=NEW).map(|it| Step::Witness(nth, it)).chain([Step::BreakFree(nth)]));
         }
         if self.cedes {
             steps.extend((0..=NEW).map(Step::Follow).chain([Step::Cede, Step::TakeOver]));
@@ -475,7 +483,7 @@ impl Model for Thaws {
         // Whoever is superseded never acts again, so what it held matters only while the restarted member may ask for it.
         let is_superseded = state.voters.map(|voter| {
             voter.sent.is_none()
-                && voter.part != Part::Renouncing
+                && !voter.parts.contains(&Part::Renouncing)
                 && voter.bound.is_some_and(|(custodian, _)| state.custodians[custodian].has_thawed)
         });
         let may_ask = match state.group.processes[NEW].role {
@@ -499,9 +507,7 @@ impl Model for Thaws {
             always(NOTHING_LOST, |_, state| {
                 state.successors.iter().flatten().all(|it| it.starts_with(&state.group.history))
             }),
-            always(NOT_RELIED_ON, |_, state| {
-                !(state.has_relied && state.voters.iter().any(|it| it.part == Part::Free))
-            }),
+            always(NOT_RELIED_ON, |_, state| !state.has_relied[state.freed()]),
             sometimes("a group that has saved something is thawed", |_, state| {
                 state.successors[0].is_some() && state.group.history.len() > 0
             }),
@@ -509,8 +515,9 @@ impl Model for Thaws {
                 let helps = state.voters[NEW].bound.is_some() && state.voters[X].bound.is_none();
                 state.successors[0].is_some() && helps || !model.has_old_disk
             }),
-            sometimes("a voter breaks free", |model, state| {
-                state.voters.iter().any(|it| it.part == Part::Free) || !model.renounces
+            sometimes("all who may renounce break free", |model, state| state.freed() + 1 == 1 << model.renunciations),
+            sometimes("one who has broken free is a witness for another", |model, state| {
+                state.voters.iter().any(|it| it.parts == [Part::Free, Part::Witness]) || model.renunciations < 2
             }),
         ]
     }

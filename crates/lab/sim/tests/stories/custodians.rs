@@ -45,6 +45,10 @@ fn voters_at(sim: &Sim, peer: PeerNo, cell: CellId) -> Vec<PeerNo> {
     group_at(sim, peer, cell).unwrap().1.voters.iter().map(|(_, voter)| sim.number(*voter)).collect()
 }
 
+fn is_bound(sim: &Sim, peer: PeerNo, cell: CellId) -> bool {
+    stored::custodian(&sim.shelf(peer, cell)).is_some()
+}
+
 /// All voters of the cell's custodians go for good, but for its own.
 fn lose_custodians(sim: &mut Sim, cell: CellId) {
     sim.judge();
@@ -202,6 +206,51 @@ fn so_it_does_if_that_one_has_missed_a_change_of_voters() {
         "the scene is not set"
     );
     assert!(has_resumed, "known issue 21: a promiser that has missed a change of voters waits for its custodian");
+}
+
+/// The second of two removals is in its log, and in those of too few others.
+#[test]
+#[should_panic(expected = "known issue 21: a promiser that has logged a change of voters waits for its custodian")]
+fn so_it_does_if_that_one_has_a_change_of_voters_under_way() {
+    let (mut sim, cell) = world();
+    let coordinator = sim.coordinator(cell).unwrap();
+    let mut followers = voters_at(&sim, coordinator, cell);
+    followers.retain(|voter| *voter != coordinator);
+    kill(&mut sim, &followers[..2]);
+    let sizes = |sim: &Sim, peer| {
+        (voters_at(sim, peer, cell).len(), stored::logged_group(&sim.shelf(peer, cell)).unwrap().voters.len())
+    };
+    sim.within(10, "the second removal is proposed", |sim| sizes(sim, coordinator) == (8, 7));
+    followers.drain(..2);
+    followers.sort_by_key(|it| sizes(&sim, *it) != (8, 8));
+    let (free, rest) = followers.split_at(4);
+    kill(&mut sim, free);
+    sim.within(60, "it has promised", |sim| is_bound(sim, coordinator, cell));
+    lose_custodians(&mut sim, cell);
+    kill(&mut sim, rest);
+    assert!(
+        sizes(&sim, coordinator) == (8, 7) && free.iter().all(|it| sizes(&sim, *it).0 == 8),
+        "the scene is not set"
+    );
+    restart(&mut sim, free);
+    let has_resumed = sim.run_until(secs(60), |sim| runs(sim, cell));
+    assert!(has_resumed || !free.iter().any(|it| is_bound(&sim, *it, cell)), "the scene is not set");
+    assert!(has_resumed, "known issue 21: a promiser that has logged a change of voters waits for its custodian");
+}
+
+/// One of the five goes as soon as the first promiser is free, and another promiser comes in its place.
+#[test]
+fn so_it_does_if_one_of_the_half_has_itself_taken_a_promise_back() {
+    let (mut sim, cell, bound, free) = eight_voters(4, kill);
+    lose_custodians(&mut sim, cell);
+    kill(&mut sim, &bound);
+    restart(&mut sim, &[&bound[..1], &free].concat());
+    sim.within(60, "the promise is taken back", |sim| !is_bound(sim, bound[0], cell));
+    kill(&mut sim, &free[..1]);
+    sim.run_for(secs(10));
+    assert!(!runs(&mut sim, cell) && voters_at(&sim, bound[0], cell).len() == 8, "the scene is not set");
+    sim.restart(bound[1]);
+    sim.within(60, "the cell resumes", |sim| runs(sim, cell));
 }
 
 /// For all that they can tell, a later copy of one of the three has promised too.
