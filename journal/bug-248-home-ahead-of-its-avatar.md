@@ -11,3 +11,5 @@
 **Tests.** In `partial_losses::`, `a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player` and `a_crossing_that_ends_between_two_answers_to_a_search_makes_no_second_avatar`.
 
 **Cost.** A new avatar takes one more round of questions.
+
+Since [bug 260](bug-260-old-copy-outranks-the-played-one.md), a home stays ahead only until its player is back.

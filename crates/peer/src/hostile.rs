@@ -29,6 +29,8 @@ pub enum Lie {
     Reserved { to: CellId, player: PlayerId, id: ActionId },
     /// To a player's home: the avatar is here, after more crossings than it will ever make.
     Moved(PlayerId),
+    /// The same from the cell's true coordinator, and in a later era than any loss gives.
+    MovedSince(PlayerId),
     /// To a player: your action was saved.
     Saved(RequestKey),
     /// To a player: a copy of your action was turned away.
@@ -301,6 +303,12 @@ impl Peer {
             Lie::Delivered { to } => word(to, Word::Delivered(number)),
             Lie::Reserved { to, player, id } => word(to, Word::Reserved { player, id, room: true }),
             Lie::Moved(player) => word(tree::home_of(&world, player), Word::Moved(player, far(cell))),
+            Lie::MovedSince(player) => {
+                let hint = self.env.routes.hint(cell).cloned().unwrap_or_default();
+                let word = Word::Moved(player, Whereabouts { cell, crossings: 1 << 62 });
+                self.env.petition(tree::home_of(&world, player), Petition::Word { from: cell, hint, word });
+                return;
+            }
             Lie::Saved(key) => {
                 Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))
             }
@@ -461,7 +469,7 @@ impl Peer {
                 Message::Petition(
                     cell,
                     Petition::Enter(Box::new(Entrance {
-                        dead_end: None,
+                        after_loss: None,
                         login,
                         asked,
                         vitals: net.links.own_vitals(),

@@ -14,7 +14,7 @@ use wire::{
 
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{
-    Contents, DeadEnd, Delivery, Digest, Founding, Login, Maker, Parcel, Promise, Report, RequestKey, Round, Start,
+    AfterLoss, Contents, Delivery, Digest, Founding, Login, Maker, Parcel, Promise, Report, RequestKey, Round, Start,
     Trace, TransferNumber, Whereabouts,
 };
 use crate::env::{Expulsion, ExpulsionId};
@@ -405,7 +405,7 @@ pub(crate) struct Entrance {
     pub start: Option<Box<(Start, Hint)>>,
     /// The latest that this cell has welcomed the player at.
     pub seen: Option<Position>,
-    pub dead_end: Option<Box<DeadEnd>>,
+    pub after_loss: Option<Box<AfterLoss>>,
 }
 
 /// Between cells. Each but `Offer` and `Later` reports something committed, and each may be repeated at any time.

@@ -150,8 +150,15 @@ pub(super) fn describe_damage<'a>(
 }
 
 pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
-    let Losses { missing_cells, set_back_cells, emptied_cells, emptied_avatars, missing_avatars, missing_chunks } =
-        losses;
+    let Losses {
+        missing_cells,
+        set_back_cells,
+        emptied_cells,
+        emptied_avatars,
+        missing_avatars,
+        doubled_avatars,
+        missing_chunks,
+    } = losses;
     let players = |players: &BTreeSet<_>| some_of(players.iter().map(|player: &wire::PlayerId| format!("{player:.8}")));
     let mut say =
         |label, count: usize, words: String| sheet.section(label, wrap(&words).into_iter().filter(|_| count > 0));
@@ -174,6 +181,9 @@ pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
                  is dropped. A newer backup or folder would keep it.";
     say("Outdated", emptied_cells.len(), format!("The copies of cells {} {words}", some_of(emptied_cells.iter())));
     say("Outdated", emptied_avatars.len(), format!("Avatars {} come back empty-handed.", players(emptied_avatars)));
+    let words = "have had a second copy since a loss was accepted. A new world has only the one that is played, and not \
+                 what the other carries.";
+    say("Doubled", doubled_avatars.len(), format!("Avatars {} {words}", players(doubled_avatars)));
 }
 
 #[cfg(test)]

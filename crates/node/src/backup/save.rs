@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use game::Game;
-use peer::backup::{NewWorld, Survey, going_back};
+use peer::backup::{Losses, NewWorld, Survey, going_back};
 use store::{Draft, Source};
 use wire::CellId;
 
@@ -127,7 +127,9 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         sheet.0 += &damage.0;
     }
     print(&sheet.0);
-    let is_whole = silent.is_empty() && trial.losses == Default::default();
+    // No later backup would do better for those.
+    let is_whole =
+        silent.is_empty() && Losses { doubled_avatars: BTreeSet::new(), ..trial.losses } == Losses::default();
     Ok(if is_whole || client.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

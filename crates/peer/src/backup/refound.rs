@@ -37,8 +37,10 @@ pub struct Losses {
     pub emptied_cells: BTreeSet<CellId>,
     /// In such a cell, or only in a copy that a newer one has replaced.
     pub emptied_avatars: BTreeSet<PlayerId>,
-    /// Known to have existed, and in no copy. Their players begin again.
+    /// Known to have existed, and in no copy. Their players begin again, or from what an accepted loss had left of them.
     pub missing_avatars: BTreeSet<PlayerId>,
+    /// An accepted loss had left a second copy of each, which nobody played. It is left out, with what it carried.
+    pub doubled_avatars: BTreeSet<PlayerId>,
     /// How many chunks of each cell are in no copy.
     pub missing_chunks: BTreeMap<CellId, usize>,
 }
@@ -72,6 +74,7 @@ impl Survey {
     /// `world` is a [successor](World::succeeded_by) of the old one. `has` says which chunks can be had.
     pub fn refound(self, world: World, has: impl Fn(Hash) -> bool) -> NewWorld {
         let (outdated, missing_cells, known) = (self.outdated(), self.missing(), self.leads());
+        let (shows_a_loss, mut doubled_avatars) = (self.shows_a_loss(), BTreeSet::new());
         let Self { rules, cells: newest, mut older, mut stored, set_back, .. } = self;
         let (copied, mut chosen) = (BTreeSet::from_iter(newest.keys().copied()), BTreeMap::new());
         for (cell, Newest { committed, tail }) in newest {
@@ -103,12 +106,13 @@ impl Survey {
         for (cell, mut state) in chosen {
             for (player, _) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
                 state.game.depart(player, cell, &mut cells.effects);
+                doubled_avatars.extend(Some(player).filter(|_| shows_a_loss && !outdated.contains(&cell)));
             }
             cells.games.insert(cell, state.game);
         }
         travellers.into_iter().for_each(|body| cells.put(body));
 
-        let mut losses = Losses { missing_cells, set_back_cells: set_back, ..Losses::default() };
+        let mut losses = Losses { missing_cells, set_back_cells: set_back, doubled_avatars, ..Losses::default() };
         let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| outdated.contains(&at.cell);
         losses.emptied_avatars.extend(places.iter().filter(doubtful).map(|(&player, _)| player));
         losses.emptied_cells = &outdated & &copied;
@@ -121,7 +125,8 @@ impl Survey {
             let body = cells.empty(body);
             cells.put(body);
         }
-        losses.missing_avatars.extend(known.into_keys().filter(|player| !places.contains_key(player)));
+        let is_missing = |(player, lead): &(_, Whereabouts)| places.get(player).is_none_or(|at| at.era() < lead.era());
+        losses.missing_avatars.extend(known.into_iter().filter(is_missing).map(|(player, _)| player));
 
         let homes = places.keys().map(|&player| tree::home_of(&world, player));
         let needed: Vec<_> =

@@ -37,7 +37,8 @@ impl Survey {
         let mut too_new: BTreeSet<_> = ahead.map(State::id).collect();
         if too_new.is_empty() {
             let (now, mut gone) = (self.bodies(), latest(self.states().chain(&self.older).flat_map(State::bodies)));
-            gone.retain(|player, _| !now.contains_key(player));
+            // A copy from before a loss is no stand-in for the one that has been played since.
+            gone.retain(|player, at| now.get(player).is_none_or(|body| body.era() < at.era()));
             for (player, at) in gone {
                 // Unless an older copy has it, only its source does, and the newest copy of `at` has passed it on.
                 let holder = self.older.iter().find(|state| state.bodies().any(|body| body == (player, at)));

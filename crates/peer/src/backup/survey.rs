@@ -111,7 +111,15 @@ impl Survey {
     }
 
     fn has(&self, cell: CellId, departure: Departure) -> bool {
-        self.cells.get(&cell).is_some_and(|newest| newest.has(departure))
+        // What a later era lacks was given up, and no copy will ever have it.
+        let era = Era::of(departure.epoch);
+        let newest = self.cells.get(&cell).zip(self.eras.get(&cell));
+        newest.is_some_and(|(newest, &own)| era < own || era == own && newest.has(departure))
+    }
+
+    /// Whether any cell has accepted a loss.
+    pub(super) fn shows_a_loss(&self) -> bool {
+        self.eras.values().any(|&era| era > Era::default())
     }
 
     /// The cells from which `state` has taken a transfer that their own copies never sent.
@@ -197,8 +205,11 @@ impl Survey {
         // The source of a transfer may have been copied after it, and the destination before.
         let bodies = self.bodies();
         for (player, lead) in self.leads() {
-            if bodies.get(&player).is_none_or(|body| body.crossings < lead.crossings) {
-                behind.extend([lead.cell, tree::home_of(&self.world, player)]);
+            let cells = [lead.cell, tree::home_of(&self.world, player)];
+            // Such a lead may end nowhere until its player is back, which dates the avatar.
+            let is_from_before_a_loss = cells.iter().any(|cell| self.eras.get(cell) > Some(&lead.era()));
+            if bodies.get(&player).is_none_or(|body| body.crossings < lead.crossings) && !is_from_before_a_loss {
+                behind.extend(cells);
             }
         }
         behind

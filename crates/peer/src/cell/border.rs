@@ -42,7 +42,7 @@ impl TransferNumber {
     }
 }
 
-/// Where an avatar was after so many crossings. Of two, the one with more crossings is the newer.
+/// Where an avatar was after so many crossings. Of two, the one with more crossings is the newer. See also `dating`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Whereabouts {
     pub cell: CellId,
@@ -74,7 +74,7 @@ pub(crate) struct Border {
     next: TransferNumber,
     /// Avatars that belong to another cell, which is not yet known to have them.
     pub outbound: BTreeMap<TransferNumber, (CellId, Traveller)>,
-    /// Where avatars went, until their homes know.
+    /// Where avatars went, or that they have been dated here, until their homes know.
     pub trails: BTreeMap<PlayerId, Whereabouts>,
     taken: BTreeMap<(CellId, Era), Taken>,
     /// Places held, and until when.

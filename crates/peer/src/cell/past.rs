@@ -1,8 +1,10 @@
 //! Which departures from other cells may have affected this one. Play never looks at it. It tells whether copies of
 //! different ages fit together: see [`crate::backup`].
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
+use group::Era;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Epoch};
 
@@ -12,10 +14,24 @@ use super::TransferNumber;
 pub(crate) const MAX_TRACKED: usize = 256;
 
 /// With the epoch of its entry, since a log that was never committed may have given its number to another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Departure {
     pub number: TransferNumber,
     pub epoch: Epoch,
+}
+
+/// A cell that has accepted a loss gives out numbers again.
+impl Ord for Departure {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let order = |it: &Self| (Era::of(it.epoch), it.number, it.epoch);
+        order(self).cmp(&order(other))
+    }
+}
+
+impl PartialOrd for Departure {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

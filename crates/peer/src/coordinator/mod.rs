@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use game::{Direction, Grid};
-use group::Group;
+use group::{Era, Group};
 use link::Vitals;
 use protocol::{Outcome, Refusal, Tag};
 use wire::{
@@ -265,16 +265,18 @@ impl Coordinator {
     }
 
     fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
-        let (now, Entrance { login, asked, vitals, perch, roster, start, seen, dead_end }) =
+        let (now, Entrance { login, asked, vitals, perch, roster, start, seen, after_loss }) =
             (desk.env.net.now, entrance);
         if seen.is_some_and(|seen| desk.group.lacks(&seen)) {
             desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
             return desk.env.net.answer(&player, self.cell, Answer::Forked);
         }
-        if let Some(dead_end) = dead_end {
-            self.on_dead_end(desk, player, login, *dead_end);
+        let era = after_loss.as_ref().map_or(Era::default(), |it| it.era.max(Era::of(self.epoch)));
+        let sought = after_loss.as_ref().map_or(0, |it| it.crossings);
+        if let Some(dead_end) = after_loss.and_then(|it| it.dead_end) {
+            self.on_dead_end(desk, player, login, dead_end);
         }
-        if let Some((_, passport)) = desk.state.passport(player.id) {
+        if let Some((_, passport)) = desk.state.passport(player.id).filter(|(_, it)| it.crossings >= sought) {
             if passport.login.fences(login) {
                 return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
             }
@@ -286,7 +288,12 @@ impl Coordinator {
             if desk.env.planted.has(Bug::ServeLaggingView) && passport.login == login {
                 return self.welcome(desk, player, login, asked, roster);
             }
+            let is_outdated = desk.state.dated(player.id, era).is_some();
+            if is_outdated {
+                self.submit(now, Command::Date(player.id, era));
+            }
             let is_in = passport.login == login
+                && !is_outdated
                 && desk.state.contact(player.id) == Some(player)
                 && desk.state.game.is_present(player.id);
             return match is_in {
@@ -539,6 +546,7 @@ impl Coordinator {
                 self.under_way.remove(&Repeatable::Reservation(player));
                 self.send_word(desk, from, Word::Reserved { player, id, room });
             }
+            Fact::Dated(player) => self.errands.add(now, Errand::TellHome(player)),
             Fact::Aborted => desk.env.net.rare(self.cell, Rare::TransferAborted),
             Fact::Departed { player, number } => {
                 self.audience.release(player);

@@ -12,12 +12,19 @@ pub(crate) struct Eras {
     hosted: Map<CellId, Era>,
     /// To this peer's clients, in this run or an earlier one.
     shown: Map<CellId, Era>,
+    /// Of all that have been hosted in this run.
+    latest_hosted: Era,
 }
 
 impl Eras {
     /// The default one says nothing, as when the replica has gone.
     pub fn note(&mut self, cell: CellId, era: Era) {
         _ = if era == Era::default() { self.hosted.remove(&cell) } else { self.hosted.insert(cell, era) };
+        self.latest_hosted = self.latest_hosted.max(era);
+    }
+
+    pub fn latest_hosted(&self) -> Era {
+        self.latest_hosted
     }
 
     pub fn set_shown(&mut self, shown: impl Iterator<Item = (CellId, Era)>) {

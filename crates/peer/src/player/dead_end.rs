@@ -4,7 +4,7 @@ use group::Era;
 use wire::{CellId, Contact};
 
 use super::{Place, Player};
-use crate::cell::{DeadEnd, Whereabouts};
+use crate::cell::{AfterLoss, DeadEnd, Whereabouts};
 use crate::env::Env;
 use crate::message::Answer;
 
@@ -15,6 +15,10 @@ impl Player {
         let known = self.lead.map_or(0, |lead| lead.crossings);
         match answer {
             _ if era <= self.era => {}
+            // The home may not have heard yet that the avatar has been played since.
+            _ if !self.logged_in && self.lead.is_some_and(|lead| lead.cell != cell && lead.era() >= era) => {
+                self.era = era
+            }
             Answer::Welcome(_) | Answer::Elsewhere(_) if !self.logged_in => (self.lead, self.era) = (None, era),
             Answer::Welcome(welcome) if welcome.crossings >= known => self.era = era,
             Answer::Welcome(_) => self.stop_at_fork(env, cell, from),
@@ -37,10 +41,33 @@ impl Player {
         }
     }
 
-    pub(super) fn dead_end(&self) -> Option<Box<DeadEnd>> {
+    /// What goes with a knock at `cell`. Nothing does, unless there is word of a loss.
+    pub(super) fn after_loss(&self, env: &Env, cell: CellId) -> Option<Box<AfterLoss>> {
+        let (era, dead_end) = (env.routes.eras.latest_hosted(), self.dead_end().filter(|_| cell == self.home(env)));
+        let heard =
+            [Some(self.era), self.lead.map(Whereabouts::era), env.routes.hint(cell).map(|it| Era::of(it.epoch))];
+        if dead_end.is_none() && heard.into_iter().flatten().fold(era, Era::max) == Era::default() {
+            return None;
+        }
+        // What an earlier run knew of its cell may have been given up.
+        let is_remembered = |lead: &Whereabouts| !self.logged_in && lead.cell == cell && self.remembered == Some(cell);
+        let crossings = self.lead.filter(|lead| !is_remembered(lead)).map_or(0, |lead| lead.crossings);
+        Some(Box::new(AfterLoss { era, crossings, dead_end }))
+    }
+
+    /// A knock dates the avatar, so one follows the news of a loss.
+    pub(super) fn tend_date(&mut self, env: &Env) {
+        let era = self.era.max(env.routes.eras.latest_hosted());
+        if era > self.dated && matches!(self.place, Place::In(_)) && self.lead.is_some_and(|lead| lead.era() < era) {
+            self.dated = era;
+            self.ask(env.net.now);
+        }
+    }
+
+    fn dead_end(&self) -> Option<DeadEnd> {
         let is_seeking = matches!(self.place, Place::Seeking { .. }) && self.welcome.is_none();
         let lead = self.dead_end.filter(|_| is_seeking && self.dead_end == self.lead)?;
-        Some(Box::new(DeadEnd { lead, remembered: self.remembered, start: self.start.0.clone() }))
+        Some(DeadEnd { lead, remembered: self.remembered, start: self.start.0.clone() })
     }
 
     /// Clients that have been shown the avatar are not led back to an earlier copy of it.

@@ -18,6 +18,8 @@ use crate::given_up::{
 use crate::pretenders::tell;
 use crate::telling::{Telling, is_saved, secs};
 
+mod played_since;
+
 const CELLS: u32 = 9;
 
 fn home(sim: &Sim, player: PeerNo) -> CellId {
@@ -118,7 +120,7 @@ fn so_he_does_if_he_had_sailed_back_to_that() {
     assert_eq!(assert_plays_with_one_avatar(&mut sim, BO), from);
 }
 
-/// His home has not gone back, and so takes no notice of his crossings until they are more than before.
+/// His home has not gone back, and has heard of more crossings than his avatar has made.
 #[test]
 fn a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player() {
     for seconds in [4, 6, 8, 11] {
@@ -173,6 +175,12 @@ fn a_crossing_that_ends_between_two_answers_to_a_search_makes_no_second_avatar()
     sim.request(ANN, api::Request::Audit { tag: 1 << 20, cell: source });
     sim.run_for(secs(15));
     sail(&mut sim, BO, source);
+    // His home is ahead, as if another copy had been played since.
+    sim.audit_of(ANN, home);
+    sim.audit_of(ANN, from);
+    let (teller, bo) = (sim.coordinator(from).unwrap(), sim.id(BO));
+    tell(&mut sim, teller, teller, from, [Lie::MovedSince(bo)]);
+    sim.run_for(secs(1));
     withhold(&mut sim, true, false);
     assert!(is_saved(sim.act(BO, Action::Sail { cell: to })));
     // Or it would forget the first answers.
