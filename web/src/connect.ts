@@ -14,11 +14,26 @@ export const token = localStorage.getItem("token");
 /** The address of a local world's launcher. A peer that is run by hand has none. */
 export const launcher = localStorage.getItem("launcher") || null;
 
+/** When a loss is accepted, a cell's epoch leaps into a later era. */
+const EPOCHS_AN_ERA = 1_000_000;
+
 export function connect(): Client {
   // So that not even a reload shows an island as older than it has been seen.
   const sight = new Sight(JSON.parse(sessionStorage.getItem(`seen ${token}`) ?? "[]"));
-  // Unless the player has been told that the island was set back, and to reload.
-  const seen = () => (sight.waiting === "set_back" ? [] : sight.positions());
+  // Unless the island was set back.
+  let isNewEra = false;
+  const seen = () => (isNewEra || sight.waiting === "set_back" ? [] : sight.positions());
   addEventListener("pagehide", () => sessionStorage.setItem(`seen ${token}`, JSON.stringify(seen())));
-  return new Client({ sight, open: () => openProven(`ws://${location.host}/api?token=${token}`) });
+  const client = new Client({ sight, open: () => openProven(`ws://${location.host}/api?token=${token}`) });
+
+  // The ground and the neighbours that the page remembers may be of the history that was given up.
+  const eras = new Map<number, number>();
+  client.on("view", () => {
+    const { cell, epoch } = sight.scene!;
+    const era = Math.floor(epoch / EPOCHS_AN_ERA);
+    isNewEra ||= era > (eras.get(cell) ?? era);
+    eras.set(cell, era);
+    if (isNewEra) location.reload();
+  });
+  return client;
 }

@@ -112,6 +112,14 @@ test("an island that was set back says so, and after a reload is shown as it is"
   await page.locator(".place").waitFor();
 });
 
+test("an island that goes on in a later era is drawn afresh, though it has passed the version that was seen", async () => {
+  await page.evaluate(() => void (document.body.dataset.old = "yes"));
+  Object.assign(peer.scene, { epoch: 1_800_000_000_000_001, version: 9 });
+  peer.say({ type: "view", scene: peer.scene });
+  await page.locator("body:not([data-old]) .place").waitFor({ timeout: 20_000 });
+  expect(peer.requests.findLast(({ type }) => type === "subscribe")).toMatchObject({ resume: null, seen: [] });
+});
+
 test("a player who has no name is asked for one", async () => {
   peer.commit([{ renamed: { who: 0, name: "Drifter 1111" } }]);
   await page.reload();

@@ -1,6 +1,7 @@
 //! One peer's overlay: it answers queries and drives lookups.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use serde::Serialize;
 use wire::{Admission, CellId, Contact, PeerId, Rng, Time};
@@ -17,6 +18,8 @@ const MAX_LOOKUPS: usize = 128;
 const MAX_QUERIES: usize = 2048;
 /// Queries go unanswered while this many outputs wait to be polled.
 const MAX_OUTPUTS: usize = 4096;
+/// One errand can take several lookups in a row, and an absent friend need not hold up each of them.
+const STILL_SILENT: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output<V> {
@@ -38,6 +41,8 @@ pub struct Overlay<V> {
     pub(crate) rng: Rng,
     lookups: Vec<Lookup>,
     last_lookup: LookupId,
+    /// Those who have just let a lookup wait in vain.
+    silent: Vec<(Contact, Time)>,
     outputs: VecDeque<Output<V>>,
 }
 
@@ -61,6 +66,7 @@ impl<V: Serialize> Overlay<V> {
             rng,
             lookups: Vec::new(),
             last_lookup: LookupId(0),
+            silent: Vec::new(),
             outputs: VecDeque::new(),
         };
         overlay.join(now);
@@ -274,6 +280,10 @@ impl<V: Serialize> Overlay<V> {
             Progress::Slow
         } else {
             self.mourn(now, query);
+            if matches!(query.purpose, Purpose::Lookup(_)) {
+                self.silent.retain(|&(contact, since)| contact != query.to && now - since < STILL_SILENT);
+                self.silent.push((query.to, now));
+            }
             Progress::Failed
         };
         if let Some(place) = self.lookups.iter().position(|lookup| query.purpose == Purpose::Lookup(lookup.id)) {
@@ -291,7 +301,9 @@ impl<V: Serialize> Overlay<V> {
         if lookup.is_starved() && lookup.answers() == 0 {
             // With few to turn to, the absent are worth a try. With nobody, so is anybody who has ever been here.
             let strangers = if self.table.entries().is_empty() { self.table.address_book.contacts() } else { &[] };
-            let hopes = self.table.absent().iter().chain(strangers);
+            let is_silent =
+                |it| self.silent.iter().any(|(contact, since)| contact == it && now - *since < STILL_SILENT);
+            let hopes = self.table.absent().iter().chain(strangers).filter(|&it| goal == Goal::Join || !is_silent(it));
             lookup.consider(hopes.map(|&it| (Key::of_peer(it.id).distance(key), it)));
         }
         let cell = if let Goal::Cell(cell) = goal { Some(cell) } else { None };

@@ -106,8 +106,11 @@ impl Host {
             Message::Answer(cell, _) | Message::Feed(cell, FeedTalk::Assign { .. }) => cell,
             _ => return false,
         };
-        // A word that ends the session can also wait for an election.
-        let is_final = matches!(message, Message::Answer(_, Answer::Forked | Answer::Fenced(_)));
+        // A word that can end the session, or lead the player away for good, can also wait for an election.
+        let is_final = matches!(
+            message,
+            Message::Answer(_, Answer::Forked | Answer::Fenced(_) | Answer::Welcome(_) | Answer::Elsewhere(_))
+        );
         let adrift_since = self.replicas.get(&cell).and_then(|it| it.group.adrift_since());
         let may_wait = is_final && adrift_since.is_none_or(|since| net.now - since < ELECTION);
         let works = |own: Hint| {

@@ -79,7 +79,7 @@ fn nor_by_one_more_word_in_that_cells_name() {
 
 #[test]
 fn nor_by_saying_so_while_the_cell_elects() {
-    for lie in [Lie::Forked, Lie::Fenced] {
+    for lie in [Lie::Forked, Lie::Fenced, Lie::Gone, Lie::Elsewhere(CellId(0))] {
         let mut sim = world_of(3);
         let (guest, cell) = (seatless_guest(&mut sim), sim.cell_of(FOUNDER).unwrap());
         sim.run_for(secs(5));

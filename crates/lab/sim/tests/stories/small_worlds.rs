@@ -309,3 +309,22 @@ fn nor_do_several_that_are_seconds_apart() {
         assert!(after_pauses < usual + secs(3) / 4, "it took {after_pauses:?}, and without pauses {usual:?}");
     }
 }
+
+#[test]
+fn the_first_sail_to_a_new_island_is_not_refused_because_friends_are_away() {
+    for (peers, away) in [(4, 1), (2, 1), (6, 3)] {
+        let mut sim = founded(1, 200_000);
+        for _ in 1..peers {
+            let newcomer = sim.join(FOUNDER);
+            sim.gets_through(5, newcomer);
+        }
+        sim.run_for(secs(10));
+        (1..=away).for_each(|friend| sim.leave(PeerNo(friend)));
+        for cell in [777, 123_456, 45_678] {
+            sim.run_for(secs(20));
+            let outcome = sim.act(FOUNDER, Action::Sail { cell: CellId(cell) });
+            assert!(is_saved(outcome), "with {away} of {peers} away: {outcome:?}");
+        }
+        sim.assert_promises_kept();
+    }
+}
