@@ -12,4 +12,4 @@
 
 **Cost.** A player whose replica has been left behind may hear either ten seconds later.
 
-**Limit.** Other answers are still heard during an election, and all are where the replica has no majority in reach.
+**Limit.** Other answers were still heard during an election: see [262](bug-262-other-words-in-an-election.md). All are where the replica has no majority in reach.

@@ -156,6 +156,11 @@ impl<V: Serialize> Overlay<V> {
         self.start(now, key, Goal::Cell(cell))
     }
 
+    /// The next lookup asks all the absent, even those who have only just been silent.
+    pub fn hope_again(&mut self) {
+        self.silent.clear();
+    }
+
     /// Ends a lookup. Nothing more is reported of it.
     pub fn finish(&mut self, lookup: LookupId) {
         self.lookups.retain(|running| running.id != lookup);

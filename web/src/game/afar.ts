@@ -1,6 +1,15 @@
 /** What can be seen of other islands: the four neighbours, and the one with the Skyspire. */
 
-import { type CellId, DIRECTIONS, hearth, neighbour, type Scene, TICKS_PER_SECOND, type View } from "@driftmoor/client";
+import {
+  type CellId,
+  DIRECTIONS,
+  festivalAt,
+  hearth,
+  neighbour,
+  type Scene,
+  TICKS_PER_SECOND,
+  type View,
+} from "@driftmoor/client";
 import type { Game } from "./game";
 
 /** For a neighbour with people on it, for one without, and for one that nobody seems ever to have entered. */
@@ -47,6 +56,12 @@ export class Afar {
     return scene && { view: scene.view, tick: scene.tick + ((performance.now() - heard) / 1000) * TICKS_PER_SECOND };
   }
 
+  /** Whether a festival is on there. An empty island's time is not known from afar, and nobody is there to celebrate. */
+  isFestive(cell: CellId): boolean {
+    const seen = this.of(cell);
+    return !!seen?.view.present && !!festivalAt(seen.view, seen.tick);
+  }
+
   /** Asks again, unless the last answer is younger than `ageMs`. */
   async look(cell: CellId, ageMs: number): Promise<void> {
     const known = this.seen.get(cell) ?? { tried: -Infinity, asking: false };
@@ -55,7 +70,10 @@ export class Afar {
     const scene = await this.game.client.peek(cell).catch(() => undefined);
     Object.assign(known, { asking: false, tried: performance.now() });
     // The player may have been there while the answer was on its way.
-    if (scene && scene.version >= (known.scene?.version ?? 0)) Object.assign(known, { scene, heard: known.tried });
+    if (!scene || scene.version < (known.scene?.version ?? 0)) return;
+    // An island that nobody is on commits nothing, so its glimpses go on giving the time of its last entry.
+    const tick = Math.max(scene.tick, this.of(cell)?.tick ?? 0);
+    Object.assign(known, { scene: { ...scene, tick }, heard: known.tried });
   }
 
   private lookAround(): void {

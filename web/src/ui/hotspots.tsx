@@ -149,7 +149,6 @@ export function Hotspots({ game }: Props) {
       {DIRECTIONS.map((cross) => {
         const [other, { x, y, scale }] = [neighbour(game.world, cell, cross), berthOf(view.shape, cross)];
         if (other === null) return null;
-        const seen = game.afar.of(other);
         // The same is at the edge of the screen, with a name.
         return (
           <>
@@ -159,7 +158,7 @@ export function Hotspots({ game }: Props) {
               style={{ left: `${x}px`, top: `${y}px`, "--size": `${scale * 1700}px` }}
               onClick={() => game.errands.begin({ cross })}
             />
-            {seen && festivalAt(seen.view, seen.tick) && <Fireworks {...{ x, y }} scale={0.45} />}
+            {game.afar.isFestive(other) && <Fireworks {...{ x, y }} scale={0.45} />}
           </>
         );
       })}

@@ -1,6 +1,6 @@
 /** The way to each neighbour, at the edge of the screen, with what can be seen of it. */
 
-import { biomeOf, DIRECTIONS, festivalAt, neighbour } from "@driftmoor/client";
+import { biomeOf, DIRECTIONS, neighbour } from "@driftmoor/client";
 import { biomeInfo, islandName } from "../game/names";
 import { Icon, type Props } from "./parts";
 
@@ -26,7 +26,7 @@ export function Ways({ game }: Props) {
               {ARROWS[cross]} <bdi>{seen?.view.homestead?.title ?? islandName(world, other)}</bdi>
             </span>
             <small>
-              {seen && festivalAt(seen.view, seen.tick)
+              {game.afar.isFestive(other)
                 ? [<Icon kind="fireworks" />, "Festival"]
                 : biomeInfo(biomeOf(world, other)).name}
               {!!seen?.view.present && <b> · {seen.view.present} there</b>}

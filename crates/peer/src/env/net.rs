@@ -200,6 +200,10 @@ impl Net {
     }
 
     pub fn look_up(&mut self, quest: Quest) -> LookupId {
+        // The absent are the very ones whom it seeks.
+        if matches!(quest, Quest::Kin(_)) {
+            self.overlay.hope_again();
+        }
         let lookup = match quest {
             Quest::Route(cell) | Quest::Kin(cell) => self.overlay.find_cell(self.now, self.key(cell), cell),
             Quest::Recruits(cell) | Quest::Founders { child: cell, .. } => {

@@ -1,0 +1,13 @@
+# 263. Once a friend was offline, the first sail to a new island was refused
+
+**Found by** a tester, in plain use on real processes. `ac880b5` has it too.
+
+**How it showed.** Four friends, of whom one had said goodbye. A sail to an island that nobody had entered was refused after four seconds, 27 times of 27. A second try got through.
+
+**Cause.** In a small world every lookup also tries the absent, and waits 1.5 s for them. A birth takes several lookups in a row, and a crossing has four seconds.
+
+**Fix.** An absent peer that has just let one lookup wait is left out of those that begin in the next 2.5 s (`overlay/src/overlay.rs`). Joining, and an orphan's search for its group, still ask all.
+
+**Test.** `small_worlds::the_first_sail_to_a_new_island_is_not_refused_because_friends_are_away`, with one of two, one of four and three of six away.
+
+**Cost.** A friend who comes back without calling may be missed by lookups for 2.5 s more.
