@@ -1,4 +1,4 @@
-# 263. Once a friend was offline, the first sail to a new island was refused
+# 263. Once a friend was offline, the first sail to a new island was refused (partly open)
 
 **Found by** a tester, in plain use on real processes. `ac880b5` has it too.
 
@@ -11,3 +11,6 @@
 **Test.** `small_worlds::the_first_sail_to_a_new_island_is_not_refused_because_friends_are_away`, with one of two, one of four and three of six away.
 
 **Cost.** A friend who comes back without calling may be missed by lookups for 2.5 s more.
+
+**Open** with nine to about twenty online. There, whom a peer believes rests on who its lookups did not find, so those for a cell's hosts still ask all the absent. A first fix left them out there too, and two stories of forgeries could
+then no longer set their scenes. We did not trace that, and kept to what is known to be safe: the refusal is true, and a second try gets through. `small_worlds::nor_is_it_among_a_dozen` is expected to fail.

@@ -200,8 +200,8 @@ impl Net {
     }
 
     pub fn look_up(&mut self, quest: Quest) -> LookupId {
-        // The absent are the very ones whom it seeks.
-        if matches!(quest, Quest::Kin(_)) {
+        // An orphan seeks the very ones who are absent. And beyond a few friends, whom a peer believes rests on who was not found.
+        if matches!(quest, Quest::Kin(_)) || matches!(quest, Quest::Route(_)) && !self.is_small_world() {
             self.overlay.hope_again();
         }
         let lookup = match quest {

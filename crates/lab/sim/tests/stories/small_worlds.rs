@@ -310,21 +310,32 @@ fn nor_do_several_that_are_seconds_apart() {
     }
 }
 
+/// Whether every first try to reach an island that nobody has entered is saved.
+fn sails_at_the_first_try(peers: usize, away: u32) -> bool {
+    let mut sim = founded(1, 200_000);
+    for _ in 1..peers {
+        let newcomer = sim.join(FOUNDER);
+        sim.gets_through(5, newcomer);
+    }
+    sim.run_for(secs(10));
+    (1..=away).for_each(|friend| sim.leave(PeerNo(friend)));
+    let outcomes = [777, 123_456, 45_678].map(|cell| {
+        sim.run_for(secs(20));
+        sim.act(FOUNDER, Action::Sail { cell: CellId(cell) })
+    });
+    sim.assert_promises_kept();
+    outcomes.into_iter().all(is_saved)
+}
+
 #[test]
 fn the_first_sail_to_a_new_island_is_not_refused_because_friends_are_away() {
     for (peers, away) in [(4, 1), (2, 1), (6, 3)] {
-        let mut sim = founded(1, 200_000);
-        for _ in 1..peers {
-            let newcomer = sim.join(FOUNDER);
-            sim.gets_through(5, newcomer);
-        }
-        sim.run_for(secs(10));
-        (1..=away).for_each(|friend| sim.leave(PeerNo(friend)));
-        for cell in [777, 123_456, 45_678] {
-            sim.run_for(secs(20));
-            let outcome = sim.act(FOUNDER, Action::Sail { cell: CellId(cell) });
-            assert!(is_saved(outcome), "with {away} of {peers} away: {outcome:?}");
-        }
-        sim.assert_promises_kept();
+        assert!(sails_at_the_first_try(peers, away), "with {away} of {peers} away");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 263: the first sail is refused")]
+fn nor_is_it_among_a_dozen() {
+    assert!(sails_at_the_first_try(12, 1), "known issue 263: the first sail is refused");
 }
