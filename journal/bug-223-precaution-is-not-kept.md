@@ -16,4 +16,5 @@ No bounded list can tell a run of true strangers from a run of liars, and a peer
 
 **Cost.** A date on disk and a flag on the wire. The refusal shut honest regulars out, and bug 245 has taken it back: a held log may now be pushed out, though never the oldest.
 
-**Limit.** A liar that dismisses nobody still keeps its false cell in place, with the true log beneath it. And see the cost of bug 245.
+**Limit.** A liar that dismisses nobody still keeps its false cell in place, with the true log beneath it, unless the old voters refute it (bug 243). And see the cost of bug 245.
+Referrals cannot say which copies to push out first, since a liar in a small world is offered one like anybody else. But each of the earlier lies that she needs now raises `forged`, if the voters meet before the next.

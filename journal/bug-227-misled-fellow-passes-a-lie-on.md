@@ -14,4 +14,4 @@ gives them an image or a change of roster.
 
 **Cost.** Two more kinds of anchor on the wire. A member whom only such fellows dismiss stays an orphan until its group is found.
 
-**Limit.** A member that already has a copy in its seat makes no second one for a secondhand word.
+**Limit.** A member that already had a copy in its seat made no second one for a secondhand word: see bug 242.

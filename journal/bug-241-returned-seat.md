@@ -14,9 +14,12 @@ A disowned log marks its members while another log runs in its very seat. An hon
 
 **Cost.** Such a replica's word counts only once it is confirmed. Those who wait for it ask again.
 
-**Open.** A peer that has lost its log has nothing by which to tell a false one. Once that is confirmed, by its owner's `vouch --accept-loss` or, by reading, by the liar as the other voter,
-it speaks at first hand, and the true log is erased. A mark for the whole life of the seat would close this. It was not tried: honest friends who cannot bear each other out pile up
-copies, and each then speaks at second hand for a week. Test: `forgeries::nor_once_it_has_been_confirmed_in_a_false_log`, expected to fail.
+**Second fix.** A peer that has lost its log has nothing by which to tell a false one. Once that was confirmed, by its owner's `vouch --accept-loss` or by the liar as the other voter,
+it spoke at first hand, and the true log was erased. Now the peer notes on disk that the seat was returned. Such a seat never bears anything out, and for a week all that it says is secondhand, except to later recruits.
+Test: `forgeries::nor_once_it_has_been_confirmed_in_a_false_log`. After an honest return the fellows keep a copy that nobody may bear out, and a member whom only that seat dismisses stays an orphan until it finds its group.
 
-In the first scene, run again with real peers, the two others now keep the true log. But the island stays stopped: both are outdated disks, the third voter has no replica,
-and `vouch --accept-loss` waits for all three. That has no test of its own.
+**Third fix.** Where the two others kept the true log, the island stayed stopped: both were outdated disks, the third voter had no replica, and `vouch --accept-loss` waited for all three.
+Now that word counts once a majority has answered and every other voter has said that it has no replica (`group/src/restart.rs`). Test: `refutations::two_outdated_voters_go_on_without_a_third_that_has_no_replica`.
+
+**Open.** A host that first meets such a seat after that week takes its word at first hand. A mark for the life of the seat would leave an honest peer unable to dismiss anybody for good.
+`forgeries::nor_does_it_speak_at_first_hand_a_week_later` is expected to fail.

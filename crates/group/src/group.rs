@@ -346,6 +346,13 @@ impl Group {
         (self.tip().epoch, self.tip().index)
     }
 
+    /// Whether the message has entries for places at which the log has others.
+    pub fn would_lose_its_end(&self, message: &Message) -> bool {
+        let Body::Append { after, entries, .. } = &message.body else { return false };
+        let mut places = (after.index.0..self.last_index().0).map(|it| Index(it + 1)).zip(entries);
+        places.any(|(index, entry)| self.link(index).is_some_and(|(epoch, _)| epoch != entry.epoch))
+    }
+
     pub(crate) fn tip(&self) -> Tip {
         self.node.tip()
     }

@@ -249,7 +249,7 @@ impl Group {
     }
 
     /// The epoch and the chain of an entry, which may be waiting for the next flush.
-    fn link(&self, index: Index) -> Option<(Epoch, Chain)> {
+    pub(crate) fn link(&self, index: Index) -> Option<(Epoch, Chain)> {
         let (log, (first, unstored)) = (self.node.store(), self.node.unstored());
         let Some(last) = index.0.checked_sub(first.0) else { return log.link(index) };
         if last >= unstored.len() as u64 {

@@ -1,6 +1,8 @@
 //! Everything that one peer says to another. A peer says the same things to itself, so no part of it needs to know
 //! whether a coordinator, a relay or a neighbouring cell is near or far.
 
+mod comparison;
+
 use std::time::Duration;
 
 use group::{Era, Position};
@@ -12,10 +14,11 @@ use wire::{
     Signature, Tick, Version,
 };
 
+pub(crate) use self::comparison::Comparison;
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{
-    AfterLoss, Contents, Delivery, Digest, Founding, Login, Maker, Parcel, Promise, Report, RequestKey, Round, Start,
-    Trace, TransferNumber, Whereabouts,
+    AfterLoss, Contents, Delivery, Founding, Login, Maker, Parcel, Promise, Report, RequestKey, Round, Start, Trace,
+    TransferNumber, Whereabouts,
 };
 use crate::env::{Expulsion, ExpulsionId};
 use crate::host::Referrals;
@@ -124,6 +127,7 @@ impl Message {
                 Comparison::Followed(_) => Needs::Fellowship(*cell),
                 Comparison::Compatible { .. } | Comparison::BorneOut(..) | Comparison::Referred(_) => Needs::Admission,
                 Comparison::Unreferred | Comparison::Referring(_) => Needs::Fellowship(*cell),
+                Comparison::Questioned(_) | Comparison::Stood { .. } => Needs::Admission,
             },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
@@ -641,36 +645,6 @@ pub(crate) enum ChunkTalk {
     Have,
     Lack,
     Busy,
-}
-
-/// Between two peers that hold replicas of one cell.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Comparison {
-    /// Between members: this was my state.
-    State(Digest),
-    /// From outside the receiver's group: is this on the way to where you are? One who is behind asks back.
-    History(Position),
-    /// It is. But keep your replica if it has any of these chunks, which I lack.
-    /// With it comes my seat, if my own log has gone on without you.
-    Compatible {
-        lacked: Vec<ChunkRef>,
-        seat: Option<MemberId>,
-        /// I have left a log that we shared on a stranger's word, which no fellow has borne out.
-        is_secondhand: bool,
-    },
-    Forked,
-    /// Between members: a stranger has brought my log here. Is that in your history?
-    Followed(Position),
-    /// It is, no stranger has changed my log, and this is a hash of the roster and the state there.
-    BorneOut(Position, Hash),
-    /// Your history was given up with a loss. The one that goes on is in this era, or a later one.
-    GivenUp(Era),
-    /// Follows `Compatible`, from a coordinator whose group has gone on without the receiver: this is how I came by my seat.
-    Referred(Referrals),
-    /// Between members: I have taken my seat back, and have no referrals for it.
-    Unreferred,
-    /// These lead to you.
-    Referring(Referrals),
 }
 
 /// Between a lone voter that cannot prove its disk current, and whoever it remembers.

@@ -169,6 +169,12 @@ pub enum Trouble {
          Ask friends who have played there to come online, or restore the file from a backup of the `chunks` folder"
     )]
     ChunkLost,
+    #[error(
+        "a peer that had no seat has replaced it by a copy of its own making. This peer has kept the true one. To go back to \
+         that, and give up what was done there since, all who see this run `driftmoor vouch --accept-loss` within a week. \
+         If the game then stops, restart the peer"
+    )]
+    Forged,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]

@@ -2,8 +2,13 @@
 
 import { type Alarm, troubles } from "@driftmoor/client";
 
-export const alarmTitle = ({ trouble }: Alarm) =>
-  trouble === "forked" ? "Two histories" : trouble === "chunk_lost" ? "A lost chunk" : "A faulty copy";
+const TITLES: Partial<Record<Alarm["trouble"], string>> = {
+  forked: "Two histories",
+  chunk_lost: "A lost chunk",
+  forged: "A false copy",
+};
+
+export const alarmTitle = ({ trouble }: Alarm) => TITLES[trouble] ?? "A faulty copy";
 
 export function alarmWords({ cell, trouble, with: other }: Alarm): string {
   return `Cell ${cell}${other ? ` and peer ${other.slice(0, 8)}` : ""}: ${troubles[trouble].replaceAll("`", "")}.`;

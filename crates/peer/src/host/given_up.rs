@@ -50,6 +50,10 @@ impl Host {
     /// Whether a message is of a history that had been given up in what this peer has shown, and is not to be heard. No log
     /// of that is taken. A replica that is of it takes no part in it, or it might coordinate, and feed our own player.
     pub(super) fn shuns(&self, env: &mut Env, from: PeerId, cell: CellId, message: &group::Message) -> bool {
+        // What was shown may have been false.
+        if let Some(is_false) = self.refutes(cell, message) {
+            return is_false;
+        }
         // A member may be in a later era than its log.
         if !env.routes.eras.goes_back(cell, message.image().map_or(message.epoch(), |image| image.end().0)) {
             return false;
@@ -104,6 +108,11 @@ impl Host {
     /// Returns the cells that had use for it. A cell has none if an ancestor may go on, or has, without its birth.
     pub fn take_owners_word(&mut self, env: &mut Env, word: OwnersWord) -> Vec<CellId> {
         let accepts_loss = matches!(word, OwnersWord::AcceptLoss { .. });
+        let gone_back = if accepts_loss { self.go_back(env, word) } else { Vec::new() };
+        if !gone_back.is_empty() {
+            // It was the false history that the owner meant to give up.
+            return gone_back;
+        }
         self.hear_of_era(env.disk.latest_era());
         let may_go_back = |it: &Group| it.doubt().is_some() && (it.needs_poll() || it.is_fetching());
         let lacks = |(parent, child), era| {

@@ -68,6 +68,7 @@ impl Host {
             // Even a member may only be passing on what a stranger gave it.
             self.retire(env, cell, Teller::stranger(from.id), Ground::Displaced);
             self.insert(env, cell, group, Clock::new(now));
+            self.note_returned_seat(env, cell);
             self.seats.vacate(env, cell);
             self.ask_for_referrals(&mut env.net, cell);
         }

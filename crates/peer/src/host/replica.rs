@@ -548,7 +548,7 @@ impl Replica {
         }
         for mut output in outputs.drain(..) {
             if let Output::Send(to, message) = &mut output
-                && (self.precaution.as_ref().is_some_and(|it| it.secondhand_to.contains(&to.id))
+                && (self.precaution.as_ref().is_some_and(|it| it.is_secondhand_to(to.id))
                     || message.is_dismissal() && rests_on_hearsay(&self.group))
             {
                 message.mark_as_secondhand();

@@ -740,7 +740,7 @@ export type Tick = number;
  */
 export type Tile = number;
 
-export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost";
+export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost" | "forged";
 
 export type Uplink = {
 /**

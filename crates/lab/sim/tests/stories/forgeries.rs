@@ -7,23 +7,31 @@ use driftmoor_sim::{Sim, Verdict};
 use peer::hostile::{self, Forgery, Lie};
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
-use wire::{CellId, Contact, Epoch, MemberId};
+use wire::{CellId, Contact, Epoch, MemberId, Packet};
 
 use crate::outsiders::replica;
 use crate::pretenders::tell;
 use crate::small_worlds::world_of;
 use crate::telling::{Telling, is_saved, secs};
 
-const FRIENDS: [PeerNo; 3] = [PeerNo(0), PeerNo(1), PeerNo(2)];
+pub const FRIENDS: [PeerNo; 3] = [PeerNo(0), PeerNo(1), PeerNo(2)];
 const ROOT: CellId = CellId(0);
 /// The member that a liar speaks as.
 const LIAR: MemberId = MemberId(1);
 const LATER_ERA: Epoch = Epoch(2_000_005);
 
 /// Three friends, two guests who take no seats, and the founder's island.
-fn friends_and_liars() -> (Sim, [PeerNo; 2], CellId) {
-    let mut sim = world_of(3);
-    let liars = [PeerNo(3), PeerNo(4)];
+pub fn friends_and_liars() -> (Sim, [PeerNo; 2], CellId) {
+    liars_among(3)
+}
+
+fn is_of_kind(packet: &Packet, kind: &str) -> bool {
+    hostile::kinds_of(&packet.head[1..]).is_some_and(|it| it.0.iter().any(|it| it == kind))
+}
+
+pub fn liars_among(friends: usize) -> (Sim, [PeerNo; 2], CellId) {
+    let mut sim = world_of(friends);
+    let liars = [0, 1].map(|n| PeerNo((friends + n) as _));
     sim.intercept(move |_, _, to, packet| {
         let is_offer = || hostile::kinds_of(&packet.head[1..]).is_some_and(|it| it.0[0] == "Message Seat");
         // Or their unaltered code would take the seats that they have made up.
@@ -43,7 +51,7 @@ fn friends_and_liars() -> (Sim, [PeerNo; 2], CellId) {
     (sim, liars, island)
 }
 
-fn each_alone(sim: &mut Sim, mut mislead: impl FnMut(&mut Sim, PeerNo)) {
+pub fn each_alone(sim: &mut Sim, mut mislead: impl FnMut(&mut Sim, PeerNo)) {
     FRIENDS.into_iter().for_each(|friend| sim.crash(friend, DiskFate::Kept));
     for friend in FRIENDS {
         sim.restart(friend);
@@ -55,7 +63,7 @@ fn each_alone(sim: &mut Sim, mut mislead: impl FnMut(&mut Sim, PeerNo)) {
     FRIENDS.into_iter().for_each(|friend| sim.restart(friend));
 }
 
-fn seat(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<MemberId> {
+pub fn seat(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<MemberId> {
     replica(sim, peer, cell).map(|it| it.0)
 }
 
@@ -74,7 +82,7 @@ fn forge(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, forgery: For
 }
 
 /// Gives the victim a new seat in a false group, so that its replica is set aside. Returns whether it took that.
-fn displace(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, to: MemberId, epoch: Epoch) -> bool {
+pub fn displace(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, to: MemberId, epoch: Epoch) -> bool {
     (0..45).any(|_| {
         let forgery = Forgery { is_returned: true, ..pair(sim, (LIAR, liar), (to, victim), epoch) };
         forge(sim, liar, victim, cell, forgery);
@@ -332,8 +340,14 @@ fn a_log_that_two_strangers_have_stopped_runs_again_though_it_is_outdated() {
     let voters = sim.voters(cell);
     let (host, liars) = (voters[0], [0, 1].map(|n| sim.all_but(&voters)[n]));
     let own = seat(&sim, host, cell).unwrap();
-    sim.intercept(move |_, _, to, packet| {
-        if liars.contains(&to) && hostile::is_of_a_group(&packet.head) { Verdict::Drop } else { Verdict::Pass }
+    sim.intercept(move |_, from, to, packet| {
+        // Their unaltered code would give the lie away.
+        let owns_up = liars.contains(&from) && is_of_kind(packet, "RouteTalk NotHere");
+        if owns_up || liars.contains(&to) && hostile::is_of_a_group(&packet.head) {
+            Verdict::Drop
+        } else {
+            Verdict::Pass
+        }
     });
     voters[1..].iter().for_each(|&voter| sim.crash(voter, DiskFate::Kept));
     sim.within(60, "its copy is taken up", |sim| {
@@ -372,12 +386,12 @@ fn so_does_that_of_one_of_a_pair_on_its_owners_word() {
     sim.within(10, "it is taken up", |sim| seat(sim, host, cell).is_some());
 }
 
-fn seats_of(sim: &Sim, friends: &[PeerNo], cell: CellId) -> Vec<(MemberId, Contact)> {
+pub fn seats_of(sim: &Sim, friends: &[PeerNo], cell: CellId) -> Vec<(MemberId, Contact)> {
     friends.iter().map(|&it| (seat(sim, it, cell).unwrap(), sim.contact(it))).collect()
 }
 
 /// A log with these members, in which the liar has no vote.
-fn log_of(sim: &Sim, liar: PeerNo, voters: &[(MemberId, Contact)], learners: &[(MemberId, Contact)]) -> Forgery {
+pub fn log_of(sim: &Sim, liar: PeerNo, voters: &[(MemberId, Contact)], learners: &[(MemberId, Contact)]) -> Forgery {
     let (voters, learners) = (voters.to_vec(), [learners, &[(LIAR, sim.contact(liar))]].concat());
     let (from, to, epoch) = (LIAR, voters[0].0, Epoch(5000));
     Forgery { from, to, voters, learners, entries: 9, epoch, is_blank: true, is_returned: false }
@@ -428,9 +442,45 @@ fn a_seat_that_was_taken_back_bears_nothing_out_until_it_is_confirmed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 241: the true log is erased")]
 fn nor_once_it_has_been_confirmed_in_a_false_log() {
-    assert!(outlasts_a_returned_seat(true), "known issue 241: the true log is erased");
+    assert!(outlasts_a_returned_seat(true));
+}
+
+/// The same, but the founder is not misled by her, and meets the friend so many days later.
+fn outlasts_its_word(days: u64) -> bool {
+    let (mut sim, liars, island) = friends_and_liars();
+    let (wiped, invite) = (PeerNo(1), sim.invite(liars[1]));
+    let (seats, shelf) = (seats_of(&sim, &[wiped, FOUNDER], island), sim.shelf(FOUNDER, island));
+    let before = replica(&sim, FOUNDER, island);
+    let forgery = Forgery { is_returned: true, ..log_of(&sim, liars[0], &seats[..1], &seats[1..]) };
+    sim.crash(wiped, DiskFate::Empty);
+    [FOUNDER, PeerNo(2)].into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    sim.restart_with(wiped, invite);
+    sim.within(60, "it takes the seat back", |sim| {
+        tell(sim, liars[0], wiped, island, [Lie::Forgery(shelf.clone(), forgery.clone())]);
+        sim.run_for(secs(1));
+        seat(sim, wiped, island).is_some()
+    });
+    liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    sim.run_for(secs(30));
+    sim.ask(wiped, |tag| Request::Vouch { tag, accept_loss: true });
+    sim.run_for(secs(10));
+    sim.crash(wiped, DiskFate::Kept);
+    sim.run_for(secs(days * 24 * 3600));
+    [wiped, FOUNDER].into_iter().for_each(|it| sim.restart(it));
+    sim.run_for(secs(60));
+    has_true_log(&sim, FOUNDER, island, &before)
+}
+
+#[test]
+fn nor_does_it_speak_at_first_hand() {
+    assert!(outlasts_its_word(0));
+}
+
+#[test]
+#[should_panic(expected = "known issue 241: the true log is erased")]
+fn nor_does_it_speak_at_first_hand_a_week_later() {
+    assert!(outlasts_its_word(8), "known issue 241: the true log is erased");
 }
 
 #[test]
@@ -486,7 +536,6 @@ fn a_false_log_in_the_seat_of_a_disowned_one_dismisses_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 242: a saved action is lost")]
 fn an_old_copy_does_not_keep_a_member_from_copying_its_log_before_a_misled_fellow_replaces_it() {
     let (mut sim, liars, island) = friends_and_liars();
     let (dupe, others) = (PeerNo(2), [FOUNDER, PeerNo(1)]);
@@ -517,11 +566,10 @@ fn an_old_copy_does_not_keep_a_member_from_copying_its_log_before_a_misled_fello
     sim.run_for(secs(2));
     others.into_iter().for_each(|it| sim.restart(it));
     sim.run_for(secs(10));
-    assert!(is_on_a_disk(&sim), "known issue 242: a saved action is lost");
+    assert!(is_on_a_disk(&sim), "a saved action is lost");
 }
 
 #[test]
-#[should_panic(expected = "known issue 243: the false cell stays")]
 fn a_false_cell_that_elects_a_coordinator_gives_way_once_the_liar_has_gone() {
     let (mut sim, liars, island) = friends_and_liars();
     let (seats, shelf) = (seats_of(&sim, &FRIENDS[1..], island), sim.shelf(FOUNDER, island));
@@ -536,5 +584,5 @@ fn a_false_cell_that_elects_a_coordinator_gives_way_once_the_liar_has_gone() {
         sim.run_for(secs(1));
         sim.is_in_play(FOUNDER) && sim.look(FOUNDER).view.chat.iter().any(|it| it.text == "in the beginning")
     };
-    assert!(sim.run_until(secs(60), is_back), "known issue 243: the false cell stays");
+    assert!(sim.run_until(secs(60), is_back), "the false cell stays");
 }

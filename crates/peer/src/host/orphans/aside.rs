@@ -16,15 +16,18 @@ use protocol::Trouble;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, MemberId, PeerId, decode, encode};
 
+use super::refutations::Stand;
+use super::rests_on_hearsay;
 use crate::cell::Clock;
 use crate::env::{Env, Net};
 use crate::host::promises::BOND;
 use crate::host::referrals::{Referrals, referrals_key};
+use crate::host::replica::Replica;
 use crate::host::{Host, bond_key, diverged_key};
 use crate::{Edit, Key};
 
 /// So many replicas of one cell may be set aside. A friend who is often away may be left behind again and again.
-const MAX_ASIDE: usize = 4;
+pub(super) const MAX_ASIDE: usize = 4;
 /// A hold lapses after so long, which is enough for friends to meet again.
 const HELD_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The date of a hold that has lapsed, whatever the clock says.
@@ -50,7 +53,16 @@ impl Teller {
 
 /// Whole replicas, the oldest first, in one record beside the one that took their place.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Aside(pub(super) Vec<Former>);
+pub(crate) struct Aside(pub(super) Vec<Former>, Option<ReturnedSeat>);
+
+/// Its peer had no log by which to tell a false one, so it rests on a stranger's word as much as one that has kept a copy.
+#[derive(Serialize, Deserialize)]
+struct ReturnedSeat {
+    seat: MemberId,
+    date: Duration,
+    /// The members of the log that it was given.
+    members: Vec<MemberId>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Former {
@@ -58,6 +70,8 @@ pub(super) struct Former {
     pub ground: Ground,
     /// The date, if it was set aside on the word of one who is no fellow.
     held_since: Option<Duration>,
+    /// If it was left on the word that its roster had changed, and knew of no change.
+    pub stand: Option<Stand>,
     slots: Vec<(u64, Bytes)>,
 }
 
@@ -73,6 +87,10 @@ pub(in crate::host) enum Ground {
     Outlived,
     /// Our replica of an ancestor lacked its birth. The log is of this era.
     Disowned(Era),
+    /// A further copy in one seat, against a fellow's secondhand word. It does not make our own word secondhand any longer.
+    FurtherPrecaution,
+    /// It is a false log of this era, and is never taken up again: see [`refutations`](super::refutations).
+    Refuted(Era, Stand),
 }
 
 impl Former {
@@ -89,7 +107,7 @@ impl Former {
             .is_some_and(|(me, roster)| me != member && roster.get(member).is_some_and(|it| it.contact.id == peer))
     }
 
-    fn had_member(&self, peer: PeerId) -> bool {
+    pub fn had_member(&self, peer: PeerId) -> bool {
         self.roster().is_some_and(|(_, roster)| roster.on_peer(peer).is_some())
     }
 
@@ -99,13 +117,21 @@ impl Former {
         has_promised && self.ground == Ground::Displaced && !self.had_member(self.teller)
     }
 
-    fn is_held(&self, date: Duration) -> bool {
+    pub fn is_held(&self, date: Duration) -> bool {
         self.held_since.is_some_and(|since| since.abs_diff(date) < HELD_FOR)
     }
 
     /// Not if it only waits for its birth, unless the `seat` of the replica that runs is its own.
     fn was_left_on_a_strangers_word(&self, date: Duration, seat: Option<MemberId>) -> bool {
-        self.is_held(date) && (!matches!(self.ground, Ground::Disowned(_)) || self.roster().map(|it| it.0) == seat)
+        match self.ground {
+            Ground::FurtherPrecaution => false,
+            Ground::Disowned(_) => self.is_held(date) && self.roster().map(|it| it.0) == seat,
+            _ => self.is_held(date),
+        }
+    }
+
+    pub fn refute(&mut self, ground: Ground) {
+        (self.ground, self.held_since, self.stand) = (ground, None, None);
     }
 }
 
@@ -126,6 +152,14 @@ impl Aside {
     pub(super) fn left_on_a_strangers_word(&self, date: Duration, seat: Option<MemberId>) -> Vec<PeerId> {
         let left = self.0.iter().filter(|it| it.was_left_on_a_strangers_word(date, seat));
         left.filter_map(Former::roster).flat_map(|(_, roster)| roster.members).map(|it| it.contact.id).collect()
+    }
+
+    /// If the seat was lately returned, the only ones to whom it speaks at first hand: those who were recruited since, and
+    /// have no other log to lose. An accepted loss does not end that.
+    pub(super) fn recruited_since_its_return(&self, date: Duration, group: &Group) -> Option<Vec<PeerId>> {
+        let returned = self.1.as_ref().filter(|it| it.seat == group.me() && it.date.abs_diff(date) < HELD_FOR)?;
+        let recruits = group.roster().members.iter().filter(|it| !returned.members.contains(&it.id));
+        Some(recruits.map(|it| it.contact.id).collect())
     }
 
     /// How long after the one before it a log was set aside. So much is lost if it is pushed out, and was the true one.
@@ -159,7 +193,7 @@ impl Aside {
 
     /// The place of the one that comes next, if the cell has no replica.
     fn next(&self) -> Option<usize> {
-        self.0.iter().rposition(|it| !matches!(it.ground, Ground::Outlived | Ground::GivenUp))
+        self.0.iter().rposition(|it| !matches!(it.ground, Ground::Outlived | Ground::GivenUp | Ground::Refuted(..)))
     }
 }
 
@@ -170,8 +204,13 @@ impl Host {
 
     /// Whether we have left a log that `peer` shared on the word of a stranger. Then we can only pass that word on.
     pub(in crate::host) fn is_secondhand(&self, net: &Net, cell: CellId, peer: PeerId) -> bool {
-        let seat = self.replicas.get(&cell).map(|it| it.group.me());
-        self.asides.get(&cell).is_some_and(|aside| aside.left_on_a_strangers_word(net.date(), seat).contains(&peer))
+        let Some((aside, Replica { group, .. })) =
+            self.asides.get(&cell).zip(self.replicas.get(&cell).map(Box::as_ref))
+        else {
+            return false;
+        };
+        aside.recruited_since_its_return(net.date(), group).is_some_and(|recruits| !recruits.contains(&peer))
+            || aside.left_on_a_strangers_word(net.date(), Some(group.me())).contains(&peer)
     }
 
     /// The same, if that log was of a time before `era`. Then the stranger may have made the era up.
@@ -190,23 +229,49 @@ impl Host {
 
     /// Whether the replica has had no other log in its seat than the one that its fellows gave it.
     pub(super) fn is_unbroken(&self, cell: CellId, me: MemberId) -> bool {
-        self.formers(cell).all(|it| it.roster().is_some_and(|(member, _)| member != me))
+        let mut formers = self.formers(cell).filter(|it| !matches!(it.ground, Ground::Refuted(..)));
+        formers.all(|it| it.roster().is_some_and(|(member, _)| member != me))
+    }
+
+    /// Whether the replica can show others that they were not misled.
+    pub(super) fn is_firsthand(&self, cell: CellId, group: &Group) -> bool {
+        let returned = self.asides.get(&cell).and_then(|aside| aside.1.as_ref());
+        self.is_unbroken(cell, group.me())
+            && !rests_on_hearsay(group)
+            && returned.is_none_or(|it| it.seat != group.me())
+    }
+
+    pub(in crate::host) fn note_returned_seat(&mut self, env: &mut Env, cell: CellId) {
+        let (group, aside) = (&self.replicas[&cell].group, self.asides.entry(cell).or_default());
+        let members = group.roster().members.iter().map(|it| it.id).collect();
+        aside.1 = Some(ReturnedSeat { seat: group.me(), date: env.net.date(), members });
+        aside.write(env, cell);
     }
 
     /// Stops the cell's replica, if there is one, and sets it aside.
     pub(in crate::host) fn retire(&mut self, env: &mut Env, cell: CellId, teller: Teller, ground: Ground) {
         let Some(old) = self.replicas.get(&cell) else { return };
-        self.shelve(env, cell, old.group.stored(), teller, ground);
+        let stand = self.stand(cell).filter(|_| matches!(ground, Ground::Displaced | Ground::Outlived));
+        self.shelve(env, cell, (old.group.stored(), stand), teller, ground);
         self.erase(env, cell);
     }
 
     /// With the records that bind the cell's replica. The caller writes the result.
-    pub(super) fn shelve(&mut self, env: &mut Env, cell: CellId, mut log: Stored, teller: Teller, ground: Ground) {
+    pub(super) fn shelve(
+        &mut self,
+        env: &mut Env,
+        cell: CellId,
+        log: (Stored, Option<Stand>),
+        teller: Teller,
+        ground: Ground,
+    ) {
+        let (mut log, stand) = log;
         let (old, date, mut slots) = (&self.replicas[&cell], env.net.date(), log.slots());
         slots.extend(old.group.is_halted().then(|| (diverged_key(cell).slot, Bytes::new())));
         slots.extend(self.promises.bond(cell).map(|bond| (bond_key(cell).slot, encode(&bond))));
         slots.extend(old.referrals.record().map(|record| (referrals_key(cell).slot, record)));
-        let former = Former { teller: teller.id, ground, held_since: (!teller.is_fellow).then_some(date), slots };
+        let former =
+            Former { teller: teller.id, ground, held_since: (!teller.is_fellow).then_some(date), stand, slots };
         let mut aside = self.drop_aside(env, cell).unwrap_or_default();
         aside.add(date, former);
         self.load_aside(env, cell, aside);
@@ -232,7 +297,9 @@ impl Host {
 
     /// The cell's replica has just been erased.
     pub(in crate::host) fn take_up_aside(&mut self, env: &mut Env, cell: CellId) {
-        if self.disowned(cell).is_none() {
+        if self.formers(cell).next().is_none() {
+            self.drop_aside(env, cell);
+        } else if self.disowned(cell).is_none() {
             self.take_up_next(env, cell);
         }
     }
@@ -243,10 +310,14 @@ impl Host {
         let Some(mut aside) = self.drop_aside(env, cell) else { return };
         let former = aside.0.remove(place);
         self.keep_the_rest(env, cell, aside);
+        self.take_up(env, cell, former);
+    }
+
+    pub(super) fn take_up(&mut self, env: &mut Env, cell: CellId, former: Former) {
         let Some(stored) = former.read() else { return self.take_up_aside(env, cell) };
         let record = |key: Key| former.slots.iter().find(|(slot, _)| *slot == key.slot).map(|(_, value)| value);
         let mut group = Group::resume(env.net.now, stored, false, env.net.rng.fork(), env.planted);
-        if former.ground == Ground::Precaution {
+        if matches!(former.ground, Ground::Precaution | Ground::FurtherPrecaution) {
             group.doubt_disk(Doubt::Outdated);
         }
         if let Some(bond) = record(bond_key(cell)).and_then(|bond| decode(bond).ok()) {
@@ -269,7 +340,7 @@ impl Host {
     }
 
     pub(super) fn keep_the_rest(&mut self, env: &mut Env, cell: CellId, aside: Aside) {
-        if !aside.0.is_empty() {
+        if !aside.0.is_empty() || aside.1.is_some() {
             aside.write(env, cell);
             self.load_aside(env, cell, aside);
         }
@@ -293,7 +364,7 @@ mod tests {
         for (number, &(day, is_held)) in (0..).zip(logs) {
             let date = Duration::from_secs(day * 24 * 3600);
             let (teller, held_since) = (PeerId([number; 32]), is_held.then_some(date));
-            aside.add(date, Former { teller, ground: Ground::Displaced, held_since, slots: Vec::new() });
+            aside.add(date, Former { teller, ground: Ground::Displaced, held_since, stand: None, slots: Vec::new() });
         }
         aside.0.iter().map(|it| it.teller.0[0]).collect()
     }
@@ -324,7 +395,10 @@ mod tests {
         let mut aside = Aside::default();
         for number in 0..6 {
             let (teller, slots) = (PeerId([number; 32]), vec![(BOND, Bytes::new())]);
-            aside.add(Duration::ZERO, Former { teller, ground: Ground::Displaced, held_since: None, slots });
+            aside.add(
+                Duration::ZERO,
+                Former { teller, ground: Ground::Displaced, held_since: None, stand: None, slots },
+            );
         }
         assert_eq!(Vec::from_iter(aside.0.iter().map(|it| it.teller.0[0])), [0, 3, 4, 5]);
     }

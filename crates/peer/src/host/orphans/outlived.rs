@@ -8,7 +8,6 @@ use group::{Doubt, Group};
 use wire::{CellId, Index, MemberId, PeerId};
 
 use super::aside::{Former, Ground, Teller};
-use super::rests_on_hearsay;
 use crate::env::Env;
 use crate::host::Host;
 
@@ -43,8 +42,7 @@ impl Host {
     /// Our seat, if our log has gone on without the asker. Not if a stranger may have changed that log under us.
     pub(super) fn seat_that_outlives(&self, cell: CellId, group: &Group, asker: PeerId, at: Index) -> Option<MemberId> {
         let (me, roster) = (group.me(), group.roster());
-        (roster.index > at && roster.on_peer(asker).is_none() && self.is_unbroken(cell, me) && !rests_on_hearsay(group))
-            .then_some(me)
+        (roster.index > at && roster.on_peer(asker).is_none() && self.is_firsthand(cell, group)).then_some(me)
     }
 
     /// `peer` has found our history in its own, which went on without us while it had this seat.

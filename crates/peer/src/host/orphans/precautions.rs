@@ -7,16 +7,16 @@
 //! an outdated disk like any other: a fellow's log brings it up to date, or else only its owner's word lets it go on.
 //!
 //! A member that has been misled would pass the lie on as a fellow. So it marks what it says to its old fellows as secondhand.
-//! They take no dismissal from it, and keep a copy if it reshapes their log.
+//! They take no dismissal from it, and keep a copy before its first change of roster, and whenever it replaces their log or its end.
 //!
 //! Whatever was set aside is dropped once one of its own fellows, asked in the very seat that it had there, has the same
-//! history, roster and state as the replica that runs. One whose own log a stranger has changed says nothing.
+//! history, roster and state as the replica that runs. One whose own log a stranger has changed says nothing, nor does a returned seat.
 
 use group::{Group, Position};
 use wire::{CellId, Contact, Epoch, Hash, Index, PeerId, encode};
 
 use super::aside::{Aside, Former, Ground, Teller};
-use super::rests_on_hearsay;
+use super::refutations::Inquiry;
 use crate::cell::{Applied, State};
 use crate::env::{Env, Net};
 use crate::host::Host;
@@ -34,7 +34,15 @@ pub(crate) struct Precaution {
     reach: Option<Index>,
     rounds: u32,
     /// See [`Host::is_secondhand`].
-    pub secondhand_to: Vec<PeerId>,
+    secondhand_to: Vec<PeerId>,
+    firsthand_only_to: Option<Vec<PeerId>>,
+    pub(super) inquiry: Inquiry,
+}
+
+impl Precaution {
+    pub fn is_secondhand_to(&self, peer: PeerId) -> bool {
+        self.firsthand_only_to.as_ref().is_some_and(|it| !it.contains(&peer)) || self.secondhand_to.contains(&peer)
+    }
 }
 
 /// Fellows are asked in each of the first so many rounds of chores, and then once in as many.
@@ -64,8 +72,9 @@ fn fingerprint(env: &Env, group: &Group, index: Index) -> Option<Hash> {
 impl Replica {
     /// Comes before it is driven.
     pub(in crate::host) fn mind_aside(&mut self, net: &Net, aside: &Aside) {
-        self.precaution.get_or_insert_default().secondhand_to =
-            aside.left_on_a_strangers_word(net.date(), Some(self.group.me()));
+        let (precaution, seat) = (self.precaution.get_or_insert_default(), Some(self.group.me()));
+        precaution.secondhand_to = aside.left_on_a_strangers_word(net.date(), seat);
+        precaution.firsthand_only_to = aside.recruited_since_its_return(net.date(), &self.group);
     }
 }
 
@@ -90,12 +99,23 @@ impl Host {
             return self.touch(cell).into_iter().for_each(|replica| replica.group.shun(from.id));
         }
         let (before, is_strangers) = (group.end(), message.has_log() && group.is_from_later_roster(from.id, &message));
-        // One copy will do, or fellows who cannot bear each other out would fill each other's room.
-        let is_passed_on = message.is_secondhand() && message.may_reshape() && self.is_unbroken(cell, group.me());
-        let needs_copy = is_strangers || is_passed_on;
+        // No member's image has an earlier roster than it claims.
+        if is_strangers && message.image().is_some_and(|image| image.roster.index <= group.roster().index) {
+            return;
+        }
+        let is_unbroken = self.is_unbroken(cell, group.me());
+        let is_passed_on = message.is_secondhand()
+            && (message.image().is_some()
+                || message.may_reshape() && is_unbroken
+                || group.would_lose_its_end(&message));
+        // A fellow may still run the false log that we have left.
+        let has_gone_back = self.refuted_era(cell).is_some();
+        let needs_copy = is_strangers || is_passed_on || has_gone_back && message.has_log();
         let is_copied = replica.precaution.as_ref().is_some_and(|it| it.against == Some((from.id, before)));
+        let stand = || self.stand(cell).filter(|_| message.roster() > group.roster().index);
+        let copy = (needs_copy && !is_copied).then(|| (group.stored(), stand()));
+        let ground = if is_strangers || is_unbroken { Ground::Precaution } else { Ground::FurtherPrecaution };
         let Some(replica) = self.replicas.get_mut(&cell) else { return };
-        let copy = (needs_copy && !is_copied).then(|| replica.group.stored());
         replica.step(env, from, message);
         if !needs_copy || replica.group.end() == before {
             return;
@@ -106,12 +126,13 @@ impl Host {
         // The group's own edits are made when it is driven, and so after this one.
         if let Some(copy) = copy {
             precaution.rounds = 0;
-            self.shelve(env, cell, copy, teller, Ground::Precaution);
+            self.shelve(env, cell, copy, teller, ground);
             self.asides[&cell].write(env, cell);
         }
     }
 
     pub(in crate::host) fn ask_fellows(&mut self, env: &mut Env) {
+        let mut due = Vec::new();
         for (&cell, aside) in &self.asides {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             let (precaution, position) = (replica.precaution.get_or_insert_default(), replica.group.position());
@@ -121,6 +142,7 @@ impl Host {
             if precaution.rounds > ROUNDS && !precaution.rounds.is_multiple_of(ROUNDS) {
                 continue;
             }
+            due.push(cell);
             precaution.asked = Some(position).filter(|it| Some(it.index) >= precaution.reach);
             let Some(position) = precaution.asked else { continue };
             for member in replica.members() {
@@ -129,6 +151,8 @@ impl Host {
                 }
             }
         }
+        due.into_iter().for_each(|cell| self.seek_witnesses(&mut env.net, cell));
+        Vec::from_iter(self.asides.keys().copied()).into_iter().for_each(|cell| self.pass_on_owners_word(env, cell));
     }
 
     pub(super) fn bear_out(&self, env: &mut Env, asker: Contact, cell: CellId, theirs: Position) {
@@ -136,8 +160,7 @@ impl Host {
         let seat = |peer| group.roster().on_peer(peer).map(|it| it.id);
         if seat(asker.id).is_some()
             && seat(env.net.me.id) == Some(group.me())
-            && self.is_unbroken(cell, group.me())
-            && !rests_on_hearsay(group)
+            && self.is_firsthand(cell, group)
             && !group.contradicts(&theirs)
             && let Some(fingerprint) = fingerprint(env, group, theirs.index)
         {
@@ -156,6 +179,8 @@ impl Host {
             && let Some(mut aside) = self.drop_aside(env, cell)
         {
             aside.0.retain(|it| !is_past(self, it));
+            // What is left may be a false log, whose voters would refute the true one.
+            aside.0.iter_mut().for_each(|it| it.stand = None);
             self.keep_the_rest(env, cell, aside);
             self.touch(cell).into_iter().for_each(|replica| replica.precaution = None);
         }

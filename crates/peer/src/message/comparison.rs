@@ -1,0 +1,45 @@
+//! How replicas of one cell find out whether they have one history.
+
+use group::{Era, Position};
+use serde::{Deserialize, Serialize};
+use wire::{ChunkRef, Hash, MemberId};
+
+use crate::cell::Digest;
+use crate::host::{Referrals, Stand};
+
+/// Between two peers that hold replicas of one cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Comparison {
+    /// Between members: this was my state.
+    State(Digest),
+    /// From outside the receiver's group: is this on the way to where you are? One who is behind asks back.
+    History(Position),
+    /// It is. But keep your replica if it has any of these chunks, which I lack.
+    /// With it comes my seat, if my own log has gone on without you.
+    Compatible {
+        lacked: Vec<ChunkRef>,
+        seat: Option<MemberId>,
+        /// I have left a log that we shared on a stranger's word, which no fellow has borne out.
+        is_secondhand: bool,
+    },
+    Forked,
+    /// Between members: a stranger has brought my log here. Is that in your history?
+    Followed(Position),
+    /// It is, no stranger has changed my log, and this is a hash of the roster and the state there.
+    BorneOut(Position, Hash),
+    /// Your history was given up with a loss. The one that goes on is in this era, or a later one.
+    GivenUp(Era),
+    /// Follows `Compatible`, from a coordinator whose group has gone on without the receiver: this is how I came by my seat.
+    Referred(Referrals),
+    /// Between members: I have taken my seat back, and have no referrals for it.
+    Unreferred,
+    /// These lead to you.
+    Referring(Referrals),
+    /// To a fellow voter: I have left my log on the word that this roster was changed. Do you know of no change?
+    Questioned(Stand),
+    /// I know of none, or knew of none until I was told the same.
+    Stood {
+        stand: Stand,
+        has_left_it: bool,
+    },
+}
