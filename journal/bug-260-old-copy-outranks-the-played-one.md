@@ -18,3 +18,4 @@ or was told `playing_elsewhere`. A player with one copy, who had sailed by way o
 
 **What is left.** Two folders with one key, each of which remembers another copy, date both, and the one that has sailed further then counts. A player whose peer hosts no cell that went back, and whose own cell did not, is not dated
 until he hears of the loss in a cell that he is in. If his home went back, it names the old copy until he next sails.
+Whoever gets a peer to host a cell in a false, far later era has its avatar dated with that. It stays where it is, with all that it has, but a true loss then dates it no further.

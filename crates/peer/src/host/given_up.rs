@@ -167,14 +167,27 @@ impl Host {
         env.net.send(&other, Message::Compare(cell, answer));
     }
 
-    /// A voter is heard without whom the group saves nothing. It could stop the cell for good in any case. So is any member,
+    /// Voters are heard without whom the group saves nothing. They could stop the cell for good in any case. So is any member,
     /// if the replica is known to be old and nobody can confirm it: all that is left to it is to give up the later history.
     pub(super) fn on_given_up(&mut self, env: &mut Env, teller: PeerId, cell: CellId, later: Era) {
-        let group = &self.replicas[&cell].group;
+        let Some(Replica { group, gone_on, .. }) = self.replicas.get_mut(&cell).map(|it| &mut **it) else { return };
+        if group.era() >= later {
+            return;
+        }
+        let roster = group.roster();
+        gone_on.retain(|&peer| peer != teller);
+        gone_on.push(teller);
+        gone_on.retain(|&peer| roster.on_peer(peer).is_some_and(|it| it.voter));
         let is_stuck = group.needs_poll() && group.doubt() == Some(Doubt::Outdated);
-        let is_heard = group.roster().on_peer(teller).is_some_and(|it| is_stuck || group.roster().depends_on(it.id));
-        if is_heard && group.adrift_since().is_some() && group.era() < later {
-            self.give_up(env, cell, teller);
+        if group.adrift_since().is_none() || roster.on_peer(teller).is_none() {
+            return;
+        }
+        if is_stuck || 2 * gone_on.len() >= roster.voters().count() && gone_on.contains(&teller) {
+            return self.give_up(env, cell, teller);
+        }
+        // The others speak only if they are asked.
+        for voter in roster.voters().filter(|it| it.id != group.me() && !gone_on.contains(&it.contact.id)) {
+            env.net.send(&voter.contact, Message::Compare(cell, Comparison::History(group.position())));
         }
     }
 }

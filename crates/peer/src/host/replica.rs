@@ -72,6 +72,8 @@ pub(super) struct Replica {
     pub wanted_by: Option<Box<Contact>>,
     /// The last to say that its group has gone on without it.
     pub superseded_by: Option<Box<Teller>>,
+    /// The voters who have said that this history was given up.
+    pub gone_on: Vec<PeerId>,
     pub precaution: Option<Box<Precaution>>,
     /// How often the tour has come by, for [taking turns](super::Host::look_for_kin) as an orphan.
     pub tours: u32,
@@ -133,6 +135,7 @@ impl Replica {
             superseded_by: None,
             precaution: None,
             tours: 0,
+            gone_on: Vec::new(),
             referrals: Referrals::default(),
             consistency: Consistency::default(),
             partners: Vec::new(),

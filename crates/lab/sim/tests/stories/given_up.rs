@@ -654,3 +654,29 @@ fn beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too() 
         "known issue 211: the cell of the lost end is still in use"
     );
 }
+
+/// Those who left first have rosters of three voters or more, none of whom could stop the cell alone.
+#[test]
+fn a_loss_reaches_the_friends_who_had_left_the_lost_end_early() {
+    for peers in [4, 5, 7] {
+        let mut sim = circle_of(peers, 1);
+        let friends = sim.all_but(&[ANN]);
+        let everybody = [&friends[..], &[ANN]].concat();
+        leave_in_turn(&mut sim, &everybody);
+        sim.back_up(ANN);
+        everybody.iter().for_each(|&peer| sim.restart(peer));
+        until_every_group_has(&mut sim, peers);
+        sim.gets_through(20, ANN);
+        leave_in_turn(&mut sim, &everybody);
+        put_back(&mut sim, &[ANN]);
+        accept_together(&mut sim, &[ANN]);
+        sim.gets_through(20, ANN);
+        for &friend in &friends {
+            sim.forget_what_was_seen(friend);
+            sim.restart(friend);
+        }
+        sim.run_for(secs(60));
+        let is_over = |it: &Hosted| it.epoch > NEW_ERA && it.voters.len() == peers;
+        assert!(friends.iter().all(|&friend| hosts_only(&mut sim, friend, is_over)), "among {peers}");
+    }
+}
