@@ -91,3 +91,8 @@ those that serve the most. It costs no packet, and where nobody has a go-between
 Seeds 1 to 20,020, with real QUIC, at `01cdcb7`: no promise was broken and nothing panicked. In 258 a cell lost too many voters for good. Two failed to recover.
 Seed 5404 is mended above. In seed 7324 the faults leave no open peer at all, which the README names as a limit; we did not waive it. A thousand seeds now take about
 70 core-minutes, where they took 16 on the model of QUIC.
+
+## Seed 1000710208: the swarm asked for too much
+
+One of a pair lost its disk, and before it had been refilled the other went back to a backup. Both then wait for the owner's word, and rightly: the backup lacked a saved action. The swarm excused a pair that had lost both
+disks only if each was known to be *old*, and this one was only known to be a copy. It now counts that too. A test shows that the owner's word mends such a pair, and that a mere crash of the second is no excuse.

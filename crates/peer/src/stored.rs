@@ -157,6 +157,11 @@ pub fn is_outdated(shelf: &[(Key, Bytes)]) -> bool {
     read(shelf).is_some_and(|stored| stored.doubt() == Some(Doubt::Outdated))
 }
 
+/// Whether it is known to be at least a copy, so that it confirms nobody.
+pub fn is_no_witness(shelf: &[(Key, Bytes)]) -> bool {
+    read(shelf).is_some_and(|stored| stored.doubt() >= Some(Doubt::Copied))
+}
+
 /// Where a replica would send a player who looks for their avatar, and how far it knows its log to be committed. That
 /// is its own cell if the avatar is there.
 pub fn leads(

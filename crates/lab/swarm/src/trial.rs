@@ -553,6 +553,30 @@ mod tests {
         }
     }
 
+    /// Seed 1000710208. With an old disk, to resume would lose what the two had saved since. After a mere crash it would not.
+    #[test]
+    fn a_pair_of_a_wiped_disk_and_a_known_copy_awaits_its_owner_whose_word_mends_it() {
+        for (disk, expected) in [(DiskFate::Old, Some(Excuse::AwaitsOwner)), (DiskFate::Kept, None)] {
+            let keys = "peers.online = 3\npeers.always_on = 2\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10";
+            let (mut sim, mut blows, pair) = (Sim::story(keys), Blows::default(), [PeerNo(0), PeerNo(1)]);
+            sim.leave(PeerNo(2));
+            sim.run_for(10 * SECOND);
+            sim.back_up(pair[0]);
+            sim.run_for(10 * SECOND);
+            blows.deal(&mut sim, Order::Crash { peer: pair[1], disk: DiskFate::Empty });
+            blows.deal(&mut sim, Order::Crash { peer: pair[0], disk });
+            pair.into_iter().for_each(|peer| sim.restart(peer));
+            let (waiver, recovered) = recover(&mut sim, &blows);
+            assert_eq!((waiver.cells.into_values().next(), recovered), (expected, Ok(())));
+            if expected.is_some() {
+                sim.listen_to(pair[0]);
+                sim.ask(pair[0], |tag| api::Request::Vouch { tag, accept_loss: true });
+                sim.run_for(30 * SECOND);
+                assert_eq!(is_mended(&sim, &[], &[]), Ok(()));
+            }
+        }
+    }
+
     #[test]
     fn a_lost_cell_is_no_excuse_for_a_player_elsewhere_who_cannot_act() {
         let (mut sim, blows, lost) = world_with_a_lost_cell();

@@ -146,9 +146,10 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         let shelf = sim.shelf(*voter, cell);
         !stored::is_settled_pair(&shelf) && !stored::demoted(&shelf).is_some_and(|third| is_sound(sim.number(third)))
     };
+    let is_known_copy = |voter: &PeerNo| stored::is_no_witness(&sim.shelf(*voter, cell));
     let has_no_witness = match voters.len() {
         1 => true,
-        2 if blows.took_both_disks(cell, [voters[0], voters[1]]) && intact.is_empty() => true,
+        2 if blows.took_both_disks(cell, [voters[0], voters[1]]) && intact.iter().all(is_known_copy) => true,
         2 => voters.iter().all(lacks_third) || voters.iter().any(may_be_alone),
         _ => false,
     };
