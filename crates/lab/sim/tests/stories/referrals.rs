@@ -65,6 +65,7 @@ fn recruits(mut sim: Sim, cell: CellId, last: PeerNo, stale: &[PeerNo], visitors
 /// Not every world has a signer that can be expelled without the stale hosts.
 #[test]
 fn a_lone_voter_recruits_though_its_inviter_has_been_expelled() {
+    let mut expelled = 0;
     for (mut sim, stale) in worlds("", &[FOUNDER]) {
         let guests = Vec::from_iter(sim.all_but(&[FOUNDER]).into_iter().map(|it| (it, sim.lineage(it).unwrap())));
         let spared = Vec::from_iter(stale.iter().map(|it| sim.lineage(*it).unwrap()));
@@ -86,7 +87,9 @@ fn a_lone_voter_recruits_though_its_inviter_has_been_expelled() {
         sim.run_for(secs(10));
         sim.leave(messenger);
         assert!(recruits(sim, ROOT, FOUNDER, &stale, &visitors));
+        expelled += visitors.len() - 1;
     }
+    assert!(expelled > 0, "the scene is not set");
 }
 
 #[test]

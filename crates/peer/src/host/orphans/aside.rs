@@ -402,4 +402,16 @@ mod tests {
         }
         assert_eq!(Vec::from_iter(aside.0.iter().map(|it| it.teller.0[0])), [0, 3, 4, 5]);
     }
+
+    #[test]
+    fn it_finds_room_among_four_that_are_held() {
+        let mut aside = Aside::default();
+        for number in 0..5 {
+            let (held_since, slots) =
+                if number < 4 { (Some(Duration::ZERO), Vec::new()) } else { (None, vec![(BOND, Bytes::new())]) };
+            let teller = PeerId([number; 32]);
+            aside.add(Duration::ZERO, Former { teller, ground: Ground::Displaced, held_since, stand: None, slots });
+        }
+        assert_eq!(aside.0.last().map(|it| it.teller.0[0]), Some(4));
+    }
 }
