@@ -10,4 +10,4 @@
 
 **Test.** `wards::half_a_minute_will_do_for_the_voters_of_hundreds_of_wards`, unchanged. It still failed with the last two alone, which were not tried apart.
 
-**Cost.** A majority that returns during such a deposit may resume up to eight seconds later.
+**Cost.** A majority that returns during such a deposit may resume up to eight seconds later. Since [bug 267](bug-267-release-waits-eight-seconds.md) that is so only if one of those who promised has left.

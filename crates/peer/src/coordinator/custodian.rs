@@ -12,6 +12,7 @@
 //! which none that has promised can. Whoever promises last would close a ring, and its custodian fails that muster.
 
 mod claimants;
+mod early;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use group::Standing;
 use wire::{CellId, Contact, Index, MemberId, PeerId, Time};
 
 use self::claimants::Claimants;
+use self::early::Early;
 use super::Desk;
 use crate::Rare;
 use crate::cell::{Bond, Claim, Command, Contents, Founding, Promise, Report, Thaw, ThawCommand, tree};
@@ -35,8 +37,6 @@ const HOLDERS: usize = SHED_FLOOR;
 /// Time for a lookup, for each holder to check who asks, and for a copy. Those who are asked again go on where they were.
 const LONGEST_VISIT: Duration = Duration::from_secs(20);
 const ASK_AGAIN: Duration = Duration::from_secs(2);
-/// Time to find that a holder has gone, and for another to take its place.
-const RELEASE_WAITS: Duration = Duration::from_secs(8);
 /// For founders that have all that they need to answer once more.
 const ROLL_CALL: Duration = Duration::from_secs(2);
 /// How often the custodians that are earlier in line are asked whether they have a thaw of the same ward.
@@ -81,9 +81,7 @@ struct Ward {
     holders: Vec<Contact>,
     /// A promise that waits for its log to be deposited.
     offer: Option<(PeerId, Promise)>,
-    /// All who have promised meanwhile, without their lists of chunks. They may be gone before a log as good as theirs is deposited.
-    early: Vec<(PeerId, Box<Promise>)>,
-    releases_at: Option<Time>,
+    early: Early,
     /// The best log with the gaps filled that this voter has chunks for. Its promise counts only once that is deposited.
     fill: Option<(PeerId, Contents)>,
     /// The last visit found nobody who has the best log, so an equal one will do, or a lesser that has enough promises.
@@ -266,7 +264,7 @@ impl Custodian {
             // The voter may not stay until a vain search has ended.
             ward.visit.take_if(|it| ward.is_lost && it.held.is_empty() && !matches!(it.purpose, Purpose::Offer(..)));
             ward.visit.take_if(|it| it.purpose.is_for_a_claim());
-            ward.keep_early(voter, &promise);
+            ward.early.keep(voter, &promise);
             // Of equal logs, the last to be offered is the likeliest to be still there.
             if ward.visit.is_none() && ward.offer.as_ref().is_none_or(|(_, it)| rank >= Some(it.manifest.rank)) {
                 ward.offer = Some((voter, *promise));
@@ -360,7 +358,7 @@ impl Custodian {
             wake = wake.min(ward.compare(desk, cell)).min(ward.end_muster(desk, cell));
             let Some(thaw) = custody.thaws.get(&cell) else {
                 (ward.visit, ward.offer, ward.fill, ward.claimants.offer, ward.is_lost) = Default::default();
-                (ward.check_at, ward.hosts, ward.witnesses, ward.early, ward.releases_at) = Default::default();
+                (ward.check_at, ward.hosts, ward.witnesses, ward.early) = Default::default();
                 if founding.is_some() || custody.parcels.contains_key(&cell) {
                     ward.due = now + VISIT_EVERY;
                 }
@@ -368,7 +366,7 @@ impl Custodian {
                 wake = wake.min(ward.due.max(now + ASK_AGAIN));
                 return now < ward.due;
             };
-            ward.take_early(thaw).into_iter().for_each(|promise| submit(Some(promise)));
+            ward.early.take(thaw).into_iter().for_each(|promise| submit(Some(promise)));
             submit(ward.check(desk, cell, thaw));
             // Somebody is waiting for the others, and will not stay for long.
             let is_routine = !ward.has_offer() && thaw.winner(desk.env.planted).is_none();
@@ -403,27 +401,8 @@ impl Ward {
         self.offer.is_some() || self.fill.is_some()
     }
 
-    /// A release ends the round, and the early promises of others with it. So it waits a little for their deposit.
     fn may_release(&mut self, now: Time, voter: PeerId) -> bool {
-        let others_wait = self.visit.is_some() && self.early.iter().any(|(early, _)| *early != voter);
-        !others_wait || now >= *self.releases_at.get_or_insert(now + RELEASE_WAITS)
-    }
-
-    fn keep_early(&mut self, voter: PeerId, promise: &Promise) {
-        let mut promise = Box::new(promise.clone());
-        (promise.manifest.contents.chunks, promise.manifest.contents.gaps) = Default::default();
-        self.early.retain(|(known, _)| *known != voter);
-        self.early.truncate(group::Roster::MAX);
-        self.early.insert(0, (voter, promise));
-    }
-
-    /// Those that count now, as if they had just come. But their voters might have filled a gap, so none does while there is one.
-    fn take_early(&mut self, thaw: &Thaw) -> Vec<ThawCommand> {
-        let best = thaw.best.as_ref().filter(|best| best.contents.gaps.is_empty()).map(|best| best.rank);
-        let due = self.early.extract_if(.., |(_, promise)| Some(promise.manifest.rank) <= best);
-        due.filter(|(voter, promise)| !thaw.holds((promise.member, *voter)))
-            .map(|(voter, promise)| ThawCommand::Promise { voter, promise, is_deposited: false })
-            .collect()
+        self.early.may_release(now, voter, self.visit.is_some())
     }
 
     /// A visit would wait in vain for a chunk that its voter has since found damaged.
@@ -550,8 +529,7 @@ impl Ward {
         if visit.held.len() < wanted && now < visit.until && !(is_enough && visit.rounds > 1 && now >= visit.next) {
             if now >= visit.next {
                 let has_all = |caller: &&Contact| {
-                    let mut offers = self.early.iter().filter(|_| thaw.best.is_none() && visit.weight == 1);
-                    offers.any(|(voter, it)| *voter == caller.id && it.manifest.contents.image == visit.contents.image)
+                    thaw.best.is_none() && visit.weight == 1 && self.early.has_offered(caller.id, &visit.contents.image)
                 };
                 let mut sure = Vec::from_iter(callers.iter().filter(has_all).copied());
                 sure.retain(|it| desk.env.net.standing(it.id) == Standing::Up && visit.purpose.voter().is_some());

@@ -72,6 +72,28 @@ fn members_that_only_believe_their_cell_to_run_do_not_call_off_its_thaw() {
     sim.assert_promises_kept();
 }
 
+#[test]
+fn a_majority_that_is_together_again_does_not_wait_for_a_deposit() {
+    let (mut sim, cell) = world();
+    let mut voters = sim.voters(cell);
+    voters.sort_by_key(|voter| sim.voters(ROOT).contains(voter));
+    let (gone, stay) = voters.split_at(5);
+    // No holder is heard to have the log, as if the copies were slow.
+    sim.intercept(|_, _, _, packet| {
+        let kinds = peer::hostile::kinds_of(&packet.head[1..]).map(|it| it.0).unwrap_or_default();
+        if kinds.iter().any(|kind| kind == "ThawTalk Held") { Verdict::Drop } else { Verdict::Pass }
+    });
+    kill(&mut sim, gone);
+    let is_bound = |sim: &Sim, voter| sim.shelf(voter, cell).iter().any(|(key, _)| key.slot == BOND);
+    sim.within(60, "four have promised", |sim| stay.iter().all(|&voter| is_bound(sim, voter)));
+    sim.run_for(secs(2));
+    assert!(wards_of_root(&mut sim).contains(&(cell, 0)), "the scene is not set");
+    sim.restart(gone[0]);
+    sim.within(3, "all are released", |sim| stay.iter().all(|&voter| !is_bound(sim, voter)));
+    sim.within(5, "the cell runs", |sim| runs(sim, cell));
+    sim.assert_promises_kept();
+}
+
 /// Six of the root's voters stay. Four other peers stay for half a minute more than the rest, and then four others come.
 /// Returns the cells that six voters have been online for, and that are still frozen.
 fn thaw_hundreds(lines: &str, between: u64, least_staying: usize) -> Vec<CellId> {
