@@ -7,16 +7,30 @@
 //! it: they have gone on without that birth. Its seats are not taken back, and no route leads to it, so it is born anew.
 //! A stranger may have given us that ancestor, so the cell's log is held, and taken up if its parent turns out to have the birth.
 
+use std::time::Duration;
+
 use group::{Doubt, Era, Group, OwnersWord, Position};
 use protocol::Trouble;
-use wire::{CellId, Contact, Epoch, PeerId, Set};
+use wire::{CellId, Contact, Epoch, MemberId, PeerId, Set, Time};
 
 use super::Host;
-use super::orphans::{Ground, Teller};
+use super::orphans::{Ground, Teller, is_needed_at_once};
 use super::replica::Replica;
 use crate::cell::{Applied, State, tree};
 use crate::env::Env;
 use crate::message::{Comparison, Hint, Message};
+
+/// A learner whose group goes on apart has heard from its coordinator well within this time.
+const LEARNER_WAITS: Duration = Duration::from_secs(10);
+/// Those who answer set off no new round of questions: the voters are asked no more often than this.
+const ASK_VOTERS: Duration = Duration::from_secs(4);
+
+/// The voters that have said that they are in a later era, since the replica last had a coordinator.
+pub(super) struct GoneOn {
+    adrift_since: Time,
+    voters: Set<MemberId>,
+    ask_at: Time,
+}
 
 impl Replica {
     /// Looks at the committed state without waking the cell.
@@ -169,25 +183,29 @@ impl Host {
 
     /// Voters are heard without whom the group saves nothing. They could stop the cell for good in any case. So is any member,
     /// if the replica is known to be old and nobody can confirm it: all that is left to it is to give up the later history.
+    ///
+    /// Among friends a learner hears any one voter. It may have left long before the end, so that its roster says little of who
+    /// could go on, and no majority needs its copy. Anybody else's word only makes the replica ask its voters.
     pub(super) fn on_given_up(&mut self, env: &mut Env, teller: PeerId, cell: CellId, later: Era) {
-        let Some(Replica { group, gone_on, .. }) = self.replicas.get_mut(&cell).map(|it| &mut **it) else { return };
-        if group.era() >= later {
-            return;
-        }
-        let roster = group.roster();
-        gone_on.retain(|&peer| peer != teller);
-        gone_on.push(teller);
-        gone_on.retain(|&peer| roster.on_peer(peer).is_some_and(|it| it.voter));
+        let Some(Replica { group, gone_on, .. }) = self.replicas.get_mut(&cell).map(Box::as_mut) else { return };
+        let Some(adrift_since) = group.adrift_since().filter(|_| group.era() < later) else { return };
+        let (now, roster, member) = (env.net.now, group.roster(), group.roster().on_peer(teller));
+        gone_on.take_if(|it| it.adrift_since != adrift_since);
+        let gone_on =
+            gone_on.get_or_insert_with(|| Box::new(GoneOn { adrift_since, voters: Set::default(), ask_at: now }));
+        gone_on.voters.extend(member.filter(|it| it.voter).map(|it| it.id));
+        let left = Vec::from_iter(roster.voters().filter(|it| !gone_on.voters.contains(&it.id)));
+
         let is_stuck = group.needs_poll() && group.doubt() == Some(Doubt::Outdated);
-        if group.adrift_since().is_none() || roster.on_peer(teller).is_none() {
-            return;
-        }
-        if is_stuck || 2 * gone_on.len() >= roster.voters().count() && gone_on.contains(&teller) {
-            return self.give_up(env, cell, teller);
-        }
-        // The others speak only if they are asked.
-        for voter in roster.voters().filter(|it| it.id != group.me() && !gone_on.contains(&it.contact.id)) {
-            env.net.send(&voter.contact, Message::Compare(cell, Comparison::History(group.position())));
+        let is_spare = group.is_only_a_copy() && is_needed_at_once(&env.net) && now - adrift_since >= LEARNER_WAITS;
+        if member.is_some_and(|it| is_stuck || it.voter && (is_spare || left.len() < roster.majority())) {
+            self.give_up(env, cell, teller);
+        } else if now >= gone_on.ask_at {
+            // One that has been recruited afresh has another seat, and would never see the fork by itself.
+            gone_on.ask_at = now + ASK_VOTERS;
+            for voter in roster.voters().filter(|it| it.id != group.me() && it.contact.id != teller) {
+                env.net.send(&voter.contact, Message::Compare(cell, Comparison::History(group.position())));
+            }
         }
     }
 }

@@ -8,6 +8,7 @@ use protocol::{Hosted, Scene, Staleness, Trouble};
 use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 
 use super::consistency::{Consistency, Finding};
+use super::given_up::GoneOn;
 use super::heir::Heir;
 use super::keeper::Keeper;
 use super::orphans::{Precaution, Teller, rests_on_hearsay};
@@ -72,9 +73,8 @@ pub(super) struct Replica {
     pub wanted_by: Option<Box<Contact>>,
     /// The last to say that its group has gone on without it.
     pub superseded_by: Option<Box<Teller>>,
-    /// The voters who have said that this history was given up.
-    pub gone_on: Vec<PeerId>,
     pub precaution: Option<Box<Precaution>>,
+    pub gone_on: Option<Box<GoneOn>>,
     /// How often the tour has come by, for [taking turns](super::Host::look_for_kin) as an orphan.
     pub tours: u32,
     pub referrals: Referrals,
@@ -134,8 +134,8 @@ impl Replica {
             wanted_by: None,
             superseded_by: None,
             precaution: None,
+            gone_on: None,
             tours: 0,
-            gone_on: Vec::new(),
             referrals: Referrals::default(),
             consistency: Consistency::default(),
             partners: Vec::new(),
