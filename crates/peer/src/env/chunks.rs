@@ -433,6 +433,11 @@ impl Chunks {
 
     pub fn on_answer(&mut self, net: &mut Net, from: Contact, hash: Hash, talk: ChunkTalk, body: &Blob) {
         let asked = self.asked.extract_if(.., |ask| ask.chunk.hash == hash && ask.holder.id == from.id).count() > 0;
+        // One that was only slow may have the only logs of other frozen cells, and not stay until it is forgiven.
+        let is_needed = |copy: &Copy| copy.witness.is_none() && copy.holders.iter().any(|it| it.id == from.id);
+        if !asked && matches!(talk, ChunkTalk::Have) && self.copies.iter().any(is_needed) {
+            self.shunned.retain(|shun| shun.holder != from.id || shun.is_only_busy);
+        }
         // It is taken however late it comes. From a slow holder, all of them come late.
         let lacking = |copy: &Copy| Some((copy.cell, *copy.missing.iter().find(|chunk| chunk.hash == hash)?));
         match self.copies.iter().find_map(lacking) {
