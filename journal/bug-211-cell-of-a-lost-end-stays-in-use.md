@@ -7,7 +7,7 @@
 **Why it is open.** [No design can mend it](unavoidable.md#a-cell-whose-birth-was-given-up-elsewhere) without taking back actions that nobody has given up.
 
 **What followed from it.** The parent did not have the child as born. If somebody needed the child while none of its hosts could be found, it was born a second time, and the two forked.
-Now, for an hour after a loss, each coordinator of the parent looks once for every child that it lacks, and adopts those of which it finds [two hosts](bug-251-false-adoption.md) (`coordinator/adoption.rs`,
+Now, for an hour after a loss, each coordinator of the parent looks once for every child that it lacks, and adopts those of which it finds [two hosts](bug-251-false-adoption.md) and [a coordinator](bug-269-adoption-of-a-child-that-cannot-run.md) (`coordinator/adoption.rs`,
 `partial_losses::a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again`). That costs up to 512 lookups, five a second, each time that the parent wakes in that hour.
 A child that no such search finds can still be born twice: nothing tells it from one that was never born.
 

@@ -2,6 +2,7 @@
 //!
 //! Beyond a few friends such a child stays in use. If its parent did not have it as born, it would be born a second time as
 //! soon as none of its hosts could be found. Nothing undoes an adoption, so it takes two witnesses, where a route can rest on one.
+//! And it takes the word of the child's coordinator: one that cannot run would be frozen, where it could have been born anew.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -18,6 +18,7 @@ use crate::given_up::{
 use crate::pretenders::tell;
 use crate::telling::{Telling, is_saved, secs};
 
+mod adoption;
 mod played_since;
 
 const CELLS: u32 = 9;

@@ -20,11 +20,13 @@ const DISOWNED_FOR: Duration = Duration::from_secs(30);
 /// Longer than a handshake and a round trip take.
 const ASK_HOSTS_AGAIN: Duration = Duration::from_secs(1);
 
-/// Whether a cell has two witnesses. Its route does not show that: one stranger can get that believed, and then name anybody.
+/// Whether a cell runs, and has two witnesses. Its route does not show that: one stranger can get that believed, and then name anybody.
 #[derive(Default)]
 pub(super) struct Inquest {
     hosts: Vec<Contact>,
     has_two_witnesses: bool,
+    /// Until when the word of its coordinator holds. Copies that are left of a group show nothing: it may never run again.
+    runs_until: Time,
     ask_at: Time,
 }
 
@@ -34,12 +36,13 @@ impl Routes {
         self.search(net, cell);
     }
 
-    /// Whether two others have borne each other out since the inquest was opened. Until then it asks whom the route names.
+    /// Whether two others have borne each other out, and a coordinator has just answered. Until then it asks whom the route names.
     pub fn pursue_inquest(&mut self, net: &mut Net, cell: CellId) -> bool {
         let route = self.routes.get_mut(&cell).filter(|route| net.now < route.vouched_until);
         let Some(Route { inquest, hint, teller, .. }) = route else { return false };
         let inquest = inquest.get_or_insert_default();
-        if !inquest.has_two_witnesses && net.now >= inquest.ask_at {
+        let is_proven = inquest.has_two_witnesses && net.now < inquest.runs_until;
+        if !is_proven && net.now >= inquest.ask_at {
             inquest.ask_at = net.now + ASK_HOSTS_AGAIN;
             for voter in &hint.voters {
                 if teller.is_none_or(|teller| self.tellers.may_ask(net, teller, voter.id)) {
@@ -47,12 +50,15 @@ impl Routes {
                 }
             }
         }
-        inquest.has_two_witnesses
+        is_proven
     }
 
     /// Our own replica is no witness, since a stranger may have seated us.
     pub(super) fn hear_at_inquest(&mut self, net: &mut Net, cell: CellId, teller: Contact, hint: &Hint) {
         let Some(inquest) = self.routes.get_mut(&cell).and_then(|route| route.inquest.as_mut()) else { return };
+        if hint.coordinator.is_some_and(|it| it.id == teller.id) && hint.roster > Index(0) && !hint.is_stranded() {
+            inquest.runs_until = net.now + 2 * ASK_HOSTS_AGAIN;
+        }
         if teller.id == net.me.id || hint.roster == Index(0) || hint.voters.is_empty() || inquest.has_two_witnesses {
             return;
         }
