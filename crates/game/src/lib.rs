@@ -100,6 +100,11 @@ pub trait Cell: Send + Sync {
         None
     }
 
+    /// Comes before each entry of the log, so it need not be saved. An era is 0 until the cell's owners accept a loss, and
+    /// then about the second, since 1970, in which they last did. Things made in it must not get the name of any that were
+    /// made in the history that was given up: those may be in other cells.
+    fn set_era(&mut self, _era: u64) {}
+
     /// Does an action that is no crossing, or else changes nothing. Its last event is the one that answers it.
     fn act(&mut self, player: PlayerId, action: &[u8], out: &mut Effects) -> Result<(), Breach>;
 

@@ -11,10 +11,9 @@ use crate::grid::mix;
 use crate::limits::LANDING_REACH;
 use crate::logbook::{self, OpenPage};
 use crate::mail::Mailboxes;
-use crate::view::first_serial;
 use crate::{
     Action, Avatar, Breach, BuildingId, Direction, Event, Inscription, Item, Ledger, PatchId, PenFriend, Place,
-    Satchel, Slot, Spot, View, Who,
+    Satchel, Slot, Spot, View, Who, serial,
 };
 
 /// What a change to a cell leaves for its host to do.
@@ -37,6 +36,9 @@ pub struct Cell {
     due: BTreeSet<(Tick, Slot, Item)>,
     open_page: OpenPage,
     mail: Mailboxes,
+    /// See [`game::Cell::set_era`]. The view learns of it from the first thing that is made.
+    #[serde(skip)]
+    era: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +64,7 @@ impl Cell {
             due: BTreeSet::new(),
             open_page: OpenPage::default(),
             mail: Mailboxes::default(),
+            era: 0,
         }
     }
 
@@ -78,7 +81,7 @@ impl Cell {
 
     /// See [`game::Cell::salvage`]. Buildings stay, since they never leave their island.
     pub fn salvage(&mut self, world: &World, loss: Loss) {
-        self.view.serial = self.view.serial.max(first_serial(world));
+        self.view.serial = serial::salvaged(self.view.serial, world);
         self.view.pages.retain(|page| !loss.chunks.contains(page));
         self.view.mural.take_if(|mural| loss.chunks.contains(mural));
         for patch in &mut self.view.terrain {
@@ -91,6 +94,14 @@ impl Cell {
                 (satchel.items, satchel.crafts) = Default::default();
             }
         }
+    }
+
+    pub fn set_era(&mut self, era: u64) {
+        self.era = era;
+    }
+
+    pub(crate) fn next_serial(&self) -> u64 {
+        self.view.serial.max(serial::first_of_era(self.era))
     }
 
     pub fn id(&self) -> CellId {

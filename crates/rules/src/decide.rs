@@ -96,7 +96,8 @@ impl<'a> Turn<'a> {
                 view.may_plant(who, garden, item.kind).map(|()| Event::Planted { who, garden, item, first })
             }
             &Action::Harvest { building } => {
-                let (item, input) = view.next_harvest(who, building, self.tick)?;
+                let (kind, input) = view.next_harvest(who, building, self.tick)?;
+                let item = self.next_item(kind);
                 require(self.satchel.room() > 0, Breach::SatchelFull).map(|()| Event::Harvested {
                     who,
                     building,
@@ -141,7 +142,7 @@ impl<'a> Turn<'a> {
         let node = self.view.nodes.get(usize::from(id.0)).ok_or(Breach::NoSuchNode)?;
         self.view.may_gather(self.who, node, self.satchel.power(), self.tick)?;
         require(self.satchel.room() > 0, Breach::SatchelFull)?;
-        Ok(Event::Gathered { who: self.who, node: id, item: self.view.next_item(node.kind) })
+        Ok(Event::Gathered { who: self.who, node: id, item: self.next_item(node.kind) })
     }
 
     fn craft(&self, kind: Kind) -> Result<Event, Breach> {
@@ -149,7 +150,7 @@ impl<'a> Turn<'a> {
         let used = self.pay(&recipe.cost)?;
         require(self.view.is_equipped_for(recipe), Breach::NeedsWorkshop)?;
         require(self.satchel.crafts.len() < MAX_CRAFTS, Breach::HandsFull)?;
-        Ok(Event::CraftBegun { who: self.who, item: self.view.next_item(kind), used })
+        Ok(Event::CraftBegun { who: self.who, item: self.next_item(kind), used })
     }
 
     fn build(&self, design: Design, at: Option<Spot>, inscription: &Data) -> Result<Event, Breach> {
@@ -163,7 +164,7 @@ impl<'a> Turn<'a> {
         };
         Ok(Event::Built {
             who: self.who,
-            building: BuildingId(self.view.serial),
+            building: BuildingId(self.cell.next_serial()),
             design,
             at: site.ok_or(Breach::SiteTaken)?,
             used,
@@ -188,7 +189,7 @@ impl<'a> Turn<'a> {
         require(distinct(&give), Breach::BadOffer)?;
         let partner = |to| self.cell.slot_of(to).filter(|slot| *slot != self.who).ok_or(Breach::NoSuchPartner);
         let to = to.map(partner).transpose()?;
-        Ok(Event::Offered { who: self.who, offer: OfferId(self.view.serial), to, give, want: want.to_vec() })
+        Ok(Event::Offered { who: self.who, offer: OfferId(self.cell.next_serial()), to, give, want: want.to_vec() })
     }
 
     fn accept(&self, from: Slot, id: OfferId) -> Result<Event, Breach> {
@@ -201,6 +202,10 @@ impl<'a> Turn<'a> {
         require(self.satchel.room() + gave.len() >= got.len(), Breach::SatchelFull)?;
         require(partner.room() + got.len() >= gave.len(), Breach::PartnerFull)?;
         Ok(Event::Traded { who: self.who, with: from, offer: id, got, gave })
+    }
+
+    fn next_item(&self, kind: Kind) -> Item {
+        Item { id: ItemId { cell: self.view.cell, serial: self.cell.next_serial() }, kind }
     }
 
     fn carried(&self, id: ItemId) -> Result<Item, Breach> {

@@ -147,14 +147,14 @@ impl View {
         require(seed.info().grows.is_some(), Breach::DoesNotGrow)
     }
 
-    /// The item that a harvest would give, and the input that a workshop would use up for it.
-    pub(crate) fn next_harvest(&self, who: Slot, id: BuildingId, tick: Tick) -> Result<(Item, Option<Item>), Breach> {
+    /// The kind that a harvest would give, and the input that a workshop would use up for it.
+    pub(crate) fn next_harvest(&self, who: Slot, id: BuildingId, tick: Tick) -> Result<(Kind, Option<Item>), Breach> {
         if self.remains.is_none() {
             self.kept_by(who)?;
         }
         let input = self.building(id).ok_or(Breach::NoSuchBuilding)?.items.first().copied();
         let crop = self.crop(id).filter(|_| self.ripe(id, tick) > 0).ok_or(Breach::NotRipe)?;
-        Ok((self.next_item(crop.kind), input))
+        Ok((crop.kind, input))
     }
 
     pub(crate) fn may_price(&self, who: Slot, stall: BuildingId) -> Result<(), Breach> {

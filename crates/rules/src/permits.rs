@@ -7,6 +7,7 @@ use wire::{ChunkRef, PlayerId, Tick};
 use crate::decide::{fair_size, fits, nameable, require, sayable};
 use crate::item::distinct;
 use crate::limits::{MAX_CARRIED, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, PAGE_BYTES};
+use crate::serial::may_follow;
 use crate::{Breach, Cost, Event, Item, ItemId, Kind, PATCH_BYTES, Slot, Spot, View};
 
 type Verdict = Result<(), &'static str>;
@@ -62,13 +63,13 @@ impl View {
                 // A view does not show picks, so it allows for the best.
                 let best = Kind::all().map(|kind| kind.info().power).max().unwrap_or(0);
                 require(self.may_gather(*who, node, best, tick).is_ok(), "the avatar had not worked for it")?;
-                require(*item == self.next_item(node.kind), "the item is not the next that the node would give")
+                require(self.may_make(*item, node.kind), "the item is not the next that the node would give")
             }
             Event::CraftBegun { item, used, .. } => {
                 let recipe = item.kind.recipe().ok_or("there is no such recipe")?;
                 paid(&recipe.cost, used)?;
                 require(self.is_equipped_for(recipe), "the island lacks the workshop for it")?;
-                require(*item == self.next_item(item.kind), "the item does not have the next id")
+                require(self.may_make(*item, item.kind), "the item does not have the next id")
             }
             Event::Crafted { item, .. } => {
                 let begun_here = item.id.cell == self.cell && item.id.serial < self.serial;
@@ -76,7 +77,7 @@ impl View {
             }
             Event::Built { building, design, at, used, inscription, crumbled, sealed, .. } => {
                 paid(&design.info().cost, used)?;
-                require(building.0 == self.serial, "the building does not have the next id")?;
+                require(may_follow(self.serial, building.0), "the building does not have the next id")?;
                 require(self.room_for(*design).is_ok(), "there was no room for another such building")?;
                 require(*crumbled == self.next_to_crumble(), "the wrong building crumbled")?;
                 require(self.is_clear(*design, *at, *crumbled), "something else stood there")?;
@@ -98,7 +99,7 @@ impl View {
                 require(self.chest(*chest).is_some_and(|c| c.items.contains(item)), "the item was not in the chest")
             }
             Event::Offered { who, offer, to, give, want } => {
-                require(offer.0 == self.serial, "the offer does not have the next id")?;
+                require(may_follow(self.serial, offer.0), "the offer does not have the next id")?;
                 require(to.is_none_or(|to| to != *who && self.figure(to).is_some()), "the offer is to nobody")?;
                 require(fair_size(give.len(), want.len()) && distinct(give), "the offer is malformed")?;
                 require(!give.iter().any(|item| self.shows(item.id)), "an item was in two places")
@@ -128,7 +129,8 @@ impl View {
             Event::Paved { who, tiles, .. } => allowed(self.may_pave(*who, tiles)),
             &Event::Planted { who, garden, item, .. } => allowed(self.may_plant(who, garden, item.kind)),
             &Event::Harvested { who, building, item, input } => require(
-                self.next_harvest(who, building, tick) == Ok((item, input)),
+                self.next_harvest(who, building, tick)
+                    .is_ok_and(|(kind, used)| self.may_make(item, kind) && used == input),
                 "no such item was ripe for that player",
             ),
             &Event::Priced { who, stall, .. } => allowed(self.may_price(who, stall)),

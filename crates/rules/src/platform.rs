@@ -118,6 +118,10 @@ impl game::Cell for Cell {
         self.next_due()
     }
 
+    fn set_era(&mut self, era: u64) {
+        self.set_era(era);
+    }
+
     fn act(&mut self, player: PlayerId, action: &[u8], out: &mut game::Effects) -> Result<(), game::Breach> {
         let action = decode(action).map_err(|_| Breach::Malformed)?;
         Ok(step(out, |out| self.act(player, &action, out))?)

@@ -14,7 +14,7 @@ use crate::limits::{
 };
 use crate::{
     Biome, Breach, Dab, Design, Event, Festival, Homestead, Item, ItemId, Kind, Node, Patch, Shape, Slot, Spot, Walk,
-    Work, biome_of, hearth,
+    Work, biome_of, hearth, serial,
 };
 
 /// Names a building within its cell, for ever.
@@ -130,17 +130,12 @@ pub struct Line {
 /// Avatars that are shown from afar.
 const GLIMPSED: usize = 16;
 
-/// Each generation has numbers of its own, and all of them fit JSON's 53 bits.
-pub(crate) fn first_serial(world: &World) -> u64 {
-    u64::from(world.generation) << 36
-}
-
 impl View {
     /// An island on which nobody has set foot.
     pub(crate) fn untouched(world: &World, cell: CellId) -> Self {
         let (biome, shape) = (biome_of(world.seed, world.width, cell), Shape::of(world.seed, cell));
         let shared = Design::all().find(|design| design.info().shared && cell == hearth(world) && !world.sandbox);
-        let id = BuildingId(first_serial(world));
+        let id = BuildingId(serial::first_of_generation(world));
         let buildings =
             Vec::from_iter(shared.map(|design| Building { id, design, at: Spot::SPIRE, items: Vec::new() }));
         Self {
@@ -241,8 +236,9 @@ impl View {
         self.pages.iter().map(|page| u64::from(page.len)).sum::<u64>() >= MAX_LOGBOOK
     }
 
-    pub(crate) fn next_item(&self, kind: Kind) -> Item {
-        Item { id: ItemId { cell: self.cell, serial: self.serial }, kind }
+    /// Whether `item` can be the next thing to be made here, and is of that `kind`.
+    pub(crate) fn may_make(&self, item: Item, kind: Kind) -> bool {
+        item.id.cell == self.cell && serial::may_follow(self.serial, item.id.serial) && item.kind == kind
     }
 
     /// The building that one more would displace: of those of least rank, the oldest.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use game::{Arrival, Breach, Cell, Effects, Game, Loss, Saved};
+use group::Era;
 use serde::{Serialize, Serializer};
 use wire::{Bytes, CellId, Malformed, PlayerId, Tick, World};
 
@@ -72,6 +73,10 @@ impl Instance {
 
     pub fn save(&mut self) -> Saved {
         self.cell.save()
+    }
+
+    pub(super) fn set_era(&mut self, era: Era) {
+        self.cell.set_era(era.0);
     }
 
     pub(super) fn advance(&mut self, to: Tick, out: &mut Effects) {

@@ -11,7 +11,7 @@ pub(super) const MAX_PRESENT: usize = 4096;
 /// Avatars that a cell keeps, present or not: well over the largest crowd that it lets in.
 const MAX_LODGED: usize = 6_000;
 /// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit an image.
-pub(super) const MAX_HOMED: usize = 6_000;
+pub(super) const MAX_HOMED: usize = 5_000;
 
 impl State {
     /// For each arrival. Two at a time, since while all were present or at home nobody could be sent.
@@ -65,7 +65,7 @@ mod tests {
 
     /// As big as an avatar and its passport get.
     fn laden(player: PlayerId) -> Traveller {
-        let (far, late) = (CellId(1 << 20), 1 << 27);
+        let (far, late) = (CellId(1 << 20), 1 << 52);
         let item = |n| Item { id: ItemId { cell: far, serial: late + n }, kind: wire::decode::<Kind>(&[0]).unwrap() };
         let mut passport = Passport::new(Login::default(), "[2001:db8::1]:7470".parse().unwrap());
         for id in 0..RECORDED_ACTIONS as u64 {
@@ -165,8 +165,8 @@ mod tests {
                 .map(|(badge, _)| badge)
                 .inspect(|&badge| _ = obey(&mut state, Command::Logout(badge)));
         }
-        players(false).take(50).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
-        assert_eq!((state.homed.len(), state.passports.len()), (MAX_HOMED, MAX_HOMED + 1));
+        players(false).take(MAX_LODGED - MAX_HOMED + 50).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
+        assert_eq!((state.homed.len(), state.passports.len()), (MAX_HOMED, MAX_LODGED));
 
         let each = wire::encoded_len(&laden(players(false).next().unwrap())) + 3 * size_of::<PlayerId>();
         assert!(

@@ -196,7 +196,7 @@ fn beyond_reach(before: &View, after: &View, unseen: u64) -> Option<(Kind, &'sta
         Some((Kind::Vanished, "items or pages are missing"))
     } else if missing(&has, &had) > deeds {
         Some((Kind::Duplicated, "items have appeared"))
-    } else if after.serial.checked_sub(before.serial).is_none_or(|made| made > deeds) {
+    } else if rules::made_between(before.serial, after.serial).is_none_or(|made| made > deeds) {
         Some((Kind::ForkedHistory, "other things have been made"))
     } else if unseen == 0 || (deeds == 0 && (&before.chat, &before.buildings) != (&after.chat, &after.buildings)) {
         Some((Kind::ForkedHistory, "other things have been done"))

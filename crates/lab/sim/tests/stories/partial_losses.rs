@@ -19,6 +19,7 @@ use crate::pretenders::tell;
 use crate::telling::{Telling, is_saved, secs};
 
 mod adoption;
+mod item_ids;
 mod played_since;
 
 const CELLS: u32 = 9;
@@ -51,12 +52,20 @@ fn withhold_logs(sim: &mut Sim, cells: Vec<CellId>) {
 /// Ann's backup has the sailor in the first cell of its `way`. She accepts the loss of the rest in the cells that are `lost`.
 fn lose(sim: &mut Sim, sailor: PeerNo, way: &[CellId], lost: &[CellId]) {
     sail(sim, sailor, way[0]);
+    back_up_in_turn(sim);
+    way[1..].iter().for_each(|&cell| sail(sim, sailor, cell));
+    go_back(sim, lost);
+}
+
+fn back_up_in_turn(sim: &mut Sim) {
     sim.run_for(secs(20));
     leave_in_turn(sim, &[BO, ANN]);
     sim.back_up(ANN);
     [ANN, BO].into_iter().for_each(|peer| sim.restart(peer));
     [ANN, BO].into_iter().for_each(|player| sim.gets_through(20, player));
-    way[1..].iter().for_each(|&cell| sail(sim, sailor, cell));
+}
+
+fn go_back(sim: &mut Sim, lost: &[CellId]) {
     sim.run_for(secs(10));
     leave_in_turn(sim, &[BO, ANN]);
     withhold_logs(sim, lost.to_vec());
