@@ -416,6 +416,7 @@ impl Routes {
     fn believe(&mut self, net: &mut Net, cell: CellId, sound: Vec<Testimony>) {
         self.route(net, cell).witnesses = None;
         for Testimony { teller, hint, .. } in sound {
+            self.yield_to_a_later_era(net.now, cell, &hint);
             if self.vouched(net.now, cell).is_none_or(|known| hint.roster >= known.roster) {
                 self.vouch(net, cell, teller.id, hint);
                 self.route(net, cell).is_witnessed = true;
@@ -545,20 +546,6 @@ impl Routes {
                 search.needed |= witnesses.has_any_admitted(net);
                 (search.is_check, search.until) = (true, search.until.max(net.now + INTEREST));
             }
-        }
-    }
-
-    pub fn on_lookup_done(&mut self, net: &mut Net, cell: CellId, met: bool) {
-        self.weigh_lone_witnesses(net, cell, met);
-        let Some(route) = self.routes.get_mut(&cell) else { return };
-        let Some(search) = &mut route.search else { return };
-        search.lookup = Lookup::NotBefore(net.now + LOOK_AGAIN);
-        if met {
-            route.unled_until = net.now + UNLED_FOR;
-        }
-        if search.answered == 0 {
-            route.missed = Some(net.now);
-            if search.needed || search.is_check { self.ask_parent(net, cell) } else { self.end_search(net, cell) }
         }
     }
 

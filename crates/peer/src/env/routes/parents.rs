@@ -7,9 +7,10 @@
 
 use std::time::Duration;
 
+use group::Era;
 use wire::{CellId, Contact, Index, Time};
 
-use super::{Route, Routes};
+use super::{LOOK_AGAIN, Lookup, Route, Routes, UNLED_FOR};
 use crate::cell::tree;
 use crate::env::Net;
 use crate::env::witnesses::may_second;
@@ -70,6 +71,38 @@ impl Routes {
         inquest.hosts.retain(|it| it.id != teller.id);
         inquest.hosts.insert(0, teller);
         inquest.hosts.truncate(group::Roster::MAX);
+    }
+
+    /// A cell that is born anew counts its rosters from the start. So a route that leads only to what is left of its first
+    /// birth lapses against witnesses of a group that runs.
+    pub(super) fn yield_to_a_later_era(&mut self, now: Time, cell: CellId, hint: &Hint) {
+        if let Some(Route { hint: known, vouched_until, .. }) = self.routes.get_mut(&cell)
+            && known.coordinator.is_none()
+            && (known.is_stranded() || known.voters.is_empty())
+            && hint.coordinator.is_some()
+            && hint.roster < known.roster
+            && Era::of(hint.epoch) > Era::of(known.epoch)
+        {
+            *vouched_until = now;
+        }
+    }
+
+    pub fn on_lookup_done(&mut self, net: &mut Net, cell: CellId, met: bool) {
+        self.weigh_lone_witnesses(net, cell, met);
+        let Some(route) = self.routes.get_mut(&cell) else { return };
+        let Some(search) = &mut route.search else { return };
+        search.lookup = Lookup::NotBefore(net.now + LOOK_AGAIN);
+        if met {
+            route.unled_until = net.now + UNLED_FOR;
+        }
+        // After a loss, those who answered may have had copies that they have since given up.
+        let has_vanished = route.hint.voters.is_empty()
+            && route.hint.coordinator.is_none()
+            && self.eras.latest_hosted() > Era::default();
+        if search.answered == 0 || has_vanished {
+            route.missed = Some(net.now);
+            if search.needed || search.is_check { self.ask_parent(net, cell) } else { self.end_search(net, cell) }
+        }
     }
 
     /// The way to `parent` has been found, so requests for its children can go.
