@@ -272,7 +272,8 @@ fn an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_re
     let (liar, dupe) = (others[0], others[1]);
     let lineage = sim.lineage(liar).unwrap().chain();
     let lie_until = |sim: &mut Sim, victim, lies: &[Lie], is_done: &dyn Fn(&Sim) -> bool| {
-        (0..300).any(|_| {
+        // A victim holds out for the five minutes that it believes in the true voters.
+        (0..360).any(|_| {
             let (victim, all) = (sim.contact(victim), [&[Lie::Lineage(lineage.clone()), Lie::Fenced], lies].concat());
             sim.tamper(liar, |peer| all.into_iter().for_each(|lie| peer.lie(victim, cell, lie)));
             sim.run_for(secs(1));
