@@ -7,10 +7,11 @@
 **Cause.** In a small world every lookup also tries the absent, and waits 1.5 s for them. A birth takes several lookups in a row, and a crossing has four seconds.
 
 **Fix.** An absent peer that has just let one lookup wait is left out of those that begin in the next 2.5 s (`overlay/src/overlay.rs`). Joining, and an orphan's search for its group, still ask all.
+A tester of that fix was still refused at times, since up to three peers look in turn and each waited once. So in a small world the search for founders does not try the absent at all.
 
-**Test.** `small_worlds::the_first_sail_to_a_new_island_is_not_refused_because_friends_are_away`, with one of two, one of four and three of six away.
+**Test.** `small_worlds::the_first_sail_to_a_new_island_is_not_refused_because_friends_are_away`, with two to eight friends and eight sails each.
 
 **Cost.** A friend who comes back without calling may be missed by lookups for 2.5 s more.
 
 **Open** with nine to about twenty online. There, whom a peer believes rests on who its lookups did not find, so those for a cell's hosts still ask all the absent. A first fix left them out there too, and two stories of forgeries could
-then no longer set their scenes. We did not trace that, and kept to what is known to be safe: the refusal is true, and a second try gets through. `small_worlds::nor_is_it_among_a_dozen` is expected to fail.
+then no longer set their scenes. (One of them proved to rest on a race.) We did not trace the other, and kept to what is known to be safe: the refusal is true, and a second try gets through. `small_worlds::nor_is_it_among_a_dozen` is expected to fail.

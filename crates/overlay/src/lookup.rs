@@ -25,6 +25,7 @@ pub(crate) enum Goal {
     /// The peer's own key, so that it and its neighbours meet.
     Join,
     Peers,
+    PeersAtHand,
     Cell(CellId),
 }
 
@@ -133,7 +134,7 @@ impl Lookup {
             Goal::Cell(_) if self.count(|progress| progress == Progress::Hosts) > 0 => WIDTH_ONCE_FOUND,
             Goal::Cell(_) if is_converging || self.candidates.get(WIDTH).is_some_and(is_near) => WIDTH_AMONG_HOSTS,
             // All the closest must be asked in the end, so once they are known there is no reason to wait.
-            Goal::Join | Goal::Peers if is_converging || is_near(best) => CLOSEST,
+            Goal::Join | Goal::Peers | Goal::PeersAtHand if is_converging || is_near(best) => CLOSEST,
             _ => WIDTH,
         }
     }

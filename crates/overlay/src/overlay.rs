@@ -150,6 +150,11 @@ impl<V: Serialize> Overlay<V> {
         self.start(now, key, Goal::Peers)
     }
 
+    /// The same, but it does not try the absent.
+    pub fn find_peers_at_hand(&mut self, now: Time, key: Key) -> LookupId {
+        self.start(now, key, Goal::PeersAtHand)
+    }
+
     /// Looks for the hosts of `cell`, and reports each as it is met. The first may be out of date, so the lookup goes
     /// on, gently, until it converges or is [`finish`](Self::finish)ed.
     pub fn find_cell(&mut self, now: Time, key: Key, cell: CellId) -> LookupId {
@@ -303,7 +308,7 @@ impl<V: Serialize> Overlay<V> {
         if lookup.is_starved() {
             lookup.consider(self.table.closest(key, usize::MAX));
         }
-        if lookup.is_starved() && lookup.answers() == 0 {
+        if lookup.is_starved() && lookup.answers() == 0 && goal != Goal::PeersAtHand {
             // With few to turn to, the absent are worth a try. With nobody, so is anybody who has ever been here.
             let strangers = if self.table.entries().is_empty() { self.table.address_book.contacts() } else { &[] };
             let is_silent =
@@ -319,7 +324,7 @@ impl<V: Serialize> Overlay<V> {
             let closest = self.lookups.swap_remove(place).closest();
             match goal {
                 Goal::Join => self.settle_in(now, closest.len()),
-                Goal::Peers | Goal::Cell(_) => self.outputs.push_back(Output::Done { lookup: id, closest }),
+                _ => self.outputs.push_back(Output::Done { lookup: id, closest }),
             }
         }
     }

@@ -319,7 +319,7 @@ fn sails_at_the_first_try(peers: usize, away: u32) -> bool {
     }
     sim.run_for(secs(10));
     (1..=away).for_each(|friend| sim.leave(PeerNo(friend)));
-    let outcomes = [777, 123_456, 45_678].map(|cell| {
+    let outcomes = [777, 123_456, 45_678, 99_999, 3_210, 150_000, 66_066, 187_654].map(|cell| {
         sim.run_for(secs(20));
         sim.act(FOUNDER, Action::Sail { cell: CellId(cell) })
     });
@@ -329,7 +329,7 @@ fn sails_at_the_first_try(peers: usize, away: u32) -> bool {
 
 #[test]
 fn the_first_sail_to_a_new_island_is_not_refused_because_friends_are_away() {
-    for (peers, away) in [(4, 1), (2, 1), (6, 3)] {
+    for (peers, away) in [(2, 1), (3, 1), (4, 1), (6, 1), (6, 3), (8, 1)] {
         assert!(sails_at_the_first_try(peers, away), "with {away} of {peers} away");
     }
 }
