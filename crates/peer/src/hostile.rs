@@ -262,6 +262,13 @@ impl Peer {
         self.env.planted = planted;
     }
 
+    /// Leaves what a replica of a false, far later era would have left, after it has gone.
+    pub fn recall_a_false_era(&mut self, cell: CellId) {
+        for era in [group::Era(1 << 32), group::Era::default()] {
+            self.env.routes.eras.note(cell, era);
+        }
+    }
+
     /// Has a cell thawed that it votes in, though the cell is not frozen, and the world too small for that.
     pub fn give_up_on(&mut self, cell: CellId) {
         self.host.give_up_on(&mut self.env, cell);

@@ -8,7 +8,7 @@ use group::Era;
 use serde::{Deserialize, Serialize};
 use wire::PlayerId;
 
-use super::{DeadEnd, Fact, Setting, State, Whereabouts};
+use super::{DeadEnd, Fact, Login, Passport, Setting, State, Whereabouts};
 
 /// Room for a crossing a second for 30 years. The rest holds any era that a date gives.
 const COUNT_BITS: u32 = 30;
@@ -16,7 +16,7 @@ const COUNT_BITS: u32 = 30;
 /// Goes with each knock of a player who has heard of a loss.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AfterLoss {
-    /// The latest among the cells that its peer hosts. The cell of its avatar may never have gone back.
+    /// The latest among the cells that its peer hosts, and its home. The cell of its avatar may never have gone back.
     pub era: Era,
     /// A copy with fewer crossings is not the one that it looks for.
     pub crossings: u64,
@@ -36,6 +36,15 @@ impl Whereabouts {
 }
 
 impl State {
+    /// That of a resident, unless the knock is for a copy with more `crossings`. A new login may know of none, so a home
+    /// also minds what it has heard itself of a dated copy.
+    pub fn sought_passport(&self, player: PlayerId, login: Login, crossings: u64) -> Option<&Passport> {
+        let (_, passport) = self.passport(player)?;
+        let dated = self.homed.get(&player).filter(|it| it.era() > Era::default() && it.cell != self.id());
+        let is_outranked = passport.login != login && dated.is_some_and(|it| it.crossings > passport.crossings);
+        (passport.crossings >= crossings && !is_outranked).then_some(passport)
+    }
+
     /// Where a resident would be once dated, if that changes anything.
     pub fn dated(&self, player: PlayerId, era: Era) -> Option<Whereabouts> {
         let here = Whereabouts { cell: self.id(), crossings: self.passport(player)?.1.crossings };

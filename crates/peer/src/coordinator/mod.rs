@@ -276,7 +276,7 @@ impl Coordinator {
         if let Some(dead_end) = after_loss.and_then(|it| it.dead_end) {
             self.on_dead_end(desk, player, login, dead_end);
         }
-        if let Some((_, passport)) = desk.state.passport(player.id).filter(|(_, it)| it.crossings >= sought) {
+        if let Some(passport) = desk.state.sought_passport(player.id, login, sought) {
             if passport.login.fences(login) {
                 return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
             }

@@ -43,7 +43,7 @@ impl Player {
 
     /// What goes with a knock at `cell`. Nothing does, unless there is word of a loss.
     pub(super) fn after_loss(&self, env: &Env, cell: CellId) -> Option<Box<AfterLoss>> {
-        let (era, dead_end) = (env.routes.eras.latest_hosted(), self.dead_end().filter(|_| cell == self.home(env)));
+        let (era, dead_end) = (self.latest_loss(env), self.dead_end().filter(|_| cell == self.home(env)));
         let heard =
             [Some(self.era), self.lead.map(Whereabouts::era), env.routes.hint(cell).map(|it| Era::of(it.epoch))];
         if dead_end.is_none() && heard.into_iter().flatten().fold(era, Era::max) == Era::default() {
@@ -57,11 +57,17 @@ impl Player {
 
     /// A knock dates the avatar, so one follows the news of a loss.
     pub(super) fn tend_date(&mut self, env: &Env) {
-        let era = self.era.max(env.routes.eras.latest_hosted());
+        let era = self.era.max(self.latest_loss(env));
         if era > self.dated && matches!(self.place, Place::In(_)) && self.lead.is_some_and(|lead| lead.era() < era) {
             self.dated = era;
             self.ask(env.net.now);
         }
+    }
+
+    /// Among the cells that this peer hosts, and the avatar's home, which may name an old copy. Hearsay does not count.
+    fn latest_loss(&self, env: &Env) -> Era {
+        let at_home = env.routes.vouched(env.net.now, self.home(env)).map(|hint| Era::of(hint.epoch));
+        env.routes.eras.latest_hosted().max(at_home.unwrap_or_default())
     }
 
     fn dead_end(&self) -> Option<DeadEnd> {

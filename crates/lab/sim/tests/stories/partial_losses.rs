@@ -21,6 +21,7 @@ use crate::telling::{Telling, is_saved, secs};
 mod adoption;
 mod item_ids;
 mod played_since;
+mod undated;
 
 const CELLS: u32 = 9;
 

@@ -5,12 +5,12 @@ use rules::{Driftmoor, ItemId, Ledger, Place, Who};
 
 use super::*;
 
-fn carried(sim: &mut Sim, player: PeerNo) -> Vec<ItemId> {
+pub(super) fn carried(sim: &mut Sim, player: PeerNo) -> Vec<ItemId> {
     sim.look(player).satchel.all().map(|item| item.id).collect()
 }
 
 /// Returns the player's cell, and all that it then carries.
-fn gather(sim: &mut Sim, player: PeerNo) -> (CellId, Vec<ItemId>) {
+pub(super) fn gather(sim: &mut Sim, player: PeerNo) -> (CellId, Vec<ItemId>) {
     sim.gets_through(40, player);
     sim.saves(player, Action::Gather { node: None });
     sim.run_for(secs(3));
@@ -18,13 +18,13 @@ fn gather(sim: &mut Sim, player: PeerNo) -> (CellId, Vec<ItemId>) {
 }
 
 #[track_caller]
-fn assert_plays_on(sim: &mut Sim, player: PeerNo, before: &(CellId, Vec<ItemId>)) {
+pub(super) fn assert_plays_on(sim: &mut Sim, player: PeerNo, before: &(CellId, Vec<ItemId>)) {
     sim.gets_through(40, player);
     assert_eq!(&(sim.cell_of(player).unwrap(), carried(sim, player)), before);
 }
 
 /// With three more friends, and on so slow a line that the player coordinates nothing: a peer speaks to itself past the network.
-fn among_friends(sim: &mut Sim, player: PeerNo) {
+pub(super) fn among_friends(sim: &mut Sim, player: PeerNo) {
     (0..3).for_each(|_| _ = sim.join(ANN));
     sim.run_for(secs(30));
     sim.condition(player, |line| line.delay = secs(1) / 10);
@@ -35,7 +35,7 @@ fn among_friends(sim: &mut Sim, player: PeerNo) {
 }
 
 /// The player's knocks at its cell are lost for so long that it knocks at home.
-fn stall(sim: &mut Sim, player: PeerNo) {
+pub(super) fn stall(sim: &mut Sim, player: PeerNo) {
     let cell = sim.cell_of(player).unwrap();
     let is_a_knock = move |from, it: &wire::Packet| from == player && peer::hostile::is_a_petition_to(&it.head, cell);
     sim.intercept(move |_, from, _, it| if is_a_knock(from, it) { Verdict::Drop } else { Verdict::Pass });
@@ -45,7 +45,7 @@ fn stall(sim: &mut Sim, player: PeerNo) {
     sim.run_for(secs(10));
 }
 
-fn move_key(sim: &mut Sim, player: PeerNo) {
+pub(super) fn move_key(sim: &mut Sim, player: PeerNo) {
     sim.crash(player, DiskFate::Empty);
     sim.restart(player);
     sim.run_for(secs(20));
@@ -84,6 +84,21 @@ fn a_moved_key_gets_the_played_copy_though_neither_its_cell_went_back_nor_its_ho
     assert_eq!((before.0, cells_with(&mut sim, BO).len()), (to, 2));
     move_key(&mut sim, BO);
     assert_plays_on(&mut sim, BO, &before);
+}
+
+#[test]
+fn so_it_does_if_the_other_copy_lies_at_its_home() {
+    for has_home_gone_back in [true, false] {
+        let sailor = if has_home_gone_back { BO } else { ANN };
+        let (mut sim, home, [played, ..]) = two_friends(sailor);
+        let way = if has_home_gone_back { [home, played] } else { [played, home] };
+        lose(&mut sim, sailor, &way, &way[..1]);
+        among_friends(&mut sim, sailor);
+        let before = gather(&mut sim, sailor);
+        assert_eq!((before.0, cells_with(&mut sim, sailor).len()), (played, 2));
+        move_key(&mut sim, sailor);
+        assert_plays_on(&mut sim, sailor, &before);
+    }
 }
 
 #[test]
@@ -150,6 +165,24 @@ fn a_backup_has_the_played_copy_and_says_that_there_was_another() {
         let hers = ledger.items.iter().filter(|(_, place)| *place == Place::Avatar(Who::Player(ann)));
         assert_eq!(Vec::from_iter(hers.map(|(item, _)| item.id)), items);
     }
+}
+
+/// What she gathered in the lost end is with the copy that nobody plays.
+#[test]
+fn it_leaves_out_only_what_she_has_not_had_since_the_loss() {
+    let (mut sim, _, [from, to, _]) = two_friends(ANN);
+    sail(&mut sim, ANN, from);
+    back_up_in_turn(&mut sim);
+    sail(&mut sim, ANN, to);
+    sim.saves(ANN, Action::Gather { node: None });
+    go_back(&mut sim, &[from]);
+    let ((cell, items), ann) = (gather(&mut sim, ANN), sim.id(ANN));
+    assert_eq!((cell, items.len(), cells_with(&mut sim, ANN).len()), (from, 1, 2));
+    let new = survey(&mut sim).refound(sim.population().world().succeeded_by([2; 32]), |_| true);
+    assert_eq!(new.losses, peer::backup::Losses { doubled_avatars: [ann].into(), ..Default::default() });
+    let ledgers = [from, to].map(|cell| wire::decode::<Ledger>(&new.audit(cell).unwrap().ledger).unwrap());
+    let hers = ledgers.iter().flat_map(|it| &it.items).filter(|(_, place)| *place == Place::Avatar(Who::Player(ann)));
+    assert_eq!(Vec::from_iter(hers.map(|(item, _)| item.id)), items);
 }
 
 #[test]
