@@ -313,10 +313,34 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 239: [A child took the owner's word before its parent, or after it](bug-239-child-took-the-word-first.md)
 - 240: [A log that two strangers had stopped while it was outdated never ran again](bug-240-outlived-outdated-log.md)
 - 241: [A seat that a liar had returned made a false log first-hand (partly open)](bug-241-returned-seat.md)
-- 242: [An old copy keeps a member from making the one that counts (open)](bug-242-no-second-copy.md)
-- 243: [A false cell stays after the liar has gone (open)](bug-243-false-cell-stays.md)
+- 242: [An old copy kept a member from making the one that counts](bug-242-no-second-copy.md)
+- 243: [A false cell stays after the liar has gone (partly open)](bug-243-false-cell-stays.md)
 - 244: [A guest's one word locked a player out while her cell changed its coordinator](bug-244-lock-out-during-an-election.md)
 - 245: [Five honest newcomers in a week locked a small world's regulars out](bug-245-newcomers-lock-the-regulars-out.md)
 - 246: [After one honest newcomer, an accepted loss never reached the other friend](bug-246-held-log-hides-an-accepted-loss.md)
 - 247: [Cells whose logs one voter had were not thawed, though it stayed half a minute](bug-247-deposits-of-one-voter-come-too-late.md)
 - 248: [A home that was ahead after a partial loss stopped its player at a false fork](bug-248-home-ahead-of-its-avatar.md)
+- 249: [Two pauses of one voter slowed the next failover](bug-249-two-pauses-slow-a-failover.md)
+- 250: [A stranger's false era shuts a player out (open)](bug-250-false-era.md)
+- 251: [A stranger kept a cell from ever being born (open for two witnesses)](bug-251-false-adoption.md)
+- 252: [Fewer than 1,024 expulsions were kept (open beyond 4,500 inviters)](bug-252-fewer-expulsions-were-kept.md)
+- 253: [A caller whom a lonely peer had dialled gave it a false address](bug-253-dialled-caller-names-the-address.md)
+- 254: [A replica from before the annals raises a false alarm (open)](bug-254-false-alarm-beyond-the-annals.md)
+- 255: [An expelled only guest's new key played while the maker's home was silent (open for open invites)](bug-255-new-key-while-the-home-is-silent.md)
+- 256: [A player who met his own copy had every item twice](bug-256-copies-that-meet-double-their-items.md)
+- 257: [`expel` on a full disk did not say why it failed](bug-257-expel-on-a-full-disk.md)
+- 258: [A cell that had once been too big for a peer was refused for good](bug-258-too-big-for-good.md)
+- 259: [The alarm `forked` did not say how it ends](bug-259-forked-did-not-say-how-it-ends.md)
+- 260: [After a partial loss, a stall or a moved key swapped the played avatar for an old copy, or made an empty one](bug-260-old-copy-outranks-the-played-one.md)
+- 261: [After a partial loss, a backup lost what had been saved since](bug-261-backup-after-a-partial-loss.md)
+- 262: [Three other words locked a player out during an election](bug-262-other-words-in-an-election.md)
+- 263: [Once a friend was offline, the first sail to a new island was refused (partly open)](bug-263-first-sail-is-refused.md)
+- 264: [An open tab went on drawing a history that had been given up](bug-264-open-tab-keeps-a-lost-history.md)
+- 265: [An empty neighbour's festival never ended on the page](bug-265-empty-neighbours-festival.md)
+- 266: [An accepted loss did not reach an early leaver while the later leavers stayed away](bug-266-early-leavers-stay-in-the-lost-end.md)
+- 267: [With thaws, a majority that was together again waited nine seconds](bug-267-release-waits-eight-seconds.md)
+- 268: [An accepted loss never reached the friends who had left the lost end early](bug-268-loss-misses-early-leavers.md)
+- 269: [A parent adopted a child that could never run, and so froze it](bug-269-adoption-of-a-child-that-cannot-run.md)
+- 270: [A cell that had gone back gave out the ids of items that still existed](bug-270-item-ids-after-a-loss.md)
+- 271: [A voter that was slow for a moment was left alone until it had gone](bug-271-slow-voter-is-left-alone.md)
+- 275: [One `vouch --accept-loss` forked a cell whose true group was there](bug-275-a-word-forks-a-working-cell.md)

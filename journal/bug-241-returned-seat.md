@@ -18,8 +18,9 @@ A disowned log marks its members while another log runs in its very seat. An hon
 it spoke at first hand, and the true log was erased. Now the peer notes on disk that the seat was returned. Such a seat never bears anything out, and for a week all that it says is secondhand, except to later recruits.
 Test: `forgeries::nor_once_it_has_been_confirmed_in_a_false_log`. After an honest return the fellows keep a copy that nobody may bear out, and a member whom only that seat dismisses stays an orphan until it finds its group.
 
-**Third fix.** Where the two others kept the true log, the island stayed stopped: both were outdated disks, the third voter had no replica, and `vouch --accept-loss` waited for all three.
-Now that word counts once a majority has answered and every other voter has said that it has no replica (`group/src/restart.rs`). Test: `refutations::two_outdated_voters_go_on_without_a_third_that_has_no_replica`.
+**A third fix was undone.** Where the two others keep the true log, the island stays stopped: both are outdated disks, the third voter has no replica, and `vouch --accept-loss` waits for all three.
+We let that word count once a majority had answered and every other voter had said that it had no replica. That forked honest worlds ([275](bug-275-a-word-forks-a-working-cell.md)).
+`refutations::two_outdated_voters_go_on_without_a_third_that_has_no_replica` is expected to fail.
 
 **Open.** A host that first meets such a seat after that week takes its word at first hand. A mark for the life of the seat would leave an honest peer unable to dismiss anybody for good.
 `forgeries::nor_does_it_speak_at_first_hand_a_week_later` is expected to fail.

@@ -25,3 +25,6 @@ A player who has been in it may stop with `forked`, until its peer restarts.
 **Open.** The proof needs one voter more than a majority, or all, and at least two. Each must have known the same roster and no change after it, and its disk must not have been in doubt.
 So it fails if a friend never comes, for a lone voter, and if the liar passes a false state through a friend who is behind, under the true roster. The true log then stays on disk, beneath the false one.
 With fewer, one old disk could have its owner give up a true newcomer's history. `refutations::so_it_does_if_the_third_voter_never_comes` is expected to fail.
+
+A tester found one more way, with an altered peer among real ones: a false root disowns the cell first, as in bug 241. A disowned log bears no witness, so there is no alarm, and `vouch --accept-loss` confirms the false log.
+By reading, it must not: the voters of a cell that an accepted loss has truly disowned would say just the same of its second birth.

@@ -562,20 +562,8 @@ impl Group {
         image
     }
 
-    /// Whether a majority has answered, and every other voter has said that it has no replica.
-    fn has_heard_all_who_are_left(&self) -> bool {
-        let (Phase::Unconfirmed(confirmation), roster) = (&self.phase, self.roster()) else { return false };
-        let has_answered = |id| id == self.me || confirmation.answers.iter().any(|answer| answer.member == id);
-        let mut silent = roster.members.iter().enumerate().filter(|(_, it)| it.voter && !has_answered(it.id));
-        roster.get(self.me).is_some_and(|me| me.voter)
-            && roster.voters().filter(|it| has_answered(it.id)).count() >= roster.majority()
-            && silent.all(|(place, _)| self.vacated >> place & 1 == 1)
-            && !self.has_change_pending()
-    }
-
     fn weigh_answers(&mut self, now: Time, polled: bool) {
         let (rosters, ahead, tip, me) = (self.rosters(), self.roster_ahead(), self.tip(), self.me);
-        let has_heard_all = self.has_heard_all_who_are_left();
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.needs_poll = false;
         confirmation.mark.iter_mut().for_each(|mark| mark.is_level = false);
@@ -600,10 +588,6 @@ impl Group {
             }
             // Old disks wait for each other, and only an owner can give up what all of them may have forgotten.
             (Weight::Short, Weight::Enough | Weight::TooFewVoters) if confirmation.doubt > Doubt::Unproven => {
-                confirmation.needs_poll = true;
-                polled && accepts_loss
-            }
-            (Weight::Short, _) if has_heard_all && confirmation.doubt == Doubt::Outdated => {
                 confirmation.needs_poll = true;
                 polled && accepts_loss
             }

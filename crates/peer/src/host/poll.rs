@@ -188,12 +188,15 @@ impl Host {
             if !self.is_behind(env, cell, known) {
                 continue;
             }
-            if !self.touch(cell).is_some_and(|replica| replica.group.on_later_entry(now)) {
-                continue;
+            let is_disk_old = self.touch(cell).is_some_and(|replica| replica.group.on_later_entry(now));
+            if is_disk_old {
+                self.touch_where(|it| it.group.needs_poll(), |it| it.group.discount_mark(now));
+                self.doubt_disk(Doubt::Outdated);
             }
-            self.touch_where(|it| it.group.needs_poll(), |it| it.group.discount_mark(now));
-            self.doubt_disk(Doubt::Outdated);
-            if matches!(known, Known::Hosted(_)) {
+            // Several old disks wait for the word too. One that has gone back from a forgery knows of the later log.
+            let awaits_word =
+                self.replicas[&cell].group.doubt() == Some(Doubt::Outdated) && self.refuted_era(cell).is_none();
+            if (is_disk_old || awaits_word) && matches!(known, Known::Hosted(_)) {
                 self.void_owners_word(now, from);
                 // If the group no longer counts this replica, a lookup will show that, and it will be given up.
                 if !env.net.quests.values().any(|quest| matches!(quest, Quest::Kin(it) if *it == cell)) {

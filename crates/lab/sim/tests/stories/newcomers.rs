@@ -7,6 +7,7 @@ use stage::PeerNo;
 use stage::scenario::DiskFate;
 use wire::{CellId, Epoch};
 
+use crate::given_up::{leave_in_turn, put_back};
 use crate::small_worlds::world_of;
 use crate::telling::{Telling, is_saved, secs};
 
@@ -139,4 +140,54 @@ fn the_alarm_about_a_loss_that_is_settled_says_to_restart_and_is_gone_after_that
     }
     sim.run_for(secs(120));
     assert_eq!([ANN, BO].map(|friend| sim.status(friend).alarms), [[], []]);
+}
+
+/// Three friends are backed up and then replaced by ten newcomers, who save something. Bo has missed all that.
+fn replaced_friends() -> (Sim, [PeerNo; 3], Vec<PeerNo>) {
+    let (mut sim, friends) = (world_of(3), [ANN, BO, PeerNo(2)]);
+    friends.into_iter().for_each(|it| sim.back_up(it));
+    sim.crash(BO, DiskFate::Kept);
+    let newcomers = Vec::from_iter((0..10).map(|_| {
+        let newcomer = sim.join(friends[2]);
+        sim.gets_through(20, newcomer);
+        newcomer
+    }));
+    sim.run_for(secs(20));
+    leave_in_turn(&mut sim, &[ANN, friends[2]]);
+    sim.run_for(secs(60));
+    assert!(sim.voters(ROOT).iter().all(|it| newcomers.contains(it)), "the scene is not set");
+    (sim, friends, newcomers)
+}
+
+fn assert_a_word_begins_no_era(sim: &mut Sim) {
+    sim.ask(ANN, |tag| Request::Vouch { tag, accept_loss: true });
+    sim.run_for(secs(20));
+    let epochs = Vec::from_iter(sim.status(ANN).hosted.iter().map(|it| it.epoch));
+    assert!(epochs.iter().all(|it| *it < Epoch(1_000_000)), "{epochs:?}");
+}
+
+#[test]
+fn a_loss_is_not_accepted_because_a_voter_who_was_removed_has_no_replica() {
+    let (mut sim, [_, _, cy], newcomers) = replaced_friends();
+    sim.restart(cy);
+    sim.run_for(secs(20));
+    newcomers.iter().for_each(|&it| sim.crash(it, DiskFate::Kept));
+    sim.restart(BO);
+    // The counter stays, and shows the disk to be old.
+    sim.crash_leaving(ANN, DiskFate::Old, |guard| guard);
+    sim.restart(ANN);
+    sim.run_for(secs(10));
+    assert_a_word_begins_no_era(&mut sim);
+}
+
+#[test]
+fn nor_by_three_old_disks_while_a_peer_in_reach_hosts_a_later_log() {
+    let (mut sim, friends, newcomers) = replaced_friends();
+    let voters = sim.voters(ROOT);
+    newcomers.iter().filter(|it| !voters[..2].contains(it)).for_each(|&it| sim.crash(it, DiskFate::Kept));
+    put_back(&mut sim, &friends);
+    sim.ask(ANN, |tag| Request::Vouch { tag, accept_loss: true });
+    sim.run_for(secs(20));
+    let root = sim.status(ANN).hosted.into_iter().find(|it| it.cell == ROOT);
+    assert!(root.is_none_or(|it| it.epoch < Epoch(1_000_000)));
 }

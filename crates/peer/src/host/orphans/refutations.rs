@@ -64,7 +64,7 @@ impl Host {
     }
 
     /// The era of the false log, while the replica that has gone back waits.
-    pub(super) fn refuted_era(&self, cell: CellId) -> Option<Era> {
+    pub(in crate::host) fn refuted_era(&self, cell: CellId) -> Option<Era> {
         let aside = self.asides.get(&cell)?;
         let group = &self.replicas.get(&cell).filter(|it| it.group.doubt() == Some(Doubt::Outdated))?.group;
         aside.0.iter().rev().find_map(|it| match it.ground {
