@@ -6,8 +6,8 @@
 
 **Cause.** The page remembers ground and neighbours, and nothing told it that those were of another history.
 
-**Fix.** It reloads itself when a cell that it has shown comes in a later era (`web/src/connect.ts`).
+**Fix.** It reloads itself when a cell that it has shown comes in a later era (`web/src/connect.ts`). A tester still saw the error once before the reload, so a patch that has lost its chunk is now blank again.
 
-**Test.** "an island that goes on in a later era is drawn afresh…" in `web/test/page.test.ts`.
+**Test.** "an island that goes on in a later era is drawn afresh…" in `web/test/page.test.ts`, and "a patch whose chunk was given up…" in `ground.test.ts`.
 
 **Cost.** One reload. A neighbour that alone was set back keeps its old glimpse, until it has passed that version or the page is reloaded.

@@ -120,7 +120,8 @@ export class Ground {
 
   /** Says whether the patch's chunk is at hand. */
   private update({ id, chunk, dabs }: Patch): boolean {
-    if (!chunk && !this.known.has(id)) this.learn(id, undefined, new Uint8Array(PATCH_BYTES));
+    if (!chunk && (!this.known.has(id) || this.known.get(id)!.hash))
+      this.learn(id, undefined, new Uint8Array(PATCH_BYTES));
     const known = this.known.get(id);
     if (!known || !(known.current = known.hash === chunk?.hash)) return false;
     for (; known.applied < dabs.length; known.applied++) {
