@@ -29,6 +29,8 @@ const ANSWER: Duration = Duration::from_secs(15);
 const REST: Duration = Duration::from_secs(10);
 /// The places in an invite that go first to open peers, online or not.
 const OPEN_IN_AN_INVITE: usize = 3;
+/// A cell numbers what it makes from here up only after an accepted loss.
+const FIRST_OF_ERAS: u64 = 1 << 52;
 
 #[derive(Clone, Debug)]
 pub enum Failure {
@@ -37,6 +39,8 @@ pub enum Failure {
     NoRecovery(String),
     /// A peer's `status` said what is not so, or kept quiet.
     Untruth(String),
+    /// A cell gives out the numbers of a later era, though nobody in the swarm accepts a loss.
+    Leap(String),
     Panic(String),
 }
 
@@ -47,6 +51,7 @@ impl Failure {
             Self::Violation(violation) => violation.kind.to_string(),
             Self::NoRecovery(_) => "no_recovery".into(),
             Self::Untruth(_) => "untruth".into(),
+            Self::Leap(_) => "leap".into(),
             Self::Panic(_) => "panic".into(),
         }
     }
@@ -56,7 +61,9 @@ impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Violation(violation) => violation.fmt(f),
-            Self::NoRecovery(why) | Self::Untruth(why) | Self::Panic(why) => write!(f, "{}: {why}", self.name()),
+            Self::NoRecovery(why) | Self::Untruth(why) | Self::Leap(why) | Self::Panic(why) => {
+                write!(f, "{}: {why}", self.name())
+            }
         }
     }
 }
@@ -113,14 +120,24 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     promised.for_each(|(cell, _)| sim.note_promised(*cell));
     let sound: Vec<_> = welcome(&sim).filter(|_| waiver.cells.is_empty() && recovered.is_ok()).collect();
     let is_tidy = truth::complaint(&sim, &sound).is_none();
+    let leap = leap(&sim);
     let report = sim.finish().expect("nothing is recorded");
     // The audit is not put off for a complaint to pass, so that is waited for in a second run.
     let lasting = || truth::lasting_complaint(&mut live_through(scenario, planted).0, &sound);
     let untruth = lie.or_else(|| (!is_tidy).then(lasting)?).map(Failure::Untruth);
     let violation = report.violations().first().cloned().map(Failure::Violation);
-    let failure = violation.or(recovered.err().map(Failure::NoRecovery)).or(untruth);
+    let failure = violation.or(leap).or(recovered.err().map(Failure::NoRecovery)).or(untruth);
     let paths = Rare::ALL.into_iter().chain(Rare::OF_THAWS);
     Trial { failure, waiver, rare: paths.filter(|path| was_reached(&report, *path)).collect() }
+}
+
+/// The judge knows no eras, so it lets any cell's numbers leap to those of one.
+fn leap(sim: &Sim) -> Option<Failure> {
+    let mut replicas = cells(sim).flat_map(|cell| sim.peers().map(move |peer| (cell, peer)));
+    replicas.find_map(|(cell, peer)| {
+        let next = judging::audit(sim.population().world(), &sim.shelf(peer, cell))?.1.view.serial;
+        (next >= FIRST_OF_ERAS).then(|| Failure::Leap(format!("{peer}'s replica of cell {cell} is at number {next}")))
+    })
 }
 
 fn was_reached(report: &Report, path: Rare) -> bool {
@@ -553,6 +570,28 @@ mod tests {
         }
     }
 
+    /// A disk with nothing to show that it is a copy could confirm the other.
+    #[test]
+    fn nor_for_two_old_disks_if_one_is_not_known_to_be_a_copy() {
+        for (copied, expected) in [(true, Some(Excuse::AwaitsOwner)), (false, None)] {
+            let keys = "peers.online = 3\npeers.always_on = 2\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10";
+            let (mut sim, mut blows, pair) = (Sim::story(keys), Blows::default(), [PeerNo(0), PeerNo(1)]);
+            sim.leave(PeerNo(2));
+            sim.run_for(10 * SECOND);
+            pair.into_iter().for_each(|peer| sim.back_up(peer));
+            sim.run_for(10 * SECOND);
+            for (peer, copied) in pair.into_iter().zip([true, copied]) {
+                blows.note(&sim, &Order::Crash { peer, disk: DiskFate::Old });
+                sim.crash_leaving(peer, DiskFate::Old, |_| peer::Guard { copied, ..Default::default() });
+            }
+            // As if by a bug of their own, the two never hear from each other again.
+            sim.partition(&pair[..1], Direction::Both);
+            pair.into_iter().for_each(|peer| sim.restart(peer));
+            assert!(blows.took_both_disks(CellId(0), pair));
+            assert_eq!(excuse(sim, &blows), expected);
+        }
+    }
+
     /// Seed 1000710208. With an old disk, to resume would lose what the two had saved since. After a mere crash it would not.
     #[test]
     fn a_pair_of_a_wiped_disk_and_a_known_copy_awaits_its_owner_whose_word_mends_it() {
@@ -575,6 +614,25 @@ mod tests {
                 assert_eq!(is_mended(&sim, &[], &[]), Ok(()));
             }
         }
+    }
+
+    #[test]
+    fn numbers_of_a_later_era_are_noticed() {
+        let (mut sim, alone) = (Sim::story("peers.online = 1\nworld.cells_per_peer = 1"), PeerNo(0));
+        let leaps = |sim: &mut Sim| {
+            assert!(matches!(sim.act(alone, Action::Gather { node: None }), Outcome::Saved { .. }));
+            sim.run_for(REST);
+            leap(sim).is_some()
+        };
+        sim.back_up(alone);
+        assert!(!leaps(&mut sim));
+        sim.crash(alone, DiskFate::Old);
+        sim.forget_what_was_seen(alone);
+        sim.restart(alone);
+        sim.run_for(10 * SECOND);
+        sim.ask(alone, |tag| api::Request::Vouch { tag, accept_loss: true });
+        sim.run_for(30 * SECOND);
+        assert!(leaps(&mut sim));
     }
 
     #[test]

@@ -95,21 +95,23 @@ fn spam(sim: &Sim, spammer: PeerNo, depth: usize, count: u32) -> Vec<Packet> {
         let head = wire::encode(&(ADMISSION_TALK, 4u8, Vec::from_iter(invites.iter().map(sign)), true));
         Packet { lane: Lane::Bulk, head, body: Blob::default() }
     };
-    invites.chunks(count as usize / 200).map(as_news).collect()
+    // Only one of the longest fits a message.
+    invites.chunks(if depth == MAX_DEPTH { 1 } else { count as usize / 200 }).map(as_news).collect()
 }
 
 #[test]
 fn a_flood_of_expulsions_fills_no_uplink_or_disk_and_holds_up_no_true_one() {
-    for (depth, count) in [(MAX_DEPTH, 200), (0, 1400)] {
+    for (depth, count) in [(MAX_DEPTH, 200), (0, 1400), (MAX_DEPTH, 1200)] {
         let mut sim = Sim::story("peers.online = 10\nworld.cells_per_peer = 1");
         let (spammer, rogue) = (PeerNo(9), PeerNo(8));
         let others = sim.all_but(&[spammer, rogue]);
         let sent = |sim: &Sim| others.iter().map(|&it| sim.peer(it).unwrap().usage().bytes_sent).sum::<u64>();
         let (began, before, mut expelled) = (sim.now(), sent(&sim), None);
-        for (number, packet) in spam(&sim, spammer, depth, count).into_iter().enumerate() {
+        let packets = spam(&sim, spammer, depth, count);
+        for (left, packet) in (1..=packets.len()).rev().zip(packets) {
             sim.inject(spammer, PeerNo(3), packet);
             sim.run_for(secs(1) / 10);
-            if number == 120 {
+            if left == 80 {
                 expelled = Some(expel(&mut sim, FOUNDER, rogue));
             }
         }
@@ -117,6 +119,8 @@ fn a_flood_of_expulsions_fills_no_uplink_or_disk_and_holds_up_no_true_one() {
         let records = sim.shelf(PeerNo(3), CellId(u32::MAX));
         let largest = records.iter().map(|(_, value)| value.len()).max().unwrap();
         println!("each peer sends {kbit} kbit/s, and the largest record has {largest} bytes");
+        // Each is stored with its signature and two keys.
+        assert!(count <= 1024 || largest > 1024 * 128, "the set has not filled");
         assert!(kbit < 500 && largest < 1 << 20);
         assert!(others.iter().all(|peer| knows(&sim, *peer, expelled.as_ref().unwrap())));
     }

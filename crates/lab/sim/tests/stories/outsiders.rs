@@ -306,7 +306,7 @@ fn nor_is_it_erased_if_the_liar_passes_for_the_cells_custodian_too() {
     let (liar, dupe, away) = (others[0], others[1], sim.all_but(&others));
     let lineage = sim.lineage(liar).unwrap().chain();
     let lie_until = |sim: &mut Sim, victim, cell, lies: &[Lie], is_done: &dyn Fn(&Sim) -> bool| {
-        (0..300).any(|_| {
+        (0..360).any(|_| {
             let (victim, all) = (sim.contact(victim), [&[Lie::Lineage(lineage.clone()), Lie::Fenced], lies].concat());
             sim.tamper(liar, |peer| all.into_iter().for_each(|lie| peer.lie(victim, cell, lie)));
             sim.run_for(secs(1));

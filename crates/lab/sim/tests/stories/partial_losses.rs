@@ -131,22 +131,45 @@ fn so_he_does_if_he_had_sailed_back_to_that() {
     assert_eq!(assert_plays_with_one_avatar(&mut sim, BO), from);
 }
 
-/// His home has not gone back, and has heard of more crossings than his avatar has made.
+/// His home has not gone back, and has heard of more crossings than his avatar has made. His first knock ends that, so
+/// half of the cases put it ahead again.
 #[test]
 fn a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player() {
-    for seconds in [4, 6, 8, 11] {
-        let (mut sim, _, [from, by, to]) = two_friends(BO);
+    for (is_ahead_again, seconds) in [false, true].into_iter().flat_map(|it| [4, 6, 8, 11].map(|seconds| (it, seconds)))
+    {
+        let (mut sim, home, [from, by, to]) = two_friends(BO);
         lose(&mut sim, BO, &[from, by, from, by, from], &[from]);
         assert_plays_with_one_avatar(&mut sim, BO);
         sail(&mut sim, BO, to);
-        let is_of_his_cell = move |it: &wire::Packet| peer::hostile::is_a_petition_to(&it.head, to);
-        sim.intercept(move |_, _, _, it| if is_of_his_cell(it) { Verdict::Drop } else { Verdict::Pass });
+        if is_ahead_again {
+            put_home_ahead(&mut sim, home, from);
+        }
+        let findings = Arc::new(AtomicU32::new(0));
+        let stall = |sim: &mut Sim, is_stalled: bool| {
+            let findings = findings.clone();
+            sim.intercept(move |_, _, _, it| {
+                findings.fetch_add(is_of_kind(it, "Answer Found").into(), Relaxed);
+                if is_stalled && peer::hostile::is_a_petition_to(&it.head, to) { Verdict::Drop } else { Verdict::Pass }
+            })
+        };
+        stall(&mut sim, true);
         sim.request(BO, api::Request::Look { tag: 1 << 20 });
         sim.run_for(secs(seconds));
-        sim.intercept(|_, _, _, _| Verdict::Pass);
+        stall(&mut sim, false);
         sim.run_for(secs(20));
+        // The shortest stall ends without one.
+        assert!(!is_ahead_again || seconds == 4 || findings.load(Relaxed) > 0, "there was no search");
         assert_eq!(assert_plays_with_one_avatar(&mut sim, BO), to);
     }
+}
+
+/// As if another copy of Bo had been played since, in the cell `from`.
+fn put_home_ahead(sim: &mut Sim, home: CellId, from: CellId) {
+    sim.audit_of(ANN, home);
+    sim.audit_of(ANN, from);
+    let (teller, bo) = (sim.coordinator(from).unwrap(), sim.id(BO));
+    tell(sim, teller, teller, from, [Lie::MovedSince(bo)]);
+    sim.run_for(secs(1));
 }
 
 fn is_of_kind(packet: &wire::Packet, kind: &str) -> bool {
@@ -186,12 +209,7 @@ fn a_crossing_that_ends_between_two_answers_to_a_search_makes_no_second_avatar()
     sim.request(ANN, api::Request::Audit { tag: 1 << 20, cell: source });
     sim.run_for(secs(15));
     sail(&mut sim, BO, source);
-    // His home is ahead, as if another copy had been played since.
-    sim.audit_of(ANN, home);
-    sim.audit_of(ANN, from);
-    let (teller, bo) = (sim.coordinator(from).unwrap(), sim.id(BO));
-    tell(&mut sim, teller, teller, from, [Lie::MovedSince(bo)]);
-    sim.run_for(secs(1));
+    put_home_ahead(&mut sim, home, from);
     withhold(&mut sim, true, false);
     assert!(is_saved(sim.act(BO, Action::Sail { cell: to })));
     // Or it would forget the first answers.

@@ -37,6 +37,6 @@ fn frozen_when_friends_return(gap: Duration) -> Vec<CellId> {
 
 #[test]
 fn a_child_whose_only_voter_was_the_lost_folder_is_born_anew_however_the_friends_return() {
-    let frozen = [0, 500, 3000, 8000].map(|ms| (ms, frozen_when_friends_return(Duration::from_millis(ms))));
+    let frozen = [0, 500, 1500, 3000, 8000].map(|ms| (ms, frozen_when_friends_return(Duration::from_millis(ms))));
     assert!(frozen.iter().all(|(_, cells)| cells.is_empty()), "by milliseconds between friends: {frozen:?}");
 }
