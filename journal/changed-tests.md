@@ -457,3 +457,56 @@ A replica that is kept must now run. `--accept-loss` must say more. Some helpers
 It read up to `bc48d47`.
 
 The first three were then restored as it prescribed. The story of four stale hosts still asks for five voters.
+
+### The eighth reading
+
+An eighth reader, who wrote none of them, read the changes since `bc48d47`, and commit by commit what was removed from stories that were new since. It ran nothing, so its verdicts are by reading.
+
+**`partial_losses::adoption::` has lost a case without ground.** The friends came back 0, 1.5, 3 or 8 s apart. With the second fix of [269](bug-269-adoption-of-a-child-that-cannot-run.md), 1.5 s became 0.5 s, and nothing says that it was wrong.
+It should run all five. If 1.5 s then fails, that is to be mended in the peer.
+
+**`a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player` is weaker though unchanged.** Since [260](bug-260-old-copy-outranks-the-played-one.md) the player's first knock dates his avatar, so his home is no longer ahead when his cell stalls,
+and the story would pass without the fix of [248](bug-248-home-ahead-of-its-avatar.md). Its sibling, `a_crossing_that_ends_between_two_answers_…`, noticed that it had no search, now puts the home ahead by `Lie::MovedSince`, and is as strict.
+This one should also run with that lie, told after he has sailed, and want a search.
+
+**The judge and `View::permits` have a ground for letting a cell's numbers leap, but are wider than it.** After a loss the rules do leap ([270](bug-270-item-ids-after-a-loss.md)), and a repeat or any other gap is refused as before.
+But neither knows the era. So a leap also passes where no loss was accepted, which is every run of the swarm. It hides no lost or doubled item. The swarm's last audit, or the judge until the cell has elected in a later era, should want the next number below 2^52.
+
+**The swarm's excuse for a pair that lost both disks is wider, with a ground, but its twin does not try it.** It now holds if each is outdated or known to be a copy. A known copy confirms nobody, and L6 does not promise that two such disks recover.
+The second must still have gone before the first was mended. But the twin's other case takes only one disk, so it is decided before the new condition, and would pass if that were always true.
+`nor_for_two_old_disks_…` needs a case in which both are put back, one with nothing to show that it is a copy, and the two are kept apart. That must not be excused.
+
+**`long_lineages_take_no_more_room_…` is weaker, with a ground.** Its 1 MB was of all that is passed on, and is now of what is stored. That is the recorded cost of [252](bug-252-fewer-expulsions-were-kept.md), and
+`lineages_that_share_nothing_…` holds the disk to the bound. But the flood's 200 long lineages used to overfill the set, and now fill a fifth of it, so no test passes on the 13 MB. The flood should also have enough of the longest to overfill it, with the same limits.
+
+**The longer lie in `outsiders::an_honest_peer_that_a_liar_has_seated_…` is as strict.** The old one was wrong: it wanted the attack to succeed within the very 300 s for which a victim believes in the true voters. What is checked afterwards is the same.
+But `nor_is_it_erased_if_the_liar_passes_for_the_cells_custodian_too` still has 300 s, and there they also bound the attack that must *fail*, which may so end before it is believed. It should have 360 too.
+
+**`an_expulsion_that_a_full_disk_cannot_keep_…` is slightly weaker, with a ground.** It allowed 8 s for the answer, and now 10, since the peer now waits seven seconds for its disk and not three. A client waits 13.
+
+**The rest is as strict or stricter.** The expected failures of 241, 242 and 243, and the two of 155, pass with their scenes and limits. The two strangers in `forgeries::` no longer give their own lie away, which makes the attack stronger.
+`lodging::` has longer ids, follows its limit down to 5,000, and keeps its bound. The two variants of the restart model have the steps and properties that they had. With one renunciation so has the model of thaws, and it gained scenes with two.
+One of its scenes has five states more. Its symmetry breaks ties by a hash that has changed, which would explain that, but it was not traced. The stories of pauses, of hundreds of wards and of adoption moved into helpers.
+`pretenders::`, `restores::`, the first sails, the expelled signer and the page have more cases or assert more. Some helpers became public, and some literals gained a field. What the seventh reader prescribed is there.
+
+**The sixteen new expected failures are sound:** those of 17, 21, 103, 155, 175, 211, 228, 236, 241, 243, 250, 251, 252, 254, 255 and 263. Each has a fixed seed and no real clock, expects the words of the one assertion that shows its symptom,
+and would turn red once that was mended. A scene that is checked and not set fails with other words.
+
+**Not weaker, but loose.**
+
+- The laden avatar of `lodging::` has made no crossings, though since 260 that count may take nine bytes, in its passport and at its home. The bound has little to spare.
+- The expected failure of 228 does not ask whether the promises were kept, so a cell that had stopped altogether would pass for it. That of 263 takes any outcome but `saved` for a refusal.
+- Three scenes of `forgeries::` still give an attack 300 s to succeed.
+
+It read up to `e3f4e3e`.
+
+What was then done. All of it passes, and the peer needed no change.
+
+- `adoption::` runs all five gaps.
+- `a_home_that_is_ahead_…` runs each stall with and without the lie. With it, those of 6, 8 and 11 s must end in a search. That of 4 s leads to none. The story fails again without the first fix of 248.
+- At the end of each run the swarm wants every replica's next number below 2^52, or fails with `leap`. `numbers_of_a_later_era_are_noticed` shows that it sees one. The judge itself still knows no eras.
+- `nor_for_two_old_disks_if_one_is_not_known_to_be_a_copy` is the further case, with a control. It fails if the new condition is always true.
+- The flood also has 1,200 of the longest lineages, one to a message, with the same limits. The true expulsion comes 8 s before the end, as in the other cases, and the set must have filled. Each peer sends 226 kbit/s, and the largest record has 146 kB.
+- `nor_is_it_erased_if_…` has 360 s.
+
+The three loose points are as they were.
