@@ -134,7 +134,8 @@ A puts back a backup in which B's avatar is in a cell, with an item, and accepts
 
 Nothing at A differs, so B has the item in both. Nor does anything differ at C's cell from a past with no loss, so C keeps it too. The only record that the item had left is in the end that was given up.
 The same holds for an item that lay on the ground or in a chest. A search of the whole world could find some such items afterwards, but only to take back somebody's saved action, and not once they have been spent.
-So `vouch --accept-loss` says that items may be duplicated. [A new world from the copies](../docs/BACKUPS.md), which sees all cells at once, has each at most once.
+So `vouch --accept-loss` says that items may be duplicated. [A new world from the copies](../docs/BACKUPS.md), which sees all cells at once, has each at most once,
+but [may have one beside what was made of it](bug-273-item-twice-in-a-new-world.md).
 
 `partial_losses::what_he_has_parted_with_meanwhile_does_not_come_back` shows the second item, and is expected to fail.
 

@@ -37,6 +37,8 @@
 mod grid;
 
 pub use grid::{Direction, Grid};
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World};
 
@@ -151,6 +153,13 @@ pub trait Cell: Send + Sync {
     /// no events. Things made from now on must not get the name of any that an earlier [`World::generation`] made, and
     /// the same goes for [`Game::create`]: those may be in other cells, however little this copy knows of them.
     fn salvage(&mut self, world: &World, loss: Loss);
+
+    /// Follows [`salvage`](Self::salvage) if the old world had accepted a loss, which may have left a thing in two places.
+    /// Goes through the things that are `carried`, or else the others. Drops each whose name has been `seen`, adds the
+    /// names of the rest, and says how many it dropped. A game whose things have no names cannot tell.
+    fn drop_doubles(&mut self, _carried: bool, _seen: &mut BTreeSet<Bytes>) -> usize {
+        0
+    }
 
     /// How much [`Intent::bulk`] the cell takes before it stores its next chunk. Until then the followers of a quiet
     /// cell need not apply its log.

@@ -88,12 +88,18 @@ impl Cell {
             patch.chunk.take_if(|chunk| loss.chunks.contains(chunk));
         }
         if loss.movables {
-            self.view.ground.clear();
-            self.view.buildings.iter_mut().for_each(|building| building.items.clear());
-            for Resident { satchel, .. } in self.residents.values_mut() {
-                (satchel.items, satchel.crafts) = Default::default();
-            }
+            self.retain_items(|_, _| false);
         }
+    }
+
+    /// `keep` is also told whether an avatar carries the item. Nobody may be present.
+    pub(crate) fn retain_items(&mut self, mut keep: impl FnMut(&Item, bool) -> bool) {
+        for Resident { satchel, .. } in self.residents.values_mut() {
+            satchel.items.retain(|item| keep(item, true));
+            satchel.crafts.retain(|craft| keep(&craft.item, true));
+        }
+        self.view.buildings.iter_mut().for_each(|building| building.items.retain(|item| keep(item, false)));
+        self.view.ground.retain(|litter| keep(&litter.item, false));
     }
 
     pub fn set_era(&mut self, era: u64) {
@@ -191,8 +197,8 @@ impl Cell {
     /// Takes an avatar in: next to `beside` if that player's is here, or else on the shore that faces `from`.
     ///
     /// The avatar has already left its last cell, so this never fails. If all 65,536 slots are taken it arrives
-    /// absent. If its player has an avatar here already, as after a loss, that one is given its claim, and the
-    /// things that it lacks.
+    /// absent. If its player has an avatar here already, as after a loss, the two become one, with the items and
+    /// feats of both. The name, the claim and the wind are those of the one that arrives, since that is being played.
     pub fn arrive(&mut self, avatar: Avatar, from: CellId, beside: Option<PlayerId>, present: bool, out: &mut Effects) {
         let Avatar { player, name, mut satchel } = avatar;
         // In a world founded from backups, a claim that the island has forgotten must not stand in the way of another.
@@ -205,12 +211,16 @@ impl Cell {
 
         let slot = self.slot_of(player).or_else(|| self.view.vacancy().filter(|_| present));
         let presence = slot.map_or(Presence::Absent(at), Presence::Present);
-        let (home, newcomer) = (satchel.home, Resident { name, satchel, presence });
-        let resident = self.residents.entry(player).or_insert(newcomer);
-        (resident.presence, resident.satchel.home) = (presence, home.or(resident.satchel.home));
+        let mut resident = Resident { name, satchel, presence };
+        if let Some(Resident { satchel: old, .. }) = self.residents.remove(&player) {
+            let own = &mut resident.satchel;
+            own.feats.extend(Vec::from_iter(old.feats.into_iter().filter(|feat| !own.feats.contains(feat))));
+            (own.items, own.crafts) = (old.items, old.crafts);
+        }
         let lacked = Vec::from_iter(items.iter().filter(|&&item| resident.satchel.all().all(|own| own != item)));
         resident.satchel.items.extend(lacked);
         let (name, items) = (resident.name.clone(), items.iter().map(|item| item.id).collect());
+        self.residents.insert(player, resident);
         self.emit(Event::Arrived { slot, player, name, at, from, items }, out);
     }
 

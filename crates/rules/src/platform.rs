@@ -1,5 +1,7 @@
 //! Driftmoor as the platform sees it: the same rules, over bytes.
 
+use std::collections::BTreeSet;
+
 use game::{Arrival, Concern, Game, Intent, Saved};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World, decode, encode};
@@ -183,6 +185,19 @@ impl game::Cell for Cell {
 
     fn salvage(&mut self, world: &World, loss: game::Loss) {
         self.salvage(world, loss);
+    }
+
+    fn drop_doubles(&mut self, carried: bool, seen: &mut BTreeSet<Bytes>) -> usize {
+        let mut dropped = 0;
+        self.retain_items(|item, is_carried| {
+            if is_carried != carried {
+                return true;
+            }
+            let is_first = seen.insert(encode(&item.id));
+            dropped += usize::from(!is_first);
+            is_first
+        });
+        dropped
     }
 
     fn room(&self) -> usize {

@@ -95,6 +95,9 @@ impl Refounding {
         let snapshots = self.sources.iter().flat_map(|source| &source.snapshots);
         let is_whole = describe_damage(damage, snapshots, &mut sheet) && new.losses == Losses::default();
         sheet.section("Lost", is_whole.then(|| "nothing that the copies show".into()));
+        let words = "The old world had accepted a loss. If only some cells went back, an item that was used up may be \
+                     there again, beside what was made of it. The copies cannot show that.";
+        sheet.section("Note", wrap(words).into_iter().filter(|_| new.follows_a_loss));
         let own = match new.avatars.get(&identity.id()) {
             Some(cell) => format!("Yours is in cell {cell}."),
             None => "This folder's key has none, so it plays as a newcomer.".into(),
@@ -157,6 +160,7 @@ pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
         emptied_avatars,
         missing_avatars,
         doubled_avatars,
+        doubled_items,
         missing_chunks,
     } = losses;
     let players = |players: &BTreeSet<_>| some_of(players.iter().map(|player: &wire::PlayerId| format!("{player:.8}")));
@@ -184,6 +188,12 @@ pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
     let words = "have had a second copy since a loss was accepted. A new world has only the one that is played, and not \
                  what the other carries.";
     say("Doubled", doubled_avatars.len(), format!("Avatars {} {words}", players(doubled_avatars)));
+    let words = "A new world has each only once, so one may be gone from a satchel, a chest or the ground.";
+    say(
+        "Doubled",
+        *doubled_items,
+        format!("An accepted loss had left second copies of items: {doubled_items}. {words}"),
+    );
 }
 
 #[cfg(test)]

@@ -128,8 +128,8 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     }
     print(&sheet.0);
     // No later backup would do better for those.
-    let is_whole =
-        silent.is_empty() && Losses { doubled_avatars: BTreeSet::new(), ..trial.losses } == Losses::default();
+    let is_whole = silent.is_empty()
+        && Losses { doubled_avatars: BTreeSet::new(), doubled_items: 0, ..trial.losses } == Losses::default();
     Ok(if is_whole || client.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

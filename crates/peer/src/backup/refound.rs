@@ -17,6 +17,8 @@ pub struct NewWorld {
     /// Where each avatar is.
     pub avatars: BTreeMap<PlayerId, CellId>,
     pub losses: Losses,
+    /// Whether the old world had accepted a loss. An item may then be there beside what it was made into.
+    pub follows_a_loss: bool,
     /// The chunks that are in no copy, and their cells.
     pub lacking: BTreeSet<(CellId, Hash)>,
     /// Whether emptying has taken anything, or any avatar was among the emptied.
@@ -41,6 +43,8 @@ pub struct Losses {
     pub missing_avatars: BTreeSet<PlayerId>,
     /// An accepted loss had left a second copy of each, which nobody played. It is left out, with what it carried.
     pub doubled_avatars: BTreeSet<PlayerId>,
+    /// How many items an accepted loss had left in a second place, where they are left out.
+    pub doubled_items: usize,
     /// How many chunks of each cell are in no copy.
     pub missing_chunks: BTreeMap<CellId, usize>,
 }
@@ -151,17 +155,30 @@ impl Survey {
             lacking.extend(chunks.iter().map(|chunk| (cell, chunk.hash)));
             losses.missing_chunks.extend(Some((cell, chunks.len())).filter(|_| !chunks.is_empty()));
         }
+        if shows_a_loss {
+            losses.doubled_items = drop_doubles(&mut games);
+        }
         let avatars = places.into_iter().map(|(player, at)| (player, at.cell)).collect();
         NewWorld {
             world,
             cells: with_records(&world, games, &avatars),
             avatars,
             losses,
+            follows_a_loss: shows_a_loss,
             lacking,
             has_forfeited,
             stored,
         }
     }
+}
+
+/// Leaves each item in one place, and counts the others. Nothing shows which is the later, so an avatar keeps its own.
+fn drop_doubles(games: &mut BTreeMap<CellId, Instance>) -> usize {
+    let (mut seen, mut dropped) = (BTreeSet::new(), 0);
+    for carried in [true, false] {
+        dropped += games.values_mut().map(|game| game.drop_doubles(carried, &mut seen)).sum::<usize>();
+    }
+    dropped
 }
 
 /// The bodies that are later than any other of their avatar, with `places` brought up to date.

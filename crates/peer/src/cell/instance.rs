@@ -109,6 +109,10 @@ impl Instance {
         self.cell.salvage(world, loss);
     }
 
+    pub fn drop_doubles(&mut self, carried: bool, seen: &mut BTreeSet<Bytes>) -> usize {
+        self.cell.drop_doubles(carried, seen)
+    }
+
     pub fn set_present(&mut self, player: PlayerId, present: bool, out: &mut Effects) {
         let changed = if present { self.present.insert(player) } else { self.present.remove(&player) };
         if changed {

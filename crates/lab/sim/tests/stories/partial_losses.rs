@@ -19,6 +19,7 @@ use crate::pretenders::tell;
 use crate::telling::{Telling, is_saved, secs};
 
 mod adoption;
+mod doubles;
 mod item_ids;
 mod played_since;
 mod undated;

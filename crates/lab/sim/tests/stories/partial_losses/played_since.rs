@@ -140,7 +140,7 @@ fn a_player_who_knocks_ahead_of_his_avatar_is_not_stopped_by_its_copy() {
     assert_plays_on(&mut sim, BO, &(from, items));
 }
 
-fn survey(sim: &mut Sim) -> Survey {
+pub(super) fn survey(sim: &mut Sim) -> Survey {
     let copy = |cell| match sim.ask(ANN, |tag| api::Request::Snapshot { tag, cell }) {
         api::Reply::Read { data, .. } => wire::decode::<Snapshot>(&data.0).unwrap(),
         other => panic!("no snapshot: {other:?}"),

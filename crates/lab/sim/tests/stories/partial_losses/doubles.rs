@@ -1,0 +1,63 @@
+//! What a partial loss has left in two places, in a new world and when an avatar meets its copy.
+
+use peer::backup::NewWorld;
+use rules::{Ledger, Place};
+
+use super::played_since::survey;
+use super::*;
+
+/// Ann sails off with an item and parts with it. Her departure is given up, and she plays the copy that still has it.
+/// Returns the world that is made of that one, and the item's places in it.
+fn refound_after(parting: impl Fn(ItemId) -> Action, is_source_first: bool) -> (NewWorld, Vec<Place>) {
+    let (mut sim, _, [first, second, _]) = two_friends(ANN);
+    let (from, to) = if is_source_first { (first, second) } else { (second, first) };
+    sail(&mut sim, ANN, from);
+    sim.saves(ANN, Action::Gather { node: None });
+    let item = sim.look(ANN).satchel.items[0].id;
+    back_up_in_turn(&mut sim);
+    sail(&mut sim, ANN, to);
+    sim.saves(ANN, parting(item));
+    go_back(&mut sim, &[from]);
+    sim.gets_through(40, ANN);
+    assert!(sim.look(ANN).satchel.get(item).is_some(), "the scene is not set");
+    let new = survey(&mut sim).refound(sim.population().world().succeeded_by([2; 32]), |_| true);
+    let places = Vec::from_iter((0..CELLS).map(CellId).flat_map(|cell| {
+        let ledger: Ledger = wire::decode(&new.audit(cell).unwrap().ledger).unwrap();
+        ledger.items.into_iter().filter(move |(it, _)| it.id == item).map(|(_, place)| place)
+    }));
+    (new, places)
+}
+
+#[test]
+fn a_new_world_has_an_item_once() {
+    for is_source_first in [true, false] {
+        let (new, places) = refound_after(|item| Action::Drop { item }, is_source_first);
+        assert!(matches!(places[..], [Place::Avatar(_)]), "it is in {places:?}");
+        assert_eq!(new.losses.doubled_items, 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 273: it is there beside the cairn")]
+fn and_not_beside_what_was_made_of_it() {
+    let cairn = |_| Action::Build { design: "cairn".parse().unwrap(), at: None, inscription: Default::default() };
+    let (new, places) = refound_after(cairn, true);
+    assert!(new.follows_a_loss, "the report would not warn of it");
+    assert_eq!(places, [], "known issue 273: it is there beside the cairn");
+}
+
+#[test]
+fn meeting_his_copy_undoes_neither_an_abandon_nor_a_rename() {
+    let (mut sim, _, [from, to, _]) = two_friends(BO);
+    sail(&mut sim, BO, to);
+    sim.saves(BO, Action::Claim { title: "Haven".into() });
+    lose(&mut sim, BO, &[from, to], &[from]);
+    sim.gets_through(40, BO);
+    assert_eq!(cells_with(&mut sim, BO), [from, to]);
+    sim.saves(BO, Action::Abandon {});
+    sim.saves(BO, Action::Rename { name: "Boreas".into() });
+    sail(&mut sim, BO, from);
+    let (bo, scene) = (sim.id(BO), sim.look(BO));
+    let name = scene.view.figures().find(|(_, it)| it.player == bo).map(|(_, it)| it.name.as_str());
+    assert_eq!((scene.satchel.home, name), (None, Some("Boreas")));
+}
