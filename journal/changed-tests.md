@@ -510,3 +510,35 @@ What was then done. All of it passes, and the peer needed no change.
 - `nor_is_it_erased_if_…` has 360 s.
 
 The three loose points are as they were.
+
+### The ninth reading
+
+A ninth reader, who wrote none of them, read the changes since `e3f4e3e`. It ran nothing, so its verdicts are by reading.
+
+**`quic_model.rs` is stricter but for repairs, where it is weaker, on a ground that is not yet shown.** It failed on its one seed, with a mean repair of 4.24 s on the model and 3.16 s on quinn, against a bound of 20%.
+That seed is kept, the other seven bounds now hold on four, and a steady bias in repairs now fails at 10%. But no single seed's repairs are bounded: one may be 40% off, or more if another leans the other way.
+Chance is a likely cause, since the model has not changed. But the range of 2.8 to 4.9 s is between seeds, and on seven seeds of eight the two were within 10%. Nor does one repair of 13 s explain it:
+a third more on thirty repairs is 32 s, which takes three or four such. Nobody traced them, so they may be a fault of the peer's or the model's.
+They should be traced, or quinn shown to differ as much from itself with the same crashes. Each seed should hold `repair_s.p50` to 20%, and at most one of the four may miss the old bound on the mean.
+
+**`refutations::two_outdated_voters_…` is rightly an expected failure.** Its fix forked honest worlds and was undone ([275](bug-275-a-word-forks-a-working-cell.md)), which two new stories of `newcomers::` guard.
+Its scene, limits and condition are the same, a scene that is not set fails with other words, and it would turn red once mended. The README's row tells of another scene, though: here the false copy goes to the two who have *kept* their folders.
+
+**All six prescriptions of the eighth reading were carried out,** and no case or limit was lost. The flood's two old cases expel at the same moment as before. `a_home_that_is_ahead_…` wants a search in three of its four new cases, and says so.
+The swarm's `leap` hides no violation, and has a test with a control. So has the pair with a disk that is not known to be a copy.
+
+**The rest only adds.** Seven helpers became visible to other stories, one was taken out of a story unchanged, and the page has one more test.
+
+**The five new expected failures of 260 and 273 are sound.** Each has a fixed seed, checks its scene first, and expects the words of its last assertion.
+
+**The README's known issues match the tests.** Every test that they name exists and is an expected failure, and every expected failure has a row, but for that of 273, which was still to come.
+The row of 260 counts four tests and describes three: it does not say that a liar's false era leads there too.
+
+**Not weaker, but loose.**
+
+- The four expected failures of 260 take any other satchel for the old copy's, even that of a new, empty avatar. That of 241 takes a false cell that runs for one that is stopped.
+- The two stories of 275 also pass if the old disk hosts nothing.
+
+It read up to `ef1b06a`.
+
+**What was done.** `quic_model` has both further bounds, and its two slowest repairs were traced (`transport-in-the-simulator.md`). Seed 1's mean is still outside the old 20%, and half of that is unexplained. The README's rows are corrected.

@@ -80,8 +80,9 @@ do, and the bounds (5% to 25%) are from that spread. Means of six seeds:
 | quinn | 146.6 | 239 | 408 | 3.57 | 114 | 2.14% |
 | model | 146.0 | 236 | 403 | 3.28 | 112 | 2.12% |
 
-Repair may be about 8% quicker on the model. Later, with seeds 1 to 8, `repair_s.mean` ran from 2.8 to 4.9 s on either, and the two were within 10% but for seed 1, where the slowest repair took 13 s on the model
-and put its mean a third higher. So the test now plays four seeds, holds each to the other bounds, and holds the repairs of all four together to 10%. In a world that is collapsing the two differ far more, as any two seeds do. And since the digests differ, **the swarm stays on
+Repair may be about 8% quicker on the model. Later, with seeds 1 to 8, `repair_s.mean` ran from 2.8 to 4.9 s on either, and the two were within 10% but for seed 1, where the model's was a third higher and its median 15%.
+Two of its 32 repairs took 13 and 11 s, which is half of the difference. In both the recruit had its image, and the coordinator sent another 8 s later. So the answer had not come, probably by the scenario's 2% loss.
+The rest was not traced. The test now plays four seeds, and holds each to the other bounds and to 20% on the median repair. It holds the mean to 20% in three of them, and to 10% over all four. In a world that is collapsing the two differ far more, as any two seeds do. And since the digests differ, **the swarm stays on
 quinn**: it is there to find faults in the real thing.
 
 ## The full size

@@ -20,17 +20,18 @@ event = [{ kind = "crash", who.count = 2, at = "5s" }]
 "#;
 
 /// Each figure, and the share by which it may differ. The two runs lose different packets, so they differ as two seeds do.
-const BOUNDS: [(&str, f64); 7] = [
+const BOUNDS: [(&str, f64); 8] = [
     ("actions.saved", 0.05),
     ("seen_ms.p50", 0.08),
     ("seen_ms.mean", 0.08),
     ("ack_ms.p99", 0.25),
     ("cross_ms.p50", 0.15),
+    ("repair_s.p50", 0.20),
     ("packets_per_s.mean", 0.10),
     ("uplink_share.mean", 0.15),
 ];
-/// A run has some thirty repairs, and one or two slow ones move their mean by a third. So the means of all seeds are compared.
-const REPAIR_BOUND: f64 = 0.10;
+/// For the mean repair of all seeds, and of each but one. A run has some thirty, and an image that is sent again adds 8 s to one.
+const REPAIR_BOUNDS: (f64, f64) = (0.10, 0.20);
 
 fn play(seed: u64, model_quic: bool) -> Report {
     let scenario = Scenario::parse(&format!("seed = {seed}{ROUGH}"), Overrides::default()).unwrap();
@@ -55,5 +56,7 @@ fn a_world_on_the_model_gives_the_figures_of_a_world_on_quinn() {
     let repair = |report: &Report| report.figure("repair_s.mean").unwrap();
     let (real, model) =
         runs.iter().fold((0.0, 0.0), |sum, (real, model)| (sum.0 + repair(real), sum.1 + repair(model)));
-    assert!((model / real - 1.0).abs() <= REPAIR_BOUND, "repairs: {model}, and {real} with quinn");
+    assert!((model / real - 1.0).abs() <= REPAIR_BOUNDS.0, "repairs: {model}, and {real} with quinn");
+    let apart = runs.iter().filter(|(real, model)| (repair(model) / repair(real) - 1.0).abs() > REPAIR_BOUNDS.1);
+    assert!(apart.count() <= 1);
 }
