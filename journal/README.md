@@ -343,4 +343,8 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 269: [A parent adopted a child that could never run, and so froze it](bug-269-adoption-of-a-child-that-cannot-run.md)
 - 270: [A cell that had gone back gave out the ids of items that still existed](bug-270-item-ids-after-a-loss.md)
 - 271: [A voter that was slow for a moment was left alone until it had gone](bug-271-slow-voter-is-left-alone.md)
+- 272: [After a partial loss, a moved key entered the old copy if that lay at its home](bug-272-moved-key-enters-the-copy-at-home.md)
+- 273: [After a partial loss, a new world had an item twice](bug-273-item-twice-in-a-new-world.md)
+- 274: [Meeting his old copy undid a player's abandon and rename](bug-274-old-copy-undid-abandon-and-rename.md)
 - 275: [One `vouch --accept-loss` forked a cell whose true group was there](bug-275-a-word-forks-a-working-cell.md)
+- 276: [A loss was accepted though a friend had just said that it hosts the later log](bug-276-a-word-in-an-open-poll.md)

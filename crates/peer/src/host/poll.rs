@@ -84,11 +84,21 @@ pub(super) struct Poll {
     cells: Vec<(CellId, Era, Index)>,
     answered: Vec<PeerId>,
     rounds: u32,
+    /// Whether one of the answers was that a later log is hosted, and whether that voided a word of the owner's.
+    has_objection: bool,
+    has_voided: bool,
 }
 
 impl Polling {
     pub fn want(&mut self) {
         if matches!(self, Self::Idle) {
+            *self = Self::Wanted;
+        }
+    }
+
+    /// The owner has just given a word. Whoever has objected in the open poll had none to object to, so that poll must not carry it.
+    pub fn ask_objectors_again(&mut self) {
+        if matches!(self, Self::Open(poll) if poll.has_objection) {
             *self = Self::Wanted;
         }
     }
@@ -100,7 +110,14 @@ impl Host {
         let cells: Vec<_> = waiting.map(|it| (it.cell, it.group.era(), it.group.last_index())).collect();
         self.polling = match cells.is_empty() {
             true => Polling::Idle,
-            false => Polling::Open(Poll { nonce: env.net.rng.u64(..), cells, answered: Vec::new(), rounds: 0 }),
+            false => Polling::Open(Poll {
+                nonce: env.net.rng.u64(..),
+                cells,
+                answered: Vec::new(),
+                rounds: 0,
+                has_objection: false,
+                has_voided: false,
+            }),
         };
         self.ask_the_silent(env);
     }
@@ -221,8 +238,9 @@ impl Host {
         }
         let mut has_voided = false;
         self.touch_where(|it| it.group.doubt().is_some(), |it| has_voided |= it.group.void_owners_word());
-        if has_voided {
-            self.objectors.note(now, objector);
+        if let Polling::Open(poll) = &mut self.polling {
+            (poll.has_objection, poll.has_voided) = (true, poll.has_voided || has_voided);
+            poll.has_voided.then(|| self.objectors.note(now, objector));
         }
     }
 

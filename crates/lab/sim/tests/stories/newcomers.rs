@@ -180,14 +180,28 @@ fn a_loss_is_not_accepted_because_a_voter_who_was_removed_has_no_replica() {
     assert_a_word_begins_no_era(&mut sim);
 }
 
-#[test]
-fn nor_by_three_old_disks_while_a_peer_in_reach_hosts_a_later_log() {
+/// Of the true voters, only so many are online, and they are no majority.
+fn three_old_disks_beside(hosts: usize) -> Sim {
     let (mut sim, friends, newcomers) = replaced_friends();
     let voters = sim.voters(ROOT);
-    newcomers.iter().filter(|it| !voters[..2].contains(it)).for_each(|&it| sim.crash(it, DiskFate::Kept));
+    newcomers.iter().filter(|it| !voters[..hosts].contains(it)).for_each(|&it| sim.crash(it, DiskFate::Kept));
     put_back(&mut sim, &friends);
+    sim
+}
+
+fn does_a_word_begin_an_era(sim: &mut Sim) -> bool {
     sim.ask(ANN, |tag| Request::Vouch { tag, accept_loss: true });
-    sim.run_for(secs(20));
-    let root = sim.status(ANN).hosted.into_iter().find(|it| it.cell == ROOT);
-    assert!(root.is_none_or(|it| it.epoch < Epoch(1_000_000)));
+    sim.run_for(secs(30));
+    sim.status(ANN).hosted.iter().any(|it| it.cell == ROOT && it.epoch >= Epoch(1_000_000))
+}
+
+#[test]
+fn nor_by_three_old_disks_while_a_peer_in_reach_hosts_a_later_log() {
+    assert!(!does_a_word_begin_an_era(&mut three_old_disks_beside(2)));
+}
+
+#[test]
+fn a_second_word_stands_against_all_who_objected_to_the_first() {
+    let mut sim = three_old_disks_beside(4);
+    assert_eq!([(); 2].map(|()| does_a_word_begin_an_era(&mut sim)), [false, true]);
 }

@@ -209,6 +209,22 @@ fn a_guest_who_only_claims_a_later_log_cannot_void_an_owners_word_for_good() {
     sim.gets_through(10, ANN);
 }
 
+/// An absent friend keeps each poll open, and the objector has answered this one before the word is given.
+#[test]
+fn a_word_that_is_given_in_the_middle_of_a_poll_is_void_too() {
+    for seconds in 10..16 {
+        let mut sim = founded(1, 1);
+        let [guest, absent] = [(); 2].map(|()| guest_of(&mut sim, ANN));
+        let asked = overhear_polls(&mut sim);
+        [absent, ANN].into_iter().for_each(|it| sim.leave(it));
+        move_folder(&mut sim, ANN);
+        claim_a_later_log(&mut sim, guest, &asked, seconds);
+        assert!(!vouch(&mut sim, ANN, true).is_empty());
+        claim_a_later_log(&mut sim, guest, &asked, 15);
+        assert!(!coordinates(&mut sim, ANN), "after {seconds} s");
+    }
+}
+
 #[test]
 fn hearsay_from_before_a_lone_voter_opened_does_not_keep_its_own_player_out() {
     let mut sim = founded(1, 1);
