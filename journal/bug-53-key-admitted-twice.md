@@ -10,3 +10,6 @@ Where that invite is not below the signer, both say that the player plays on, an
 **Test.** `invitations::a_key_that_came_by_two_invites_is_expelled_from_both_or_said_to_play_on`, on processes.
 
 **Cost.** A guest in the API has a new field, `has_moved`. For a guest that the peer has not met lately, the command reads the whole tree of invites.
+
+**Found again** by the outside check at `ef1b06a`, about one time in twenty. An expeller that had met the key only before it moved still said "Expelled". The command now reads the whole tree for such a guest too, so for nearly
+every expulsion (`invitations::so_it_is_if_the_expeller_has_met_it_only_before_it_moved`). The page does not, and may say so wrongly until its peer has met the new folder.

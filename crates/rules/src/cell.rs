@@ -198,7 +198,8 @@ impl Cell {
     ///
     /// The avatar has already left its last cell, so this never fails. If all 65,536 slots are taken it arrives
     /// absent. If its player has an avatar here already, as after a loss, the two become one, with the items and
-    /// feats of both. The name, the claim and the wind are those of the one that arrives, since that is being played.
+    /// feats of both. The name and the wind are those of the one that arrives, since that is being played. So is the
+    /// claim, if it has one.
     pub fn arrive(&mut self, avatar: Avatar, from: CellId, beside: Option<PlayerId>, present: bool, out: &mut Effects) {
         let Avatar { player, name, mut satchel } = avatar;
         // In a world founded from backups, a claim that the island has forgotten must not stand in the way of another.
@@ -215,7 +216,7 @@ impl Cell {
         if let Some(Resident { satchel: old, .. }) = self.residents.remove(&player) {
             let own = &mut resident.satchel;
             own.feats.extend(Vec::from_iter(old.feats.into_iter().filter(|feat| !own.feats.contains(feat))));
-            (own.items, own.crafts) = (old.items, old.crafts);
+            (own.items, own.crafts, own.home) = (old.items, old.crafts, own.home.or(old.home));
         }
         let lacked = Vec::from_iter(items.iter().filter(|&&item| resident.satchel.all().all(|own| own != item)));
         resident.satchel.items.extend(lacked);

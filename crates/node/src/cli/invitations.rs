@@ -151,13 +151,15 @@ async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<Str
 async fn stayers(client: &Client, places: &[(&Invitation, &Guest)]) -> Result<Vec<PeerId>> {
     let said = |has_moved| places.iter().filter(move |(_, it)| it.has_moved == has_moved).map(|(_, it)| it.peer);
     let mut stayers: Vec<_> = said(Some(true)).filter(|peer| !said(Some(false)).any(|it| it == *peer)).collect();
-    if said(None).next().is_some()
+    // The peer may not have met a guest since it moved.
+    let unsure = || said(None).chain(said(Some(false)));
+    if unsure().next().is_some()
         && let Some(founder) = client.status().await?.lineage.first()
     {
         for invite in Tree::below(client, founder.peer).await?.invites.values().flatten() {
             let is_lost = |peer| places.iter().any(|(it, guest)| (it.id, guest.peer) == (invite.id, peer));
             let kept = invite.guests.iter().filter(|it| it.expelled_by.is_none() && !is_lost(it.peer));
-            stayers.extend(kept.map(|it| it.peer).filter(|peer| said(None).any(|it| it == *peer)));
+            stayers.extend(kept.map(|it| it.peer).filter(|peer| unsure().any(|it| it == *peer)));
         }
     }
     Ok(stayers)

@@ -2,7 +2,7 @@
 
 use api::{Admission, Invitation, Rejection};
 use rules::Action;
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::Client;
 use crate::command_line::assert_fails;
@@ -330,6 +330,20 @@ async fn a_key_that_came_by_two_invites_is_expelled_from_both_or_said_to_play_on
         assert_eq!(ran.code, 0, "{ran:?}");
         wait_until_expelled(&world, peer).await;
     }
+}
+
+#[tokio::test]
+async fn so_it_is_if_the_expeller_has_met_it_only_before_it_moved() {
+    let mut world = World::of(4).await;
+    let guest = world.join(2).await;
+    let founders = invite(&world, 0, &[]).await;
+    kill_process(world.pid(2), Signal::STOP).unwrap();
+    let moved = move_key(&mut world, guest, 5, &founders).await;
+    let key = world.client(moved).player().to_string();
+    world.stop(moved, Signal::TERM).await;
+    kill_process(world.pid(2), Signal::CONT).unwrap();
+    save(world.client(2), Action::Say { text: "back".into() }).await;
+    assert_fails(world.cli(2, &["expel", &key, "--yes"]).await, 1, "plays on");
 }
 
 #[tokio::test]

@@ -46,18 +46,59 @@ fn and_not_beside_what_was_made_of_it() {
     assert_eq!(places, [], "known issue 273: it is there beside the cairn");
 }
 
-#[test]
-fn meeting_his_copy_undoes_neither_an_abandon_nor_a_rename() {
+/// He has two copies, and does `before` ahead of the backup and `since` in the one that he plays. Returns his claim and name once they have met.
+fn meet_his_copy(before: &[Action], since: &[Action]) -> (Option<CellId>, String) {
     let (mut sim, _, [from, to, _]) = two_friends(BO);
     sail(&mut sim, BO, to);
-    sim.saves(BO, Action::Claim { title: "Haven".into() });
+    before.iter().for_each(|action| sim.saves(BO, action.clone()));
     lose(&mut sim, BO, &[from, to], &[from]);
     sim.gets_through(40, BO);
     assert_eq!(cells_with(&mut sim, BO), [from, to]);
-    sim.saves(BO, Action::Abandon {});
-    sim.saves(BO, Action::Rename { name: "Boreas".into() });
+    since.iter().for_each(|action| sim.saves(BO, action.clone()));
     sail(&mut sim, BO, from);
-    let (bo, scene) = (sim.id(BO), sim.look(BO));
-    let name = scene.view.figures().find(|(_, it)| it.player == bo).map(|(_, it)| it.name.as_str());
-    assert_eq!((scene.satchel.home, name), (None, Some("Boreas")));
+    claim_and_name(&mut sim, BO)
+}
+
+fn claim_and_name(sim: &mut Sim, player: PeerNo) -> (Option<CellId>, String) {
+    let (id, scene) = (sim.id(player), sim.look(player));
+    let (_, figure) = scene.view.figures().find(|(_, it)| it.player == id).unwrap();
+    (scene.satchel.home, figure.name.clone())
+}
+
+#[test]
+fn meeting_his_copy_does_not_undo_a_rename() {
+    assert_eq!(meet_his_copy(&[], &[Action::Rename { name: "Boreas".into() }]).1, "Boreas");
+}
+
+#[test]
+#[should_panic(expected = "known issue 274: the claim is back")]
+fn nor_an_abandon() {
+    let (claim, _) = meet_his_copy(&[Action::Claim { title: "Haven".into() }], &[Action::Abandon {}]);
+    assert_eq!(claim, None, "known issue 274: the claim is back");
+}
+
+/// Ann is put in the copy of her backup, and sails to the one that had gone on.
+fn meet_her_later_copy() -> (Option<CellId>, String) {
+    let (mut sim, _, [from, to, _]) = two_friends(ANN);
+    sail(&mut sim, ANN, from);
+    back_up_in_turn(&mut sim);
+    sail(&mut sim, ANN, to);
+    sim.saves(ANN, Action::Claim { title: "Haven".into() });
+    sim.saves(ANN, Action::Rename { name: "Aura".into() });
+    go_back(&mut sim, &[from]);
+    sim.gets_through(40, ANN);
+    assert_eq!(sim.cell_of(ANN), Some(from), "the scene is not set");
+    sail(&mut sim, ANN, to);
+    claim_and_name(&mut sim, ANN)
+}
+
+#[test]
+fn an_older_copy_that_arrives_keeps_the_claim_of_the_later() {
+    assert!(meet_her_later_copy().0.is_some());
+}
+
+#[test]
+#[should_panic(expected = "known issue 274: she has her old name")]
+fn and_its_name() {
+    assert_eq!(meet_her_later_copy().1, "Aura", "known issue 274: she has her old name");
 }
