@@ -68,3 +68,26 @@ fn the_swarm_finds_planted_bugs() {
         assert!(findings.failures.values().any(caught), "{bug:?} went unnoticed");
     }
 }
+
+/// Panics with the `issue` if the scenario fails to recover in just this way, and with other words if it fails in another.
+fn show(issue: &str, text: &str, symptom: &str) {
+    let scenario = Scenario::parse(text, Overrides::default()).unwrap();
+    if let Some(failure) = trial(&scenario, Planted::default()).failure {
+        assert!(failure.to_string().starts_with(&format!("no_recovery: {symptom}")), "another failure: {failure}");
+        panic!("{issue}: {failure}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 277: ")]
+fn a_group_of_four_recovers_or_is_excused_when_two_disks_are_emptied_and_one_is_then_set_back() {
+    let symptom = "cell 0 has only 4 voters that run with its data, of [PeerNo(4), PeerNo(1), PeerNo(0), PeerNo(3)]";
+    show("known issue 277", include_str!("open/1002001800.toml"), symptom);
+}
+
+#[test]
+#[should_panic(expected = "known issue 278: ")]
+fn newcomers_get_in_and_fill_the_seats_of_a_world_behind_routers() {
+    let symptom = "cell 0 has only 3 voters that run with its data, of [PeerNo(7), PeerNo(4), PeerNo(0)]";
+    show("known issue 278", include_str!("open/2000684.toml"), symptom);
+}
