@@ -1,0 +1,65 @@
+# The verdict
+
+The review at `ac880b5` listed 68 bugs. Testers, the swarm, readers and developers have since found over 200 more, many of them in our own fixes. Each has [a file](README.md#bugs) that says who found it.
+All are mended but for those below. **The last testers still found new ones,** nearly all after `vouch --accept-loss`, so more are there.
+
+## The promises of the brief
+
+"Held" means that no case failed. The outside check ran on real processes under load: some 260,000 actions at `106a80b` ([each of the 82 promises](../audit/VERDICTS.md)), and 82,018 at `ef1b06a`, with 3, 5, 9, 12 and 20 peers.
+Neither lost, forked or duplicated anything. Three of the five runs at `ef1b06a` were stopped before their last scenes. The fixes of 276, and the last parts of 53 and 274, came after that, and nobody else has attacked them.
+
+| | promise | verdict |
+| --- | --- | --- |
+| B1 | An acknowledgment comes only after a majority holds the action | Held. |
+| B2 | A saved action survives any minority crashing or restarting | Held. |
+| B3 | A cell has one history | Held, but for the original of a lone voter's moved folder, and for 136 and 211 after an accepted loss. |
+| B4 | No client sees a cell go backward | Held. An accepted loss sets a cell back, and says so. |
+| B5 | A moving object is in exactly one cell | Held. **Broken** after a loss that is accepted in only some cells: 236, 260, 273, 274. |
+| B6 | Every transfer completes or aborts | Held. |
+| B7 | A cell without a majority refuses writes, and marks what it serves | Held. |
+| B8 | It resumes once a majority is back | Held, but a rebooted bare majority waits, and with thaws so may one whose custodian is gone (21). |
+| B9 | Events are seen within 300 ms, and under faults are late, never wrong | Held on loopback and in the gate's `calm`. [Joins and repairs are slower](what-the-fixes-cost.md) than they were. |
+| B10 | A kill, pause, cut or restart never costs a right answer | Held, but for 260. |
+| B11 | An old or empty disk catches up before it votes or answers | Held, where anybody is in reach who knows better. |
+| B12 | What is saved is never lost | Held among unaltered peers, unless an owner gives it up. **Broken** by an invited peer with altered code: 223, 241, 243. |
+| B13 | No server, groups shed and recruit, one coordinator an epoch | Held for the server and the epochs. **Recruiting can stall:** 155, 228 and the swarm's seeds below. |
+| B14 | 40,000 players | Not checked with these fixes. The gate's largest world has 2,400 peers, simulated. |
+
+## What is left, and what was tried
+
+Each has an expected failure, and a row in the README's [known issues](../README.md#known-issues).
+
+| | what | what was tried |
+| --- | --- | --- |
+| 223 | A patient liar pushes the true log out | Refusing strangers when there is no room. That locked honest players out (245). |
+| 241 | A false log through a lost disk | Marks on a returned seat, which hold for a week. A wider `--accept-loss` forked honest worlds (275), and is undone. |
+| 243 | A false cell stays | The alarm `forged` mends most. Going back without the owner, and referrals, were built and dropped. |
+| 250, 251 | A false era, or a false child | 251 now takes two keys. For 250 we argue that an honest backup looks the same, and built nothing. |
+| 255, 252 | A new key plays for a while, or fewer expulsions are kept | Both are narrowed. |
+| 87 | Another user's page gets the token | A token for each run, which a service worker outlives. A new origin at each start would do, at the cost of bookmarks and macOS, and is not built. |
+| 260, 273, 274 | Two copies of an avatar, after a partial loss | Dating the played copy, and merging, mend the usual cases. For the rest we have only arguments. |
+| 21, 155, 228, 263 | Waits, and one refusal | Each is narrowed. The model check forbids the obvious fix for 21. |
+
+[unavoidable.md](unavoidable.md) argues that no design can mend the rest: the rebooted majority, the moved folder, 17, 56, 103, 136, 175, 211, 236 and 254. So does 235's own file.
+
+**Weaker than at `ac880b5`, with no test of their own.** SECURITY.md and GUARANTEES.md say each of these.
+
+- Whoever was offered a seat, or has held a promise for a custodian, can make stale hosts stop speaking against a later roster (155).
+- A thaw may start without a damaged chunk that only an absent voter has (15, 188).
+- A `refused` action may be saved if its client sends it again. A peer with a full disk refuses short writings too (45).
+- The expelled cannot hand a cell to a friend who has an old copy (10). Of two nearly equal branches, the larger may keep its majority (187).
+- One cell is the home of 5,000 avatars at most, not 6,000 (270).
+
+## The swarm
+
+9,100 fresh seeds ran at `106a80b`, `723066d` and `ef1b06a`. Five failed, and none of those lost or forked anything: see SEEDS.
+
+| worlds | seeds | failed | some cell excused | lost its majority | rebooted bare majority | awaits its owner |
+| --- | --- | --- | --- | --- | --- | --- |
+| large | 4,000 | 2 | 2.5% | 72 | 37 | 0 |
+| small | 4,250 | 2 | 11.8% | 222 | 127 | 189 |
+| with thaws | 850 | 1 | 18% | 141 | 24 | 0 |
+
+## Never done
+
+Upgrades, macOS, the public DHT, and 40,000 real processes.
