@@ -61,6 +61,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Cases that no design can mend](unavoidable.md)
 - [Upgrading a world while it runs: a design](upgrades.md)
 - [Whose queue is it?](uplink.md)
+- [The verdict](verdict.md)
 - [Refusing what this program cannot serve exactly](versions.md)
 - [Votes in a small world](votes.md)
 - [Telling a player for whom they wait](waiting.md)
@@ -345,6 +346,9 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 271: [A voter that was slow for a moment was left alone until it had gone](bug-271-slow-voter-is-left-alone.md)
 - 272: [After a partial loss, a moved key entered the old copy if that lay at its home](bug-272-moved-key-enters-the-copy-at-home.md)
 - 273: [After a partial loss, a new world had an item twice](bug-273-item-twice-in-a-new-world.md)
-- 274: [Meeting his old copy undid a player's abandon and rename](bug-274-old-copy-undid-abandon-and-rename.md)
+- 274: [Meeting his old copy undid a player's abandon and rename (partly open)](bug-274-old-copy-undid-abandon-and-rename.md)
 - 275: [One `vouch --accept-loss` forked a cell whose true group was there](bug-275-a-word-forks-a-working-cell.md)
 - 276: [A loss was accepted though a friend had just said that it hosts the later log](bug-276-a-word-in-an-open-poll.md)
+- 277: [A group of four stays frozen after two disks are emptied, and the swarm has no excuse for it](bug-277-two-emptied-of-four.md)
+- 278: [Newcomers stay outside a world whose remaining members are all behind routers](bug-278-newcomers-outside-routers.md)
+- 280: [The simulator's audit calls a finished transfer stuck (open)](bug-280-finished-transfer-is-called-stuck.md)

@@ -15,14 +15,14 @@ Neither lost, forked or duplicated anything. Three of the five runs at `ef1b06a`
 | B3 | A cell has one history | Held, but for the original of a lone voter's moved folder, and for 136 and 211 after an accepted loss. |
 | B4 | No client sees a cell go backward | Held. An accepted loss sets a cell back, and says so. |
 | B5 | A moving object is in exactly one cell | Held. **Broken** after a loss that is accepted in only some cells: 236, 260, 273, 274. |
-| B6 | Every transfer completes or aborts | Held. |
+| B6 | Every transfer completes or aborts | Held. The swarm's two reports to the contrary are of transfers whose end is in every log (280). |
 | B7 | A cell without a majority refuses writes, and marks what it serves | Held. |
-| B8 | It resumes once a majority is back | Held, but a rebooted bare majority waits, and with thaws so may one whose custodian is gone (21). |
+| B8 | It resumes once a majority is back | Held, but a rebooted bare majority waits, and with thaws so may one whose custodian is gone (21). 277 is undecided. |
 | B9 | Events are seen within 300 ms, and under faults are late, never wrong | Held on loopback and in the gate's `calm`. [Joins and repairs are slower](what-the-fixes-cost.md) than they were. |
 | B10 | A kill, pause, cut or restart never costs a right answer | Held, but for 260. |
 | B11 | An old or empty disk catches up before it votes or answers | Held, where anybody is in reach who knows better. |
 | B12 | What is saved is never lost | Held among unaltered peers, unless an owner gives it up. **Broken** by an invited peer with altered code: 223, 241, 243. |
-| B13 | No server, groups shed and recruit, one coordinator an epoch | Held for the server and the epochs. **Recruiting can stall:** 155, 228 and the swarm's seeds below. |
+| B13 | No server, groups shed and recruit, one coordinator an epoch | Held for the server and the epochs. **Recruiting can stall:** 155, 228, 278. |
 | B14 | 40,000 players | Not checked with these fixes. The gate's largest world has 2,400 peers, simulated. |
 
 ## What is left, and what was tried
@@ -39,6 +39,7 @@ Each has an expected failure, and a row in the README's [known issues](../README
 | 87 | Another user's page gets the token | A token for each run, which a service worker outlives. A new origin at each start would do, at the cost of bookmarks and macOS, and is not built. |
 | 260, 273, 274 | Two copies of an avatar, after a partial loss | Dating the played copy, and merging, mend the usual cases. For the rest we have only arguments. |
 | 21, 155, 228, 263 | Waits, and one refusal | Each is narrowed. The model check forbids the obvious fix for 21. |
+| 277, 278, 280 | The swarm's last finds | Only traced, in part. No fix was tried. |
 
 [unavoidable.md](unavoidable.md) argues that no design can mend the rest: the rebooted majority, the moved folder, 17, 56, 103, 136, 175, 211, 236 and 254. So does 235's own file.
 
@@ -52,7 +53,8 @@ Each has an expected failure, and a row in the README's [known issues](../README
 
 ## The swarm
 
-9,100 fresh seeds ran at `106a80b`, `723066d` and `ef1b06a`. Five failed, and none of those lost or forked anything: see SEEDS.
+9,100 fresh seeds ran at `106a80b`, `723066d` and `ef1b06a`. Five failed, and all five still do. Three did not recover: 277, 278, and seed 2002200012, which has 278's symptom in a world with thaws, but is not traced and has no test. Two are 280.
+None was reported to lose or fork anything. One more seed, 1000710208, showed that [an excuse was too narrow](swarm.md).
 
 | worlds | seeds | failed | some cell excused | lost its majority | rebooted bare majority | awaits its owner |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -91,3 +91,12 @@ fn newcomers_get_in_and_fill_the_seats_of_a_world_behind_routers() {
     let symptom = "cell 0 has only 3 voters that run with its data, of [PeerNo(7), PeerNo(4), PeerNo(0)]";
     show("known issue 278", include_str!("open/2000684.toml"), symptom);
 }
+
+#[test]
+#[should_panic(expected = "known issue 280: stuck_transfer")]
+fn a_transfer_whose_end_is_in_every_log_is_not_taken_for_stuck() {
+    let scenario = Scenario::parse(include_str!("open/1002200184.toml"), Overrides::default()).unwrap();
+    if let Some(failure) = trial(&scenario, Planted::default()).failure {
+        panic!("known issue 280: {failure}");
+    }
+}
