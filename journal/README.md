@@ -351,4 +351,5 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 276: [A loss was accepted though a friend had just said that it hosts the later log](bug-276-a-word-in-an-open-poll.md)
 - 277: [A group of four stays frozen after two disks are emptied, and the swarm has no excuse for it](bug-277-two-emptied-of-four.md)
 - 278: [Newcomers stay outside a world whose remaining members are all behind routers](bug-278-newcomers-outside-routers.md)
+- 279: [A cell stays at four voters among thirty running peers](bug-279-four-voters-among-thirty.md)
 - 280: [The simulator's audit calls a finished transfer stuck (open)](bug-280-finished-transfer-is-called-stuck.md)

@@ -10,4 +10,4 @@
 
 **What would mend it.** Decide whether the two sound voters can safely confirm the others. If so, let them. If not, `MajorityLost` should cover a seat that was emptied and then set back.
 
-**Test.** `a_group_of_four_recovers_or_is_excused_when_two_disks_are_emptied_and_one_is_then_set_back` in the swarm's `seeds.rs`, an expected failure. It plays the scenario as drawn. The shrunk one, `open/1002001800-shrunk.toml`, has two emptied voters of three and the same old disk, and there the set-back voter's `status` stays `Unconfirmed`.
+**Test.** `a_group_of_four_recovers_or_is_excused_when_two_disks_are_emptied_and_one_is_then_set_back` in the swarm's `seeds.rs`, an expected failure. It plays the scenario as drawn. The shrunk one has two emptied voters of three and the same old disk, and there the set-back voter's `status` stays `Unconfirmed`.

@@ -10,4 +10,4 @@
 
 **What would mend it.** Unknown. See first whether the four voters have any other peer among their contacts.
 
-**Test.** None: a run takes over half a minute. `driftmoor-lab swarm --runs 1 --seed 2002200012` shows it.
+**Test.** `a_group_of_four_among_thirty_peers_recruits` in the swarm's `seeds.rs` is expected to fail.

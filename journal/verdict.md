@@ -22,7 +22,7 @@ Neither lost, forked or duplicated anything. Three of the five runs at `ef1b06a`
 | B10 | A kill, pause, cut or restart never costs a right answer | Held, but for 260. |
 | B11 | An old or empty disk catches up before it votes or answers | Held, where anybody is in reach who knows better. |
 | B12 | What is saved is never lost | Held among unaltered peers, unless an owner gives it up. **Broken** by an invited peer with altered code: 223, 241, 243. |
-| B13 | No server, groups shed and recruit, one coordinator an epoch | Held for the server and the epochs. **Recruiting can stall:** 155, 228, 278. |
+| B13 | No server, groups shed and recruit, one coordinator an epoch | Held for the server and the epochs. **Recruiting can stall:** 155, 228, 278, 279. |
 | B14 | 40,000 players | Not checked with these fixes. The gate's largest world has 2,400 peers, simulated. |
 
 ## What is left, and what was tried
@@ -39,7 +39,7 @@ Each has an expected failure, and a row in the README's [known issues](../README
 | 87 | Another user's page gets the token | A token for each run, which a service worker outlives. A new origin at each start would do, at the cost of bookmarks and macOS, and is not built. |
 | 260, 273, 274 | Two copies of an avatar, after a partial loss | Dating the played copy, and merging, mend the usual cases. For the rest we have only arguments. |
 | 21, 155, 228, 263 | Waits, and one refusal | Each is narrowed. The model check forbids the obvious fix for 21. |
-| 277, 278, 280 | The swarm's last finds | Only traced, in part. No fix was tried. |
+| 277 to 280 | The swarm's last finds | Only traced, in part. No fix was tried. |
 
 [unavoidable.md](unavoidable.md) argues that no design can mend the rest: the rebooted majority, the moved folder, 17, 56, 103, 136, 175, 211, 236 and 254. So does 235's own file.
 
@@ -53,7 +53,7 @@ Each has an expected failure, and a row in the README's [known issues](../README
 
 ## The swarm
 
-9,100 fresh seeds ran at `106a80b`, `723066d` and `ef1b06a`. Five failed, and all five still do. Three did not recover: 277, 278, and seed 2002200012, which has 278's symptom in a world with thaws, but is not traced and has no test. Two are 280.
+9,100 fresh seeds ran at `106a80b`, `723066d` and `ef1b06a`. Five failed, and all five still do. Three did not recover: 277, 278 and 279. Two are 280.
 None was reported to lose or fork anything. One more seed, 1000710208, showed that [an excuse was too narrow](swarm.md).
 
 | worlds | seeds | failed | some cell excused | lost its majority | rebooted bare majority | awaits its owner |

@@ -100,3 +100,12 @@ fn a_transfer_whose_end_is_in_every_log_is_not_taken_for_stuck() {
         panic!("known issue 280: {failure}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 279: no_recovery: cell 0 has only 4 voters")]
+fn a_group_of_four_among_thirty_peers_recruits() {
+    let seed = THAWS + 2_200_012;
+    if let Some(failure) = swarm(seed..=seed, Planted::default(), |_| ControlFlow::Continue(())).failures.get(&seed) {
+        panic!("known issue 279: {failure}");
+    }
+}
