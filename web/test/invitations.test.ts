@@ -1,4 +1,4 @@
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { join } from "node:path";
@@ -52,5 +52,43 @@ test("a friend joins by an invite from the page, brings another, and both are ex
   await row.getByRole("listitem", { name: "Cy" }).getByText("expelled").waitFor();
   for (const page of [bo, cy]) await page.getByText("You have been expelled").waitFor();
   if (process.env.SCREENSHOTS) await cy.screenshot({ path: join(process.env.SCREENSHOTS, "expelled.png") });
+  expect(faults).toEqual([]);
+});
+
+test("the page says that a key plays on, though its peer has met it only before it moved", async () => {
+  const [world, browser, faults, peers] = [await World.start(4), await launch(), [], [] as ChildProcess[]];
+  onTestFinished(async () => {
+    await browser.close();
+    await Promise.all(peers.map((peer) => peer.kill("SIGKILL") && once(peer, "exit")));
+    await world.stop();
+  });
+  const cli = (peer: number, words: string[], input?: string) =>
+    execFileSync(built("driftmoor"), [...words, "--dir", world.folder(peer)], { input, stdio: "pipe" })
+      .toString()
+      .trim();
+  const start = async (peer: number, name: string, invite: string) => {
+    const options = ["--listen", "127.0.0.1:0", "--marks", world.marks, "--state", world.marks, "--name", name];
+    const words = ["join", invite, "--dir", world.folder(peer), ...options];
+    const process = spawn(built("driftmoor"), words, { stdio: "ignore" });
+    peers.push(process);
+    await expect.poll(() => cli(peer, ["act", "say", "hello"])).toBeDefined();
+    return process;
+  };
+  const stop = (peer: ChildProcess) => peer.kill() && once(peer, "exit");
+
+  const bo = await start(90, "Bo", cli(0, ["invite"]));
+  const [cy, founders] = [await start(91, "Cy", cli(90, ["invite"])), cli(0, ["invite"])];
+  bo.kill("SIGSTOP");
+  await stop(cy);
+  cli(92, ["key", "import"], cli(91, ["key", "export"]));
+  await stop(await start(92, "Cy", founders));
+  bo.kill("SIGCONT");
+  await expect.poll(() => cli(90, ["act", "say", "back"])).toBeDefined();
+
+  const page = await newPage(browser, faults);
+  await page.goto(world.page(90));
+  for (const step of ["Help & invite", "Invite a friend", "Expel", "With all whom they invited?"])
+    await button(page, step).click();
+  await page.getByRole("alert").getByText("plays on by").waitFor();
   expect(faults).toEqual([]);
 });

@@ -2,8 +2,9 @@
 
 use protocol::Progress;
 pub use protocol::{
-    API_VERSION, Admission, Alarm, Cause, Dialect, FREE_IDS, Guest, Hosted, Invitation, InviteOptions, Limit, Position,
-    Refusal, Rejection, Restored, Role, Staleness, Status, Tag, Thaw, Trouble, Uplink, Wait, Waiting, WorldInfo,
+    API_VERSION, Admission, Alarm, Cause, Dialect, Expellee, FREE_IDS, Forecast, Guest, Hosted, Invitation,
+    InviteOptions, Limit, Position, Refusal, Rejection, Restored, Role, Staleness, Status, Tag, Thaw, Trouble, Uplink,
+    Wait, Waiting, WorldInfo,
 };
 use rules::{Action, Avatar, Breach, Event, Item, Ledger, PenFriend, Private, Satchel, View};
 use serde::{Deserialize, Serialize};

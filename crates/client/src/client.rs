@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use protocol::{
-    Dialect, FREE_IDS, Invitation, InviteOptions, Outcome, Progress, Refusal, Reply, ReplyIn, Request, RequestIn,
-    Status, Tag, WorldInfo,
+    Dialect, Expellee, FREE_IDS, Forecast, Invitation, InviteOptions, Outcome, Progress, Refusal, Reply, ReplyIn,
+    Request, RequestIn, Status, Tag, WorldInfo,
 };
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -237,6 +237,13 @@ impl<D: Dialect> Client<D> {
     pub async fn expel(&self, invitation: &Invitation, guest: Option<PlayerId>) -> Result<(), Error> {
         let Invitation { maker, id: invite, .. } = *invitation;
         self.question(|tag| Request::Expel { tag, maker, invite, guest }).await.map(drop)
+    }
+
+    /// Who is out of the world once these are expelled, and who plays on by another invite.
+    pub async fn forecast(&self, targets: Vec<Expellee>) -> Result<Forecast, Error> {
+        let reply = self.question(|tag| Request::Forecast { tag, targets }).await?;
+        let Reply::Forecast { forecast, .. } = reply else { return Err(amiss()) };
+        Ok(forecast)
     }
 
     /// Gives the owner's word that the peer's folder is no old copy, and returns the cells that were in doubt of it. A

@@ -61,6 +61,7 @@ impl Ticket {
             | Reply::Status { tag, .. }
             | Reply::Invite { tag, .. }
             | Reply::Invitations { tag, .. }
+            | Reply::Forecast { tag, .. }
             | Reply::Vouched { tag, .. }
             | Reply::Error { tag: Some(tag), .. } => Some(Self::Question(tag)),
             _ => None,

@@ -10,7 +10,7 @@ use protocol::{
 };
 use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 
-use crate::admission::Task;
+use crate::admission::{Task, Walk};
 use crate::cell::{Mail, tree};
 use crate::host::Revival;
 use crate::inquiries::Subject;
@@ -108,6 +108,10 @@ impl Peer {
             }
             Request::Expel { tag, maker, invite, guest } => {
                 self.requests.begin(&mut env.net, (client, tag), maker, Task::Expel(invite, guest))
+            }
+            Request::Forecast { tag, targets } => {
+                let (me, walk) = (env.net.me.id, Walk::new(&env.net.lineages, targets));
+                self.requests.begin(&mut env.net, (client, tag), me, Task::Forecast(Box::new(walk)))
             }
             Request::Vouch { tag, accept_loss } => {
                 let date = self.env.net.date();

@@ -115,6 +115,7 @@ impl<A: Serialize> Request<A> {
             Self::Withdraw { tag, maker, invite } => Request::Withdraw { tag, maker, invite },
             Self::Expel { tag, maker, invite, guest } => Request::Expel { tag, maker, invite, guest },
             Self::Vouch { tag, accept_loss } => Request::Vouch { tag, accept_loss },
+            Self::Forecast { tag, targets } => Request::Forecast { tag, targets },
         }
     }
 }
@@ -155,6 +156,7 @@ impl Reply {
             Self::Invitations { tag, invites, is_complete } => Reply::Invitations { tag, invites, is_complete },
             Self::Vouched { tag, cells } => Reply::Vouched { tag, cells },
             Self::Error { tag, message } => Reply::Error { tag, message },
+            Self::Forecast { tag, forecast } => Reply::Forecast { tag, forecast },
         })
     }
 }

@@ -44,8 +44,27 @@ pub struct Guest {
     pub name: Option<String>,
     /// Of several who have, the nearest to the founder.
     pub expelled_by: Option<PeerId>,
-    /// Whether its key now plays under another invite. Null if this peer has not met it lately.
+    /// Whether its key now plays under another invite. Null if this peer has not met it lately, and it may have moved since.
     pub has_moved: Option<bool>,
+}
+
+/// Whom an expulsion names: one guest of an invite, or all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Expellee {
+    pub maker: PeerId,
+    pub invite: Branch,
+    pub guest: Option<PeerId>,
+}
+
+/// What becomes of those who lose a place in the tree of invites.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Forecast {
+    /// No other place of theirs was found. Those whom this peer, or one above it, has expelled already are left out.
+    pub gone: Vec<Guest>,
+    /// They also came by another invite, and can play on by that.
+    pub staying: Vec<Guest>,
+    /// False if some of the tree could not be read in time. Then more may go, and any who seem `gone` may stay.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS, thiserror::Error)]

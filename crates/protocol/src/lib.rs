@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
-pub use invitations::{Admission, Guest, Invitation, InviteOptions, Rejection};
+pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Rejection};
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 pub use status::{
@@ -156,6 +156,11 @@ pub enum Request<A = Bytes> {
         #[serde(default)]
         accept_loss: bool,
     },
+    /// Who is out of the world once these are expelled, and who plays on. It changes nothing.
+    Forecast {
+        tag: Tag,
+        targets: Vec<Expellee>,
+    },
 }
 
 impl<A> Request<A> {
@@ -256,6 +261,10 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
     Error {
         tag: Option<Tag>,
         message: String,
+    },
+    Forecast {
+        tag: Tag,
+        forecast: Forecast,
     },
 }
 

@@ -199,6 +199,11 @@ export class Client {
     await this.question({ type: "expel", tag: ++this.lastTag, maker, invite, guest }, "invitations");
   }
 
+  /** Who is out of the world once these are expelled, and who plays on by another invite. */
+  async forecast(targets: Api.Expellee[]): Promise<Api.Forecast> {
+    return (await this.question({ type: "forecast", tag: ++this.lastTag, targets })).forecast;
+  }
+
   /** Actions still under way end as unknown. */
   close(): void {
     this.closed = true;

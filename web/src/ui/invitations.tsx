@@ -1,6 +1,6 @@
 /** Making invites, and the tree of who invited whom, in which those below the player can be expelled. */
 
-import type { Admission, Client, Guest, Invitation, PeerId, Rejection } from "@driftmoor/client";
+import type { Admission, Client, Forecast, Guest, Invitation, PeerId, Rejection } from "@driftmoor/client";
 import { useEffect, useState } from "preact/hooks";
 import { launcher } from "../connect";
 import { sentence } from "../game/names";
@@ -135,11 +135,17 @@ function Invites({ client, above, maker, edition }: Viewer & { maker: PeerId }) 
     ask();
     return () => clearInterval(timer);
   }, [maker, edition, changes]);
-  const change = (done: Promise<void>) =>
+  const change = (done: Promise<string | void>) =>
     done.then(
-      () => (setTrouble(""), setChanges((count) => count + 1)),
+      (caveat) => (setTrouble(caveat ?? ""), setChanges((count) => count + 1)),
       (error: Error) => setTrouble(sentence(error.message)),
     );
+  const expel = async (invite: Invitation, guest: PeerId) => {
+    await client.expel(invite, guest);
+    setChanges((count) => count + 1);
+    setTrouble("Checking whether they also came by another invite…");
+    return caveat(await client.forecast([{ maker, invite: invite.id, guest }]).catch(() => null));
+  };
 
   if (!list) return <em>Asking…</em>;
   return (
@@ -160,7 +166,7 @@ function Invites({ client, above, maker, edition }: Viewer & { maker: PeerId }) 
               <GuestRow
                 key={guest.peer}
                 {...{ client, above, guest, edition: edition + changes }}
-                expel={invite.is_below_you ? () => change(client.expel(invite, guest.peer)) : undefined}
+                expel={invite.is_below_you ? () => change(expel(invite, guest.peer)) : undefined}
               />
             ))}
           </ul>
@@ -183,13 +189,20 @@ function GuestRow(props: Viewer & { guest: Guest; expel?: () => void }) {
       <div class={guest.expelled_by ? "row closed" : "row"}>
         <button class="guest" aria-expanded={isOpen} onClick={() => setOpen(!isOpen)}>
           <img src={portrait(guest.peer)} alt="" />
-          {name} <small>{guest.expelled_by ? "expelled" : guest.name && guest.peer.slice(0, 8)}</small>
+          {name} <small>{guest.expelled_by ? "expelled from this invite" : guest.name && guest.peer.slice(0, 8)}</small>
         </button>
         {expel && !isOutForGood && <Twice label="Expel" again="With all whom they invited?" onClick={expel} />}
       </div>
       {isOpen && <Invites client={client} above={above} maker={guest.peer} edition={edition} />}
     </li>
   );
+}
+
+/** The list shows only who has lost a place in it, and a key may have several. */
+function caveat(forecast: Forecast | null): string {
+  const plays = ({ peer, name }: Guest) => `${nameOf(peer, name)} also came by another invite, and plays on by that.`;
+  const doubt = "Not all invites could be checked. Whoever also came by another one plays on.";
+  return [...(forecast?.staying.map(plays) ?? []), ...(forecast?.is_complete ? [] : [doubt])].join(" ");
 }
 
 function nameOf(peer: PeerId, name: string | null): string {

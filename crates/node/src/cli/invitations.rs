@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
-use protocol::{Guest, Invitation, InviteOptions, Rejection};
+use protocol::{Expellee, Forecast, Guest, Invitation, InviteOptions, Rejection};
 use wire::{Invite, PeerId};
 
 use super::Client;
@@ -112,57 +112,40 @@ async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<Str
     let mut targets = tree.find(who, true)?;
     targets.retain(|(invite, _)| invite.is_below_you);
     ensure!(!targets.is_empty(), "only whoever invited them can expel them, or somebody above");
-    let places = tree.places_below(&targets);
-    let (mut gone, mut staying) = (Vec::new(), Vec::new());
-    let stayers = stayers(client, &places).await?;
-    for (_, guest) in &places {
-        let names = if stayers.contains(&guest.peer) { &mut staying } else { &mut gone };
-        names.extend(Some(named(guest)).filter(|name| !names.contains(name)));
-    }
-    let gone = if gone.is_empty() { "nobody so far".into() } else { list(gone) };
+    let target = |&(invite, guest): &(&Invitation, _)| Expellee { maker: invite.maker, invite: invite.id, guest };
+    let Forecast { gone, staying, is_complete } = client.forecast(targets.iter().map(target).collect()).await?;
+    let names = if gone.is_empty() { "nobody so far".into() } else { list(gone.iter().map(named)) };
     let invites = list(targets.iter().map(|(invite, _)| format!("{:.8}", invite.id.0)));
     let mut sheet = Sheet::default();
     if yes {
         let asked = join_all(targets.iter().map(|&(invite, guest)| client.expel(invite, guest))).await;
         asked.into_iter().try_for_each(|done| done.map(drop))?;
-        if let Some(guest) = targets[0].1.filter(|guest| stayers.contains(guest)) {
+        if let Some(guest) = targets[0].1.filter(|guest| staying.iter().any(|it| it.peer == *guest)) {
             bail!(
                 "invite {invites} is closed, but player {guest:.8} also came by one that is not below you, and plays on \
                  if it uses that. See `driftmoor invites --all`"
             );
         }
-        sheet.line(&format!("Expelled: {gone}. Invite {invites} is closed."));
+        let fate = if is_complete { "Expelled" } else { "Out, unless they also came by another invite" };
+        sheet.line(&format!("{fate}: {names}. Invite {invites} is closed."));
         sheet.line("Keep this peer online for a minute, so that the others hear of it.");
     } else {
-        sheet.line(&format!("This would expel {gone}, and close invite {invites}."));
+        sheet.line(&format!("This would expel {names}, and close invite {invites}."));
         sheet.line("It cannot be undone, though anybody can invite them anew. To do it, add --yes.");
     }
     for (invite, guest) in targets.iter().filter_map(|&(invite, guest)| Some((invite, guest?))) {
-        tree.fate_of_fellows(invite, guest, &places).inspect(|fate| sheet.line(fate));
+        tree.fate_of_fellows(invite, guest, &gone).inspect(|fate| sheet.line(fate));
     }
     if !staying.is_empty() {
-        sheet.line(&format!("Not expelled, having also come by another invite: {}.", list(staying)));
+        sheet.line(&format!("Not expelled, having also come by another invite: {}.", list(staying.iter().map(named))));
     }
-    tree.gap().inspect(|gap| sheet.line(gap));
+    if is_complete {
+        tree.gap().inspect(|gap| sheet.line(gap));
+    } else {
+        sheet.line("Not all invites could be checked: some cells did not answer, or there are too many.");
+        sheet.line("More may go, and whoever also came by another invite plays on. See `driftmoor invites --all`.");
+    }
     Ok(sheet.0)
-}
-
-/// Those who can play on when they have lost these places.
-async fn stayers(client: &Client, places: &[(&Invitation, &Guest)]) -> Result<Vec<PeerId>> {
-    let said = |has_moved| places.iter().filter(move |(_, it)| it.has_moved == has_moved).map(|(_, it)| it.peer);
-    let mut stayers: Vec<_> = said(Some(true)).filter(|peer| !said(Some(false)).any(|it| it == *peer)).collect();
-    // The peer may not have met a guest since it moved.
-    let unsure = || said(None).chain(said(Some(false)));
-    if unsure().next().is_some()
-        && let Some(founder) = client.status().await?.lineage.first()
-    {
-        for invite in Tree::below(client, founder.peer).await?.invites.values().flatten() {
-            let is_lost = |peer| places.iter().any(|(it, guest)| (it.id, guest.peer) == (invite.id, peer));
-            let kept = invite.guests.iter().filter(|it| it.expelled_by.is_none() && !is_lost(it.peer));
-            stayers.extend(kept.map(|it| it.peer).filter(|peer| unsure().any(|it| it == *peer)));
-        }
-    }
-    Ok(stayers)
 }
 
 /// The invites of one player, and of everybody below.
@@ -208,8 +191,8 @@ impl Tree {
         guest.expelled_by.is_some_and(|by| self.lineage.contains(&by))
     }
 
-    /// What else comes of expelling one guest of an invite, and with it these `places`.
-    fn fate_of_fellows(&self, invite: &Invitation, guest: PeerId, places: &[(&Invitation, &Guest)]) -> Option<String> {
+    /// What else comes of expelling one guest of an invite, and with it those who are `gone`.
+    fn fate_of_fellows(&self, invite: &Invitation, guest: PeerId, gone: &[Guest]) -> Option<String> {
         let (id, is_unanswered) = (invite.id.0, self.unanswered.contains(&invite.maker));
         if invite.guests.iter().all(|it| it.peer == guest) {
             let when = if is_unanswered { ", once its cell answers, unless that has recorded another" } else { "" };
@@ -217,7 +200,7 @@ impl Tree {
                 "Invite {id:.8} has no other known guest, so any key that came by it goes too{when}."
             ));
         }
-        let is_spared = |it: &&Guest| it.expelled_by.is_none() && places.iter().all(|(_, gone)| gone.peer != it.peer);
+        let is_spared = |it: &&Guest| it.expelled_by.is_none() && gone.iter().all(|gone| gone.peer != it.peer);
         let spared = Vec::from_iter(invite.guests.iter().filter(is_spared).map(named));
         (!spared.is_empty()).then(|| format!("The other guests of invite {id:.8} stay: {}.", list(spared)))
     }
@@ -244,24 +227,6 @@ impl Tree {
         let advice = self.gap().unwrap_or("See `driftmoor invites`.");
         ensure!(!found.is_empty(), "there is no such invite or player below you. {advice}");
         Ok(found)
-    }
-
-    /// The guests that these name and all whom they invited, each with the invite that it came by.
-    fn places_below<'a>(&'a self, targets: &[(&'a Invitation, Option<PeerId>)]) -> Vec<(&'a Invitation, &'a Guest)> {
-        let of = |invite: &'a Invitation| invite.guests.iter().map(move |guest| (invite, guest));
-        let named =
-            |&(invite, who): &(_, Option<_>)| of(invite).filter(move |it| who.is_none_or(|who| who == it.1.peer));
-        let mut places: Vec<_> = targets.iter().flat_map(named).collect();
-        let mut next = 0;
-        while let Some(maker) = places.get(next).map(|(_, guest)| guest.peer) {
-            for (invite, guest) in self.of(maker).iter().filter(|invite| invite.is_below_you).flat_map(of) {
-                let is_new = places.iter().all(|(it, other)| (it.id, other.peer) != (invite.id, guest.peer));
-                places.extend(is_new.then_some((invite, guest)));
-            }
-            next += 1;
-        }
-        places.retain(|(_, guest)| !self.is_out_for_good(guest));
-        places
     }
 
     /// A key that has been invited twice is `drawn` with its invites only once.

@@ -347,6 +347,21 @@ async fn so_it_is_if_the_expeller_has_met_it_only_before_it_moved() {
 }
 
 #[tokio::test]
+async fn nobody_is_called_expelled_while_the_cell_of_its_other_invite_is_silent() {
+    let mut world = World::of(4).await;
+    let guest = world.join(2).await;
+    let founders = invite(&world, 0, &[]).await;
+    kill_process(world.pid(2), Signal::STOP).unwrap();
+    let moved = move_key(&mut world, guest, 5, &founders).await;
+    let key = world.client(moved).player().to_string();
+    world.kill(&[0, 1, 3, moved]).await;
+    kill_process(world.pid(2), Signal::CONT).unwrap();
+    let ran = world.cli(2, &["expel", &key, "--yes"]).await;
+    assert!(!ran.out.contains("Expelled") && ran.out.contains("Not all invites could be checked"), "{ran:?}");
+    assert!(ran.code == 0 && ran.out.contains("is closed"), "{ran:?}");
+}
+
+#[tokio::test]
 async fn a_founder_who_joins_with_a_friends_invite_may_still_be_alone() {
     let mut world = World::of(2).await;
     let friends = invite(&world, 1, &[]).await;

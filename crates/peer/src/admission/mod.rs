@@ -12,6 +12,7 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | [`applicant`] | Gets this peer its lineage. |
+//! | [`forecast`] | Tells a client whom an expulsion puts out, and who plays on. |
 //! | [`gate`] | Holds other peers' messages until they have shown theirs. |
 //! | [`gossip`] | Spreads expulsions. |
 //! | [`requests`] | Makes, lists and withdraws invites, and expels, for this peer's clients. |
@@ -21,12 +22,14 @@
 //! `journal/invitations.md` has the alternatives.
 
 mod applicant;
+mod forecast;
 mod gate;
 mod gossip;
 mod requests;
 mod talk;
 
 pub(crate) use applicant::Applicant;
+pub(crate) use forecast::Walk;
 pub(crate) use gate::{Gate, has_standing, heard, is_trusted, read};
 pub(crate) use gossip::Gossip;
 #[cfg(test)]

@@ -13,6 +13,7 @@ use protocol::{Guest, Invitation, Reply, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{Branch, Bytes, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Terms, Time, decode, encode};
 
+use super::Walk;
 use crate::cell::{MAX_LABEL, Maker, Recorded, State, tree};
 use crate::env::{Env, Expulsion, Net, Record, Waiter};
 use crate::friends::Friends;
@@ -29,6 +30,9 @@ const REVIEW_AGAIN: Duration = Duration::from_secs(10);
 /// The cell may lack the invite until one of its guests returns, which may be never.
 const SPARE_AGAIN: Duration = Duration::from_secs(60);
 const MAX_OPEN: usize = 64;
+/// A forecast is answered with what has been found by then, for a client waits only 13 s.
+const WALK_FOR: Duration = Duration::from_secs(10);
+const VISITS_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Requests {
@@ -75,6 +79,10 @@ pub(crate) enum Task {
     Review(Branch, PeerId),
     /// Has those recorded who were [`Spared`]. With the id of the invite's code, once that is known.
     Spare(Branch, Option<CodeId>),
+    /// It asks no cell itself, but opens a visit to each maker.
+    Forecast(Box<Walk>),
+    /// Lists a maker's invites for the forecast with this serial.
+    Visit(u32),
 }
 
 /// One invite, from its cell or from the lineages of its guests.
@@ -183,6 +191,9 @@ impl Peer {
             fail(&mut self.env.net, request.asker.filter(|_| is_hopeless), &why);
             return !is_hopeless;
         }
+        if let Task::Forecast(_) = request.task {
+            return self.walk_on(request);
+        }
         let mut is_long = waited >= PATIENCE.0;
         if let Task::Make { terms, long } = &request.task {
             let Some(invite) = self.invite(terms.clone()) else {
@@ -204,7 +215,9 @@ impl Peer {
                 }
                 InviteRequest::Record(permit.clone())
             }
-            Task::List | Task::Expel(..) if waited >= PATIENCE.0 => return self.conclude(request, None),
+            Task::List | Task::Expel(..) | Task::Visit(_) if waited >= PATIENCE.0 => {
+                return self.conclude(request, None);
+            }
             Task::Withdraw(_, Some(code)) => InviteRequest::Withdraw(maker, *code),
             Task::Spare(branch, Some(code))
                 if let Some(spared) = self.requests.spared.iter().find(|it| it.invite == *branch) =>
@@ -229,6 +242,40 @@ impl Peer {
         }
         request.tries += 1;
         true
+    }
+
+    /// Returns whether the forecast is still open.
+    fn walk_on(&mut self, request: &mut Request) -> bool {
+        let (net, requests) = (&mut self.env.net, &mut self.requests);
+        let Task::Forecast(walk) = &mut request.task else { return false };
+        let is_visit = |it: &Request| matches!(it.task, Task::Visit(of) if of == request.serial);
+        let visits = requests.open.iter().filter(|it| is_visit(it)).count();
+        // It leaves room for clients.
+        let room = VISITS_AT_ONCE.saturating_sub(visits).min((MAX_OPEN - 8).saturating_sub(requests.open.len()));
+        let makers = Vec::from_iter(std::iter::from_fn(|| walk.next_maker()).take(room));
+        let is_done = visits == 0 && room > 0 && makers.is_empty();
+        if is_done || net.now - request.began >= WALK_FOR {
+            requests.open.retain(|it| !is_visit(it));
+            let forecast = walk.forecast(&net.lineages);
+            reply(net, request.asker, |tag| Reply::Forecast { tag, forecast });
+            return false;
+        }
+        makers.into_iter().for_each(|maker| requests.open(net, None, maker, Task::Visit(request.serial)));
+        true
+    }
+
+    /// `makers` is what the cell has answered, if it has.
+    fn end_visit(&mut self, forecast: u32, maker: PeerId, makers: Option<&[Maker]>) {
+        let (env, requests) = (&self.env, &mut self.requests);
+        let Some(request) = requests.open.iter_mut().find(|it| it.serial == forecast) else { return };
+        let Task::Forecast(walk) = &mut request.task else { return };
+        for (branch, invite) in find(&env.net, maker, makers.unwrap_or_default()) {
+            walk.note_invite(&invite.maker.clone(), describe(env, &self.friends, branch, invite));
+        }
+        if makers.is_some() {
+            walk.note_answer(maker);
+        }
+        (request.next, requests.wake) = (env.net.now, Some(env.net.now));
     }
 
     pub(crate) fn on_invites(&mut self, cell: wire::CellId, serial: u32, makers: &[Maker], is_full: bool) {
@@ -322,6 +369,10 @@ impl Peer {
 
     /// Does what the cell's list allows, or without one, what the lineages that we know do. Returns whether it is still open.
     fn conclude(&mut self, request: &mut Request, makers: Option<&[Maker]>) -> bool {
+        if let Task::Visit(forecast) = request.task {
+            self.end_visit(forecast, request.maker, makers);
+            return false;
+        }
         let net = &mut self.env.net;
         let found = find(net, request.maker, makers.unwrap_or_default());
         if let Task::Withdraw(branch, _) | Task::Expel(branch, _) = request.task {

@@ -219,6 +219,11 @@ crumbled: BuildingId | null,
 sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } } | { "claimed": { who: Slot, cell: CellId, title: string, } } | { "abandoned": { who: Slot, } } | { "shared": { who: Slot, player: PeerId, } } | { "unshared": { who: Slot, player: PeerId, } } | { "moved": { who: Slot, building: BuildingId, to: Spot, } } | { "removed": { who: Slot, building: BuildingId, } } | { "paved": { who: Slot, surface: Surface | null, tiles: Array<Tile>, } } | { "planted": { who: Slot, garden: BuildingId, item: Item, first: boolean, } } | { "harvested": { who: Slot, building: BuildingId, item: Item, input: Item | null, } } | { "priced": { who: Slot, stall: BuildingId, price: Kind | null, } } | { "bought": { who: Slot, stall: BuildingId, got: Item, gave: Item, } } | { "used": { who: Slot, item: Item, } } | { "gave": { who: Slot, building: BuildingId, used: Array<Item>, } } | { "sculpted": { who: Slot, brush: Brush, size: number, spots: Array<Spot>, } } | { "settled": { who: Slot, patch: PatchId, chunk: ChunkRef, } };
 
 /**
+ * Whom an expulsion names: one guest of an invite, or all of them.
+ */
+export type Expellee = { maker: PeerId, invite: Branch, guest: PeerId | null, };
+
+/**
  * Something that a player has done at least once. The page shows them goals by these.
  */
 export type Feat = "gathered" | "crafted" | "traded" | "built" | "departed" | "claimed" | "planted" | "harvested" | "priced" | "used" | "gave" | "sculpted";
@@ -239,6 +244,23 @@ export type Figure = { player: PeerId, name: string, walk: Walk,
 offer: Offer | null, };
 
 /**
+ * What becomes of those who lose a place in the tree of invites.
+ */
+export type Forecast = {
+/**
+ * No other place of theirs was found. Those whom this peer, or one above it, has expelled already are left out.
+ */
+gone: Array<Guest>,
+/**
+ * They also came by another invite, and can play on by that.
+ */
+staying: Array<Guest>,
+/**
+ * False if some of the tree could not be read in time. Then more may go, and any who seem `gone` may stay.
+ */
+is_complete: boolean, };
+
+/**
  * Another peer. Only in a small world is more than its key known.
  */
 export type Friend = { peer: PeerId, name: string | null,
@@ -257,7 +279,7 @@ name: string | null,
  */
 expelled_by: PeerId | null,
 /**
- * Whether its key now plays under another invite. Null if this peer has not met it lately.
+ * Whether its key now plays under another invite. Null if this peer has not met it lately, and it may have moved since.
  */
 has_moved: boolean | null, };
 
@@ -527,7 +549,7 @@ through: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick
 /**
  * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
  */
-is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, };
+is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, };
 
 export type Request = { "type": "subscribe",
 /**
@@ -561,7 +583,7 @@ nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type
 /**
  * Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
  */
-accept_loss: boolean, };
+accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, };
 
 export type Restored = "copied" | "outdated";
 

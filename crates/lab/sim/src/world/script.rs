@@ -421,6 +421,7 @@ fn tag_of(reply: &Reply) -> Option<Tag> {
         | Reply::Posted { tag, .. }
         | Reply::Status { tag, .. }
         | Reply::Invitations { tag, .. }
+        | Reply::Forecast { tag, .. }
         | Reply::Vouched { tag, .. }
         | Reply::Invite { tag, .. } => Some(*tag),
         Reply::Error { tag, .. } => *tag,
