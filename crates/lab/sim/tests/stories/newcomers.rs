@@ -191,8 +191,12 @@ fn three_old_disks_beside(hosts: usize) -> Sim {
 
 fn does_a_word_begin_an_era(sim: &mut Sim) -> bool {
     sim.ask(ANN, |tag| Request::Vouch { tag, accept_loss: true });
-    sim.run_for(secs(30));
-    sim.status(ANN).hosted.iter().any(|it| it.cell == ROOT && it.epoch >= Epoch(1_000_000))
+    let [soon, later] = [20, 10].map(|wait| {
+        sim.run_for(secs(wait));
+        sim.status(ANN).hosted.iter().any(|it| it.cell == ROOT && it.epoch >= Epoch(1_000_000))
+    });
+    assert!(later || !soon, "an era came and went");
+    later
 }
 
 #[test]
