@@ -54,7 +54,7 @@ impl Peer {
                     let cause = if *needed > 0 { Cause::Voters } else { Cause::Promised };
                     (cause, *needed, awaited.clone(), Some(Thaw { custodian, promised: promised.len() as u32 }))
                 }
-                None if matches!(cause, Cause::Unknown | Cause::Lost) && self.env.has_forked(cell) => {
+                None if matches!(cause, Cause::Unknown | Cause::Lost) && self.may_wait_for_a_fork(cell) => {
                     (Cause::TwoHistories, 0, Vec::new(), None)
                 }
                 None => (cause, needed, absent, None),
@@ -99,8 +99,17 @@ impl Peer {
         if !is_overdue || own.as_ref().is_some_and(|(_, stall)| stall.cause != Cause::Unknown) {
             return own;
         }
-        let other = ways.into_iter().find_map(|way| self.stall_on_the_way_to(way, &[]));
-        other.or(own).or(Some((cell, Stall::of(Cause::Unknown))))
+        let other = ways.iter().find_map(|&way| self.stall_on_the_way_to(way, &[]));
+        // A working cell that does not have the avatar has it sought, and that waits for every cell that it may be in.
+        let is_sought = !ways.is_empty() && self.host.is_led(cell);
+        let mut hosted = self.host.stalls(&self.env.net).filter(|(cell, stall)| !self.has_gone_on(*cell, stall));
+        let searched = || hosted.find(|(_, stall)| is_sought && stall.cause != Cause::Unknown);
+        other.or(own).or_else(searched).or(Some((cell, Stall::of(Cause::Unknown))))
+    }
+
+    /// An alarm stays until the peer stops, also for the history that goes on.
+    fn may_wait_for_a_fork(&self, cell: CellId) -> bool {
+        self.env.has_forked(cell) && !self.host.is_led(cell)
     }
 
     /// A cell that the player could not sail to, and that nobody has handed back since a loss.

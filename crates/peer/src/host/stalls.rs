@@ -92,6 +92,10 @@ impl Host {
         self.replicas.values().filter_map(|replica| Some((replica.cell, replica.stall(net)?)))
     }
 
+    pub fn is_led(&self, cell: CellId) -> bool {
+        self.replicas.get(&cell).is_some_and(|replica| replica.group.adrift_since().is_none())
+    }
+
     pub fn is_any_adrift(&self) -> bool {
         self.replicas.values().any(|replica| replica.group.adrift_since().is_some())
     }

@@ -384,6 +384,22 @@ fn a_child_that_was_not_handed_back_with_its_parent_says_whom_it_waits_for() {
 }
 
 #[test]
+fn a_player_whose_avatar_is_sought_in_such_a_child_is_told_what_that_waits_for() {
+    let mut sim = circle_of(2, CELLS);
+    let home = home(&sim, ANN);
+    let unborn = Vec::from_iter((0..CELLS).map(CellId).filter(|&it| it != home && sim.voters(it).is_empty()));
+    let [from, by, to] = [unborn[0], unborn[1], unborn[2]];
+    [home, to, from].into_iter().for_each(|cell| sail(&mut sim, ANN, cell));
+    lose(&mut sim, ANN, &[from, by, to], &[by, to]);
+    sim.run_for(secs(30));
+    let waiting = sim.status(ANN).waiting;
+    let [only] = &waiting[..] else { panic!("{waiting:?}") };
+    assert_eq!((&only.cells[..], only.cause, only.stops_play), (&[by][..], Cause::Unconfirmed, true));
+    accept_together(&mut sim, &[ANN]);
+    sim.gets_through(40, ANN);
+}
+
+#[test]
 fn a_child_does_not_take_the_word_while_its_parent_waits_for_a_log() {
     let (mut sim, far) = born_in_the_lost_end(100, &[ANN, BO]);
     sim.restart(BO);
