@@ -179,6 +179,7 @@ fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
 ///
 /// Several may be written for one name. Each deletes the others' drafts, then checks that the name still has the file that
 /// it began with, and then renames its own. So none replaces a file that it has not seen, wherever it is held up.
+/// Two that end together may remove each other's, and then neither is saved.
 pub struct Draft {
     file: File,
     path: PathBuf,
@@ -248,18 +249,18 @@ impl Draft {
                 let _ = fs::remove_file(rival);
             }
             if ending(&self.path)? != self.replaces {
-                return Ok(None);
+                return Ok(Err(Error::Overtaken(self.path.clone())));
             }
             if self.replaces_damaged {
                 keep_damaged(&self.path)?;
             }
             if files::if_found(os::rename(&self.draft, &self.path))?.is_none() {
-                return Ok(None);
+                return Ok(Err(Error::DraftRemoved(self.path.clone())));
             }
             os::sync_dir(&folder_of(&self.path)?)?;
-            Ok(Some(self.file.metadata()?.len()))
+            Ok(Ok(self.file.metadata()?.len()))
         };
-        finish().at(&self.path)?.ok_or_else(|| Error::Overtaken(self.path.clone()))
+        finish().at(&self.path)?
     }
 }
 
@@ -336,6 +337,15 @@ mod tests {
             assert!(slow.finish(rules::id(), World::new([1; 32], 2, 2), Vec::new()).is_err());
             assert_eq!(Source::open(&path, rules::id()).unwrap().world, newer);
         }
+    }
+
+    #[test]
+    fn one_that_only_lost_its_draft_does_not_say_that_another_was_saved() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut draft = Draft::create(&dir.path().join("backup")).unwrap();
+        draft.draft.set_file_name("gone");
+        let ended = draft.finish(rules::id(), World::new([1; 32], 2, 3), Vec::new());
+        assert!(matches!(ended, Err(Error::DraftRemoved(_))));
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub enum Error {
     OthersBackup(PathBuf),
     #[error("another backup was saved in {} meanwhile, so it was not replaced. Try again", .0.display())]
     Overtaken(PathBuf),
+    #[error("another backup to {} removed this one's draft, so this one was not saved. Try again", .0.display())]
+    DraftRemoved(PathBuf),
     #[error("cannot use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
 }

@@ -3,6 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use wire::{HostName, Identity, Invite, RulesId, World};
@@ -12,6 +13,8 @@ use crate::{COPIES_DIR, DAMAGED_DIR, DAMAGED_LOG_FILE, KEY_FILE, LOCK_FILE, LOG_
 
 /// The profile, until the world has cells.
 const FOUNDING_FILE: &str = "profile.founding";
+/// Whoever only looks whether the folder is in use has let go long before, even on a busy machine.
+const OUTWAIT_A_LOOK: Duration = Duration::from_secs(2);
 
 /// What a peer needs in order to come back. It is kept apart from the log, so that it outlives the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,11 +69,20 @@ impl Folder {
         os::create_private_dir(path).at(path)?;
         let path = path.canonicalize().at(path)?;
         let lock = os::open_private(&path.join(LOCK_FILE)).at(&path)?;
-        match lock.try_lock() {
-            Ok(()) => Ok(Self { path, _lock: lock }),
-            Err(TryLockError::WouldBlock) => Err(Error::InUse(path)),
-            Err(TryLockError::Error(cause)) => Err(Error::Io { path, cause }),
+        let give_up_at = Instant::now() + OUTWAIT_A_LOOK;
+        loop {
+            match lock.try_lock() {
+                Ok(()) => return Ok(Self { path, _lock: lock }),
+                Err(TryLockError::Error(cause)) => return Err(Error::Io { path, cause }),
+                Err(_) if Self::is_in_use(&path) || Instant::now() > give_up_at => return Err(Error::InUse(path)),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(OUTWAIT_A_LOOK / 100),
+            }
         }
+    }
+
+    /// It looks by sharing the lock for a moment, which [`Self::lock`] waits out. So it keeps no peer from starting.
+    pub fn is_in_use(path: &Path) -> bool {
+        File::open(path.join(LOCK_FILE)).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
     pub fn path(&self) -> &Path {
@@ -163,6 +175,21 @@ mod tests {
                 assert_eq!(read_profile(dir.path(), rules).unwrap().as_ref(), Some(&profile));
             }
         }
+    }
+
+    #[test]
+    fn to_look_whether_a_folder_is_in_use_keeps_nobody_from_using_it() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(!Folder::is_in_use(dir.path()));
+        let look = os::open_private(&dir.path().join(LOCK_FILE)).unwrap();
+        look.lock_shared().unwrap();
+        assert!(!Folder::is_in_use(dir.path()));
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_millis(50));
+            look.unlock()
+        });
+        let _folder = Folder::lock(dir.path()).unwrap();
+        assert!(Folder::is_in_use(dir.path()));
     }
 
     #[test]

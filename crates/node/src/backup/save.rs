@@ -1,6 +1,7 @@
 //! `driftmoor backup FILE`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use game::Game;
 use peer::backup::{Losses, NewWorld, Survey, going_back};
-use store::{Draft, Source};
+use store::{Draft, Folder, Source};
 use wire::CellId;
 
 use super::{ASKED_AT_ONCE, Gathering, Purpose, newest, some_of};
@@ -18,15 +19,29 @@ use crate::cli::{Client, print};
 
 /// Long enough for a peer that has just started to hear from those who are online.
 const SECOND_LOOK: Duration = Duration::from_secs(3);
+/// Backups that have removed each other's drafts wait for a random share of this, so as not to end together again.
+const MAX_BACK_OFF: Duration = Duration::from_millis(500);
+const MAX_COLLISIONS: u32 = 10;
 
 /// Fails if a running world could not give all that it has saved, though the file is written with all that there is.
 pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
-    match try_to_save(game, dir, file).await {
-        // The other backup may have begun before this one, and so lack something.
-        Err(error) if matches!(error.downcast_ref(), Some(store::Error::Overtaken(_))) => {
-            try_to_save(game, dir, file).await
+    among_rivals(|| try_to_save(game, dir, file)).await
+}
+
+async fn among_rivals<T, F: Future<Output = Result<T>>>(mut save: impl FnMut() -> F) -> Result<T> {
+    let (mut was_overtaken, mut collisions) = (false, 0);
+    loop {
+        let ended = save().await;
+        match ended.as_ref().err().and_then(|error| error.downcast_ref()) {
+            // The other backup may have begun before this one, and so lack something.
+            Some(store::Error::Overtaken(_)) if !was_overtaken => was_overtaken = true,
+            Some(store::Error::DraftRemoved(_)) if collisions < MAX_COLLISIONS => {
+                collisions += 1;
+                let share = u32::from(RandomState::new().hash_one(()) as u8);
+                tokio::time::sleep(MAX_BACK_OFF * share / u32::from(u8::MAX)).await;
+            }
+            _ => return ended,
         }
-        ended => ended,
     }
 }
 
@@ -42,6 +57,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         Err(client::Error::NoPeer(_) | client::Error::NotRunning(_) | client::Error::BadToken) => None,
         connected => Some(connected?),
     };
+    let is_stopped = client.is_none() && !Folder::is_in_use(dir);
 
     let mut silent = BTreeSet::new();
     if let Some(client) = &client {
@@ -114,8 +130,12 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
     sheet.section("Saved", [format!("world {:.8} in {}", world.id(), file.display()), size]);
-    if client.is_none() {
+    if is_stopped {
         sheet.section("Note", wrap("The peer is not running, so this is the world as it last saw it."));
+    } else if client.is_none() {
+        let words = "The folder is in use, but its peer cannot be reached from here, so the backup has only what that \
+                     last saw. If it is starting or stopping, try again. If it runs in a container, make the backup there.";
+        sheet.section("PARTIAL", wrap(words));
     }
     if !silent.is_empty() {
         let words = "did not answer, so the backup has only what this peer last saw of them. Try again when more \
@@ -128,9 +148,10 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     }
     print(&sheet.0);
     // No later backup would do better for those.
-    let is_whole = silent.is_empty()
+    let is_whole = client.is_some()
+        && silent.is_empty()
         && Losses { doubled_avatars: BTreeSet::new(), doubled_items: 0, ..trial.losses } == Losses::default();
-    Ok(if is_whole || client.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if is_whole || is_stopped { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// With the remains of the logs that it has set aside, but for what has since been given up.
@@ -166,4 +187,24 @@ async fn waiting_cells(client: &Client) -> Result<BTreeSet<CellId>> {
     }
     tokio::time::sleep(SECOND_LOOK).await;
     look().await
+}
+
+#[cfg(test)]
+mod tests {
+    use store::Error::{DraftRemoved, Overtaken};
+
+    use super::*;
+
+    async fn is_saved_after(failures: impl IntoIterator<Item = store::Error>) -> bool {
+        let mut failures = failures.into_iter();
+        among_rivals(|| std::future::ready(failures.next().map_or(Ok(()), |it| Err(it.into())))).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backups_that_remove_each_others_drafts_go_on_until_one_is_saved() {
+        let (removed, overtaken) = (|| DraftRemoved("file".into()), || Overtaken("file".into()));
+        assert!(is_saved_after([removed(), removed(), overtaken(), removed()]).await);
+        assert!(!is_saved_after([overtaken(), overtaken()]).await);
+        assert!(!is_saved_after(std::iter::repeat_with(removed)).await);
+    }
 }

@@ -52,6 +52,18 @@ async fn carried(client: &Client) -> Vec<ItemId> {
 }
 
 #[tokio::test]
+async fn a_running_peer_that_cannot_be_reached_is_not_taken_for_stopped() {
+    let mut world = World::of(1).await;
+    save(world.client(0), Action::Paint { data: Data(vec![7; 30].into()) }).await;
+    fs::remove_file(world.folder(0).join("api.url")).unwrap();
+    let file = world.folder(0).with_extension("backup");
+    let ran = world.cli(0, &["backup", &path(file.clone())]).await;
+    assert!(ran.code == 1 && ran.out.contains("PARTIAL") && file.exists(), "{ran:?}");
+    world.kill(&[0]).await;
+    back_up(&world, 0, "backup").await;
+}
+
+#[tokio::test]
 async fn friends_whose_last_voter_is_gone_for_good_go_on_in_a_new_world_with_all_that_was_saved() {
     let (mut old, mut belongings) = (World::of(3).await, Belongings::default());
     let mural = Data(vec![7; 3000].into());
