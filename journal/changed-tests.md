@@ -542,3 +542,12 @@ The row of 260 counts four tests and describes three: it does not say that a lia
 It read up to `ef1b06a`.
 
 **What was done.** `quic_model` has both further bounds, and its two slowest repairs were traced (`transport-in-the-simulator.md`). Seed 1's mean is still outside the old 20%, and half of that is unexplained. The README's rows are corrected.
+
+### The audit's last entries, and old disks in half of a group
+
+These two await a second reader.
+
+- **The simulator's audit counts a best log that a majority holds** ([280](bug-280-finished-transfer-is-called-stuck.md)). It had counted only what a disk notes as committed, which nothing promises. An end of a transfer that only a minority holds is still reported.
+- **`MajorityLost` covers known copies among three or more voters** ([277](bug-277-two-emptied-of-four.md)), if a fault left no majority of the voters as they were when it struck. Four near cases are still not excused.
+
+Both expected failures are now scenarios in `tests/failed/`, unchanged.

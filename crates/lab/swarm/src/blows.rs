@@ -40,6 +40,8 @@ pub(crate) struct Blows {
     known_to_inviter: BTreeMap<PeerNo, Vec<PeerNo>>,
     /// Who has lost a disk, in each cell where it has not been seen confirmed since.
     unmended: BTreeSet<(CellId, PeerNo)>,
+    /// When each seat was last seen confirmed after such a loss.
+    mended_at: BTreeMap<(CellId, MemberId), Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -176,7 +178,11 @@ impl Blows {
         for victim in BTreeSet::from_iter(self.unmended.iter().map(|(_, peer)| *peer)) {
             let hosted = sim.peer(victim).map(|it| it.status().hosted).unwrap_or_default();
             for confirmed in hosted.iter().filter(|it| it.role != Role::Unconfirmed) {
-                self.unmended.remove(&(confirmed.cell, victim));
+                if self.unmended.remove(&(confirmed.cell, victim)) {
+                    let shelf = sim.shelf(victim, confirmed.cell);
+                    let replica = shelf.iter().find_map(|(key, value)| stored::group(*key, value));
+                    self.mended_at.extend(replica.map(|(member, _)| ((confirmed.cell, member), sim.now())));
+                }
             }
         }
     }
@@ -268,6 +274,18 @@ impl Blows {
             }
         }
         Losses { cell, lost, blows: &self.blows }
+    }
+
+    /// Whether a blow left three or more voters without a majority, given that the `copies` vouch for nobody, and those who are
+    /// `witnesses` at the end. A copy counts only from the blow that set it back, and no seat that was confirmed again is lost.
+    pub fn left_too_few_witnesses(&self, sim: &Sim, cell: CellId, witnesses: &[PeerNo], copies: &[PeerNo]) -> bool {
+        let mut losses = self.losses(sim, cell, witnesses);
+        losses.lost.retain(|(seat, blow)| self.mended_at.get(&(cell, seat.0)).is_none_or(|at| *at <= blow.at));
+        let is_of_copy =
+            |(seat, blow): &(Seat, &Blow)| copies.contains(&blow.peer) && sim.seat(cell, blow.peer) == Some(seat.0);
+        let Some(since) = losses.lost.iter().find(|it| is_of_copy(it)).map(|(_, blow)| blow.at) else { return false };
+        let mut later = losses.lost.iter().filter(|(_, blow)| blow.at >= since);
+        later.any(|(_, blow)| losses.left(blow, |left, all| all > 2 && left <= all / 2))
     }
 
     /// Whether this was a goodbye that no fault disturbed, with somebody staying who could have taken its vote.

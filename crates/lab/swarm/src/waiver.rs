@@ -153,7 +153,7 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         2 => voters.iter().all(lacks_third) || voters.iter().any(may_be_alone),
         _ => false,
     };
-    serving.iter().find_map(|&voter| {
+    let waits = serving.iter().find_map(|&voter| {
         let status = (is_bare || has_no_witness).then(|| unconfirmed(sim, voter, cell))??;
         if is_bare && losses.rebooted_one_of_a_bare_majority(voter) {
             return Some(Excuse::Rebooted);
@@ -163,7 +163,17 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         let was_few = losses.ever_left_with(voter, set_back, |_, all| all <= 2)
             || voters.len() == 2 && losses.ever_left_with(voter, set_back, |left, all| all == 3 && left < all);
         (is_alone && was_few).then_some(Excuse::AwaitsOwner)
-    })
+    });
+    waits.or_else(|| lacks_witnesses(sim, blows, cell, &serving).then_some(Excuse::MajorityLost))
+}
+
+/// An old disk brings back its seat, but not what it had promised. Among three or more it takes a majority of voters whose
+/// disks are not known to be copies to confirm it, even in an even group, which may just have been an odd one.
+fn lacks_witnesses(sim: &Sim, blows: &Blows, cell: CellId, serving: &[PeerNo]) -> bool {
+    let (copies, witnesses): (Vec<_>, Vec<_>) =
+        serving.iter().partition(|voter| stored::is_no_witness(&sim.shelf(**voter, cell)));
+    let voters = sim.voters(cell).len();
+    voters > 2 && witnesses.len() <= voters / 2 && blows.left_too_few_witnesses(sim, cell, &witnesses, &copies)
 }
 
 /// A group that has too few voters left may have logged the change back to one of which a bare majority is left.
@@ -195,4 +205,103 @@ fn unconfirmed(sim: &mut Sim, peer: PeerNo, cell: CellId) -> Option<Box<Status>>
     sim.listen_to(peer);
     let Reply::Status { status, .. } = sim.ask(peer, |tag| Request::Status { tag }) else { return None };
     status.hosted.iter().any(|hosted| hosted.cell == cell && hosted.role == Role::Unconfirmed).then_some(status)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use stage::Order;
+    use stage::scenario::Direction;
+
+    use super::*;
+
+    const CELL: CellId = CellId(0);
+    const A_WHILE: Duration = Duration::from_secs(20);
+    const TWO: [PeerNo; 2] = [PeerNo(0), PeerNo(1)];
+
+    /// So many voters, of whom two have a backup.
+    fn group_of(voters: usize) -> (Sim, Blows) {
+        let mut sim = Sim::story(&format!("peers.online = {voters}\nworld.cells_per_peer = 0.2\nworld.cell_kb = 10"));
+        sim.run_for(A_WHILE);
+        assert_eq!(sim.voters(CELL).len(), voters);
+        TWO.into_iter().for_each(|peer| sim.back_up(peer));
+        (sim, Blows::default())
+    }
+
+    fn old_disk(peer: PeerNo) -> Order {
+        Order::Crash { peer, disk: DiskFate::Old }
+    }
+
+    fn put_back(sim: &mut Sim, peer: PeerNo) {
+        sim.crash_leaving(peer, DiskFate::Old, |_| peer::Guard { copied: true, ..Default::default() });
+    }
+
+    /// Once both have been started again, and wait in a group of four.
+    fn excuse_of(sim: &mut Sim, blows: &Blows) -> Option<Excuse> {
+        TWO.into_iter().for_each(|peer| sim.restart(peer));
+        sim.run_for(A_WHILE);
+        assert_eq!(serving(sim, CELL).len(), 4);
+        assert!(TWO.into_iter().all(|peer| unconfirmed(sim, peer, CELL).is_some()));
+        excuse(sim, blows, CELL)
+    }
+
+    #[test]
+    fn two_old_disks_of_four_are_excused_and_an_owners_word_mends_them() {
+        let (mut sim, mut blows) = group_of(4);
+        for peer in TWO {
+            blows.note(&sim, &old_disk(peer));
+            put_back(&mut sim, peer);
+        }
+        assert_eq!(excuse_of(&mut sim, &blows), Some(Excuse::MajorityLost));
+        sim.ask(TWO[0], |tag| Request::Vouch { tag, accept_loss: true });
+        sim.run_for(A_WHILE);
+        assert_eq!(excuse(&mut sim, &blows, CELL), None);
+        assert!(matches!(sim.say(TWO[1], "back"), api::Outcome::Saved { .. }));
+        sim.assert_promises_kept();
+    }
+
+    #[test]
+    fn but_not_if_a_fault_set_back_only_one() {
+        let (mut sim, mut blows) = group_of(4);
+        blows.note(&sim, &old_disk(TWO[0]));
+        // The second as if by a bug of its own.
+        TWO.into_iter().for_each(|peer| put_back(&mut sim, peer));
+        assert_eq!(excuse_of(&mut sim, &blows), None);
+    }
+
+    #[test]
+    fn nor_if_the_first_had_been_made_good() {
+        let (mut sim, mut blows) = group_of(4);
+        blows.note(&sim, &old_disk(TWO[0]));
+        put_back(&mut sim, TWO[0]);
+        sim.restart(TWO[0]);
+        sim.run_for(A_WHILE);
+        blows.note(&sim, &old_disk(TWO[1]));
+        // The first as if by a bug of its own.
+        TWO.into_iter().for_each(|peer| put_back(&mut sim, peer));
+        assert_eq!(excuse_of(&mut sim, &blows), None);
+    }
+
+    #[test]
+    fn nor_if_they_were_two_of_five_when_they_were_struck() {
+        let (mut sim, mut blows) = group_of(5);
+        TWO.into_iter().for_each(|peer| blows.note(&sim, &old_disk(peer)));
+        // As if the group had counted on them in shedding a sound voter.
+        sim.leave(PeerNo(4));
+        TWO.into_iter().for_each(|peer| put_back(&mut sim, peer));
+        assert_eq!(excuse_of(&mut sim, &blows), None);
+    }
+
+    #[test]
+    fn nor_if_one_is_not_known_to_be_a_copy_and_could_confirm_the_other() {
+        let (mut sim, mut blows) = group_of(4);
+        for (peer, copied) in TWO.into_iter().zip([true, false]) {
+            blows.note(&sim, &old_disk(peer));
+            sim.crash_leaving(peer, DiskFate::Old, |_| peer::Guard { copied, ..Default::default() });
+        }
+        // As if by a bug of their own, they hear from nobody again.
+        TWO.into_iter().for_each(|peer| _ = sim.partition(&[peer], Direction::Both));
+        assert_eq!(excuse_of(&mut sim, &blows), None);
+    }
 }

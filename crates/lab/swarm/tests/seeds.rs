@@ -52,6 +52,15 @@ fn every_scenario_that_once_failed_passes() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue 286: no_recovery: p25 is not in play")]
+fn many_newcomers_get_in_by_the_dht_in_good_time() {
+    let seed = 2_400_297;
+    if let Some(failure) = swarm(seed..=seed, Planted::default(), |_| ControlFlow::Continue(())).failures.get(&seed) {
+        panic!("known issue 286: {failure}");
+    }
+}
+
 /// The stories in the simulator's tests show that the checker catches each bug. These it must come upon by itself.
 #[test]
 #[cfg(debug_assertions)]
@@ -79,26 +88,10 @@ fn show(issue: &str, text: &str, symptom: &str) {
 }
 
 #[test]
-#[should_panic(expected = "known issue 277: ")]
-fn a_group_of_four_recovers_or_is_excused_when_two_disks_are_emptied_and_one_is_then_set_back() {
-    let symptom = "cell 0 has only 4 voters that run with its data, of [PeerNo(4), PeerNo(1), PeerNo(0), PeerNo(3)]";
-    show("known issue 277", include_str!("open/1002001800.toml"), symptom);
-}
-
-#[test]
 #[should_panic(expected = "known issue 278: ")]
 fn newcomers_get_in_and_fill_the_seats_of_a_world_behind_routers() {
     let symptom = "cell 0 has only 3 voters that run with its data, of [PeerNo(7), PeerNo(4), PeerNo(0)]";
     show("known issue 278", include_str!("open/2000684.toml"), symptom);
-}
-
-#[test]
-#[should_panic(expected = "known issue 280: stuck_transfer")]
-fn a_transfer_whose_end_is_in_every_log_is_not_taken_for_stuck() {
-    let scenario = Scenario::parse(include_str!("open/1002200184.toml"), Overrides::default()).unwrap();
-    if let Some(failure) = trial(&scenario, Planted::default()).failure {
-        panic!("known issue 280: {failure}");
-    }
 }
 
 #[test]

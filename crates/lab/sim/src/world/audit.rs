@@ -18,9 +18,10 @@ impl Sim {
         let cells: Vec<_> = (0..world.cells).map(CellId).collect();
         for cells in cells.chunks(BATCH) {
             let is_led = |cell| self.judge.coordinator(cell).is_some_and(|it| self.is_running(self.number(it)));
-            let groups: Vec<_> = cells.iter().map(|cell| (*cell, is_led(*cell), self.disks_of(*cell))).collect();
-            let audits = groups.par_iter().with_min_len(256).flat_map_iter(|(cell, is_led, disks)| match disks {
-                Some(disks) => audit(&world, *cell, *is_led, disks),
+            let majority = |cell| is_led(cell).then(|| self.voters(cell).len() / 2 + 1);
+            let groups: Vec<_> = cells.iter().map(|cell| (*cell, majority(*cell), self.disks_of(*cell))).collect();
+            let audits = groups.par_iter().with_min_len(256).flat_map_iter(|(cell, majority, disks)| match disks {
+                Some(disks) => audit(&world, *cell, *majority, disks),
                 None => Vec::new(),
             });
             for finding in audits.collect::<Vec<_>>() {
@@ -40,15 +41,18 @@ impl Sim {
 
 /// The replica that has got furthest speaks for the cell. Each page that it names must be on some voter's disk.
 ///
-/// Without a coordinator no disk may say that the last entries are committed, so the best log counts whole.
-fn audit(world: &wire::World, cell: CellId, is_led: bool, disks: &[&Contents]) -> Vec<Happening> {
+/// A disk notes a commit only with its next write, which may never come. So the best log counts whole if a `majority` holds
+/// it. That is `None` without a coordinator, and then any best log does.
+fn audit(world: &wire::World, cell: CellId, majority: Option<usize>, disks: &[&Contents]) -> Vec<Happening> {
     let shelves = || disks.iter().map(|disk| disk.shelf(stored::group_key(cell).shelf));
-    let best = if is_led {
+    let logs: Vec<_> = shelves().filter_map(|shelf| judging::logged_audit(world, &shelf)).collect();
+    let best_end = logs.iter().map(|(end, _)| *end).max();
+    let holders = logs.iter().filter(|(end, _)| Some(*end) == best_end).count();
+    let best = if majority.is_none_or(|majority| holders >= majority) {
+        logs.into_iter().max_by_key(|(end, _)| *end).map(|(_, audit)| audit)
+    } else {
         let replicas = shelves().filter_map(|shelf| judging::audit(world, &shelf));
         replicas.max_by_key(|(index, _)| *index).map(|(_, audit)| audit)
-    } else {
-        let replicas = shelves().filter_map(|shelf| judging::logged_audit(world, &shelf));
-        replicas.max_by_key(|(end, _)| *end).map(|(_, audit)| audit)
     };
     let Some(audit) = best else { return vec![Happening::AuditFailed(cell)] };
     let pages = audit.ledger.pages.iter().chain(&audit.ledger.mural).chain(&audit.ledger.terrain);

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use api::{Outcome, Refusal, Reply, Request, Wait};
-use driftmoor_sim::Sim;
+use driftmoor_sim::{Sim, Verdict};
 use peer::Rare;
+use peer::backup::{Losses, Snapshot, Survey};
 use rules::Action;
-use stage::PeerNo;
 use stage::scenario::DiskFate;
-use wire::ActionId;
+use stage::{PeerNo, judging};
+use wire::{ActionId, CellId};
 
 use crate::telling::{Journey, Telling, is_saved, secs};
 
@@ -168,4 +169,47 @@ fn a_crossing_that_is_retried_after_the_return_is_answered_and_not_made_again() 
     assert!(sim.was_told(traveller, retried, |reply| *reply == Reply::Outcome { id, outcome }));
     assert_eq!(sim.whereabouts(&journey), journey.from);
     sim.assert_promises_kept();
+}
+
+/// A crossing, up to the instant at which so many of the source's nine logs have its end. No disk has noted that as committed.
+fn ended_in(logs: usize) -> (Sim, Journey) {
+    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10");
+    let (journey, world) = (sim.journey(), *sim.population().world());
+    // The judge leaves alone an avatar that has just acted.
+    let held_up =
+        |it: &wire::Packet| if peer::hostile::delivers_an_avatar(&it.head) { Verdict::Drop } else { Verdict::Pass };
+    sim.intercept(move |_, _, _, packet| held_up(packet));
+    sim.saves(journey.traveller, journey.crossing.clone());
+    sim.run_for(secs(3));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    let shelves = |sim: &Sim| Vec::from_iter(sim.peers().map(|peer| sim.shelf(peer, journey.from)));
+    let has_ended = |shelf: &&Vec<_>| judging::logged_audit(&world, shelf).unwrap().1.outbound.is_empty();
+    let limit = sim.now() + secs(10);
+    while shelves(&sim).iter().filter(has_ended).count() < logs {
+        assert!(sim.now() < limit, "the transfer never ended");
+        sim.run_for(Duration::from_millis(2));
+    }
+    assert!(shelves(&sim).iter().all(|shelf| !judging::audit(&world, shelf).unwrap().1.outbound.is_empty()));
+    (sim, journey)
+}
+
+#[test]
+fn the_audit_takes_a_transfer_for_ended_only_once_a_majority_has_logged_that() {
+    for (logs, expected) in [(1, &[judge::Kind::StuckTransfer][..]), (9, &[])] {
+        let report = ended_in(logs).0.finish().unwrap();
+        assert_eq!(Vec::from_iter(report.violations().iter().map(|it| it.kind)), expected);
+    }
+}
+
+#[test]
+fn a_new_world_from_folders_that_have_not_noted_the_end_of_a_transfer_loses_nothing() {
+    for logs in [1, 9] {
+        let (sim, Journey { traveller, to, .. }) = ended_in(logs);
+        let world = *sim.population().world();
+        let shelves = sim.peers().flat_map(|peer| (0..world.cells).map(move |cell| (peer, CellId(cell))));
+        let copies = shelves.flat_map(|(peer, cell)| Vec::from_iter(Snapshot::all_in(&sim.shelf(peer, cell))));
+        let survey = Survey::of_fitting(&rules::Driftmoor, world, &Vec::from_iter(copies)).unwrap();
+        let new = survey.refound(world.succeeded_by([2; 32]), |_| true);
+        assert_eq!((new.avatars[&sim.id(traveller)], new.losses), (to, Losses::default()));
+    }
 }
