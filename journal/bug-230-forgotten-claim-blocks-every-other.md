@@ -12,3 +12,5 @@
 **The test.** `homesteads::a_claim_that_an_older_copy_of_its_island_lacks_is_made_again_or_ends_on_coming_home`.
 
 **The cost.** An avatar that is already on that island has to leave it and come back.
+
+Since [281](bug-281-claim-that-its-island-does-not-know.md) it forgets the claim even if the island is wild.

@@ -6,7 +6,7 @@
 
 **Cause.** The avatar that was there was given all the items of the one that arrived, and nothing else.
 
-**Fix.** It is given those that it lacks, and the claim.
+**Fix.** It is given those that it lacks, and the claim (see also [274](bug-274-old-copy-undid-abandon-and-rename.md)).
 
 **Tests.** In `partial_losses::`, `he_then_has_once_what_both_of_them_carried` and `and_keeps_a_homestead_…`.
 

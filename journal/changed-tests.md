@@ -551,3 +551,11 @@ These two await a second reader.
 - **`MajorityLost` covers known copies among three or more voters** ([277](bug-277-two-emptied-of-four.md)), if a fault left no majority of the voters as they were when it struck. Four near cases are still not excused.
 
 Both expected failures are now scenarios in `tests/failed/`, unchanged.
+
+### With the fixes of 274 and 281
+
+These still want a second reader.
+
+- `partial_losses::doubles::nor_an_abandon` and `and_its_name` are no longer expected to fail.
+- `homesteads::a_claim_that_an_older_copy_of_its_island_lacks_…` wanted an avatar to keep a forgotten claim on a wild island, which is bug 281. It now wants the claim to end there, and to be made again.
+- The biggest avatar of `lodging::` has a full past too. Two helpers that fill a satchel unpack the avatar, so as to keep its past.

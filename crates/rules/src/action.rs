@@ -283,7 +283,7 @@ pub enum Breach {
     NotOwner,
     #[error("an island can be claimed only while you are alone on it, and nothing but cairns stand there")]
     NotWild,
-    #[error("you have a homestead already. Abandon it first")]
+    #[error("you have a homestead already. Sail home and abandon it first")]
     HasHomestead,
     #[error("that player is a keeper already")]
     AlreadyShared,

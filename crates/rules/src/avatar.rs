@@ -7,6 +7,7 @@ use ts_rs::TS;
 use wire::{Bytes, CellId, Malformed, PlayerId, Tick, decode, encode, printable};
 
 use crate::limits::{FIRST_WIND, MAX_CARRIED, MAX_NAME, MAX_WIND};
+use crate::past::Past;
 use crate::{Event, Item, ItemId, Kind};
 
 /// Names a present avatar within one cell in a byte or two, where its key would take 32. It is given to another
@@ -15,12 +16,13 @@ use crate::{Event, Item, ItemId, Kind};
 pub struct Slot(pub u16);
 
 /// An avatar between two cells.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Avatar {
     pub(crate) player: PlayerId,
     pub(crate) name: String,
     /// Its crafts are all finished.
-    pub(crate) satchel: Satchel,
+    pub satchel: Satchel,
+    pub(crate) past: Past,
 }
 
 impl Avatar {
@@ -32,16 +34,19 @@ impl Avatar {
             "" => format!("Drifter {player:.4}"),
             name => name.to_owned(),
         };
-        Self { player, name, satchel: Satchel { wind: FIRST_WIND, ..Satchel::default() } }
+        Self { player, name, satchel: Satchel { wind: FIRST_WIND, ..Satchel::default() }, past: Past::default() }
     }
 
-    /// As it crosses a border, where the platform knows whose it is.
+    /// As it crosses a border, where the platform knows whose it is. An empty past is left out.
     pub fn pack(&self) -> Bytes {
-        encode(&(&self.name, &self.satchel))
+        let Self { name, satchel, past, .. } = self;
+        if past.is_empty() { encode(&(name, satchel)) } else { encode(&(name, satchel, past)) }
     }
 
     pub fn unpack(player: PlayerId, packed: &[u8]) -> Result<Self, Malformed> {
-        decode(packed).map(|(name, satchel)| Self { player, name, satchel })
+        let ((name, satchel), rest) = postcard::take_from_bytes(packed).map_err(|_| Malformed)?;
+        let past = if rest.is_empty() { Past::default() } else { decode(rest)? };
+        Ok(Self { player, name, satchel, past })
     }
 
     pub fn player(&self) -> PlayerId {
@@ -157,7 +162,7 @@ impl Satchel {
                 self.wind = self.wind.saturating_add(item.kind.info().wind).min(MAX_WIND);
             }
             Event::Claimed { cell, .. } => self.home = Some(*cell),
-            Event::Abandoned { .. } => self.home = None,
+            Event::Abandoned { home, .. } => self.home = *home,
             // A journey, or a night's rest, is time enough for any craft.
             Event::Left { .. } | Event::Departed { .. } => self.items.extend(self.crafts.drain(..).map(|c| c.item)),
             _ => self.remove(event.parted_with()),

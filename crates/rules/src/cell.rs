@@ -11,6 +11,7 @@ use crate::grid::mix;
 use crate::limits::LANDING_REACH;
 use crate::logbook::{self, OpenPage};
 use crate::mail::Mailboxes;
+use crate::past::Past;
 use crate::{
     Action, Avatar, Breach, BuildingId, Direction, Event, Inscription, Item, Ledger, PatchId, PenFriend, Place,
     Satchel, Slot, Spot, View, Who, serial,
@@ -42,16 +43,55 @@ pub struct Cell {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SavedResident", into = "SavedResident")]
 struct Resident {
     name: String,
     satchel: Satchel,
     presence: Presence,
+    past: Past,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Presence {
     Present(Slot),
     Absent(Spot),
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedResident {
+    name: String,
+    satchel: Satchel,
+    rest: SavedPresence,
+}
+
+/// An avatar that has never claimed or renamed takes no byte to say so.
+#[derive(Serialize, Deserialize)]
+enum SavedPresence {
+    Present(Slot),
+    Absent(Spot),
+    WithPast(Presence, Past),
+}
+
+impl From<Resident> for SavedResident {
+    fn from(Resident { name, satchel, presence, past }: Resident) -> Self {
+        let rest = match presence {
+            _ if !past.is_empty() => SavedPresence::WithPast(presence, past),
+            Presence::Present(slot) => SavedPresence::Present(slot),
+            Presence::Absent(at) => SavedPresence::Absent(at),
+        };
+        Self { name, satchel, rest }
+    }
+}
+
+impl From<SavedResident> for Resident {
+    fn from(SavedResident { name, satchel, rest }: SavedResident) -> Self {
+        let (presence, past) = match rest {
+            SavedPresence::Present(slot) => (Presence::Present(slot), Past::default()),
+            SavedPresence::Absent(at) => (Presence::Absent(at), Past::default()),
+            SavedPresence::WithPast(presence, past) => (presence, past),
+        };
+        Self { name, satchel, presence, past }
+    }
 }
 
 impl Cell {
@@ -189,21 +229,20 @@ impl Cell {
         let fare = self.fare(player, to).try_into().unwrap_or(u8::MAX);
         self.forget_crafts(player);
         self.emit(Event::Departed { slot: self.slot_of(player), player, to, items }, out);
-        let Resident { name, mut satchel, .. } = self.residents.remove(&player)?;
+        let Resident { name, mut satchel, mut past, .. } = self.residents.remove(&player)?;
+        past.follow(self.id(), self.view.is_home_of(player), self.era, self.tick);
         satchel.wind = satchel.wind.saturating_sub(fare);
-        Some(Avatar { player, name, satchel })
+        Some(Avatar { player, name, satchel, past })
     }
 
     /// Takes an avatar in: next to `beside` if that player's is here, or else on the shore that faces `from`.
     ///
     /// The avatar has already left its last cell, so this never fails. If all 65,536 slots are taken it arrives
     /// absent. If its player has an avatar here already, as after a loss, the two become one, with the items and
-    /// feats of both. The name and the wind are those of the one that arrives, since that is being played. So is the
-    /// claim, if it has one.
+    /// feats of both. The wind is that of the one that arrives, since that is being played. [`Past`] settles the name
+    /// and the claims.
     pub fn arrive(&mut self, avatar: Avatar, from: CellId, beside: Option<PlayerId>, present: bool, out: &mut Effects) {
-        let Avatar { player, name, mut satchel } = avatar;
-        // In a world founded from backups, a claim that the island has forgotten must not stand in the way of another.
-        satchel.home.take_if(|home| *home == self.id() && !self.view.could_be_home_of(player));
+        let Avatar { player, name, mut satchel, past } = avatar;
         let items: Vec<_> = satchel.items.drain(..).chain(satchel.crafts.drain(..).map(|craft| craft.item)).collect();
         let shore = self.side_towards(from).map(|side| self.view.shape.landing(side));
         let anchor = beside.and_then(|friend| self.spot_of(friend)).or(shore);
@@ -212,12 +251,18 @@ impl Cell {
 
         let slot = self.slot_of(player).or_else(|| self.view.vacancy().filter(|_| present));
         let presence = slot.map_or(Presence::Absent(at), Presence::Present);
-        let mut resident = Resident { name, satchel, presence };
-        if let Some(Resident { satchel: old, .. }) = self.residents.remove(&player) {
+        let mut resident = Resident { name, satchel, presence, past };
+        if let Some(Resident { name, satchel: old, past, .. }) = self.residents.remove(&player) {
             let own = &mut resident.satchel;
             own.feats.extend(Vec::from_iter(old.feats.into_iter().filter(|feat| !own.feats.contains(feat))));
-            (own.items, own.crafts, own.home) = (old.items, old.crafts, own.home.or(old.home));
+            (own.items, own.crafts) = (old.items, old.crafts);
+            if resident.past.merge(&resident.name, past) {
+                resident.name = name;
+            }
         }
+        // After a loss, the island may have forgotten a claim that the avatar remembers, or the other way round.
+        resident.past.follow(self.id(), self.view.is_home_of(player), self.era, self.tick);
+        resident.satchel.home = resident.past.homes().next();
         let lacked = Vec::from_iter(items.iter().filter(|&&item| resident.satchel.all().all(|own| own != item)));
         resident.satchel.items.extend(lacked);
         let (name, items) = (resident.name.clone(), items.iter().map(|item| item.id).collect());
@@ -279,6 +324,11 @@ impl Cell {
     /// A satchel, without a copy.
     pub fn as_satchel(&self, player: PlayerId) -> Option<&Satchel> {
         self.residents.get(&player).map(|resident| &resident.satchel)
+    }
+
+    /// A homestead that the player has elsewhere.
+    pub(crate) fn other_home_of(&self, player: PlayerId) -> Option<CellId> {
+        self.residents.get(&player)?.past.homes().find(|&home| home != self.id())
     }
 
     /// The logbook's newest entries, which are in no chunk yet.
@@ -359,7 +409,14 @@ impl Cell {
                 Event::CraftBegun { .. } => {
                     self.due.extend(resident.satchel.crafts.last().map(|craft| (craft.ready, slot, craft.item)));
                 }
-                Event::Renamed { name, .. } => resident.name.clone_from(name),
+                Event::Renamed { name, .. } => {
+                    resident.past.rename(&std::mem::replace(&mut resident.name, name.clone()))
+                }
+                &Event::Claimed { cell, .. } => {
+                    resident.past.follow(cell, true, self.era, tick);
+                    resident.past.prefer(cell);
+                }
+                Event::Abandoned { .. } => resident.past.follow(self.view.cell, false, self.era, tick),
                 _ => {}
             }
         }

@@ -81,7 +81,10 @@ impl<'a> Turn<'a> {
             }
             Action::Rename { name } => Ok(Event::Renamed { who, name: nameable(name)?.into() }),
             Action::Claim { title } => self.claim(title),
-            Action::Abandon {} => view.owned_by(who).map(|_| Event::Abandoned { who }),
+            Action::Abandon {} => {
+                let home = view.owned_by(who).map(|owned| self.cell.other_home_of(owned.owner.player))?;
+                Ok(Event::Abandoned { who, home })
+            }
             &Action::Share { player } => view.may_share(who, player).map(|()| Event::Shared { who, player }),
             &Action::Unshare { player } => view.may_unshare(who, player).map(|()| Event::Unshared { who, player }),
             &Action::Move { building, to } => {
@@ -176,8 +179,7 @@ impl<'a> Turn<'a> {
 
     fn claim(&self, title: &str) -> Result<Event, Breach> {
         if self.view.owned_by(self.who).is_err() {
-            // In a world founded from backups, an avatar may remember a claim that its island does not.
-            require(self.satchel.home.is_none_or(|home| home == self.view.cell), Breach::HasHomestead)?;
+            require(self.satchel.home.is_none(), Breach::HasHomestead)?;
             require(self.view.is_wild(), Breach::NotWild)?;
         }
         Ok(Event::Claimed { who: self.who, cell: self.view.cell, title: nameable(title)?.into() })

@@ -136,8 +136,10 @@ pub enum Event {
         cell: CellId,
         title: String,
     },
+    /// `home` is a homestead that `who` still has, as can be after a loss.
     Abandoned {
         who: Slot,
+        home: Option<CellId>,
     },
     Shared {
         who: Slot,
@@ -240,7 +242,7 @@ impl Event {
             | Self::Wrote { who, .. }
             | Self::Renamed { who, .. }
             | Self::Claimed { who, .. }
-            | Self::Abandoned { who }
+            | Self::Abandoned { who, .. }
             | Self::Shared { who, .. }
             | Self::Unshared { who, .. }
             | Self::Moved { who, .. }

@@ -99,19 +99,14 @@ impl View {
     /// A claim takes nothing from anybody: nobody else is there, nothing grander than a cairn has been built, and
     /// the ground is as it was.
     pub fn is_wild(&self) -> bool {
-        self.present == 1 && self.is_untouched()
-    }
-
-    fn is_untouched(&self) -> bool {
-        self.homestead.is_none()
+        self.present == 1
+            && self.homestead.is_none()
             && self.terrain.is_empty()
             && self.buildings.iter().all(|it| it.design.info().rank == 0)
     }
 
-    /// Whether the island is this player's, or could be claimed by them if they came now.
-    pub(crate) fn could_be_home_of(&self, player: PlayerId) -> bool {
+    pub(crate) fn is_home_of(&self, player: PlayerId) -> bool {
         self.homestead.as_ref().is_some_and(|home| home.owner.player == player)
-            || self.present == 0 && self.is_untouched()
     }
 
     pub(crate) fn may_share(&self, who: Slot, with: PlayerId) -> Result<(), Breach> {

@@ -121,7 +121,10 @@ impl View {
                 require(nameable(title) == Ok(title) && *cell == self.cell, "that is no title of this island")?;
                 require(self.is_wild() || self.owned_by(*who).is_ok(), "the island was not wild")
             }
-            &Event::Abandoned { who } => allowed(self.owned_by(who)),
+            &Event::Abandoned { who, home } => {
+                require(home != Some(self.cell), "an island that was abandoned is still a home")?;
+                allowed(self.owned_by(who))
+            }
             &Event::Shared { who, player } => allowed(self.may_share(who, player)),
             &Event::Unshared { who, player } => allowed(self.may_unshare(who, player)),
             &Event::Moved { who, building, to } => allowed(self.may_move(who, building, to)),

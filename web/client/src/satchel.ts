@@ -56,7 +56,7 @@ export function applyToSatchel(satchel: Satchel, me: Slot, tick: Tick, event: Fl
     case "claimed":
       return void (satchel.home = event.cell);
     case "abandoned":
-      return void (satchel.home = null);
+      return void (satchel.home = event.home);
     case "left":
     case "departed": {
       const finished = satchel.crafts.splice(0).map(({ item }) => item);

@@ -11,7 +11,7 @@ pub(super) const MAX_PRESENT: usize = 4096;
 /// Avatars that a cell keeps, present or not: well over the largest crowd that it lets in.
 const MAX_LODGED: usize = 6_000;
 /// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit an image.
-pub(super) const MAX_HOMED: usize = 5_000;
+pub(super) const MAX_HOMED: usize = 4_400;
 
 impl State {
     /// For each arrival. Two at a time, since while all were present or at home nobody could be sent.
@@ -32,7 +32,7 @@ impl State {
 mod tests {
     use protocol::Outcome;
     use rules::limits::{MAX_CARRIED, MAX_NAME};
-    use rules::{Action, Avatar, Item, ItemId, Kind};
+    use rules::{Action, Avatar, Item, ItemId, Kind, MAX_CLAIMS, MAX_REMEMBERED};
     use wire::{ActionId, CellId, Contact, Hash, PeerId, Planted, PlayerId, Version, World};
 
     use super::super::*;
@@ -74,7 +74,9 @@ mod tests {
             passport.record(RequestKey::new(ActionId((1 << 50) + id), None, &sail), saved);
         }
         let items: Vec<_> = (0..MAX_CARRIED as u64).map(item).collect();
-        let avatar = wire::encode(&("a".repeat(MAX_NAME), rules::Satchel { items, ..Default::default() }));
+        let (claims, digests) = (vec![(far, 1u64 << 32, [0u8; 4]); MAX_CLAIMS], vec![[0u8; 4]; MAX_REMEMBERED]);
+        let past = (claims, &digests, u32::MAX, &digests);
+        let avatar = wire::encode(&("a".repeat(MAX_NAME), rules::Satchel { items, ..Default::default() }, past));
         Traveller { player, avatar, passport, beside: None, epoch: Epoch(1) }
     }
 

@@ -75,8 +75,9 @@ fn a_claim_that_an_older_copy_of_its_island_lacks_is_made_again_or_ends_on_comin
 
         wild.send(ADA, &mut older);
         if number == 0 {
-            assert_eq!(older.satchel(ADA).home, Some(CellId(8)));
+            assert_eq!(older.satchel(ADA).home, None);
             older.act(ADA, claim("Haven")).unwrap();
+            assert_eq!(older.satchel(ADA).home, Some(CellId(8)));
         } else {
             older.send(ADA, &mut wild);
             wild.act(ADA, claim("Another")).unwrap();

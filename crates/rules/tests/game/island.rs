@@ -180,12 +180,11 @@ impl Island {
     /// Hands a player things out of thin air, by way of a journey.
     pub fn bestow(&mut self, player: PlayerId, kinds: &[&str]) {
         let wind = self.satchel(player).wind;
-        let avatar = self.change(|cell, out| cell.depart(player, CellId(22), out)).unwrap();
-        let (name, mut satchel): (String, Satchel) = wire::decode(&avatar.pack()).unwrap();
-        satchel.wind = wind;
+        let mut avatar = self.change(|cell, out| cell.depart(player, CellId(22), out)).unwrap();
+        avatar.satchel.wind = wind;
         let ids = (self.history.len() as u64 * 100..).map(|serial| ItemId { cell: CellId(22), serial });
-        satchel.items.extend(ids.zip(kinds).map(|(id, name)| Item { id, kind: kind(name) }));
-        let avatar = Avatar::unpack(player, &encode(&(name, satchel))).unwrap();
+        avatar.satchel.items.extend(ids.zip(kinds).map(|(id, name)| Item { id, kind: kind(name) }));
+        let avatar = Avatar::unpack(player, &avatar.pack()).unwrap();
         self.change(|cell, out| cell.arrive(avatar, CellId(22), None, true, out));
     }
 

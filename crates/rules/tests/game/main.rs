@@ -1,6 +1,7 @@
 //! The game, through its public face.
 
 mod careless;
+mod copies;
 mod eras;
 mod formats;
 mod histories;

@@ -64,7 +64,7 @@ export const breaches: Record<Breach, string> = {
   "empty": "that is empty",
   "gone": "that is no longer there",
   "hands_full": "you are already crafting 4 things. Wait for one to finish",
-  "has_homestead": "you have a homestead already. Abandon it first",
+  "has_homestead": "you have a homestead already. Sail home and abandon it first",
   "hiding": "that creature is not about at this hour",
   "letter_too_old": "the mailbox can no longer tell whether it has had a letter of that date. If this one is new, write it again",
   "logbook_full": "this island's logbook is full. Write on another island",

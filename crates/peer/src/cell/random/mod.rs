@@ -7,7 +7,7 @@ mod draw;
 
 use std::collections::BTreeSet;
 
-use rules::{Avatar, Event, ItemId, Ledger, LedgerEntry, Private, Satchel, View};
+use rules::{Avatar, Event, ItemId, Ledger, LedgerEntry, Private, View};
 use wire::{Identity, Rng, encode};
 
 use self::draw::pick;
@@ -152,16 +152,15 @@ impl Play {
         let cell = &mut self.cells[at];
         let (mut effects, mut ignored) = (Effects::default(), Effects::default());
         cell.twin.game.depart(player, ELSEWHERE, &mut ignored);
-        let (name, mut satchel): (String, Satchel) =
-            decode(&cell.state.game.depart(player, ELSEWHERE, &mut effects)).unwrap();
+        let mut avatar = Avatar::unpack(player, &cell.state.game.depart(player, ELSEWHERE, &mut effects)).unwrap();
         let next_id = || {
             self.serial += 1;
             let id = ItemId { cell: ELSEWHERE, serial: self.serial };
             self.items.insert(id);
             id
         };
-        draw::fill(&mut satchel, next_id, &mut self.rng);
-        let avatar = encode(&(name, satchel));
+        draw::fill(&mut avatar.satchel, next_id, &mut self.rng);
+        let avatar = avatar.pack();
         for (state, effects) in [(&mut cell.state, &mut effects), (&mut cell.twin, &mut ignored)] {
             state.game.arrive(Arrival { player, avatar: &avatar, from: ELSEWHERE, beside: None }, effects).unwrap();
         }

@@ -71,10 +71,24 @@ fn meeting_his_copy_does_not_undo_a_rename() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 274: the claim is back")]
 fn nor_an_abandon() {
     let (claim, _) = meet_his_copy(&[Action::Claim { title: "Haven".into() }], &[Action::Abandon {}]);
-    assert_eq!(claim, None, "known issue 274: the claim is back");
+    assert_eq!(claim, None);
+}
+
+#[test]
+fn a_claim_that_its_island_has_given_up_does_not_stand_in_the_way_of_another() {
+    let (mut sim, _, [from, to, _]) = two_friends(BO);
+    sail(&mut sim, BO, from);
+    back_up_in_turn(&mut sim);
+    sim.saves(BO, Action::Claim { title: "Haven".into() });
+    sail(&mut sim, BO, to);
+    go_back(&mut sim, &[from]);
+    sim.gets_through(40, BO);
+    assert_eq!((sim.cell_of(BO), sim.look(BO).satchel.home), (Some(to), Some(from)), "the scene is not set");
+    sail(&mut sim, BO, from);
+    sail(&mut sim, BO, to);
+    sim.saves(BO, Action::Claim { title: "Another".into() });
 }
 
 /// Ann is put in the copy of her backup, and sails to the one that had gone on.
@@ -98,7 +112,6 @@ fn an_older_copy_that_arrives_keeps_the_claim_of_the_later() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 274: she has her old name")]
 fn and_its_name() {
-    assert_eq!(meet_her_later_copy().1, "Aura", "known issue 274: she has her old name");
+    assert_eq!(meet_her_later_copy().1, "Aura");
 }
