@@ -125,6 +125,7 @@ impl Inquiries {
 
     pub fn on_copy(&mut self, net: &mut Net, serial: Tag, cell: CellId, patch: &Patch) {
         if let Some(Inquiry { client, tag, .. }) = self.close(|it| matches!(it, Subject::Copy(_)), serial, cell) {
+            self.changes.on_copied(cell);
             net.reply(client, Reply::Read { tag, data: Data(wire::encode(patch)) });
         }
     }

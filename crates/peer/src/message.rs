@@ -540,7 +540,7 @@ pub(crate) enum CopyTalk {
     /// Which of your replicas have changed since you last told me?
     Ask { since: Option<Moment> },
     /// With the last entry that each has applied.
-    Tell { until: Moment, cells: Vec<(CellId, Index)> },
+    Tell { until: Moment, cells: Vec<(CellId, crate::backup::Tip)> },
     /// To any member: bring my copy of this cell up to date.
     Want { cell: CellId, serial: Tag, have: Outline },
 }

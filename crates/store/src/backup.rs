@@ -65,7 +65,7 @@ pub struct Source {
 pub struct Damage {
     pub log: PathBuf,
     pub unreadable_bytes: u64,
-    /// The last entry of each cell of which it has any trace.
+    /// The last entry of each cell of which it has any trace, if it cannot be read that far.
     pub reached: BTreeMap<CellId, Index>,
 }
 

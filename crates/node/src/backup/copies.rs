@@ -10,10 +10,10 @@ use std::time::Duration;
 use anyhow::Result;
 use client::Address;
 use game::Game;
-use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey};
+use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip};
 use store::{Copies, Source};
 use tokio::time::{Instant, sleep};
-use wire::{CellId, Index, World};
+use wire::{CellId, World};
 
 use super::{Gathering, Purpose, newest};
 use crate::cli::Client;
@@ -84,10 +84,10 @@ impl Keeping {
         if status.contacts > 0 {
             let mut wanted = BTreeSet::new();
             if gathering.newest.keys().any(|cell| !hosted.contains(cell)) {
-                let reached: BTreeMap<CellId, Index> = wire::decode(&client.changes().await?)?;
+                let reached: BTreeMap<CellId, Tip> = wire::decode(&client.changes().await?)?;
                 // By now the peer's own replicas have got as far, unless they have been left behind.
                 gathering.newest = look()?;
-                let lags = |it: &&Snapshot| reached.get(&it.cell).is_some_and(|&index| it.end() < index);
+                let lags = |it: &&Snapshot| reached.get(&it.cell).is_some_and(|&tip| it.tip() < tip);
                 wanted.extend(gathering.newest.values().filter(lags).map(|it| it.cell));
             }
             wanted.extend(gathering.survey()?.behind());

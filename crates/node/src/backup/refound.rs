@@ -133,7 +133,8 @@ pub(super) fn describe_damage<'a>(
     snapshots: impl Iterator<Item = &'a Snapshot> + Clone,
     sheet: &mut Sheet,
 ) -> bool {
-    let end = |cell| snapshots.clone().filter(|it| it.cell == cell).map(|it| it.end().0).max().unwrap_or(0);
+    // That of the copy which is used. A longer one of an earlier epoch has other entries.
+    let end = |cell| snapshots.clone().filter(|it| it.cell == cell).map(Snapshot::tip).max().map_or(0, |(_, it)| it.0);
     let mut is_whole = true;
     for Damage { log, unreadable_bytes, reached } in damage {
         let lacking = reached.iter().filter(|&(&cell, last)| last.0 > end(cell));
@@ -214,5 +215,19 @@ mod tests {
         let said = report(Losses { missing_cells: cells.clone(), emptied_cells: cells, ..Losses::default() });
         assert_eq!((said.len(), &*said[0]), (2, "Cells 7 are in no copy, and begin again."));
         assert!(said[1].starts_with("The copies of cells 7") && said[1].ends_with("would keep it."), "{said:?}");
+    }
+
+    #[test]
+    fn a_longer_copy_of_an_earlier_epoch_does_not_hide_what_a_damaged_log_has_lost() {
+        let cell = wire::CellId(7);
+        let copy = |epoch, index| -> Snapshot {
+            let first = group::Image::first(group::Roster::of_voters(&[]), Bytes::new(), Default::default()).checkpoint;
+            let checkpoint = group::Checkpoint { epoch: wire::Epoch(epoch), index: wire::Index(index), ..first };
+            wire::decode(&wire::encode(&(cell, checkpoint, Vec::<group::Entry>::new(), 0usize, None::<()>))).unwrap()
+        };
+        let damage = Damage { log: "log".into(), unreadable_bytes: 1, reached: [(cell, wire::Index(12))].into() };
+        let is_whole = |copies: &[Snapshot]| describe_damage([&damage], copies.iter(), &mut Sheet::default());
+        assert!(is_whole(&[copy(1, 30), copy(2, 12)]));
+        assert!(!is_whole(&[copy(1, 30), copy(2, 10)]));
     }
 }

@@ -1,7 +1,9 @@
 //! The copies that friends keep of the cells that they do not host.
 
+use group::{Checkpoint, Entry, Payload};
+use peer::backup::Snapshot;
 use rules::{Action, Letter};
-use wire::{CellId, Data};
+use wire::{Bytes, CellId, Data, Epoch, Index};
 
 use crate::world::{World, eventually, fresh, save};
 
@@ -42,6 +44,47 @@ async fn a_letter_reaches_every_friends_copies_though_nobody_is_in_the_cell_of_i
     for peer in 1..4 {
         until_all_have(&world, &format!("greetings to {peer}")).await;
     }
+}
+
+/// The copy with 1,000 more entries, and all of an earlier epoch than the cell's. They are committed if they were given up.
+fn with_a_dead_end(copy: &Snapshot, was_given_up: bool) -> Snapshot {
+    type Parts = (CellId, Checkpoint, Vec<Entry>, usize, Option<Vec<(Index, group::Chain)>>);
+    let (cell, mut checkpoint, mut entries, committed, openings): Parts = wire::decode(&wire::encode(copy)).unwrap();
+    entries.extend(vec![Entry { epoch: Epoch(0), payload: Payload::Data(Bytes::new()) }; 1000]);
+    entries.iter_mut().for_each(|entry| entry.epoch = Epoch(0));
+    checkpoint.epoch = Epoch(0);
+    let committed = if was_given_up { entries.len() } else { committed };
+    wire::decode(&wire::encode(&(cell, checkpoint, entries, committed, openings))).unwrap()
+}
+
+#[tokio::test]
+async fn a_copy_is_renewed_though_its_log_is_longer_with_entries_that_were_never_saved_or_were_given_up() {
+    let mut world = World::of(FRIENDS).await;
+    let cell = CellId(7);
+    save(world.client(0), Action::Sail { cell }).await;
+    eventually("the voyage", async || (fresh(world.client(0)).await.cell == cell).then_some(())).await;
+    save(world.client(0), Action::Say { text: "all are here".into() }).await;
+    until_all_have(&world, "all are here").await;
+
+    let outsiders = eventually("two friends who do not host the cell", async || {
+        let mut outsiders = Vec::new();
+        for peer in 1..FRIENDS {
+            let status = world.client(peer).status().await.unwrap();
+            outsiders.extend(status.hosted.iter().all(|it| it.cell != cell).then_some(peer));
+        }
+        outsiders.first_chunk::<2>().copied()
+    })
+    .await;
+    world.kill(&outsiders).await;
+    for (peer, was_given_up) in outsiders.into_iter().zip([false, true]) {
+        let copies = store::Copies::of(&world.folder(peer));
+        let copy = copies.snapshots().unwrap().into_iter().rfind(|it| it.cell == cell).unwrap();
+        copies.keep(&with_a_dead_end(&copy, was_given_up)).unwrap();
+        copies.drop_earlier().unwrap();
+        world.start(peer, &["run"]);
+    }
+    save(world.client(0), Action::Say { text: "saved since".into() }).await;
+    until_all_have(&world, "saved since").await;
 }
 
 #[tokio::test]

@@ -51,6 +51,9 @@ use crate::env::PEER_SHELF;
 /// A world with more cells than this is not small, and its friends keep no copies of it.
 pub const MAX_COPIED_CELLS: usize = 10_000;
 
+/// The last entry of a log. The epoch comes first: a deposed coordinator's log, or one that was given up, may be the longer.
+pub type Tip = (Epoch, Index);
+
 /// One cell as one replica had it, without its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -90,6 +93,11 @@ impl Snapshot {
         })
     }
 
+    /// The tip of what [`of`](Self::of) would give.
+    pub(crate) fn tip_of(group: &Group) -> Tip {
+        (group.history().last().map_or(group.checkpoint().epoch, |entry| entry.epoch), group.applied())
+    }
+
     /// The chunks that must be kept with it. Its entries hold those that were stored later.
     pub fn chunks(&self) -> Vec<ChunkRef> {
         self.checkpoint.chunks.to_vec()
@@ -109,7 +117,7 @@ impl Snapshot {
         let first = [&ours, &theirs].map(|all| all.first().map_or(sure, |&(index, _)| index));
         let shared = |&(index, _): &(Index, _)| (first[0].max(first[1])..=sure).contains(&index);
         let opening = theirs.iter().rfind(|&&(index, _)| index <= sure);
-        (self.age().0, self.end()) >= (older.age().0, older.end())
+        self.tip() >= older.tip()
             && self.end() >= sure
             && (first[0] <= sure || opening.is_none_or(|&(_, chain)| self.checkpoint.annals.confirm(sure, chain)))
             && ours.into_iter().filter(shared).eq(theirs.into_iter().filter(shared))
@@ -132,6 +140,10 @@ impl Snapshot {
     /// The last entry that it has, committed or not.
     pub fn end(&self) -> Index {
         self.index(self.entries.len())
+    }
+
+    pub fn tip(&self) -> Tip {
+        (self.age().0, self.end())
     }
 
     fn era(&self) -> Era {

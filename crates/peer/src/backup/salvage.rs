@@ -17,7 +17,7 @@ use crate::host::diverged_key;
 #[derive(Default)]
 pub struct Salvage {
     pub snapshots: Vec<Snapshot>,
-    /// The last entry of each cell of which there is any trace.
+    /// The last entry of each cell of which there is any trace, if its snapshot falls short of that.
     pub reached: BTreeMap<CellId, Index>,
 }
 
@@ -48,8 +48,10 @@ impl Salvage {
                     committed,
                     openings: None,
                 };
-                salvage.snapshots.extend(fragments.log().map(snapshot));
-                salvage.reached.extend(fragments.reached().map(|last| (cell, last)));
+                let snapshot = fragments.log().map(snapshot);
+                let beyond = fragments.reached().filter(|&last| snapshot.as_ref().is_none_or(|it| it.end() < last));
+                salvage.reached.extend(beyond.map(|last| (cell, last)));
+                salvage.snapshots.extend(snapshot);
             }
         }
         salvage

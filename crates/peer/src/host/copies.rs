@@ -26,7 +26,7 @@ impl Host {
             let since = since.filter(|since| since.run == until.run).map_or(Time(0), |since| net.booted + since.uptime);
             let changed =
                 self.replicas.values().filter(|replica| replica.changed >= since && !replica.group.is_halted());
-            let cells = changed.map(|replica| (replica.cell, replica.group.applied())).collect();
+            let cells = changed.map(|replica| (replica.cell, Snapshot::tip_of(&replica.group))).collect();
             net.send_as(Class::Repair, &to, Message::Copies(CopyTalk::Tell { until, cells }), Blob::default());
         }
     }
