@@ -559,3 +559,8 @@ These still want a second reader.
 - `partial_losses::doubles::nor_an_abandon` and `and_its_name` are no longer expected to fail.
 - `homesteads::a_claim_that_an_older_copy_of_its_island_lacks_…` wanted an avatar to keep a forgotten claim on a wild island, which is bug 281. It now wants the claim to end there, and to be made again.
 - The biggest avatar of `lodging::` has a full past too. Two helpers that fill a satchel unpack the avatar, so as to keep its past.
+
+### The swarm's rule for the DHT (278, 279)
+
+A world now also gets the model of the DHT for its recovery if no open peer could be called at any moment since a running newcomer came (`swarm/src/shut_out.rs`). [279](bug-279-four-voters-among-thirty.md) says why
+no peer could do without. Recovery is still demanded. Seed 2000684 does not come under the rule, and passes by a fix in the peer. The two expected failures in `seeds.rs` became one plain test of both seeds, and the shrunk scenario moved to `tests/failed/`.

@@ -1,6 +1,6 @@
 //! One walk towards a key: whom to ask next, and when to stop.
 
-use wire::{CellId, Contact};
+use wire::{CellId, Contact, GoBetween, PeerId};
 
 use crate::{Distance, Key};
 
@@ -59,11 +59,13 @@ pub(crate) struct Lookup {
     /// Closest first. A peer that has moved may be here under two addresses.
     candidates: Vec<Candidate>,
     asked: usize,
+    /// For some hidden candidates, a second way: through the peer that named them.
+    named_by: Vec<(PeerId, GoBetween)>,
 }
 
 impl Lookup {
     pub fn new(id: LookupId, key: Key, goal: Goal) -> Self {
-        Self { id, key, goal, candidates: Vec::new(), asked: 0 }
+        Self { id, key, goal, candidates: Vec::new(), asked: 0, named_by: Vec::new() }
     }
 
     pub fn consider(&mut self, contacts: impl Iterator<Item = (Distance, Contact)>) {
@@ -79,6 +81,22 @@ impl Lookup {
             unasked += usize::from(candidate.progress == Progress::Unasked);
             candidate.progress != Progress::Unasked || unasked <= MAX_UNASKED
         });
+    }
+
+    /// Notes that `namer` is in touch with these, so that it can pass on a call to those who are hidden.
+    pub fn note_namer(&mut self, namer: Contact, named: &[Contact]) {
+        self.named_by.extend(named.iter().filter(|it| it.via.is_some()).map(|it| (it.id, namer.into())));
+        self.named_by.truncate(MAX_ASKED);
+    }
+
+    /// The way by which to repeat a query.
+    pub fn second_way(&self, to: Contact) -> Contact {
+        let namer = self.named_by.iter().find(|(named, _)| *named == to.id).map(|(_, namer)| *namer);
+        Contact { via: to.via.map(|via| namer.unwrap_or(via)), ..to }
+    }
+
+    pub fn has_found_a_host(&self) -> bool {
+        self.count(|progress| progress == Progress::Hosts) > 0
     }
 
     pub fn note(&mut self, contact: Contact, progress: Progress) {
@@ -131,7 +149,7 @@ impl Lookup {
         };
         let is_converging = self.candidates.iter().take(WIDTH).any(|candidate| candidate.progress.has_answered());
         match self.goal {
-            Goal::Cell(_) if self.count(|progress| progress == Progress::Hosts) > 0 => WIDTH_ONCE_FOUND,
+            Goal::Cell(_) if self.has_found_a_host() => WIDTH_ONCE_FOUND,
             Goal::Cell(_) if is_converging || self.candidates.get(WIDTH).is_some_and(is_near) => WIDTH_AMONG_HOSTS,
             // All the closest must be asked in the end, so once they are known there is no reason to wait.
             Goal::Join | Goal::Peers | Goal::PeersAtHand if is_converging || is_near(best) => CLOSEST,

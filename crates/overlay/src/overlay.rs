@@ -43,6 +43,8 @@ pub struct Overlay<V> {
     last_lookup: LookupId,
     /// Those who have just let a lookup wait in vain.
     silent: Vec<(Contact, Time)>,
+    /// A lookup for a cell has ended without a host, and none has been found since.
+    finds_no_host: bool,
     outputs: VecDeque<Output<V>>,
 }
 
@@ -67,6 +69,7 @@ impl<V: Serialize> Overlay<V> {
             lookups: Vec::new(),
             last_lookup: LookupId(0),
             silent: Vec::new(),
+            finds_no_host: false,
             outputs: VecDeque::new(),
         };
         overlay.join(now);
@@ -110,7 +113,10 @@ impl<V: Serialize> Overlay<V> {
                 let is_news = trusted && self.table.get(from.id).is_none();
                 trusted.then(|| self.heard(now, from));
                 match query.purpose {
-                    Purpose::Lookup(lookup) => self.take_answer(now, lookup, query.to, &contacts, value),
+                    Purpose::Lookup(lookup) => {
+                        (!trusted).then(|| self.note_outsiders_word(lookup, from, &contacts));
+                        self.take_answer(now, lookup, query.to, &contacts, value)
+                    }
                     Purpose::Check | Purpose::Meet | Purpose::Retry => self.meet(now, &contacts),
                     Purpose::Addresses => self.take_addresses(now, &contacts),
                     Purpose::Book => self.take_find(now, is_news, &contacts),
@@ -270,10 +276,23 @@ impl<V: Serialize> Overlay<V> {
         id
     }
 
+    /// A peer without a place in the tables is nobody's go-between, and passes no news of us on. Yet where a few peers are
+    /// all hidden, it may be the only one that their routers still let in.
+    fn note_outsiders_word(&mut self, id: LookupId, from: Contact, named: &[Contact]) {
+        if self.finds_no_host
+            && self.radius().is_none()
+            && from.via.is_none()
+            && let Some(lookup) = self.lookups.iter_mut().find(|lookup| lookup.id == id)
+        {
+            lookup.note_namer(from, named);
+        }
+    }
+
     fn take_answer(&mut self, now: Time, id: LookupId, from: Contact, contacts: &[Contact], value: Option<V>) {
         let Some(place) = self.lookups.iter().position(|lookup| lookup.id == id) else { return };
         let lookup = &mut self.lookups[place];
         let value = value.filter(|_| matches!(lookup.goal, Goal::Cell(_)));
+        self.finds_no_host &= value.is_none();
         let answered = if value.is_some() { Progress::Hosts } else { Progress::Answered };
         // One that is not admitted may still lead on, but takes no place among the closest.
         let admitted = self.table.admission.has_room(from, lookup.answerers());
@@ -285,8 +304,10 @@ impl<V: Serialize> Overlay<V> {
     }
 
     fn handle_overdue(&mut self, now: Time, query: Query) {
+        let place = self.lookups.iter().position(|lookup| query.purpose == Purpose::Lookup(lookup.id));
         let progress = if query.stage == Stage::Slow {
-            self.outputs.push_back(Output::Send { to: query.to, message: query.message() });
+            let to = place.map_or(query.to, |place| self.lookups[place].second_way(query.to));
+            self.outputs.push_back(Output::Send { to, message: query.message() });
             Progress::Slow
         } else {
             self.mourn(now, query);
@@ -296,7 +317,7 @@ impl<V: Serialize> Overlay<V> {
             }
             Progress::Failed
         };
-        if let Some(place) = self.lookups.iter().position(|lookup| query.purpose == Purpose::Lookup(lookup.id)) {
+        if let Some(place) = place {
             self.lookups[place].note(query.to, progress);
             self.advance(now, place);
         }
@@ -321,7 +342,9 @@ impl<V: Serialize> Overlay<V> {
             self.ask(now, to, key, cell, Purpose::Lookup(id));
         }
         if self.lookups[place].has_converged() {
-            let closest = self.lookups.swap_remove(place).closest();
+            let lookup = self.lookups.swap_remove(place);
+            self.finds_no_host |= cell.is_some() && !lookup.has_found_a_host();
+            let closest = lookup.closest();
             match goal {
                 Goal::Join => self.settle_in(now, closest.len()),
                 _ => self.outputs.push_back(Output::Done { lookup: id, closest }),

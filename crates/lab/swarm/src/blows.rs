@@ -15,6 +15,8 @@ use stage::scenario::DiskFate;
 use stage::{Arrival, Conditions, CutId, Order, PeerNo};
 use wire::{CellId, MemberId, PeerId, Time};
 
+use crate::shut_out::ShutOut;
+
 /// Nobody can know at once that a peer has gone, so a vote that it is given within this long counts as one that it had.
 const UNNOTICED: Duration = Duration::from_millis(1500);
 /// How often the disks are read in that time.
@@ -38,6 +40,7 @@ pub(crate) struct Blows {
     started: BTreeMap<PeerNo, Time>,
     /// By newcomer, the peers that its inviter must have known to be online.
     known_to_inviter: BTreeMap<PeerNo, Vec<PeerNo>>,
+    pub shut_out: ShutOut,
     /// Who has lost a disk, in each cell where it has not been seen confirmed since.
     unmended: BTreeSet<(CellId, PeerNo)>,
     /// When each seat was last seen confirmed after such a loss.
@@ -107,6 +110,7 @@ impl Blows {
             sim.run_watched(if sim.now() < end { next.min(end) } else { next }, |sim, order| self.note(sim, order));
             self.note_late_votes(sim);
             self.note_mended(sim);
+            self.shut_out.glance(sim);
             glance(sim);
         }
     }
@@ -119,6 +123,7 @@ impl Blows {
 
     /// Takes an order that is about to be carried out.
     pub fn note(&mut self, sim: &Sim, order: &Order) {
+        self.shut_out.note(sim, order);
         let (trouble, begins) = match *order {
             Order::Terminate(peer) => return self.strike(sim, peer, DiskFate::Kept, true),
             Order::Vanish(peer) => return self.strike(sim, peer, DiskFate::Kept, false),

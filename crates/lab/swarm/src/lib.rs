@@ -10,6 +10,7 @@
 mod blows;
 mod draw;
 mod shrink;
+mod shut_out;
 mod trial;
 mod truth;
 mod waiver;

@@ -146,7 +146,7 @@ fn was_reached(report: &Report, path: Rare) -> bool {
 }
 
 /// Demands that every group becomes whole and every player can act, but for those that the waiver names.
-fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
+pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
     let running: Vec<_> = welcome(sim).collect();
     let mut players: Vec<_> = sim.players().filter(|peer| sim.is_running(*peer)).collect();
     // It lost its disk while nobody was there to invite it again.
@@ -156,7 +156,11 @@ fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
     if let Some(&inviter) = running.iter().find(|peer| is_inside(sim, **peer) && !outsiders.contains(peer)) {
         outsiders.retain(|peer| is_inside(sim, *peer));
         outsiders.extend(marooned(sim, &running));
-        if running.iter().any(|peer| !outsiders.contains(peer) && has_outlived_a_good_invite(sim, blows, *peer)) {
+        let needs_dht = |peer: &PeerNo| {
+            blows.shut_out.includes(sim, *peer)
+                || !outsiders.contains(peer) && has_outlived_a_good_invite(sim, blows, *peer)
+        };
+        if running.iter().any(needs_dht) {
             sim.open_rendezvous();
         }
         outsiders.into_iter().for_each(|peer| sim.rejoin(peer, inviter));
@@ -234,7 +238,7 @@ fn has_outlived_a_good_invite(sim: &Sim, blows: &Blows, newcomer: PeerNo) -> boo
         && sim.peer(newcomer).is_some_and(|peer| peer.status().contacts == 0)
 }
 
-fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
+pub(crate) fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
     sim.is_in_play(peer)
         || sim.last_played_in(peer).is_some()
         || cells(sim).any(|cell| !sim.shelf(peer, cell).is_empty())

@@ -78,27 +78,10 @@ fn the_swarm_finds_planted_bugs() {
     }
 }
 
-/// Panics with the `issue` if the scenario fails to recover in just this way, and with other words if it fails in another.
-fn show(issue: &str, text: &str, symptom: &str) {
-    let scenario = Scenario::parse(text, Overrides::default()).unwrap();
-    if let Some(failure) = trial(&scenario, Planted::default()).failure {
-        assert!(failure.to_string().starts_with(&format!("no_recovery: {symptom}")), "another failure: {failure}");
-        panic!("{issue}: {failure}");
-    }
-}
-
+/// Bugs 278 and 279. The first has a way in through peers that were turned away, and the second has none but the DHT.
 #[test]
-#[should_panic(expected = "known issue 278: ")]
 fn newcomers_get_in_and_fill_the_seats_of_a_world_behind_routers() {
-    let symptom = "cell 0 has only 3 voters that run with its data, of [PeerNo(7), PeerNo(4), PeerNo(0)]";
-    show("known issue 278", include_str!("open/2000684.toml"), symptom);
-}
-
-#[test]
-#[should_panic(expected = "known issue 279: no_recovery: cell 0 has only 4 voters")]
-fn a_group_of_four_among_thirty_peers_recruits() {
-    let seed = THAWS + 2_200_012;
-    if let Some(failure) = swarm(seed..=seed, Planted::default(), |_| ControlFlow::Continue(())).failures.get(&seed) {
-        panic!("known issue 279: {failure}");
-    }
+    let seeds = [2_000_684, THAWS + 2_200_012];
+    let failures = swarm(seeds.into_iter(), Planted::default(), |_| ControlFlow::Continue(())).failures;
+    assert!(failures.is_empty(), "{failures:?}");
 }

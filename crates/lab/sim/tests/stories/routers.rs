@@ -1,13 +1,15 @@
 //! Worlds in which most peers are behind a router that lets no stranger in.
 
 use driftmoor_sim::Sim;
-use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate, Nat};
+use stage::{CutId, PeerNo};
 use wire::{CellId, Reach};
 
+use crate::outsiders::turned_away;
 use crate::telling::{Telling, busy_world, secs};
 
 const HOMES: &str = "peers.nat = [[0.25, 'open'], [0.5, 'cone'], [0.25, 'symmetric']]";
+const FEW_HOMES: &str = "peers.nat = [[0.4, 'open'], [0.6, 'cone']]\npeers.online = 8\nworld.cells_per_peer = 0.125";
 
 /// Large enough for most peers to be strangers to each other.
 fn town() -> Sim {
@@ -216,6 +218,57 @@ fn it_finds_it_by_the_dht_or_by_a_new_invite() {
             sim.rejoin(hermit, behind(&sim, Nat::Cone));
         }
         sim.gets_through(90, hermit);
+        sim.assert_promises_kept();
+    }
+}
+
+/// Swarm seed 2000684.
+#[test]
+fn a_newcomer_reaches_hidden_members_through_a_peer_that_was_turned_away() {
+    let mut sim = Sim::story(FEW_HOMES);
+    let open = Vec::from_iter(sim.peers().filter(|peer| nat(&sim, *peer) == Nat::Open));
+    let mut outsider = turned_away(&mut sim);
+    while nat(&sim, outsider) != Nat::Open {
+        outsider = turned_away(&mut sim);
+    }
+    sim.run_for(secs(10));
+    open.into_iter().for_each(|peer| sim.leave(peer));
+    let invite = sim.invite(behind(&sim, Nat::Cone));
+    let newcomer = sim.join_with(wire::Invite { contacts: vec![sim.contact(outsider)], ..invite });
+    sim.gets_through(30, newcomer);
+    assert!(!sim.is_in_play(outsider));
+    sim.assert_promises_kept();
+}
+
+/// Swarm seed 2002200012. Nothing gets through to the last open member while a newcomer comes. Returns the two.
+fn a_newcomer_finds_no_open_member() -> (Sim, PeerNo, PeerNo, CutId) {
+    let mut sim = Sim::story(FEW_HOMES);
+    let open = Vec::from_iter(sim.peers().filter(|peer| nat(&sim, *peer) == Nat::Open));
+    open[1..].iter().for_each(|peer| sim.leave(*peer));
+    let cut = sim.partition(&open[..1], Direction::In);
+    let newcomer = sim.join(behind(&sim, Nat::Cone));
+    sim.run_for(secs(30));
+    (sim, newcomer, open[0], cut)
+}
+
+#[test]
+#[should_panic(expected = "known issue 279: it stays outside")]
+fn a_newcomer_gets_into_a_world_with_no_open_member_without_the_dht() {
+    let (mut sim, newcomer, open, _) = a_newcomer_finds_no_open_member();
+    sim.crash(open, DiskFate::Kept);
+    assert!(sim.run_until(secs(120), |sim| sim.is_in_play(newcomer)), "known issue 279: it stays outside");
+}
+
+#[test]
+fn it_gets_in_by_the_dht_or_once_an_open_member_can_be_called() {
+    for has_dht in [true, false] {
+        let (mut sim, newcomer, _, cut) = a_newcomer_finds_no_open_member();
+        if has_dht {
+            sim.open_rendezvous();
+        } else {
+            sim.mend(cut);
+        }
+        sim.gets_through(if has_dht { 90 } else { 15 }, newcomer);
         sim.assert_promises_kept();
     }
 }
