@@ -286,6 +286,9 @@ impl Blows {
     pub fn left_too_few_witnesses(&self, sim: &Sim, cell: CellId, witnesses: &[PeerNo], copies: &[PeerNo]) -> bool {
         let mut losses = self.losses(sim, cell, witnesses);
         losses.lost.retain(|(seat, blow)| self.mended_at.get(&(cell, seat.0)).is_none_or(|at| *at <= blow.at));
+        // One who has left the roster, as by a goodbye that handed its vote on, took nothing from the group that waits.
+        let voters = sim.voters(cell);
+        losses.lost.retain(|(_, blow)| voters.contains(&blow.peer));
         let is_of_copy =
             |(seat, blow): &(Seat, &Blow)| copies.contains(&blow.peer) && sim.seat(cell, blow.peer) == Some(seat.0);
         let Some(since) = losses.lost.iter().find(|it| is_of_copy(it)).map(|(_, blow)| blow.at) else { return false };

@@ -294,6 +294,19 @@ mod tests {
     }
 
     #[test]
+    fn nor_for_a_goodbye_that_handed_its_vote_on() {
+        let (mut sim, mut blows) = group_of(4);
+        blows.note(&sim, &old_disk(TWO[0]));
+        blows.note(&sim, &Order::Terminate(PeerNo(3)));
+        sim.leave(PeerNo(3));
+        sim.join(PeerNo(2));
+        sim.run_for(A_WHILE);
+        // The second as if by a bug of its own.
+        TWO.into_iter().for_each(|peer| put_back(&mut sim, peer));
+        assert_eq!(excuse_of(&mut sim, &blows), None);
+    }
+
+    #[test]
     fn nor_if_one_is_not_known_to_be_a_copy_and_could_confirm_the_other() {
         let (mut sim, mut blows) = group_of(4);
         for (peer, copied) in TWO.into_iter().zip([true, false]) {
