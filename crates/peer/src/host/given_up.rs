@@ -143,6 +143,7 @@ impl Host {
             |it| !unborn.contains(&it.cell),
             |it| cells.extend(it.group.take_owners_word(word).then_some(it.cell)),
         );
+        self.seats.take_owners_word(env, word);
         self.polling.ask_objectors_again();
         cells.iter().filter(|_| accepts_loss).for_each(|&cell| self.let_holds_lapse(env, cell));
         cells

@@ -118,7 +118,7 @@ impl Host {
             let (first, cell) = (shelf[0].0, CellId(shelf[0].0.shelf));
             let record = |wanted| shelf.iter().find(|(key, _)| *key == wanted).map(|(_, value)| value);
             if let Some(prepared) = record(prepared_key(cell)) {
-                host.seats.load(env, cell, decode(prepared).map_err(|_| Unreadable(prepared_key(cell)))?, proven);
+                host.seats.load(env, cell, decode(prepared).map_err(|_| Unreadable(prepared_key(cell)))?, doubt);
             }
             if let Some(aside) = record(aside_key(cell)) {
                 host.load_aside(env, cell, decode(aside).map_err(|_| Unreadable(aside_key(cell)))?);
@@ -158,7 +158,7 @@ impl Host {
     pub fn found(&mut self, env: &mut Env) {
         let seat = MemberId::draw(&mut env.secrets);
         let image = newborn(env, tree::ROOT, Era::default(), &[(seat, env.net.me)]);
-        self.fill(env, tree::ROOT, seat, Seat { proven: true, clock: Clock::new(env.net.now) }, image);
+        self.fill(env, tree::ROOT, seat, Seat { doubt: None, clock: Clock::new(env.net.now) }, image);
     }
 
     fn insert(&mut self, env: &mut Env, cell: CellId, group: Group, clock: Clock) -> &mut Replica {
@@ -170,7 +170,9 @@ impl Host {
     }
 
     fn fill(&mut self, env: &mut Env, cell: CellId, member: MemberId, seat: Seat, image: Image) {
-        if let Some(group) = Group::fill(env.net.now, member, image, seat.proven, env.net.rng.fork(), env.planted) {
+        let proven = seat.doubt.is_none();
+        if let Some(mut group) = Group::fill(env.net.now, member, image, proven, env.net.rng.fork(), env.planted) {
+            seat.doubt.into_iter().for_each(|doubt| group.doubt_disk(doubt));
             self.insert(env, cell, group, seat.clock).referrals = self.seats.keep_referrals(env, cell, member);
             self.seats.vacate(env, cell);
         }
@@ -321,7 +323,7 @@ impl Host {
         if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {
             let (now, member) = (env.net.now, message.addressee());
             let amnesiac =
-                env.planted.has(Bug::VoteFromEmptyDisk).then(|| Seat { proven: true, clock: Clock::new(now) });
+                env.planted.has(Bug::VoteFromEmptyDisk).then(|| Seat { doubt: None, clock: Clock::new(now) });
             if let Some(seat) = self.seats.seat(now, cell, member).or(amnesiac) {
                 self.fill(env, cell, member, seat, image.clone());
             }

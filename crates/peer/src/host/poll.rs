@@ -209,6 +209,7 @@ impl Host {
             if is_disk_old {
                 self.touch_where(|it| it.group.needs_poll(), |it| it.group.discount_mark(now));
                 self.doubt_disk(Doubt::Outdated);
+                self.seats.outdate(env);
             }
             // Several old disks wait for the word too. One that has gone back from a forgery knows of the later log.
             let awaits_word =

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use group::{Doubt, OwnersWord};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, ChunkRef, Contact, MemberId, PeerId, Tick, Time, encode};
 
@@ -51,22 +52,42 @@ struct Invited {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Prepared {
     seat: MemberId,
-    /// False once the disk may be an old one, on which the seat is empty though it has been filled since.
-    proven: bool,
+    /// Set once the disk may be an old one, on which the seat is empty though it has been filled since.
+    doubt: Option<Doubt>,
 }
 
 /// A seat that is being filled.
 pub(super) struct Seat {
-    pub proven: bool,
+    pub doubt: Option<Doubt>,
     pub clock: Clock,
 }
 
-impl Seats {
-    pub fn load(&mut self, env: &mut Env, cell: CellId, mut prepared: Prepared, proven: bool) {
-        if prepared.proven && !proven {
-            prepared.proven = false;
-            env.disk.edit(Edit::Put(prepared_key(cell), encode(&prepared)));
+impl Prepared {
+    fn set_doubt(&mut self, env: &mut Env, cell: CellId, doubt: Option<Doubt>) {
+        if std::mem::replace(&mut self.doubt, doubt) != doubt {
+            env.disk.edit(Edit::Put(prepared_key(cell), encode(self)));
         }
+    }
+}
+
+impl Seats {
+    /// A later copy of the disk has run, and may have filled any seat that is not known to be empty.
+    pub fn outdate(&mut self, env: &mut Env) {
+        self.revise_doubts(env, |_| Doubt::Outdated);
+    }
+
+    /// A seat that the word covers is no worse than after a reboot.
+    pub fn take_owners_word(&mut self, env: &mut Env, word: OwnersWord) {
+        let stands = |doubt| doubt == Doubt::Outdated && word == OwnersWord::Current;
+        self.revise_doubts(env, |doubt| if stands(doubt) { doubt } else { Doubt::Unproven });
+    }
+
+    fn revise_doubts(&mut self, env: &mut Env, revise: impl Fn(Doubt) -> Doubt) {
+        self.prepared.iter_mut().for_each(|(&cell, it)| it.set_doubt(env, cell, it.doubt.map(&revise)));
+    }
+
+    pub fn load(&mut self, env: &mut Env, cell: CellId, mut prepared: Prepared, doubt: Option<Doubt>) {
+        prepared.set_doubt(env, cell, prepared.doubt.max(doubt));
         self.prepared.insert(cell, prepared);
     }
 
@@ -107,7 +128,7 @@ impl Seats {
 
     /// Whether it is kept, and cannot have been filled by a later copy of this folder.
     pub fn is_unfilled(&self, cell: CellId, seat: MemberId) -> bool {
-        self.seat(Time::NEVER, cell, seat).is_some_and(|seat| seat.proven)
+        self.seat(Time::NEVER, cell, seat).is_some_and(|seat| seat.doubt.is_none())
     }
 
     pub fn prepared(&self, cell: CellId) -> Option<MemberId> {
@@ -168,7 +189,7 @@ impl Seats {
     /// A founder's seat. Nobody may be told of it before it is on disk.
     pub fn keep(&mut self, env: &mut Env, child: CellId) -> MemberId {
         let draw = || {
-            let prepared = Prepared { seat: MemberId::draw(&mut env.secrets), proven: true };
+            let prepared = Prepared { seat: MemberId::draw(&mut env.secrets), doubt: None };
             env.disk.edit(Edit::Put(prepared_key(child), encode(&prepared)));
             prepared
         };
@@ -191,8 +212,8 @@ impl Seats {
     pub fn seat(&self, now: Time, cell: CellId, seat: MemberId) -> Option<Seat> {
         let invited = self.invited.get(&cell).filter(|invited| invited.seat == seat);
         let prepared = self.prepared.get(&cell).filter(|prepared| prepared.seat == seat);
-        (invited.map(|invited| Seat { proven: true, clock: invited.clock }))
-            .or(prepared.map(|prepared| Seat { proven: prepared.proven, clock: Clock::new(now) }))
+        (invited.map(|invited| Seat { doubt: None, clock: invited.clock }))
+            .or(prepared.map(|prepared| Seat { doubt: prepared.doubt, clock: Clock::new(now) }))
     }
 
     pub fn vacate(&mut self, env: &mut Env, cell: CellId) {

@@ -8,6 +8,7 @@ use stage::scenario::{Direction, DiskFate};
 use stage::{FOUNDER, PeerNo};
 use wire::{CellId, Invite};
 
+use crate::given_up::put_back;
 use crate::outsiders::{expel, turned_away};
 use crate::small_worlds::{founded, until_every_group_has};
 use crate::telling::{Telling, is_saved, secs};
@@ -241,4 +242,26 @@ fn births_that_wait_for_their_founders_hold_up_no_other() {
     assert!(committed >= 70, "the parent has stopped at {committed}");
     sim.intercept(|_, _, _, _| Verdict::Pass);
     unborn[..80].iter().for_each(|&cell| _ = sim.audit_of(parent, cell));
+}
+
+#[test]
+fn old_disks_do_not_vouch_for_each_other_in_seats_that_they_had_only_prepared() {
+    let (mut sim, unborn) = wide_world(3);
+    let (cell, parent) = (unborn[0], sim.coordinator(CellId(0)).unwrap());
+    let others = sim.all_but(&[parent]);
+    lose_wakes(&mut sim);
+    sim.request(parent, api::Request::Audit { tag: 0, cell });
+    sim.run_for(secs(3));
+    sim.pause(parent);
+    others.iter().for_each(|&peer| sim.back_up(peer));
+    assert!(others.iter().all(|&peer| !sim.shelf(peer, cell).is_empty() && !holders(&sim, cell).contains(&peer)));
+
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(10));
+    sim.travel(others[0], cell);
+    assert!(is_saved(sim.say(others[0], "saved")));
+    put_back(&mut sim, &others);
+    sim.resume(parent);
+    assert!(!sim.run_until(secs(60), |sim| sim.coordinator(cell).is_some()), "it goes on without what was saved");
+    assert!(others.iter().all(|peer| holders(&sim, cell).contains(peer)), "the seats were not filled");
 }
