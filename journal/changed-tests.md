@@ -564,3 +564,7 @@ These still want a second reader.
 
 A world now also gets the model of the DHT for its recovery if no open peer could be called at any moment since a running newcomer came (`swarm/src/shut_out.rs`). [279](bug-279-four-voters-among-thirty.md) says why
 no peer could do without. Recovery is still demanded. Seed 2000684 does not come under the rule, and passes by a fix in the peer. The two expected failures in `seeds.rs` became one plain test of both seeds, and the shrunk scenario moved to `tests/failed/`.
+
+### A key that is offline is not known to stay (288)
+
+`forecasts::a_key_that_has_moved_unseen_…` wanted a key that had moved unseen and then crashed among the `staying`. The asker cannot know which place it uses, so the story now wants it `uncertain`, and still not `gone`.

@@ -57,12 +57,18 @@ pub struct Expellee {
 }
 
 /// What becomes of those who lose a place in the tree of invites.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Forecast {
-    /// No other place of theirs was found. Those whom this peer, or one above it, has expelled already are left out.
+    /// They are put out. Those whom this peer, or one above it, has expelled already are left out.
     pub gone: Vec<Guest>,
-    /// They also came by another invite, and can play on by that.
+    /// They have just shown that they play by another invite.
     pub staying: Vec<Guest>,
+    /// They also came by another invite, and play on if they use it. They could not be asked whether they do.
+    pub uncertain: Vec<Guest>,
+    /// They are put out, but also came by another invite, which may let them back in.
+    pub may_return: Vec<Guest>,
+    /// The places to which guests of the targets have moved, and which `expel` takes too.
+    pub followed: Vec<Expellee>,
     /// False if some of the tree could not be read in time. Then more may go, and any who seem `gone` may stay.
     pub is_complete: bool,
 }
@@ -77,7 +83,7 @@ pub enum Admission {
     #[error("{why}. Ask for a new invite, and join with that")]
     Rejected { why: Rejection },
     #[error(
-        "player {by:.8} has expelled you, or somebody through whom you were invited. Only a new invite lets you back in"
+        "player {by:.8} has expelled you, or somebody through whom you were invited. Only another invite lets you back in"
     )]
     Expelled { by: PeerId },
 }

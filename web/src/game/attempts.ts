@@ -107,7 +107,7 @@ export class Attempts {
     attempt.note = isSaved(outcome) ? `${Math.round(performance.now() - began)} ms` : sentence(explain(outcome));
     const { waiting } = this.client.sight;
     if (state === "undone" && waiting && typeof waiting !== "string" && "not_admitted" in waiting)
-      attempt.note = "You have no place in this world. Only a new invite lets you in.";
+      attempt.note = "You have no place in this world. Only another invite lets you in.";
     attempt.awaited &&=
       isSaved(outcome) && outcome.saved.cell === sight.scene.cell && outcome.saved.version > sight.scene.version;
     this.changed();

@@ -34,7 +34,7 @@ const CLOSED: Record<Rejection, string> = {
 /** Why this peer may not play. */
 export function notAdmitted(admission: Admission): string {
   if (admission.state === "expelled")
-    return "You have been expelled from this world, or somebody through whom you came has. Only a new invite lets you back in.";
+    return "You have been expelled from this world, or somebody through whom you came has. Only another invite lets you back in.";
   if (admission.state === "rejected")
     return `Your invite is ${CLOSED[admission.why]}. Ask for a new one, and join with that.`;
   return "Waiting for your invite to be accepted…";
@@ -200,9 +200,19 @@ function GuestRow(props: Viewer & { guest: Guest; expel?: () => void }) {
 
 /** The list shows only who has lost a place in it, and a key may have several. */
 function caveat(forecast: Forecast | null): string {
-  const plays = ({ peer, name }: Guest) => `${nameOf(peer, name)} also came by another invite, and plays on by that.`;
-  const doubt = "Not all invites could be checked. Whoever also came by another one plays on.";
-  return [...(forecast?.staying.map(plays) ?? []), ...(forecast?.is_complete ? [] : [doubt])].join(" ");
+  const each = (guests: Guest[] | undefined, fate: string) =>
+    (guests ?? []).map(({ peer, name }) => `${nameOf(peer, name)} ${fate}.`);
+  const doubt = "Not all invites could be checked. Whoever uses another one plays on.";
+  return [
+    ...(forecast?.followed.length ? ["They had moved to another invite, and are expelled from that too."] : []),
+    ...each(forecast?.staying, "also came by another invite, and plays on by that"),
+    ...each(
+      forecast?.uncertain,
+      "also came by another invite, and plays on by that if they use it, which is not known",
+    ),
+    ...each(forecast?.may_return, "is out, but also came by another invite, which may let them back in"),
+    ...(forecast?.is_complete ? [] : [doubt]),
+  ].join(" ");
 }
 
 function nameOf(peer: PeerId, name: string | null): string {

@@ -38,7 +38,7 @@ pub enum Command {
         all: bool,
         #[command(flatten)]
         top: Top,
-        /// Print one JSON array of invites
+        /// Print one JSON array of invites. If there may be more, it then says so and fails
         #[arg(long)]
         json: bool,
     },
@@ -88,7 +88,10 @@ impl Command {
                 let lineage = client.status().await?.lineage;
                 let tree = below(Top { of: lineage.first().filter(|_| all).map(|it| it.peer).or(top.of) }).await?;
                 if json {
-                    return Ok(serde_json::to_string(&Vec::from_iter(tree.invites.values().flatten()))?);
+                    let array = serde_json::to_string(&Vec::from_iter(tree.invites.values().flatten()))?;
+                    let Some(gap) = tree.gap() else { return Ok(array) };
+                    _ = writeln!(std::io::stdout(), "{array}");
+                    bail!(gap);
                 }
                 let (mut sheet, top) = (Sheet::default(), tree.top);
                 let name = lineage.iter().find(|it| it.peer == top).and_then(|it| it.name.as_deref());
@@ -113,17 +116,22 @@ async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<Str
     targets.retain(|(invite, _)| invite.is_below_you);
     ensure!(!targets.is_empty(), "only whoever invited them can expel them, or somebody above");
     let target = |&(invite, guest): &(&Invitation, _)| Expellee { maker: invite.maker, invite: invite.id, guest };
-    let Forecast { gone, staying, is_complete } = client.forecast(targets.iter().map(target).collect()).await?;
+    let Forecast { gone, staying, uncertain, may_return, followed, is_complete } =
+        client.forecast(targets.iter().map(target).collect()).await?;
     let names = if gone.is_empty() { "nobody so far".into() } else { list(gone.iter().map(named)) };
-    let invites = list(targets.iter().map(|(invite, _)| format!("{:.8}", invite.id.0)));
+    let invites = targets.iter().map(|(invite, _)| invite.id).chain(followed.iter().map(|it| it.invite));
+    let invites = list(invites.map(|id| format!("{:.8}", id.0)));
     let mut sheet = Sheet::default();
     if yes {
         let asked = join_all(targets.iter().map(|&(invite, guest)| client.expel(invite, guest))).await;
         asked.into_iter().try_for_each(|done| done.map(drop))?;
-        if let Some(guest) = targets[0].1.filter(|guest| staying.iter().any(|it| it.peer == *guest)) {
+        let is_among = |guest: &PeerId| staying.iter().chain(&uncertain).any(|it| it.peer == *guest);
+        if let Some(guest) = targets[0].1.filter(is_among) {
+            let doubt =
+                if staying.iter().any(|it| it.peer == guest) { "" } else { " if it uses it, which is not known" };
             bail!(
-                "invite {invites} is closed, but player {guest:.8} also came by one that is not below you, and plays on \
-                 if it uses that. See `driftmoor invites --all`"
+                "invite {invites} is closed, which puts out {names}. But player {guest:.8} also came by another, and \
+                 plays on by that{doubt}. See `driftmoor invites --all`"
             );
         }
         let fate = if is_complete { "Expelled" } else { "Out, unless they also came by another invite" };
@@ -134,16 +142,25 @@ async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<Str
         sheet.line("It cannot be undone, though anybody can invite them anew. To do it, add --yes.");
     }
     for (invite, guest) in targets.iter().filter_map(|&(invite, guest)| Some((invite, guest?))) {
-        tree.fate_of_fellows(invite, guest, &gone).inspect(|fate| sheet.line(fate));
+        tree.fate_of_fellows(invite, guest, &[&gone[..], &uncertain].concat()).inspect(|fate| sheet.line(fate));
     }
-    if !staying.is_empty() {
-        sheet.line(&format!("Not expelled, having also come by another invite: {}.", list(staying.iter().map(named))));
+    for Expellee { invite, .. } in followed {
+        sheet.line(&format!("That key has moved to invite {:.8}, so it loses its place there too.", invite.0));
+    }
+    for (guests, fate) in [
+        (may_return, "Put out, but they also came by another invite, which may let them back in"),
+        (staying, "Not expelled, since they play by another invite"),
+        (uncertain, "Out, unless they use another invite that they also came by, which is not known"),
+    ] {
+        if !guests.is_empty() {
+            sheet.line(&format!("{fate}: {}.", list(guests.iter().map(named))));
+        }
     }
     if is_complete {
         tree.gap().inspect(|gap| sheet.line(gap));
     } else {
         sheet.line("Not all invites could be checked: some cells did not answer, or there are too many.");
-        sheet.line("More may go, and whoever also came by another invite plays on. See `driftmoor invites --all`.");
+        sheet.line("More may go, and whoever uses another invite plays on. See `driftmoor invites --all`.");
     }
     Ok(sheet.0)
 }
@@ -191,7 +208,7 @@ impl Tree {
         guest.expelled_by.is_some_and(|by| self.lineage.contains(&by))
     }
 
-    /// What else comes of expelling one guest of an invite, and with it those who are `gone`.
+    /// What else comes of expelling one guest of an invite, and with it those who are `gone`, or may be.
     fn fate_of_fellows(&self, invite: &Invitation, guest: PeerId, gone: &[Guest]) -> Option<String> {
         let (id, is_unanswered) = (invite.id.0, self.unanswered.contains(&invite.maker));
         if invite.guests.iter().all(|it| it.peer == guest) {

@@ -362,6 +362,16 @@ async fn nobody_is_called_expelled_while_the_cell_of_its_other_invite_is_silent(
 }
 
 #[tokio::test]
+async fn a_list_of_invites_in_json_says_that_there_may_be_more() {
+    let mut world = World::of(3).await;
+    world.settled(0).await;
+    world.kill(&[1, 2]).await;
+    let ran = world.cli(0, &["invites", "--json"]).await;
+    assert!(ran.code == 1 && ran.err.contains("There may be more"), "{ran:?}");
+    serde_json::from_str::<Vec<Invitation>>(&ran.out).unwrap();
+}
+
+#[tokio::test]
 async fn a_founder_who_joins_with_a_friends_invite_may_still_be_alone() {
     let mut world = World::of(2).await;
     let friends = invite(&world, 1, &[]).await;

@@ -2,16 +2,23 @@
 //!
 //! An expulsion takes a place in the tree of invites, and a key may have several. The lineage that it last showed this peer
 //! does not tell, for it may have moved since. So every maker's home cell is asked, from the founder down.
+//! The cells know which places a key has. Only its own peer knows which it uses, so that is asked too.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use protocol::{Expellee, Forecast, Guest, Invitation};
-use wire::{Branch, Lineage, PeerId};
+use wire::{Branch, Lineage, PeerId, Time};
 
-use crate::env::Lineages;
+use crate::env::{Lineages, Net};
+use crate::message::{AdmissionTalk, Message};
 
 /// Each takes a lookup, and an entry in its home cell's log.
 const MAX_MAKERS: usize = 1000;
+/// Each may take a handshake.
+const MAX_QUESTIONED: usize = 64;
+/// Longer than a handshake and a round trip take.
+const SHOW_WITHIN: Duration = Duration::from_secs(2);
 
 /// Through the tree of invites.
 pub(crate) struct Walk {
@@ -20,10 +27,12 @@ pub(crate) struct Walk {
     asked: BTreeSet<PeerId>,
     /// The makers whose home cells have answered.
     answered: BTreeSet<PeerId>,
-    /// Once for each place that the targets take.
-    losers: Vec<Guest>,
-    /// Those who have a place that is left.
-    keepers: BTreeSet<PeerId>,
+    /// Each with its maker.
+    invites: Vec<(Lineage, Invitation)>,
+    /// When each key was asked which of its places it uses.
+    questioned: BTreeMap<PeerId, Time>,
+    /// Those of them who have shown a lineage since.
+    shown: BTreeSet<PeerId>,
 }
 
 impl Walk {
@@ -31,10 +40,17 @@ impl Walk {
     pub fn new(lineages: &Lineages, targets: Vec<Expellee>) -> Self {
         let known = lineages.own.iter().chain(lineages.known()).flat_map(Lineage::ancestry);
         let (founder, others): (Vec<_>, Vec<_>) = known.partition(|it| it.inviter().is_none());
-        let keepers = BTreeSet::from_iter(founder.into_iter().map(Lineage::peer));
         let others = BTreeSet::from_iter(others.into_iter().map(Lineage::peer));
-        let unasked = targets.iter().map(|it| it.maker).chain(keepers.iter().copied()).chain(others).collect();
-        Self { targets, unasked, asked: BTreeSet::new(), answered: BTreeSet::new(), losers: Vec::new(), keepers }
+        let founder = founder.first().map(|it| it.peer());
+        Self {
+            unasked: targets.iter().map(|it| it.maker).chain(founder).chain(others).collect(),
+            targets,
+            asked: BTreeSet::new(),
+            answered: BTreeSet::new(),
+            invites: Vec::new(),
+            questioned: BTreeMap::new(),
+            shown: BTreeSet::new(),
+        }
     }
 
     /// It is taken to be asked now.
@@ -49,32 +65,97 @@ impl Walk {
         self.answered.insert(maker);
     }
 
-    pub fn note_invite(&mut self, maker: &Lineage, invite: Invitation) {
-        let is_maker_taken = maker.ancestry().any(|it| it.branch().is_some_and(|by| self.takes(by, it.peer())));
-        for guest in invite.guests {
-            if is_maker_taken || self.takes(invite.id, guest.peer) {
+    pub fn note_invite(&mut self, maker: Lineage, invite: Invitation) {
+        let is_maker_taken = takes_lineage(&self.targets, &maker);
+        for guest in &invite.guests {
+            if is_maker_taken || takes(&self.targets, invite.id, guest.peer) {
                 // Ahead of the rest, for which there may be no time.
                 self.unasked.push_front(guest.peer);
-                self.losers.push(guest);
             } else {
                 self.unasked.push_back(guest.peer);
-                self.keepers.extend(guest.expelled_by.is_none().then_some(guest.peer));
             }
         }
+        self.invites.push((maker, invite));
     }
 
-    fn takes(&self, invite: Branch, guest: PeerId) -> bool {
-        self.targets.iter().any(|it| it.invite == invite && it.guest.is_none_or(|it| it == guest))
+    /// Returns whether the walk had asked for it.
+    pub fn note_shown(&mut self, peer: PeerId) -> bool {
+        self.questioned.contains_key(&peer) && self.shown.insert(peer)
+    }
+
+    /// Asks those who lose one place and keep another which they use. Returns whether an answer is still awaited.
+    pub fn question(&mut self, net: &mut Net) -> bool {
+        for Guest { peer, .. } in self.forecast(&net.lineages).uncertain {
+            let is_due = self.questioned.len() < MAX_QUESTIONED && !self.questioned.contains_key(&peer);
+            if let Some(contact) = net.links.contact(peer).filter(|_| is_due) {
+                self.questioned.insert(peer, net.now);
+                net.send(&contact, Message::Admission(AdmissionTalk::Who));
+            }
+        }
+        self.questioned.iter().any(|(peer, &at)| !self.shown.contains(peer) && net.now - at < SHOW_WITHIN)
+    }
+
+    /// The places to which `Peer::follow` goes once the targets are expelled, or has gone.
+    fn followed(&self, lineages: &Lineages) -> Vec<Expellee> {
+        let Some(me) = lineages.own.as_ref().map(Lineage::peer) else { return Vec::new() };
+        let place = |guest| {
+            let shown = lineages.of(guest).filter(|it| !takes_lineage(&self.targets, it))?;
+            let maker = shown.inviter().filter(|it| it.passes_through(me))?.peer();
+            let is_open = lineages.expulsions.expeller(shown).is_none_or(|by| by == me);
+            is_open.then_some(Expellee { maker, invite: shown.branch()?, guest: Some(guest) })
+        };
+        BTreeSet::from_iter(self.targets.iter().filter_map(|it| it.guest)).into_iter().filter_map(place).collect()
     }
 
     pub fn forecast(&self, lineages: &Lineages) -> Forecast {
+        let followed = self.followed(lineages);
+        let targets = [&self.targets[..], &followed].concat();
+        let (mut losers, mut keepers) = (Vec::new(), BTreeSet::new());
+        for (maker, invite) in &self.invites {
+            let is_maker_taken = takes_lineage(&targets, maker);
+            for guest in &invite.guests {
+                if is_maker_taken || takes(&targets, invite.id, guest.peer) {
+                    losers.push(guest);
+                } else if guest.expelled_by.is_none() {
+                    keepers.insert(guest.peer);
+                }
+            }
+        }
+        let own = lineages.own.as_ref();
         // Whoever is below this peer could push out an expulsion that it has signed, so that one is worth repeating.
-        let is_final = |by| lineages.own.as_ref().is_some_and(|own| own.passes_through(by));
-        let stays = |it: &Guest| self.keepers.contains(&it.peer);
-        let mut named = BTreeSet::new();
-        let losers = self.losers.iter().filter(|it| stays(it) || !it.expelled_by.is_some_and(is_final));
-        let (staying, gone) = losers.filter(|it| named.insert(it.peer)).cloned().partition(stays);
+        let is_final = |by| own.is_some_and(|own| own.passes_through(by));
         let is_complete = self.asked.iter().chain(&self.unasked).all(|maker| self.answered.contains(maker));
-        Forecast { gone, staying, is_complete }
+        let mut forecast = Forecast { followed, is_complete, ..Forecast::default() };
+        for guest @ &Guest { peer, .. } in losers {
+            let is_last_shown_left =
+                lineages.is_admitted(peer) && lineages.of(peer).is_some_and(|it| !takes_lineage(&targets, it));
+            // The founder cannot move.
+            let is_founder =
+                own.is_some_and(|own| own.ancestry().any(|it| it.inviter().is_none() && it.peer() == peer));
+            let is_known = self.shown.contains(&peer) || own.is_some_and(|own| own.peer() == peer);
+            let has_another = is_last_shown_left || keepers.contains(&peer);
+            let name_in = |list: &mut Vec<Guest>| {
+                if list.iter().all(|it| it.peer != peer) {
+                    list.push(guest.clone());
+                }
+            };
+            if is_founder || is_known && is_last_shown_left {
+                name_in(&mut forecast.staying);
+            } else if has_another && !is_known {
+                name_in(&mut forecast.uncertain);
+            } else {
+                has_another.then(|| name_in(&mut forecast.may_return));
+                (!guest.expelled_by.is_some_and(is_final)).then(|| name_in(&mut forecast.gone));
+            }
+        }
+        forecast
     }
+}
+
+fn takes(targets: &[Expellee], invite: Branch, guest: PeerId) -> bool {
+    targets.iter().any(|it| it.invite == invite && it.guest.is_none_or(|it| it == guest))
+}
+
+fn takes_lineage(targets: &[Expellee], lineage: &Lineage) -> bool {
+    lineage.ancestry().any(|it| it.branch().is_some_and(|by| takes(targets, by, it.peer())))
 }

@@ -162,6 +162,17 @@ impl Requests {
         }
     }
 
+    /// That peer has just shown its lineage.
+    pub(super) fn on_lineage(&mut self, now: Time, peer: PeerId) {
+        for request in &mut self.open {
+            if let Task::Forecast(walk) = &mut request.task
+                && walk.note_shown(peer)
+            {
+                (request.next, self.wake) = (now, Some(now));
+            }
+        }
+    }
+
     pub fn wake(&self) -> Time {
         self.wake.unwrap_or(Time::NEVER)
     }
@@ -253,7 +264,7 @@ impl Peer {
         // It leaves room for clients.
         let room = VISITS_AT_ONCE.saturating_sub(visits).min((MAX_OPEN - 8).saturating_sub(requests.open.len()));
         let makers = Vec::from_iter(std::iter::from_fn(|| walk.next_maker()).take(room));
-        let is_done = visits == 0 && room > 0 && makers.is_empty();
+        let is_done = visits == 0 && room > 0 && makers.is_empty() && !walk.question(net);
         if is_done || net.now - request.began >= WALK_FOR {
             requests.open.retain(|it| !is_visit(it));
             let forecast = walk.forecast(&net.lineages);
@@ -270,7 +281,7 @@ impl Peer {
         let Some(request) = requests.open.iter_mut().find(|it| it.serial == forecast) else { return };
         let Task::Forecast(walk) = &mut request.task else { return };
         for (branch, invite) in find(&env.net, maker, makers.unwrap_or_default()) {
-            walk.note_invite(&invite.maker.clone(), describe(env, &self.friends, branch, invite));
+            walk.note_invite(invite.maker.clone(), describe(env, &self.friends, branch, invite));
         }
         if makers.is_some() {
             walk.note_answer(maker);
@@ -414,7 +425,7 @@ impl Peer {
         false
     }
 
-    /// Expels a guest from the invite that it has moved to, if it has.
+    /// Expels a guest from the invite that it has moved to, if it has. [`Walk`] foretells this.
     fn follow(&mut self, guest: PeerId) -> Result<(), String> {
         let net = &self.env.net;
         let Some(shown) = net.lineages.of(guest).filter(|_| net.lineages.is_admitted(guest)) else { return Ok(()) };
@@ -424,8 +435,9 @@ impl Peer {
                 Ok(())
             }
             _ => Err(format!(
-                "player {guest:.8} has lost its place below you, with all whom it invited from there. But it plays on \
-                 by an invite that is not below you. Ask that invite's maker, player {:.8}, or somebody above",
+                "player {guest:.8} has lost its place below you, with all whom it invited from there. But it was last \
+                 seen under an invite that is not below you, and plays on by that unless it has moved since. Ask that \
+                 invite's maker, player {:.8}, or somebody above",
                 shown.inviter().unwrap_or(shown).peer()
             )),
         }

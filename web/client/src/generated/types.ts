@@ -248,13 +248,25 @@ offer: Offer | null, };
  */
 export type Forecast = {
 /**
- * No other place of theirs was found. Those whom this peer, or one above it, has expelled already are left out.
+ * They are put out. Those whom this peer, or one above it, has expelled already are left out.
  */
 gone: Array<Guest>,
 /**
- * They also came by another invite, and can play on by that.
+ * They have just shown that they play by another invite.
  */
 staying: Array<Guest>,
+/**
+ * They also came by another invite, and play on if they use it. They could not be asked whether they do.
+ */
+uncertain: Array<Guest>,
+/**
+ * They are put out, but also came by another invite, which may let them back in.
+ */
+may_return: Array<Guest>,
+/**
+ * The places to which guests of the targets have moved, and which `expel` takes too.
+ */
+followed: Array<Expellee>,
 /**
  * False if some of the tree could not be read in time. Then more may go, and any who seem `gone` may stay.
  */

@@ -1,6 +1,6 @@
 //! What a peer says of whom an expulsion puts out, when keys have moved to other invites.
 
-use api::{Expellee, Forecast, Guest, Reply, Request};
+use api::{Admission, Expellee, Forecast, Guest, Reply, Request};
 use driftmoor_sim::Sim;
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
@@ -23,21 +23,35 @@ fn place_of(sim: &Sim, guest: PeerNo) -> Expellee {
     }
 }
 
-/// To a new folder, with an invite of the founder's.
-fn move_key(sim: &mut Sim, peer: PeerNo) {
-    let invite = sim.invite(FOUNDER);
+/// To a new folder.
+fn move_key(sim: &mut Sim, peer: PeerNo, maker: PeerNo) {
+    let invite = sim.invite(maker);
     sim.crash(peer, DiskFate::Empty);
     sim.restart_with(peer, invite);
     sim.gets_through(60, peer);
-    assert_eq!(place_of(sim, peer).maker, sim.id(FOUNDER), "the scene is not set");
+    assert_eq!(place_of(sim, peer).maker, sim.id(maker), "the scene is not set");
+}
+
+fn whole_forecast(sim: &mut Sim, asker: PeerNo, target: Expellee) -> Forecast {
+    let reply = sim.ask(asker, |tag| Request::Forecast { tag, targets: vec![target] });
+    let Reply::Forecast { forecast, .. } = reply else { panic!("{reply:?}") };
+    forecast
+}
+
+fn numbers(sim: &Sim, guests: &[Guest]) -> Vec<PeerNo> {
+    let mut numbers = Vec::from_iter(guests.iter().map(|it| sim.number(it.peer)));
+    numbers.sort();
+    numbers
 }
 
 /// Who is gone, who stays, and whether that is certain.
 fn forecast(sim: &mut Sim, asker: PeerNo, target: Expellee) -> (Vec<PeerNo>, Vec<PeerNo>, bool) {
-    let reply = sim.ask(asker, |tag| Request::Forecast { tag, targets: vec![target] });
-    let Reply::Forecast { forecast: Forecast { gone, staying, is_complete }, .. } = reply else { panic!("{reply:?}") };
-    let numbers = |guests: Vec<Guest>| guests.iter().map(|it| sim.number(it.peer)).collect();
-    (numbers(gone), numbers(staying), is_complete)
+    let Forecast { gone, staying, is_complete, .. } = whole_forecast(sim, asker, target);
+    (numbers(sim, &gone), numbers(sim, &staying), is_complete)
+}
+
+fn is_out(sim: &Sim, peer: PeerNo) -> bool {
+    matches!(sim.peer(peer).unwrap().admission(), Admission::Expelled { .. })
 }
 
 #[test]
@@ -48,7 +62,7 @@ fn a_key_that_has_moved_unseen_is_never_said_for_certain_to_be_gone() {
     assert_eq!(forecast(&mut sim, maker, target), (vec![guest], vec![], true));
 
     sim.pause(maker);
-    move_key(&mut sim, guest);
+    move_key(&mut sim, guest, FOUNDER);
     sim.crash(guest, DiskFate::Kept);
     let others = sim.all_but(&[maker, guest]);
     others.iter().for_each(|&peer| sim.pause(peer));
@@ -57,7 +71,39 @@ fn a_key_that_has_moved_unseen_is_never_said_for_certain_to_be_gone() {
 
     others.iter().for_each(|&peer| sim.resume(peer));
     sim.run_for(secs(30));
-    assert_eq!(forecast(&mut sim, maker, target), (vec![], vec![guest], true));
+    assert_eq!(forecast(&mut sim, maker, target), (vec![], vec![], true));
+    let uncertain = whole_forecast(&mut sim, maker, target).uncertain;
+    assert_eq!(numbers(&sim, &uncertain), [guest]);
+}
+
+#[test]
+fn a_key_that_has_moved_below_the_expelled_goes_though_its_first_invite_is_left() {
+    let mut sim = world_of(5);
+    let [rogue, mover] = [(); 2].map(|()| guest_of(&mut sim, FOUNDER));
+    move_key(&mut sim, mover, rogue);
+    let target @ Expellee { maker, invite, guest } = place_of(&sim, rogue);
+    assert_eq!(forecast(&mut sim, FOUNDER, target), (vec![rogue, mover], vec![], true));
+
+    sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest });
+    sim.run_for(secs(2));
+    let Forecast { staying, may_return, .. } = whole_forecast(&mut sim, FOUNDER, target);
+    assert_eq!((staying, numbers(&sim, &may_return)), (vec![], vec![mover]));
+    assert!(is_out(&sim, mover));
+}
+
+#[test]
+fn a_forecast_follows_a_key_to_its_new_place_as_the_expulsion_does() {
+    let mut sim = world_of(5);
+    let mover = guest_of(&mut sim, PeerNo(1));
+    let target @ Expellee { maker, invite, guest } = place_of(&sim, mover);
+    move_key(&mut sim, mover, PeerNo(2));
+    let later = guest_of(&mut sim, mover);
+    assert_eq!(forecast(&mut sim, FOUNDER, target), (vec![mover, later], vec![], true));
+
+    sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest });
+    sim.run_for(secs(2));
+    assert_eq!(whole_forecast(&mut sim, FOUNDER, target).followed, [place_of(&sim, mover)]);
+    assert!(is_out(&sim, mover) && is_out(&sim, later));
 }
 
 #[test]
@@ -66,7 +112,7 @@ fn a_key_that_has_moved_keeps_the_guests_of_its_new_place_before_the_expulsion_a
     let rogue = guest_of(&mut sim, FOUNDER);
     let mover = guest_of(&mut sim, rogue);
     let earlier = guest_of(&mut sim, mover);
-    move_key(&mut sim, mover);
+    move_key(&mut sim, mover, FOUNDER);
     let later = guest_of(&mut sim, mover);
     let target @ Expellee { maker, invite, guest } = place_of(&sim, rogue);
     assert_eq!(forecast(&mut sim, FOUNDER, target), (vec![rogue, earlier], vec![mover], true));

@@ -68,7 +68,7 @@ pub enum Verb {
         give: Vec<Thing>,
         #[arg(long, value_name = "KIND", num_args = 1..)]
         want: Vec<Kind>,
-        /// The only player who may accept: a name, or the start of a key
+        /// The only player who may accept: a name, or at least 8 characters of a key
         #[arg(long, value_name = "PLAYER")]
         to: Option<String>,
     },
@@ -430,9 +430,13 @@ fn present(scene: &Scene) -> impl Iterator<Item = (PlayerId, &str)> {
     scene.view.figures().map(|(_, figure)| (figure.player, figure.name.as_str()))
 }
 
+/// As many as `look` shows. A word that is shorter may begin a key by chance.
+const SHORTEST_KEY: usize = 8;
+
 /// Anybody can take any name, so one that fits two players is refused.
 fn player_called<'a>(among: impl Iterator<Item = (PlayerId, &'a str)>, name: &str) -> Result<PlayerId, Unsent> {
-    let mut fitting = among.filter(|(player, called)| *called == name || player.to_string().starts_with(name));
+    let begins = |key: &PlayerId| name.len() >= SHORTEST_KEY && key.to_string().starts_with(name);
+    let mut fitting = among.filter(|(player, called)| *called == name && !name.is_empty() || begins(player));
     match (fitting.next(), fitting.next()) {
         (Some((player, _)), None) => Ok(player),
         (None, _) => Err(Unsent::Breach(Breach::NoSuchPartner)),
@@ -443,6 +447,13 @@ fn player_called<'a>(among: impl Iterator<Item = (PlayerId, &'a str)>, name: &st
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_short_word_is_not_taken_for_the_start_of_a_key() {
+        let fits = |word| player_called([(wire::PeerId([0xed; 32]), "Bo")].into_iter(), word).is_ok();
+        assert_eq!(["", "e", "ed", "ededede"].map(fits), [false; 4]);
+        assert_eq!(["Bo", "edededed"].map(fits), [true; 2]);
+    }
 
     #[test]
     fn a_letter_by_a_stale_scene_names_the_home_that_friends_were_last_told() {
