@@ -346,10 +346,20 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 271: [A voter that was slow for a moment was left alone until it had gone](bug-271-slow-voter-is-left-alone.md)
 - 272: [After a partial loss, a moved key entered the old copy if that lay at its home](bug-272-moved-key-enters-the-copy-at-home.md)
 - 273: [After a partial loss, a new world had an item twice](bug-273-item-twice-in-a-new-world.md)
-- 274: [Meeting his old copy undid a player's abandon and rename (partly open)](bug-274-old-copy-undid-abandon-and-rename.md)
+- 274: [Meeting his old copy undid a player's abandon and rename](bug-274-old-copy-undid-abandon-and-rename.md)
 - 275: [One `vouch --accept-loss` forked a cell whose true group was there](bug-275-a-word-forks-a-working-cell.md)
 - 276: [A loss was accepted though a friend had just said that it hosts the later log](bug-276-a-word-in-an-open-poll.md)
 - 277: [A group of four stays frozen after two disks are emptied, and the swarm has no excuse for it](bug-277-two-emptied-of-four.md)
 - 278: [Newcomers stay outside a world whose remaining members are all behind routers](bug-278-newcomers-outside-routers.md)
 - 279: [A cell stays at four voters among thirty running peers](bug-279-four-voters-among-thirty.md)
-- 280: [The simulator's audit calls a finished transfer stuck (open)](bug-280-finished-transfer-is-called-stuck.md)
+- 280: [The simulator's audit calls a finished transfer stuck](bug-280-finished-transfer-is-called-stuck.md)
+- 281: [A player could not get rid of a claim that its island did not know](bug-281-claim-that-its-island-does-not-know.md)
+- 282: [A friend's copy of a cell was not renewed while its dead end was the longer](bug-282-copy-never-renewed.md)
+- 283: [`backup` took a running peer for a stopped one](bug-283-running-peer-taken-for-stopped.md)
+- 284: [Backups that raced all failed, and said that another had been saved](bug-284-racing-backups-all-fail.md)
+- 285: [`status` blamed a fork, or nothing, for a search that waited for another cell](bug-285-status-blames-a-fork.md)
+- 286: [Many newcomers to a world behind routers take over a minute to get in by the DHT (open)](bug-286-slow-way-in-by-the-dht.md)
+- 287: [Old disks vouched for each other in seats that they had only prepared](bug-287-old-disks-fill-prepared-seats.md)
+- 288: [`expel` spared in words whom it put out](bug-288-forecast-differs-from-the-expulsion.md)
+- 289: [`invites --json` passed a part for the whole](bug-289-invites-in-json-hid-a-gap.md)
+- 290: [A letter went to whoever's key began with the word](bug-290-any-word-began-a-key.md)

@@ -545,16 +545,12 @@ It read up to `ef1b06a`.
 
 ### The audit's last entries, and old disks in half of a group
 
-These two await a second reader.
-
 - **The simulator's audit counts a best log that a majority holds** ([280](bug-280-finished-transfer-is-called-stuck.md)). It had counted only what a disk notes as committed, which nothing promises. An end of a transfer that only a minority holds is still reported.
 - **`MajorityLost` covers known copies among three or more voters** ([277](bug-277-two-emptied-of-four.md)), if a fault left no majority of the voters as they were when it struck. Four near cases are still not excused.
 
 Both expected failures are now scenarios in `tests/failed/`, unchanged.
 
 ### With the fixes of 274 and 281
-
-These still want a second reader.
 
 - `partial_losses::doubles::nor_an_abandon` and `and_its_name` are no longer expected to fail.
 - `homesteads::a_claim_that_an_older_copy_of_its_island_lacks_…` wanted an avatar to keep a forgotten claim on a wild island, which is bug 281. It now wants the claim to end there, and to be made again.
@@ -568,3 +564,15 @@ no peer could do without. Recovery is still demanded. Seed 2000684 does not come
 ### A key that is offline is not known to stay (288)
 
 `forecasts::a_key_that_has_moved_unseen_…` wanted a key that had moved unseen and then crashed among the `staying`. The asker cannot know which place it uses, so the story now wants it `uncertain`, and still not `gone`.
+
+### The tenth and eleventh readings
+
+Two more readers, who wrote none of it and ran nothing, read all changes from `ef1b06a` to `a1d2162`, and the rule for the DHT.
+
+- **The wider `MajorityLost` was too loose.** A goodbye that had handed its vote on could excuse a roster that the peers made later. As prescribed, only those who are still voters now count, and
+  `nor_for_a_goodbye_that_handed_its_vote_on` fails without that. **The older `ever_left` has the same gap,** and is unchanged.
+- **`newcomers::nor_by_three_old_disks_…` had moved its check from 20 s to 30 s.** It checks at both.
+- **`quic_model` let any one seed miss the old bound on the mean repair.** Now only seed 1 may. That is still weaker than at `e3f4e3e`, and has no expected failure.
+- **Bug 274's test had been split,** and a passing assertion had become an expected failure. Both parts pass now.
+- The audit of the disks, the rule for the DHT and bug 230's test rightly replace wrong ones. The first does not pin its threshold: it tries one log and nine.
+- `lodging::` keeps its bound with a bigger avatar, since `MAX_HOMED` fell to 4,400.
