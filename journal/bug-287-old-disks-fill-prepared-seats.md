@@ -7,10 +7,11 @@ The third, who had slept, repeated `Wake`. The two filled their seats again and 
 
 **Cause.** A prepared seat kept only whether its disk was proven. So the replica began as after a mere reboot, and counted as a witness.
 
-**Fix.** The seat keeps what is known against its disk, and hands that to the replica. A poll that finds the disk old marks these seats too, and the owner's word clears them (`host/seats.rs`).
+**Fix.** The seat keeps what is known against its disk, and hands that to the replica. A poll that finds the disk old marks these seats too, and `vouch --not-a-copy` clears one that is only known to be a copy (`host/seats.rs`).
+At first `--accept-loss` cleared them too. A tester lost the writing again that way, after a word that no cell had taken.
 
-**Test.** `births::old_disks_do_not_vouch_for_each_other_in_seats_that_they_had_only_prepared`. The poll's and the word's parts have none of their own.
+**Test.** `births::old_disks_do_not_vouch_for_each_other_in_seats_that_they_had_only_prepared`, and `nor_after_a_word_that_no_cell_took`. The parts for the poll and for `--not-a-copy` have none of their own.
 
-**Cost.** The seat's record has changed. A cell waits for an owner's word if most of its founders have moved their folders during its birth.
+**Cost.** The seat's record has changed. A cell waits for an owner's word if most of its founders have moved their folders during its birth, even if they have accepted a loss before it wakes.
 
 **Not shown.** By reading, a log that was set aside and is taken up in mid-run also begins as after a reboot. Nobody has built a scene in which that does harm.

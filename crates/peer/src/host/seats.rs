@@ -76,10 +76,10 @@ impl Seats {
         self.revise_doubts(env, |_| Doubt::Outdated);
     }
 
-    /// A seat that the word covers is no worse than after a reboot.
+    /// A disk that is current is no worse than after a reboot. Whether a loss may be accepted is for the replica to judge.
     pub fn take_owners_word(&mut self, env: &mut Env, word: OwnersWord) {
-        let stands = |doubt| doubt == Doubt::Outdated && word == OwnersWord::Current;
-        self.revise_doubts(env, |doubt| if stands(doubt) { doubt } else { Doubt::Unproven });
+        let is_cleared = |doubt| doubt == Doubt::Copied && word == OwnersWord::Current;
+        self.revise_doubts(env, |doubt| if is_cleared(doubt) { Doubt::Unproven } else { doubt });
     }
 
     fn revise_doubts(&mut self, env: &mut Env, revise: impl Fn(Doubt) -> Doubt) {

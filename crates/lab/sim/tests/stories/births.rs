@@ -244,8 +244,8 @@ fn births_that_wait_for_their_founders_hold_up_no_other() {
     unborn[..80].iter().for_each(|&cell| _ = sim.audit_of(parent, cell));
 }
 
-#[test]
-fn old_disks_do_not_vouch_for_each_other_in_seats_that_they_had_only_prepared() {
+/// Two of three founders go back to backups from the middle of a birth, and the third then wakes them again.
+fn assert_prepared_seats_wait(meanwhile: impl FnOnce(&mut Sim, PeerNo)) {
     let (mut sim, unborn) = wide_world(3);
     let (cell, parent) = (unborn[0], sim.coordinator(CellId(0)).unwrap());
     let others = sim.all_but(&[parent]);
@@ -261,7 +261,21 @@ fn old_disks_do_not_vouch_for_each_other_in_seats_that_they_had_only_prepared() 
     sim.travel(others[0], cell);
     assert!(is_saved(sim.say(others[0], "saved")));
     put_back(&mut sim, &others);
+    meanwhile(&mut sim, others[0]);
     sim.resume(parent);
     assert!(!sim.run_until(secs(60), |sim| sim.coordinator(cell).is_some()), "it goes on without what was saved");
     assert!(others.iter().all(|peer| holders(&sim, cell).contains(peer)), "the seats were not filled");
+}
+
+#[test]
+fn old_disks_do_not_vouch_for_each_other_in_seats_that_they_had_only_prepared() {
+    assert_prepared_seats_wait(|_, _| {});
+}
+
+#[test]
+fn nor_after_a_word_that_no_cell_took() {
+    assert_prepared_seats_wait(|sim, owner| {
+        let reply = sim.ask(owner, |tag| api::Request::Vouch { tag, accept_loss: true });
+        assert!(matches!(&reply, api::Reply::Vouched { cells, .. } if cells.is_empty()), "{reply:?}");
+    });
 }
