@@ -1,7 +1,7 @@
 # The verdict
 
 The review at `ac880b5` listed 68 bugs. Testers, the swarm, readers and developers have since found over 200 more, many of them in our own fixes. Each has [a file](README.md#bugs) that says who found it.
-All are mended but for those below. **The last testers still found new ones,** nearly all after `vouch --accept-loss`, so more are there.
+All are mended but for those below. **The last testers still found new ones,** some in plain use and some in our latest fixes, so more are there.
 
 ## The promises of the brief
 
@@ -42,6 +42,7 @@ Each has an expected failure, and a row in the README's [known issues](../README
 | 87 | Another user's page gets the token | A token for each run, which a service worker outlives. A new origin at each start would do, at the cost of bookmarks and macOS, and is not built. |
 | 260, 273 | Two copies of an avatar, after a partial loss | Dating the played copy, and merging, mend the usual cases. For the rest we have only arguments. |
 | 21, 155, 228, 263 | Waits, and one refusal | Each is narrowed. The model check forbids the obvious fix for 21. |
+| 291 | A key that moved unrecorded is called expelled | The rest of 53 is mended. No fix was tried for this case. |
 | 286 | Many newcomers get in slowly by the DHT | Only traced, in part. No fix was tried. |
 
 [unavoidable.md](unavoidable.md) argues that no design can mend the rest: the rebooted majority, the moved folder, 17, 56, 103, 136, 175, 211, 236 and 254. So do the files of 235 and 279.
@@ -58,6 +59,7 @@ Each has an expected failure, and a row in the README's [known issues](../README
 
 - A lying host may serve a false copy with a huge epoch, which would replace a good one in `copies/` for good.
 - A log that was set aside, and is taken up in mid-run, may count as a witness though its disk is old (287).
+- A `vouch --not-a-copy` that is voided may leave a prepared seat cleared (287).
 - A flood of one's own audits makes a friend drop some questions of a poll. In 35 flooded runs nothing came of it.
 
 ## The swarm

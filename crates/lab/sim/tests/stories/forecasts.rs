@@ -129,3 +129,29 @@ fn a_forecast_is_complete_among_more_makers_than_are_asked_at_once() {
     let target = place_of(&sim, guest);
     assert_eq!(forecast(&mut sim, FOUNDER, target), (vec![guest], vec![], true));
 }
+
+#[test]
+#[should_panic(expected = "known issue 291")]
+fn nor_is_a_key_that_has_moved_to_a_long_invite_which_no_cell_has_recorded() {
+    let (mut sim, maker) = (world_of(4), PeerNo(2));
+    let guest = guest_of(&mut sim, FOUNDER);
+    let target = place_of(&sim, guest);
+    sim.crash(guest, DiskFate::Empty);
+    let others = sim.all_but(&[maker, guest]);
+    others.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(5));
+    let long = sim.invite(maker);
+    sim.restart_with(guest, long);
+    sim.within(20, "it goes ahead on its long invite", |sim| sim.admission(guest) == Admission::Admitted);
+    sim.crash(guest, DiskFate::Kept);
+    others.iter().for_each(|&peer| sim.restart(peer));
+    sim.gets_through(60, FOUNDER);
+    sim.run_for(secs(30));
+
+    let said = forecast(&mut sim, FOUNDER, target);
+    let Expellee { maker, invite, guest: key } = target;
+    sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest: key });
+    sim.restart(guest);
+    sim.run_for(secs(30));
+    assert!(said != (vec![guest], vec![], true) || is_out(&sim, guest), "known issue 291: it is gone, and plays on");
+}
