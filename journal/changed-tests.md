@@ -576,3 +576,5 @@ Two more readers, who wrote none of it and ran nothing, read all changes from `e
 - **Bug 274's test had been split,** and a passing assertion had become an expected failure. Both parts pass now.
 - The audit of the disks, the rule for the DHT and bug 230's test rightly replace wrong ones. The first does not pin its threshold: it tries one log and nine.
 - `lodging::` keeps its bound with a bigger avatar, since `MAX_HOMED` fell to 4,400.
+
+A twelfth reader found that the helper of `forecasts::` no longer compared the whole answer. It does again, as prescribed.

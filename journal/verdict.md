@@ -11,6 +11,9 @@ with 3 to 20 peers. None lost, forked or duplicated anything. The last found 284
 Four of those last eleven runs failed, and we count none as a bug of the peer. One waited for a custodian, and one for a rebooted bare majority, so that its end could not be audited. One restored a folder from before its player was expelled
 and invited anew. In one, `letters_arrive_once` missed two letters that eight later arrivals had pushed out: it takes a letter's number for its order of arrival, which is still so.
 
+At `a46e062`, which lacks only the second fix of 287, the review's script had no violation in 39,635 actions among 20 peers. Among five it found 292, and a second run there failed because its scenes had grown the world to six, of whom three ran.
+Nobody else has attacked that second fix, and the fix of 278 has been shown only in the simulator.
+
 | | promise | verdict |
 | --- | --- | --- |
 | B1 | An acknowledgment comes only after a majority holds the action | Held. |
@@ -43,6 +46,7 @@ Each has an expected failure, and a row in the README's [known issues](../README
 | 260, 273 | Two copies of an avatar, after a partial loss | Dating the played copy, and merging, mend the usual cases. For the rest we have only arguments. |
 | 21, 155, 228, 263 | Waits, and one refusal | Each is narrowed. The model check forbids the obvious fix for 21. |
 | 291 | A key that moved unrecorded is called expelled | The rest of 53 is mended. No fix was tried for this case. |
+| 292 | A shed voter knows no cause for a stall | Only traced. No fix was tried. |
 | 286 | Many newcomers get in slowly by the DHT | Only traced, in part. No fix was tried. |
 
 [unavoidable.md](unavoidable.md) argues that no design can mend the rest: the rebooted majority, the moved folder, 17, 56, 103, 136, 175, 211, 236 and 254. So do the files of 235 and 279.

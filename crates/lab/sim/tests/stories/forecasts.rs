@@ -44,10 +44,17 @@ fn numbers(sim: &Sim, guests: &[Guest]) -> Vec<PeerNo> {
     numbers
 }
 
-/// Who is gone, who stays, and whether that is certain.
+/// Who is gone, staying, uncertain and may return, where it follows to, and whether it is complete.
+fn digest(sim: &mut Sim, asker: PeerNo, target: Expellee) -> ([Vec<PeerNo>; 4], Vec<Expellee>, bool) {
+    let Forecast { gone, staying, uncertain, may_return, followed, is_complete } = whole_forecast(sim, asker, target);
+    ([gone, staying, uncertain, may_return].map(|guests| numbers(sim, &guests)), followed, is_complete)
+}
+
+/// Who is gone, who stays, and whether that is certain. It must say nothing else.
 fn forecast(sim: &mut Sim, asker: PeerNo, target: Expellee) -> (Vec<PeerNo>, Vec<PeerNo>, bool) {
-    let Forecast { gone, staying, is_complete, .. } = whole_forecast(sim, asker, target);
-    (numbers(sim, &gone), numbers(sim, &staying), is_complete)
+    let ([gone, staying, uncertain, may_return], followed, is_complete) = digest(sim, asker, target);
+    assert_eq!((uncertain, may_return, followed), (vec![], vec![], vec![]));
+    (gone, staying, is_complete)
 }
 
 fn is_out(sim: &Sim, peer: PeerNo) -> bool {
@@ -71,9 +78,7 @@ fn a_key_that_has_moved_unseen_is_never_said_for_certain_to_be_gone() {
 
     others.iter().for_each(|&peer| sim.resume(peer));
     sim.run_for(secs(30));
-    assert_eq!(forecast(&mut sim, maker, target), (vec![], vec![], true));
-    let uncertain = whole_forecast(&mut sim, maker, target).uncertain;
-    assert_eq!(numbers(&sim, &uncertain), [guest]);
+    assert_eq!(digest(&mut sim, maker, target), ([vec![], vec![], vec![guest], vec![]], vec![], true));
 }
 
 #[test]
@@ -82,7 +87,7 @@ fn a_key_that_has_moved_below_the_expelled_goes_though_its_first_invite_is_left(
     let [rogue, mover] = [(); 2].map(|()| guest_of(&mut sim, FOUNDER));
     move_key(&mut sim, mover, rogue);
     let target @ Expellee { maker, invite, guest } = place_of(&sim, rogue);
-    assert_eq!(forecast(&mut sim, FOUNDER, target), (vec![rogue, mover], vec![], true));
+    assert_eq!(digest(&mut sim, FOUNDER, target), ([vec![rogue, mover], vec![], vec![], vec![mover]], vec![], true));
 
     sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest });
     sim.run_for(secs(2));
@@ -98,7 +103,8 @@ fn a_forecast_follows_a_key_to_its_new_place_as_the_expulsion_does() {
     let target @ Expellee { maker, invite, guest } = place_of(&sim, mover);
     move_key(&mut sim, mover, PeerNo(2));
     let later = guest_of(&mut sim, mover);
-    assert_eq!(forecast(&mut sim, FOUNDER, target), (vec![mover, later], vec![], true));
+    let followed = vec![place_of(&sim, mover)];
+    assert_eq!(digest(&mut sim, FOUNDER, target), ([vec![mover, later], vec![], vec![], vec![]], followed, true));
 
     sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest });
     sim.run_for(secs(2));

@@ -163,3 +163,22 @@ fn they_do_suffice_once_a_peer_in_reach_knows_of_the_strangers_or_of_the_reboot(
     sim.restart(BO);
     assert!(advice_suffices(&mut sim, ANN));
 }
+
+#[test]
+#[should_panic(expected = "known issue 292")]
+fn a_voter_who_was_shed_unawares_is_told_whom_the_others_wait_for() {
+    let mut sim = world_of(5);
+    let first = sim.coordinator(CellId(0)).unwrap();
+    let [late, shed, away, rebooted] = sim.all_but(&[first])[..] else { unreachable!() };
+    sim.crash(shed, DiskFate::Kept);
+    sim.pause(late);
+    sim.run_for(secs(5));
+    sim.crash(rebooted, DiskFate::UnsyncedLost);
+    sim.pause(away);
+    sim.resume(late);
+    [shed, rebooted].into_iter().for_each(|peer| sim.restart(peer));
+    sim.run_for(secs(40));
+    let [known, told] = [first, shed].map(|peer| sim.status(peer).waiting);
+    assert!(!known.is_empty() && known.iter().all(|it| it.cause == Cause::Voters), "{known:?}");
+    assert!(told.iter().all(|it| it.cause != Cause::Unknown), "known issue 292: {told:?}");
+}
