@@ -21,7 +21,7 @@ Nobody else has attacked that second fix, and the fix of 278 has been shown only
 | B3 | A cell has one history | Held, but for the original of a lone voter's moved folder, and for 136 and 211 after an accepted loss. |
 | B4 | No client sees a cell go backward | Held. An accepted loss sets a cell back, and says so. |
 | B5 | A moving object is in exactly one cell | Held. **Broken** after a loss that is accepted in only some cells: 236, 260, 273. |
-| B6 | Every transfer completes or aborts | Held. |
+| B6 | Every transfer completes or aborts | Held on real processes. **One simulated seed says otherwise,** and is not traced (293). |
 | B7 | A cell without a majority refuses writes, and marks what it serves | Held. |
 | B8 | It resumes once a majority is back | Held, but a rebooted bare majority waits, and with thaws so may one whose custodian is gone (21). |
 | B9 | Events are seen within 300 ms, and under faults are late, never wrong | Held on loopback and in the gate's `calm`. [Joins and repairs are slower](what-the-fixes-cost.md) than they were. |
@@ -47,6 +47,7 @@ Each has an expected failure, and a row in the README's [known issues](../README
 | 21, 155, 228, 263 | Waits, and one refusal | Each is narrowed. The model check forbids the obvious fix for 21. |
 | 291 | A key that moved unrecorded is called expelled | The rest of 53 is mended. No fix was tried for this case. |
 | 292 | A shed voter knows no cause for a stall | Only traced. No fix was tried. |
+| 293 | A delivered transfer has not ended | Not traced. |
 | 286 | Many newcomers get in slowly by the DHT | Only traced, in part. No fix was tried. |
 
 [unavoidable.md](unavoidable.md) argues that no design can mend the rest: the rebooted majority, the moved folder, 17, 56, 103, 136, 175, 211, 236 and 254. So do the files of 235 and 279.
@@ -76,6 +77,8 @@ None was reported to lose or fork anything. One more seed, 1000710208, showed th
 | large | 4,000 | 2 | 2.5% | 72 | 37 | 0 |
 | small | 4,250 | 2 | 11.8% | 222 | 127 | 189 |
 | with thaws | 850 | 1 | 18% | 141 | 24 | 0 |
+
+Another 1,100 passed at `e272109`. Of 1,400 with all the fixes, one failed (293).
 
 ## Never done
 

@@ -27,6 +27,8 @@ differences are not all the fixes', and each figure is one seed. The gate passed
 
 Ordinary play is as quick as it was. Joins and repairs are slower, which we have not traced. Each bug's own entry has what its fix costs in waits and formats.
 
+A later run, at `0bbb295`, passed too, with 150 lines held. Its 6 misses are those above, with the same figures, but for `own/day-and-night`, which held.
+
 Three earlier runs had no violation either. Those at `b89c892` and `aaec165` passed, with 7 and 6 misses. That at `51892da` failed, since the slowest of 28 failovers in `households` took 28 ms too long.
 
 ## Live, under faults

@@ -85,3 +85,12 @@ fn newcomers_get_in_and_fill_the_seats_of_a_world_behind_routers() {
     let failures = swarm(seeds.into_iter(), Planted::default(), |_| ControlFlow::Continue(())).failures;
     assert!(failures.is_empty(), "{failures:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue 293: stuck_transfer")]
+fn a_delivered_transfer_ends_at_its_source_in_a_world_with_thaws() {
+    let seed = THAWS + 3_100_272;
+    if let Some(failure) = swarm(seed..=seed, Planted::default(), |_| ControlFlow::Continue(())).failures.get(&seed) {
+        panic!("known issue 293: {failure}");
+    }
+}
