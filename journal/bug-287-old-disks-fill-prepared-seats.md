@@ -1,4 +1,4 @@
-# 287. Old disks vouched for each other in seats that they had only prepared
+# 287. Old disks vouched for each other in seats that they had only prepared (partly open)
 
 **Found by** one tester in the code, and shown by another on real processes. It is a child of [bug 3](bug-03-old-folders-vouch-for-each-other.md).
 
@@ -13,5 +13,8 @@ At first `--accept-loss` cleared them too. A tester lost the writing again that 
 **Test.** `births::old_disks_do_not_vouch_for_each_other_in_seats_that_they_had_only_prepared`, and `nor_after_a_word_that_no_cell_took`. The parts for the poll and for `--not-a-copy` have none of their own.
 
 **Cost.** The seat's record has changed. A cell waits for an owner's word if most of its founders have moved their folders during its birth, even if they have accepted a loss before it wakes.
+
+**Open.** `vouch --not-a-copy` clears a seat whatever the replicas make of that word. With two backups restored on new machines, a tester lost the writing in 5 runs of 5 though the word was refused, and in none of 5 without it.
+Removing `Seats::take_owners_word` should mend it, and owners would then repeat the word once the cell wakes. That is not done, and there is no expected failure.
 
 **Not shown.** By reading, a log that was set aside and is taken up in mid-run also begins as after a reboot. Nobody has built a scene in which that does harm.

@@ -2,7 +2,7 @@
 
 **Found by** the swarm, at seed 2003100272, in a world with thaws. `e272109` fails it too.
 
-**How it shows.** `stuck_transfer`: at the final audit the root still has an avatar on its way to cell 1, which is not frozen and holds it. The avatar is not lost.
+**How it shows.** `stuck_transfer`: at the final audit the root still has an avatar on its way to cell 1, which is not frozen and holds it. The avatar is not lost. It is the same after 100 s more.
 
 **Cause.** Not traced. It reads like [bug 280](bug-280-finished-transfer-is-called-stuck.md), whose fix does not cover it, so it may be the audit's fault or the peer's.
 

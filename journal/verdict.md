@@ -12,7 +12,7 @@ Four of those last eleven runs failed, and we count none as a bug of the peer. O
 and invited anew. In one, `letters_arrive_once` missed two letters that eight later arrivals had pushed out: it takes a letter's number for its order of arrival, which is still so.
 
 At `a46e062`, which lacks only the second fix of 287, the review's script had no violation in 39,635 actions among 20 peers. Among five it found 292, and a second run there failed because its scenes had grown the world to six, of whom three ran.
-Nobody else has attacked that second fix, and the fix of 278 has been shown only in the simulator.
+At `6a4f53d` it had none in 45,479. A tester then found a third way to 287, which is open. The fix of 278 has been shown only in the simulator.
 
 | | promise | verdict |
 | --- | --- | --- |
@@ -26,14 +26,14 @@ Nobody else has attacked that second fix, and the fix of 278 has been shown only
 | B8 | It resumes once a majority is back | Held, but a rebooted bare majority waits, and with thaws so may one whose custodian is gone (21). |
 | B9 | Events are seen within 300 ms, and under faults are late, never wrong | Held on loopback and in the gate's `calm`. [Joins and repairs are slower](what-the-fixes-cost.md) than they were. |
 | B10 | A kill, pause, cut or restart never costs a right answer | Held, but for 260. |
-| B11 | An old or empty disk catches up before it votes or answers | Held, where anybody is in reach who knows better. |
-| B12 | What is saved is never lost | Held among unaltered peers, unless an owner gives it up. **Broken** by an invited peer with altered code: 223, 241, 243. |
+| B11 | An old or empty disk catches up before it votes or answers | Held, where anybody is in reach who knows better. **Broken** by the rest of 287. |
+| B12 | What is saved is never lost | Held among unaltered peers, unless an owner gives it up or gives a false word (287). **Broken** by an invited peer with altered code: 223, 241, 243. |
 | B13 | No server, groups shed and recruit, one coordinator an epoch | Held for the server and the epochs. **Recruiting can stall:** 155, 228, and 279 without the DHT. |
 | B14 | 40,000 players | Not checked with these fixes. The gate's largest world has 2,400 peers, simulated. |
 
 ## What is left, and what was tried
 
-Each has an expected failure, and a row in the README's [known issues](../README.md#known-issues).
+Each but 287 has an expected failure, and each a row in the README's [known issues](../README.md#known-issues).
 
 | | what | what was tried |
 | --- | --- | --- |
@@ -45,6 +45,7 @@ Each has an expected failure, and a row in the README's [known issues](../README
 | 87 | Another user's page gets the token | A token for each run, which a service worker outlives. A new origin at each start would do, at the cost of bookmarks and macOS, and is not built. |
 | 260, 273 | Two copies of an avatar, after a partial loss | Dating the played copy, and merging, mend the usual cases. For the rest we have only arguments. |
 | 21, 155, 228, 263 | Waits, and one refusal | Each is narrowed. The model check forbids the obvious fix for 21. |
+| 287 | Old disks fill a prepared seat, after a false `--not-a-copy` | Two fixes close the other ways. The third is known, and not made. |
 | 291 | A key that moved unrecorded is called expelled | The rest of 53 is mended. No fix was tried for this case. |
 | 292 | A shed voter knows no cause for a stall | Only traced. No fix was tried. |
 | 293 | A delivered transfer has not ended | Not traced. |
@@ -64,7 +65,6 @@ Each has an expected failure, and a row in the README's [known issues](../README
 
 - A lying host may serve a false copy with a huge epoch, which would replace a good one in `copies/` for good.
 - A log that was set aside, and is taken up in mid-run, may count as a witness though its disk is old (287).
-- A `vouch --not-a-copy` that is voided may leave a prepared seat cleared (287).
 - A flood of one's own audits makes a friend drop some questions of a poll. In 35 flooded runs nothing came of it.
 
 ## The swarm
