@@ -40,7 +40,7 @@ pub use grid::{Direction, Grid};
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use wire::{Blob, Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World};
+use wire::{Blob, Bytes, CellId, ChunkRef, Malformed, OtherRules, PlayerId, RulesId, Tick, World};
 
 /// Peers take no copy of a cell that lists more. With full chunks that is a gigabyte.
 pub const MAX_CHUNKS: usize = 1 << 14;
@@ -51,6 +51,11 @@ pub const MAX_ACTION: usize = 17 << 10;
 pub trait Game: Send + Sync {
     /// Names these rules exactly. Peers whose rules differ do not talk, since one log would give them different worlds.
     fn id(&self) -> RulesId;
+
+    /// The rules of earlier releases, whose folders, backups and invites these still open.
+    fn earlier(&self) -> &[RulesId] {
+        &[]
+    }
 
     /// A cell that nobody has entered.
     fn create(&self, world: &World, cell: CellId) -> Box<dyn Cell>;
@@ -83,6 +88,13 @@ pub trait Game: Send + Sync {
     /// Whether an action would mean something else in another cell. If a crossing overtakes it, it is then refused.
     fn is_local(&self, _action: &[u8]) -> bool {
         false
+    }
+}
+
+impl dyn Game + '_ {
+    /// Whether it can serve a world that was stored under the rules `found`.
+    pub fn opens(&self, found: RulesId) -> Result<(), OtherRules> {
+        self.id().check(self.earlier(), found)
     }
 }
 

@@ -52,13 +52,13 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     }
     if let Start::Join(invite) = &start {
         let advice = "Nothing was changed. Get the release that your friend runs";
-        rules.check(invite.rules).map_err(|cause| anyhow!("this invite cannot be used: {cause}. {advice}"))?;
+        app.game.opens(invite.rules).map_err(|cause| anyhow!("this invite cannot be used: {cause}. {advice}"))?;
     }
     // A folder of another release is refused before even a lock is made in it.
-    store::read_profile(dir, rules)?;
+    store::read_profile(dir, app.game)?;
     let folder = Arc::new(Folder::lock(dir)?);
     folder.clear_unfinished_founding()?;
-    let (remembered, identity) = (store::read_profile(dir, rules)?, store::read_identity(dir)?);
+    let (remembered, identity) = (store::read_profile(dir, app.game)?, store::read_identity(dir)?);
     if identity.is_none() && remembered.is_some() {
         bail!("{} has lost its key. Restore it from a backup, or join afresh in another folder", dir.display());
     }
@@ -67,6 +67,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         start => start,
     };
     let (mut profile, origin) = choose_world(rules, dir, &start, remembered)?;
+    // It is saved before the log is opened, so that no earlier program meets an entry of these rules.
+    profile.rules = rules;
 
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
     let (listener, http) = sockets::bind_http(options.http.unwrap_or(profile.http))?;

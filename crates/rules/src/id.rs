@@ -7,6 +7,9 @@ use wire::{Hash, RulesId};
 use crate::limits::RULES_VERSION;
 use crate::{Catalog, catalog};
 
+/// The rules of each earlier release.
+pub(crate) const RELEASED: [RulesId; 1] = [RulesId { version: 17, fingerprint: [0xc1, 0xc6, 0xf8, 0x0c, 0xf3, 0xf1] }];
+
 /// It changes by itself with the catalog and the limits. A test sees to it that [`RULES_VERSION`] does with the code.
 pub fn id() -> RulesId {
     static ID: LazyLock<RulesId> = LazyLock::new(|| id_of(catalog(), include_str!("limits.rs")));

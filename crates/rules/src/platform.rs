@@ -34,6 +34,10 @@ impl Game for Driftmoor {
         crate::id()
     }
 
+    fn earlier(&self) -> &[RulesId] {
+        &crate::id::RELEASED
+    }
+
     fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
         Box::new(Cell::new(world, cell))
     }

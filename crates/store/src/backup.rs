@@ -12,10 +12,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use game::Game;
 use os::Positioned;
 use peer::backup::{Salvage, Snapshot};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, Hash, Index, RulesId, World};
+use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, Index, RulesId, World};
 
 use crate::error::{At, Error};
 use crate::log::salvage::{self, Remains};
@@ -77,18 +78,18 @@ enum Shelf {
 
 impl Source {
     /// All of a file is checked at once. A folder's damaged or unreadable chunks count as missing.
-    pub fn open(path: &Path, rules: RulesId) -> Result<Self, Error> {
+    pub fn open(path: &Path, game: &dyn Game) -> Result<Self, Error> {
         if !path.metadata().at(path)?.is_dir() {
-            return Self::open_file(path, rules);
+            return Self::open_file(path, game);
         }
-        Self::open_folder(path, world_in(path, rules)?, log::read_whole(path)?)
+        Self::open_folder(path, world_in(path, game)?, log::read_whole(path)?)
     }
 
     /// The same, but it takes whatever can be read of a folder's damaged log, and of those that were set aside.
-    pub fn salvage(path: &Path, rules: RulesId) -> Result<Self, Error> {
-        let (source, own) = match Self::open(path, rules) {
+    pub fn salvage(path: &Path, game: &dyn Game) -> Result<Self, Error> {
+        let (source, own) = match Self::open(path, game) {
             Err(Error::DamagedSource(log)) if path.is_dir() => {
-                (Self::open_folder(path, world_in(path, rules)?, Records::default())?, Some(log))
+                (Self::open_folder(path, world_in(path, game)?, Records::default())?, Some(log))
             }
             opened => (opened?, None),
         };
@@ -118,7 +119,7 @@ impl Source {
         Ok(Self { world, snapshots, damage: Vec::new(), path: path.to_owned(), chunks })
     }
 
-    fn open_file(path: &Path, rules: RulesId) -> Result<Self, Error> {
+    fn open_file(path: &Path, game: &dyn Game) -> Result<Self, Error> {
         let file = File::open(path).at(path)?;
         let (len, damaged) = (file.metadata().at(path)?.len(), || Error::DamagedSource(path.to_owned()));
         let header = read_at(&file, 0, len.min(HEADER as u64)).at(path)?;
@@ -134,11 +135,11 @@ impl Source {
             return Err(damaged());
         }
         let version = u16::from_le_bytes([header[MAGIC.len()], header[MAGIC.len() + 1]]);
-        if version != DISK_VERSION {
+        if !DISK_VERSIONS.contains(&version) {
             return Err(Error::OtherVersion { path: path.to_owned(), version });
         }
         let Manifest { rules: found, world, snapshots, chunks } = wire::decode(&manifest).map_err(|_| damaged())?;
-        rules.check(found).map_err(|cause| Error::OtherRules { path: path.to_owned(), cause })?;
+        game.opens(found).map_err(|cause| Error::OtherRules { path: path.to_owned(), cause })?;
         let (mut places, mut offset) = (BTreeMap::new(), HEADER as u64);
         for ChunkRef { hash, len } in chunks {
             if offset + u64::from(len) > start || Hash::of(&read_at(&file, offset, len.into()).at(path)?) != hash {
@@ -166,8 +167,8 @@ impl Source {
     }
 }
 
-fn world_in(folder: &Path, rules: RulesId) -> Result<World, Error> {
-    Ok(read_profile(folder, rules)?.ok_or_else(|| Error::NoBackup(folder.to_owned()))?.world)
+fn world_in(folder: &Path, game: &dyn Game) -> Result<World, Error> {
+    Ok(read_profile(folder, game)?.ok_or_else(|| Error::NoBackup(folder.to_owned()))?.world)
 }
 
 fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
@@ -219,11 +220,11 @@ impl Draft {
     }
 
     /// The backup that this would replace. A damaged one cannot be compared, so it is set aside and not replaced.
-    pub fn predecessor(&mut self, rules: RulesId) -> Result<Option<Source>, Error> {
+    pub fn predecessor(&mut self, game: &dyn Game) -> Result<Option<Source>, Error> {
         if files::if_found(self.path.metadata()).at(&self.path)?.is_none_or(|file| file.len() == 0) {
             return Ok(None);
         }
-        match Source::open_file(&self.path, rules) {
+        match Source::open_file(&self.path, game) {
             Err(Error::DamagedSource(_)) => {
                 self.replaces_damaged = true;
                 Ok(None)
@@ -335,7 +336,7 @@ mod tests {
             Draft::create(&other).unwrap().finish(rules::id(), newer, Vec::new()).unwrap();
             fs::rename(&other, &path).unwrap();
             assert!(slow.finish(rules::id(), World::new([1; 32], 2, 2), Vec::new()).is_err());
-            assert_eq!(Source::open(&path, rules::id()).unwrap().world, newer);
+            assert_eq!(Source::open(&path, &rules::Driftmoor).unwrap().world, newer);
         }
     }
 
@@ -356,7 +357,7 @@ mod tests {
         for number in [1, 2] {
             fs::write(&path, damaged(number)).unwrap();
             let mut draft = Draft::create(&path).unwrap();
-            assert!(draft.predecessor(rules::id()).unwrap().is_none());
+            assert!(draft.predecessor(&rules::Driftmoor).unwrap().is_none());
             if number == 2 {
                 draft.draft.set_file_name("gone");
             }
@@ -402,7 +403,7 @@ mod tests {
         first.add(chunk, &contents).unwrap();
         let stalled = Draft::create(&path).unwrap();
         first.finish(rules::id(), World::new([1; 32], 2, 3), Vec::new()).unwrap();
-        assert_eq!(Source::open(&path, rules::id()).unwrap().chunk(chunk.hash).unwrap(), Some(contents));
+        assert_eq!(Source::open(&path, &rules::Driftmoor).unwrap().chunk(chunk.hash).unwrap(), Some(contents));
         // Windows lists a file that has been removed until it is closed.
         assert!(cfg!(windows) || drafts_of(&path).count() == 0);
         drop(stalled);
@@ -441,7 +442,7 @@ mod tests {
         let (chunk, mut draft) = (wire::Blob::Bytes(contents.clone()).name(), Draft::create(&path).unwrap());
         draft.add(chunk, &contents).unwrap();
         draft.finish(rules::id(), World::new([1; 32], 2, 3), Vec::new()).unwrap();
-        assert_eq!(Source::open(&path, rules::id()).unwrap().chunk(chunk.hash).unwrap(), Some(contents));
+        assert_eq!(Source::open(&path, &rules::Driftmoor).unwrap().chunk(chunk.hash).unwrap(), Some(contents));
 
         let sound = fs::read(&path).unwrap();
         for at in 0..sound.len() {
@@ -450,7 +451,7 @@ mod tests {
                 [[before, &[after[0] ^ 1], &after[1..]].concat(), [before, &[7], after].concat(), before.into()]
             {
                 fs::write(&path, damaged).unwrap();
-                let refusal = Source::open(&path, rules::id()).err();
+                let refusal = Source::open(&path, &rules::Driftmoor).err();
                 assert!(matches!(refusal, Some(Error::DamagedSource(_) | Error::NoBackup(_))), "at {at}: {refusal:?}");
             }
         }

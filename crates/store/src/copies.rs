@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use peer::Limits;
 use peer::backup::Snapshot;
-use wire::{Bytes, ChunkRef, DISK_VERSION, Hash};
+use wire::{Bytes, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash};
 
 use crate::place::Place;
 use crate::quota::{Quota, taken_by};
@@ -169,7 +169,7 @@ impl Copies {
 fn snapshot_in(path: &Path) -> Option<Snapshot> {
     let bytes = fs::read(path).ok()?;
     let (hash, body) = bytes.split_first_chunk()?;
-    wire::decode(body).ok().filter(|_| Hash::of_both(&DISK_VERSION, body) == Hash(*hash))
+    wire::decode(body).ok().filter(|_| DISK_VERSIONS.rev().any(|version| Hash::of_both(&version, body) == Hash(*hash)))
 }
 
 #[cfg(test)]

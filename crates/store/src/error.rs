@@ -1,7 +1,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use wire::{DISK_VERSION, OtherRules};
+use wire::{DISK_VERSION, DISK_VERSIONS, OtherRules};
 
 const USE_ITS_RELEASE: &str =
     "Nothing was changed. Use the release that wrote it, or found a new world with `driftmoor new` in another --dir";
@@ -13,8 +13,9 @@ pub enum Error {
     #[error("{} is damaged beyond repair. Restore it from a backup, or start afresh in another folder", .0.display())]
     Damaged(PathBuf),
     #[error(
-        "{} has disk format {version}, and this program reads format {DISK_VERSION}. {USE_ITS_RELEASE}",
-        path.display()
+        "{} has disk format {version}, and this program reads formats {} to {DISK_VERSION}. {USE_ITS_RELEASE}",
+        path.display(),
+        DISK_VERSIONS.start()
     )]
     OtherVersion { path: PathBuf, version: u16 },
     #[error("{} would tell another history here: {cause}. {USE_ITS_RELEASE}", path.display())]

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use serde::{Serialize, de::DeserializeOwned};
-use wire::DISK_VERSION;
+use wire::{DISK_VERSION, DISK_VERSIONS};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{At, Error};
@@ -82,7 +82,7 @@ pub fn read_triplicate<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Er
     let damaged = || Error::Damaged(path.to_owned());
     let (version, body) = sound.as_deref().and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
     match u16::from_le_bytes(*version) {
-        DISK_VERSION => wire::decode(body).map(Some).map_err(|_| damaged()),
+        version if DISK_VERSIONS.contains(&version) => wire::decode(body).map(Some).map_err(|_| damaged()),
         version => Err(Error::OtherVersion { path: path.to_owned(), version }),
     }
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use game::Game;
 use serde::{Deserialize, Serialize};
 use wire::{HostName, Identity, Invite, RulesId, World};
 
@@ -19,7 +20,7 @@ const OUTWAIT_A_LOOK: Duration = Duration::from_secs(2);
 /// What a peer needs in order to come back. It is kept apart from the log, so that it outlives the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
-    /// Those by which every entry in the log was first applied.
+    /// The latest under which an entry in the log may have been written.
     pub rules: RulesId,
     pub world: World,
     /// The founder has none.
@@ -144,9 +145,9 @@ pub fn read_identity(folder: &Path) -> Result<Option<Identity>, Error> {
 }
 
 /// The profile in a folder, whose peer may be running. It is an error if this program cannot serve that folder exactly.
-pub fn read_profile(folder: &Path, rules: RulesId) -> Result<Option<Profile>, Error> {
+pub fn read_profile(folder: &Path, game: &dyn Game) -> Result<Option<Profile>, Error> {
     let Some(profile): Option<Profile> = files::read_triplicate(&folder.join(PROFILE_FILE))? else { return Ok(None) };
-    rules.check(profile.rules).map_err(|cause| Error::OtherRules { path: folder.to_owned(), cause })?;
+    game.opens(profile.rules).map_err(|cause| Error::OtherRules { path: folder.to_owned(), cause })?;
     Ok(Some(profile))
 }
 
@@ -172,7 +173,7 @@ mod tests {
                     fs::write(path, bytes).unwrap();
                 }
                 assert_eq!(read_identity(dir.path()).unwrap().unwrap().id(), identity.id());
-                assert_eq!(read_profile(dir.path(), rules).unwrap().as_ref(), Some(&profile));
+                assert_eq!(read_profile(dir.path(), &rules::Driftmoor).unwrap().as_ref(), Some(&profile));
             }
         }
     }

@@ -45,5 +45,5 @@ pub use rustc_hash::{FxHashMap as Map, FxHashSet as Set};
 pub use secrets::Secrets;
 pub use text::printable;
 pub use time::Time;
-pub use versions::{DISK_VERSION, OtherRules, RulesId, WIRE_VERSION};
+pub use versions::{DISK_VERSION, DISK_VERSIONS, OtherRules, RulesId, WIRE_VERSION};
 pub use world::{BadInvite, Invite, World};

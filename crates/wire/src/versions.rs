@@ -1,15 +1,20 @@
 //! What a program must have in common with a folder, an invite or another peer in order to serve it exactly.
 //!
-//! A test fails if a format changes and its version does not. Raise the version, then run `cargo xtask formats`.
+//! A test fails if a format changes under a version that has been released. Each is raised once for the next release.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 /// Raised whenever a message between peers changes its encoding or meaning.
-pub const WIRE_VERSION: u16 = 21;
+pub const WIRE_VERSION: u16 = 22;
 /// Raised whenever a record in the data folder changes its encoding or meaning.
-pub const DISK_VERSION: u16 = 16;
+pub const DISK_VERSION: u16 = 17;
+/// The protocols whose invites are read. Those of a release never drop out.
+pub const INVITE_VERSIONS: RangeInclusive<u16> = 21..=WIRE_VERSION;
+/// The formats of the folders and backups that are read. Those of a release never drop out.
+pub const DISK_VERSIONS: RangeInclusive<u16> = 16..=DISK_VERSION;
 
 /// Names a game's rules. A log holds actions, not their results, so under other rules it tells another history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,9 +33,9 @@ pub struct OtherRules {
 }
 
 impl RulesId {
-    /// Whether a program with these rules can serve a world whose rules are `found`.
-    pub fn check(self, found: Self) -> Result<(), OtherRules> {
-        if found == self { Ok(()) } else { Err(OtherRules { found, ours: self }) }
+    /// Whether a program with these rules, and the `earlier` ones, can serve a world whose rules are `found`.
+    pub fn check(self, earlier: &[Self], found: Self) -> Result<(), OtherRules> {
+        if found == self || earlier.contains(&found) { Ok(()) } else { Err(OtherRules { found, ours: self }) }
     }
 }
 

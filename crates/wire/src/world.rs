@@ -6,6 +6,7 @@ use std::str::FromStr;
 use data_encoding::BASE32_DNSSEC;
 use serde::{Deserialize, Serialize};
 
+use crate::versions::INVITE_VERSIONS;
 use crate::{Admission, CellId, Code, Contact, Hash, NamedPeer, PeerId, Permit, RulesId, WIRE_VERSION, decode, encode};
 
 /// Fixed when a world is founded.
@@ -156,9 +157,9 @@ impl FromStr for Invite {
             Hash::of(bytes).0.starts_with(checksum).then_some(bytes)
         });
         let (version, body) = bytes.and_then(<[u8]>::split_first_chunk).ok_or(BadInvite::Damaged)?;
-        match u16::from_le_bytes(*version) {
-            WIRE_VERSION => {}
-            other => return Err(BadInvite::OtherVersion(other)),
+        let version = u16::from_le_bytes(*version);
+        if !INVITE_VERSIONS.contains(&version) {
+            return Err(BadInvite::OtherVersion(version));
         }
         let sound = |invite: &Self| {
             invite.world.width > 0

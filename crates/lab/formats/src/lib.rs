@@ -2,8 +2,9 @@
 //!
 //! Each crate that defines a format has a test that describes it, mostly by reflection ([`Schema`]), and compares the
 //! description with the record in its own `formats/` folder ([`check`]). A record begins with the version that it
-//! describes. `cargo xtask formats` renews the records, but none whose contents differ under the same version.
+//! describes. `cargo xtask formats` renews the records. Under a version that has been released, only names may change.
 
+mod renames;
 mod schema;
 
 use std::path::Path;
@@ -13,6 +14,8 @@ pub use schema::Schema;
 
 /// Set by `cargo xtask formats`.
 const RENEW: &str = "DRIFTMOOR_RENEW_FORMATS";
+/// The versions of the latest release. Making a release sets these to the current ones.
+const RELEASED: [(&str, u16); 3] = [("WIRE_VERSION", 21), ("DISK_VERSION", 16), ("RULES_VERSION", 17)];
 
 /// Compares `description` with `formats/NAME.txt` in the crate under test, given as
 /// `check!("name", wire::WIRE_VERSION, description)`. The test must have `formats` in its path, to be found for renewal.
@@ -30,41 +33,40 @@ macro_rules! check {
 
 #[track_caller]
 pub fn check(path: &Path, constant: &str, version: u16, description: &str) {
+    let constant = constant.rsplit("::").next().unwrap_or(constant);
+    let (_, released) = RELEASED.into_iter().find(|(name, _)| *name == constant).expect("it is a known version");
     let recorded = fs::read_to_string(path).unwrap_or_default();
     let current = format!("{constant} = {version}\n{description}");
-    match compare(&recorded, &current) {
-        Verdict::Current => {}
-        Verdict::Renewable if env::var_os(RENEW).is_some() => {
+    let changed = || format!("{} has changed:\n{}", path.display(), difference(&recorded, &current));
+    match compare(&recorded, &current, released) {
+        Verdict::Released => {
+            panic!("{}\n{constant} {released} has been released. Raise it, then run `cargo xtask formats`", changed())
+        }
+        _ if env::var_os(RENEW).is_some() => {
             fs::create_dir_all(path.parent().expect("it is in a folder")).expect("the folder can be made");
             fs::write(path, current).expect("the record can be written");
         }
-        Verdict::Renewable => panic!("{} describes an earlier {constant}. Run `cargo xtask formats`", path.display()),
-        Verdict::ChangedUnderOneVersion => panic!(
-            "{} has changed:\n{}\nRaise {constant} above the record's, then run `cargo xtask formats`",
-            path.display(),
-            difference(&recorded, &current),
-        ),
+        Verdict::Unchanged => {}
+        Verdict::Renewable => panic!("{}\nIf that is meant, run `cargo xtask formats`", changed()),
     }
 }
 
 #[derive(Debug, PartialEq)]
 enum Verdict {
-    Current,
-    /// The version has been raised, or there is no record yet.
+    /// But for names.
+    Unchanged,
     Renewable,
-    ChangedUnderOneVersion,
+    Released,
 }
 
-fn compare(recorded: &str, current: &str) -> Verdict {
-    // The highest, since a record that was merged badly may name two.
-    let version =
-        |text: &str| text.lines().filter_map(|line| line.split_once("_VERSION = ")?.1.parse::<u16>().ok()).max();
-    if recorded == current {
-        Verdict::Current
-    } else if version(current) > version(recorded) {
+fn compare(recorded: &str, current: &str, released: u16) -> Verdict {
+    let version = current.lines().find_map(|line| line.split_once("_VERSION = ")?.1.parse::<u16>().ok());
+    if renames::differ_only_in_names(recorded, current) {
+        Verdict::Unchanged
+    } else if version > Some(released) || recorded.is_empty() {
         Verdict::Renewable
     } else {
-        Verdict::ChangedUnderOneVersion
+        Verdict::Released
     }
 }
 
@@ -81,13 +83,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_record_is_renewed_only_under_a_higher_version() {
-        let after = |current| compare("WIRE_VERSION = 7\nu8", current);
-        assert_eq!(after("WIRE_VERSION = 7\nu8"), Verdict::Current);
-        assert_eq!(after("WIRE_VERSION = 7\nu16"), Verdict::ChangedUnderOneVersion);
-        assert_eq!(after("WIRE_VERSION = 6\nu16"), Verdict::ChangedUnderOneVersion);
-        assert_eq!(after("WIRE_VERSION = 10\nu16"), Verdict::Renewable);
-        // Or else the next change would pass under the version that has just been given out.
-        assert_eq!(after("WIRE_VERSION = 8\nu8"), Verdict::Renewable);
+    fn a_record_is_renewed_only_under_a_version_that_has_not_been_released() {
+        let after = |current, released| compare("WIRE_VERSION = 7\nu8", current, released);
+        assert_eq!(after("WIRE_VERSION = 7\nu8", 7), Verdict::Unchanged);
+        assert_eq!(after("WIRE_VERSION = 7\nu16", 7), Verdict::Released);
+        assert_eq!(after("WIRE_VERSION = 6\nu16", 7), Verdict::Released);
+        assert_eq!(after("WIRE_VERSION = 7\nu16", 6), Verdict::Renewable);
+        assert_eq!(after("WIRE_VERSION = 10\nu16", 7), Verdict::Renewable);
+        // Or else the record would name a version that it does not describe.
+        assert_eq!(after("WIRE_VERSION = 8\nu8", 7), Verdict::Renewable);
     }
 }

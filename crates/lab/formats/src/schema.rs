@@ -38,13 +38,19 @@ impl Schema {
     }
 }
 
-/// It leaves out modules, so that moving a type changes nothing.
+/// Types are in backticks. Modules are left out, unless two types would then have one name.
 impl fmt::Display for Schema {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}\n", self.roots.join(", "))?;
-        let mut lines: Vec<_> = self.lines.iter().map(|((name, at), line)| (short(name), at, line)).collect();
+        let short_names: BTreeMap<_, _> = self.lines.keys().map(|&(name, _)| (name, short(name))).collect();
+        let is_unique = |name: &&String| short_names.values().filter(|other| other == name).count() == 1;
+        let shorten = |text: &str| {
+            let parts = text.split('`').map(|it| short_names.get(it).filter(is_unique).map_or(it, String::as_str));
+            Vec::from_iter(parts).join("`")
+        };
+        writeln!(f, "of {}\n", shorten(&self.roots.join(", ")))?;
+        let mut lines = Vec::from_iter(self.lines.iter().map(|((name, at), line)| (shorten(name), at, shorten(line))));
         lines.sort();
-        lines.iter().try_for_each(|(name, _, line)| writeln!(f, "{name}{line}"))
+        lines.iter().try_for_each(|(name, _, line)| writeln!(f, "`{name}`{line}"))
     }
 }
 
@@ -109,7 +115,7 @@ impl<'b> Probe<'_, 'b> {
         let mut line = String::new();
         let value = define(Probe { run: self.run, shape: &mut line })?;
         self.run.schema.lines.insert((type_name::<T>(), variant), line);
-        *self.shape = short(type_name::<T>());
+        *self.shape = format!("`{}`", type_name::<T>());
         Ok(value)
     }
 }
@@ -303,14 +309,14 @@ mod tests {
     #[test]
     fn every_variant_is_found_however_deep_it_lies() {
         let expected = "\
-            formats::Outer\n\n\
-            Result<[u16; 4], String> 0 Ok([u16; 4])\n\
-            Result<[u16; 4], String> 1 Err(String)\n\
-            formats::Id(u64)\n\
-            formats::Inner 0 Plain\n\
-            formats::Inner 1 Deep { map: [(u8, Result<[u16; 4], String>)] }\n\
-            formats::Outer 0 Empty\n\
-            formats::Outer 1 Both(Option<formats::Id>, [formats::Inner])\n";
+            of `formats::Outer`\n\n\
+            `Result<[u16; 4], String>` 0 Ok([u16; 4])\n\
+            `Result<[u16; 4], String>` 1 Err(String)\n\
+            `formats::Id`(u64)\n\
+            `formats::Inner` 0 Plain\n\
+            `formats::Inner` 1 Deep { map: [(u8, `Result<[u16; 4], String>`)] }\n\
+            `formats::Outer` 0 Empty\n\
+            `formats::Outer` 1 Both(Option<`formats::Id`>, [`formats::Inner`])\n";
         assert_eq!(Schema::default().with::<Outer>().to_string(), expected);
     }
 }

@@ -44,7 +44,9 @@ pub fn small(input: &[u8]) {
         overwrite(file, &if how % 2 == 0 { bytes.to_vec() } else { checksummed(bytes).repeat(3) });
         mark.read();
     });
-    FOLDER.with(|folder| _ = (store::read_identity(folder.path()), store::read_profile(folder.path(), rules::id())));
+    FOLDER.with(|folder| {
+        _ = (store::read_identity(folder.path()), store::read_profile(folder.path(), &rules::Driftmoor))
+    });
 }
 
 pub fn small_seeds() -> Vec<Vec<u8>> {

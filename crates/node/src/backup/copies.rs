@@ -75,7 +75,7 @@ impl Keeping {
             return Ok(Size::Crowded);
         }
         let (kept, hosted) = (newest(copies.snapshots()?), BTreeSet::from_iter(status.hosted.iter().map(|it| it.cell)));
-        let look = || anyhow::Ok(newest(Source::open(&self.dir, game.id())?.snapshots));
+        let look = || anyhow::Ok(newest(Source::open(&self.dir, game)?.snapshots));
         let mut gathering =
             Gathering { game, world, client, newest: look()?, passed_over: BTreeSet::new(), purpose: Purpose::Copies };
         if !is_small(&gathering.survey()?) {

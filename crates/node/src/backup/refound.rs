@@ -32,7 +32,7 @@ impl Refounding {
     ) -> Result<Self> {
         let mut sources = Vec::<Source>::new();
         for path in paths {
-            let source = Source::salvage(path, game.id())?;
+            let source = Source::salvage(path, game)?;
             let (path, first) = (path.display(), paths[0].display());
             let is_alike = sources.first().is_none_or(|first| first.world == source.world);
             ensure!(is_alike, "{path} is of another world than {first}, and worlds never mix. Nothing was changed");

@@ -46,11 +46,11 @@ async fn among_rivals<T, F: Future<Output = Result<T>>>(mut save: impl FnMut() -
 }
 
 async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
-    store::read_profile(dir, game.id())?.with_context(|| crate::host::no_world(dir))?;
+    store::read_profile(dir, game)?.with_context(|| crate::host::no_world(dir))?;
     let mut folder = open_folder(game, dir)?;
     let (world, mut snapshots) = (folder.world, std::mem::take(&mut folder.snapshots));
     let mut draft = Draft::create(file)?;
-    let earlier = draft.predecessor(game.id())?;
+    let earlier = draft.predecessor(game)?;
     let is_alike = earlier.as_ref().is_none_or(|earlier| earlier.world == world);
     ensure!(is_alike, "{} is a backup of another world, so it was not replaced. Choose another name", file.display());
     let client = match Client::in_folder(dir).await {
@@ -156,7 +156,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
 
 /// With the remains of the logs that it has set aside, but for what has since been given up.
 fn open_folder(game: &'static dyn Game, dir: &Path) -> Result<Source> {
-    let folder = Source::open(dir, game.id())?;
+    let folder = Source::open(dir, game)?;
     let (sound, mut folder) = (folder.snapshots.len(), folder.with_logs_set_aside()?);
     if folder.snapshots.len() > sound {
         let survey = Survey::of(game, folder.world, &folder.snapshots)?;

@@ -178,7 +178,7 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
             print(&if json { serde_json::to_string(&status)? } else { status::describe(&status) });
         }
         Command::Play(command) => return command.run(&dir).await,
-        Command::Doctor => return Ok(doctor::doctor(&dir, app.game.id()).await),
+        Command::Doctor => return Ok(doctor::doctor(&dir, app.game).await),
         Command::Vouch { not_a_copy, accept_loss } => print(&vouch::vouch(&dir, not_a_copy, accept_loss).await?),
         Command::Backup { file } => return save(app.game, &dir, &file).await,
         Command::Key(command) => print(&command.run(&dir).await?),

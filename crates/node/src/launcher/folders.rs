@@ -5,10 +5,11 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
+use game::Game;
 use serde::{Deserialize, Serialize};
 use store::{Folder, Profile};
 use toml::{Table, Value};
-use wire::{PeerId, RulesId, World};
+use wire::{PeerId, World};
 
 use crate::options::{CONFIG_FILE, Options};
 
@@ -54,10 +55,10 @@ impl Folders {
     }
 
     /// The first that holds this world, and this player's key if one is named.
-    pub fn find(&self, world: World, rules: RulesId, player: Option<PeerId>) -> Option<Number> {
+    pub fn find(&self, world: World, game: &dyn Game, player: Option<PeerId>) -> Option<Number> {
         let holds = |profile: Option<Profile>| profile.is_some_and(|profile| profile.world == world);
         let mut found =
-            self.list().into_iter().filter(|it| store::read_profile(&self.path(*it), rules).is_ok_and(holds));
+            self.list().into_iter().filter(|it| store::read_profile(&self.path(*it), game).is_ok_and(holds));
         found.find(|number| player.is_none() || self.player(*number) == player)
     }
 
@@ -111,10 +112,10 @@ impl Settings {
         Options::from_config(&config).map(|_| config).map_err(|(_, why)| anyhow!(why))
     }
 
-    pub fn write(&self, folder: &Folder, rules: RulesId) -> Result<()> {
+    pub fn write(&self, folder: &Folder, game: &dyn Game) -> Result<()> {
         let was_advertised = !Self::read(folder.path())?.advertise.is_empty();
         // A peer remembers that address, and would otherwise go on using it.
-        if was_advertised && let Some(mut profile) = store::read_profile(folder.path(), rules)? {
+        if was_advertised && let Some(mut profile) = store::read_profile(folder.path(), game)? {
             (profile.advertise, profile.discovery.host_name) = (None, None);
             folder.save_profile(&profile)?;
         }

@@ -85,7 +85,7 @@ impl Launcher {
 
     async fn listing(&self, number: Number) -> Listing {
         let (dir, life) = (self.folders.path(number), self.peers.life(number));
-        let (profile, settings) = (store::read_profile(&dir, self.app.game.id()), Settings::read(&dir));
+        let (profile, settings) = (store::read_profile(&dir, self.app.game), Settings::read(&dir));
         let trouble = (profile.as_ref().err().map(ToString::to_string))
             .or(settings.as_ref().err().map(|error| format!("{error:#}")))
             .or((life == Life::Failed).then(|| self.peers.last_words(number)));
@@ -122,7 +122,7 @@ impl Launcher {
     /// Founds or joins. An invite to a world that the player is in already leads back to the same folder and avatar,
     /// unless it comes with another key.
     pub async fn add(&self, new: NewWorld) -> Result<Number> {
-        let (_turn, rules) = (self.turn.lock().await, self.app.game.id());
+        let (_turn, game) = (self.turn.lock().await, self.app.game);
         let mut identity = new.key.as_deref().map(key::parse).transpose()?;
         let mut command = self.peers.command();
         match &new.origin {
@@ -133,14 +133,14 @@ impl Launcher {
                 // Other users of the machine can read a command's arguments, but not its environment.
                 command.arg("join").env("DRIFTMOOR_INVITE", invite);
                 let player = identity.as_ref().map(Identity::id);
-                if let Some(number) = self.folders.find(invite.parse::<Invite>()?.world, rules, player) {
+                if let Some(number) = self.folders.find(invite.parse::<Invite>()?.world, game, player) {
                     self.peers.stop(number).await;
                     return self.peers.start(number, &self.folders.path(number), &mut command).await.map(|()| number);
                 }
             }
             Origin::Backup => {
                 command.args(["new", "--from"]).arg(self.upload());
-                let old = self.folders.find(Source::open(&self.upload(), rules)?.world, rules, None);
+                let old = self.folders.find(Source::open(&self.upload(), game)?.world, game, None);
                 identity = identity.or(old.and_then(|old| store::read_identity(&self.folders.path(old)).ok()?));
             }
         }
@@ -165,7 +165,7 @@ impl Launcher {
     ) -> Result<()> {
         let dir = self.folders.path(number);
         let folder = Folder::lock(&dir)?;
-        settings.write(&folder, self.app.game.id())?;
+        settings.write(&folder, self.app.game)?;
         key.map_or(Ok(()), |key| folder.save_identity(&key))?;
         drop(folder);
         self.peers.start(number, &dir, command).await
@@ -186,8 +186,7 @@ impl Launcher {
         settings.config(&dir)?;
         let was_running = self.peers.life(number) == Life::Running;
         self.peers.stop(number).await;
-        let written =
-            Folder::lock(&dir).map_err(Into::into).and_then(|folder| settings.write(&folder, self.app.game.id()));
+        let written = Folder::lock(&dir).map_err(Into::into).and_then(|folder| settings.write(&folder, self.app.game));
         if was_running {
             self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
         }

@@ -83,7 +83,7 @@ proptest! {
         fs::write(dir.join(name), damaged(&fs::read(dir.join(name)).unwrap(), &damages)).unwrap();
 
         prop_assert!(store::read_identity(dir).ok().is_none_or(|read| read.unwrap().id() == identity.id()));
-        prop_assert!(store::read_profile(dir, rules::id()).ok().is_none_or(|read| read == Some(profile)));
+        prop_assert!(store::read_profile(dir, &rules::Driftmoor).ok().is_none_or(|read| read == Some(profile)));
         let read = Log::open(dir).unwrap().1;
         prop_assert!(read == records || read == Records::default());
     }

@@ -179,7 +179,8 @@ async fn an_old_copy_of_one_cell_beside_a_new_copy_of_another_gives_no_item_besi
     world.stop(0, Signal::TERM).await;
 
     // The same, from a peer that had no room for the cell where the driftwood was gathered.
-    let (whole, partial) = (store::Source::open(later.as_ref(), rules::id()).unwrap(), format!("{later}-partial"));
+    let (whole, partial) =
+        (store::Source::open(later.as_ref(), &rules::Driftmoor).unwrap(), format!("{later}-partial"));
     let others = whole.snapshots.into_iter().filter(|snapshot| snapshot.cell != start).collect();
     store::Draft::create(partial.as_ref()).unwrap().finish(rules::id(), whole.world, others).unwrap();
 
@@ -220,7 +221,7 @@ async fn a_damaged_backup_or_folder_gets_a_clear_error_and_changes_nothing() {
     fs::write(&log, &bytes).unwrap();
     assert_fails(world.cli(0, &["backup", &sound]).await, 1, "log is damaged");
     assert!(!world.folder(1).exists() && fs::read(&log).unwrap() == bytes);
-    store::Source::open(sound.as_ref(), rules::id()).unwrap();
+    store::Source::open(sound.as_ref(), &rules::Driftmoor).unwrap();
 }
 
 #[tokio::test]
@@ -263,7 +264,7 @@ async fn a_backup_keeps_the_writings_of_a_page_that_has_since_been_damaged() {
     let (once_sealed, page) = (back_up(&world, 0, "sealed").await, pages(&client, cell).await[0]);
     eventually("the page to be in a checkpoint, and no longer in any entry", async || {
         save(&client, Action::Write { data: Data(vec![8; 16_000].into()) }).await;
-        let mut copies = store::Source::open(&world.folder(0), rules::id()).ok()?.snapshots.into_iter();
+        let mut copies = store::Source::open(&world.folder(0), &rules::Driftmoor).ok()?.snapshots.into_iter();
         copies.all(|copy| copy.cell != cell || copy.chunks().contains(&page)).then_some(())
     })
     .await;
@@ -275,7 +276,7 @@ async fn a_backup_keeps_the_writings_of_a_page_that_has_since_been_damaged() {
     assert_fails(world.cli(0, &["backup", &while_open]).await, 1, "was not replaced");
     assert!(fs::read(&while_open).unwrap() == whole);
     back_up(&world, 0, "sealed").await;
-    assert!(store::Source::open(once_sealed.as_ref(), rules::id()).unwrap().chunk(page.hash).unwrap().is_some());
+    assert!(store::Source::open(once_sealed.as_ref(), &rules::Driftmoor).unwrap().chunk(page.hash).unwrap().is_some());
     // A file that lacks the page already has nothing to lose.
     back_up(&world, 0, "lacking").await;
     back_up(&world, 0, "lacking").await;
@@ -289,7 +290,7 @@ async fn a_backup_goes_where_a_symbolic_link_leads() {
     for _ in 0..2 {
         back_up(&world, 0, "link").await;
         assert!(link.is_symlink());
-        store::Source::open(&target, rules::id()).unwrap();
+        store::Source::open(&target, &rules::Driftmoor).unwrap();
     }
 }
 
@@ -354,7 +355,7 @@ async fn among_thirty_friends_each_folder_alone_has_the_whole_world() {
     }
 
     let has_it_all = |peer| {
-        let source = store::Source::open(&world.folder(peer), rules::id()).unwrap();
+        let source = store::Source::open(&world.folder(peer), &rules::Driftmoor).unwrap();
         let survey = peer::backup::Survey::of(&rules::Driftmoor, source.world, &source.snapshots).unwrap();
         let new = survey.refound(source.world, |hash| source.chunk(hash).unwrap().is_some());
         let says = |cell| wire::decode::<rules::View>(&new.audit(cell)?.view).ok().map(|view| view.chat.len());

@@ -11,7 +11,7 @@ const FRIENDS: usize = 12;
 
 /// Whether a world made of the peer's folder alone would have these bytes, and lose nothing.
 fn has(world: &World, peer: usize, wanted: &[u8]) -> bool {
-    let source = store::Source::open(&world.folder(peer), rules::id()).unwrap();
+    let source = store::Source::open(&world.folder(peer), &rules::Driftmoor).unwrap();
     let survey = peer::backup::Survey::of(&rules::Driftmoor, source.world, &source.snapshots).unwrap();
     let holds = |copy| wire::encode(copy).windows(wanted.len()).any(|it| it == wanted);
     survey.behind().is_empty() && source.snapshots.iter().any(holds)

@@ -89,7 +89,7 @@ fn records(world: &World, peer: usize) -> store::Records {
 }
 
 fn chat_on_disk(world: &World, peer: usize, cell: CellId) -> Option<Vec<String>> {
-    let profile = store::read_profile(&world.folder(peer), rules::id()).unwrap()?;
+    let profile = store::read_profile(&world.folder(peer), &rules::Driftmoor).unwrap()?;
     let (_, audit) = peer::stored::audit(&rules::Driftmoor, &profile.world, &records(world, peer).shelf(cell.0))?;
     Some(wire::decode::<rules::View>(&audit.view).unwrap().chat.into_iter().map(|line| line.text).collect())
 }

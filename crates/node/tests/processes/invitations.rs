@@ -202,7 +202,7 @@ async fn a_new_invite_admits_a_player_who_has_yet_to_hear_of_its_expulsion() {
     world.start(1, &["join", &pardon]);
     save(world.client(1), Action::Say { text: "sorry".into() }).await;
     let code = pardon.parse::<wire::Invite>().unwrap().code;
-    let kept = || store::read_profile(&world.folder(1), rules::id()).ok()??.invite;
+    let kept = || store::read_profile(&world.folder(1), &rules::Driftmoor).ok()??.invite;
     eventually("the folder to keep that invite", async || kept().filter(|invite| invite.code == code)).await;
 }
 
@@ -267,7 +267,7 @@ async fn it_is_tried_again_though_the_player_has_yet_to_hear_of_its_expulsion() 
     world.stop(1, Signal::TERM).await;
     [0, 1].into_iter().for_each(|peer| world.start(peer, &["run"]));
     let code = pardon.parse::<wire::Invite>().unwrap().code;
-    let kept = || store::read_profile(&world.folder(1), rules::id()).ok()??.invite;
+    let kept = || store::read_profile(&world.folder(1), &rules::Driftmoor).ok()??.invite;
     eventually("that invite to admit it", async || kept().filter(|invite| invite.code == code)).await;
     save(world.client(1), Action::Say { text: "sorry".into() }).await;
 }
@@ -286,7 +286,7 @@ async fn and_though_the_first_friend_whom_it_meets_has_not_heard_either() {
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     world.start(0, &["run"]);
     let code = pardon.parse::<wire::Invite>().unwrap().code;
-    let kept = || store::read_profile(&world.folder(1), rules::id()).ok()??.invite;
+    let kept = || store::read_profile(&world.folder(1), &rules::Driftmoor).ok()??.invite;
     eventually("that invite to admit it", async || kept().filter(|invite| invite.code == code)).await;
 }
 
@@ -379,5 +379,5 @@ async fn a_founder_who_joins_with_a_friends_invite_may_still_be_alone() {
     world.stop(0, Signal::TERM).await;
     world.start(0, &["join", &friends]);
     save(world.client(0), Action::Say { text: "alone".into() }).await;
-    assert!(store::read_profile(&world.folder(0), rules::id()).unwrap().unwrap().invite.is_none());
+    assert!(store::read_profile(&world.folder(0), &rules::Driftmoor).unwrap().unwrap().invite.is_none());
 }

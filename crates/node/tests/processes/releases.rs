@@ -43,7 +43,8 @@ async fn a_folder_of_other_rules_is_refused_and_is_whole_for_its_own() {
     let mut world = World::of(1).await;
     save(world.client(0), Action::Say { text: "by the old rules".into() }).await;
     world.stop(0, Signal::TERM).await;
-    let (folder, profile) = (world.folder(0), store::read_profile(&world.folder(0), rules::id()).unwrap().unwrap());
+    let (folder, profile) =
+        (world.folder(0), store::read_profile(&world.folder(0), &rules::Driftmoor).unwrap().unwrap());
     let written_by =
         |rules| Folder::lock(&folder).unwrap().save_profile(&Profile { rules, ..profile.clone() }).unwrap();
 

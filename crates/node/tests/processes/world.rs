@@ -175,7 +175,7 @@ impl World {
 
     pub fn start(&mut self, peer: usize, command: &[&str]) {
         // Wine 8 can leak a socket of a program that is killed in the middle of a call on it.
-        let last = || store::read_profile(&self.folder(peer), rules::id()).unwrap().unwrap().listen;
+        let last = || store::read_profile(&self.folder(peer), &rules::Driftmoor).unwrap().unwrap().listen;
         let is_leaked = self.windows.contains(&peer) && std::net::UdpSocket::bind(last()).is_err();
         let elsewhere: &[_] = if is_leaked { &["--listen", "127.0.0.1:0"] } else { &[] };
         self.peers[peer].process = Some(self.spawn(peer, &[command, elsewhere].concat()));

@@ -33,7 +33,7 @@ fn variants() -> BTreeSet<String> {
         let is_talk = name.ends_with("Talk") || TALKS.split(' ').any(|talk| talk == name);
         (is_talk && number.parse::<u8>().is_ok()).then(|| words(variant).next())?.map(String::from)
     };
-    formats::Schema::default().with::<Message>().to_string().lines().filter_map(variant).collect()
+    formats::Schema::default().with::<Message>().to_string().replace('`', "").lines().filter_map(variant).collect()
 }
 
 fn words(text: &str) -> impl Iterator<Item = &str> {

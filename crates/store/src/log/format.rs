@@ -15,7 +15,7 @@
 
 use std::io;
 
-use wire::DISK_VERSION;
+use wire::{DISK_VERSION, DISK_VERSIONS};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::medium::{Medium, SECTOR};
@@ -47,7 +47,7 @@ impl Header {
         let salt = Salt(u64::from_le_bytes(std::array::from_fn(|i| bytes[10 + i])));
         Ok(match version {
             _ if bytes[..] != salt.header_for(version) => Self::Damaged,
-            DISK_VERSION => Self::Sound(salt),
+            _ if DISK_VERSIONS.contains(&version) => Self::Sound(salt),
             other => Self::OtherVersion(other),
         })
     }
@@ -64,9 +64,10 @@ impl Salt {
         let in_header = |header: &[u8; START as usize]| u64::from_le_bytes(std::array::from_fn(|i| header[10 + i]));
         let first = bytes.first_chunk().copied().unwrap_or_default();
         let flips = (0..u64::BITS).map(|bit| Self(in_header(&first) ^ 1 << bit));
-        let mended = flips.filter(|salt| salt.header().ends_with(&first[18..]));
+        let ends_with = |salt: &Self, end: &[u8]| DISK_VERSIONS.rev().any(|it| salt.header_for(it).ends_with(end));
+        let mended = flips.filter(|salt| ends_with(salt, &first[18..]));
         let headers = bytes.array_windows().filter(|it| it.starts_with(&MAGIC));
-        let copies = headers.filter_map(|it| Some(Self(in_header(it))).filter(|salt| salt.header() == it));
+        let copies = headers.filter_map(|it| Some(Self(in_header(it))).filter(|salt| ends_with(salt, it)));
         mended.chain(copies).next().unwrap_or(Self(in_header(&first)))
     }
 
@@ -77,6 +78,11 @@ impl Salt {
 
     pub fn header(self) -> Vec<u8> {
         self.header_for(DISK_VERSION)
+    }
+
+    /// Whether the file has this program's own format.
+    pub fn is_current_in(self, file: &impl Medium) -> io::Result<bool> {
+        Ok(read_array::<{ START as usize }>(file, 0)?.is_some_and(|header| header[..] == self.header()))
     }
 
     pub fn header_for(self, version: u16) -> Vec<u8> {

@@ -16,6 +16,7 @@
 //! that second file in advance, since compacting is its way out when there is no room.
 //!
 //! It never reads the old file. So damage that a running peer [finds](Log::scrub) costs nothing: it compacts at once.
+//! So it does before its first commit to a log of an earlier format, which no earlier program may then take for its own.
 
 mod format;
 mod read;
@@ -64,8 +65,8 @@ pub struct Log {
     share: u64,
     /// Whether a compaction could make it any smaller.
     has_waste: bool,
-    /// A start would not believe the file, so nothing is committed until it has been written again.
-    is_damaged: bool,
+    /// A start would not believe the file, or it has an earlier format. Nothing is committed until it has been written again.
+    needs_rewrite: bool,
 }
 
 /// How far the file that is being written is from being the log that a start would find. Nothing is committed until it is.
@@ -132,6 +133,7 @@ impl Log {
         };
         os::sync_dir(folder).at(folder)?;
         let compact_at = 2 * records.0.values().map(|value| value.len() as u64).sum::<u64>() + SLACK;
+        let needs_rewrite = !File::open(&path).and_then(|file| segment.salt.is_current_in(&file)).at(&path)?;
         let log = Self {
             folder: folder.to_owned(),
             place: Place::of(folder).at(folder)?,
@@ -143,7 +145,7 @@ impl Log {
             name: Name::Durable,
             quota: Quota::default(),
             has_waste: true,
-            is_damaged: false,
+            needs_rewrite,
         };
         Ok((log, records))
     }
@@ -157,7 +159,7 @@ impl Log {
     /// Makes the edits durable, all or none. After an error, call it again with the same edits.
     pub fn commit(&mut self, edits: &[Edit]) -> io::Result<()> {
         self.place.check()?;
-        if self.is_damaged {
+        if self.needs_rewrite {
             self.rewrite()?;
         }
         if let Err(error) = self.compact() {
@@ -182,7 +184,7 @@ impl Log {
             return Ok(());
         }
         tracing::error!("the log is damaged or gone, and is now written again from memory; check the disk");
-        self.is_damaged = true;
+        self.needs_rewrite = true;
         // It vouches for all that is in the new file.
         self.commit(&[])
     }
@@ -192,7 +194,7 @@ impl Log {
             self.begin_compaction()?;
         }
         self.finish_compaction()?;
-        self.is_damaged = false;
+        self.needs_rewrite = false;
         Ok(())
     }
 

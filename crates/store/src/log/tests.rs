@@ -178,6 +178,24 @@ fn a_log_of_another_version_is_refused_and_left_alone() {
     assert_eq!(fs::read(dir.path().join(LOG_FILE)).unwrap(), bytes);
 }
 
+#[test]
+fn a_log_of_an_earlier_format_gets_ours_before_its_first_commit_wherever_the_power_fails() {
+    let (dir, mut old, _) = three_commits();
+    let version = || u16::from_le_bytes(fs::read(dir.path().join(LOG_FILE)).unwrap()[8..10].try_into().unwrap());
+    let (earliest, salt) = (*wire::DISK_VERSIONS.start(), Salt::salvage(&old));
+    old[..START as usize].copy_from_slice(&salt.header_for(earliest));
+    let draft = image(Vec::from_iter(reopen_with(&dir, &old).1.0)).unwrap();
+    for cut in 0..=draft.len() {
+        fs::write(draft_path(dir.path()), &draft[..cut]).unwrap();
+        let (mut log, records) = reopen_with(&dir, &old);
+        assert_eq!((slots(&records), version()), (vec![0, 1, 2, 3], earliest));
+        log.commit(&[put(4, 10)]).unwrap();
+        assert_eq!((slots(&read_whole(dir.path()).unwrap()), version()), (vec![0, 1, 2, 3, 4], wire::DISK_VERSION));
+    }
+    old[12] ^= 1;
+    assert_eq!(Salt::salvage(&old), salt, "a damaged one is salvaged too");
+}
+
 #[cfg(target_os = "linux")]
 /// Commits while `device` stands in for the log's file, which must fail, and then again with the file back.
 fn a_commit_fails_and_is_made_again_on(device: &str) {

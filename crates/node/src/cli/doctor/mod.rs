@@ -11,8 +11,8 @@ use std::time::{Duration, Instant, SystemTime};
 use crate::cli::Client;
 use anyhow::{Context, Result};
 use diagnosis::{Finding, Gravity, Storage};
+use game::Game;
 use protocol::Status;
-use wire::RulesId;
 
 use super::status::alarms;
 use super::text::{Sheet, wrap};
@@ -27,9 +27,9 @@ const SECOND_LOOK: Duration = Duration::from_secs(2);
 const LAST_LOOK: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 
-pub async fn doctor(dir: &Path, rules: RulesId) -> ExitCode {
+pub async fn doctor(dir: &Path, game: &dyn Game) -> ExitCode {
     let findings =
-        examine(dir, rules).await.unwrap_or_else(|error| vec![Finding::problem("Folder", format!("{error:#}."))]);
+        examine(dir, game).await.unwrap_or_else(|error| vec![Finding::problem("Folder", format!("{error:#}."))]);
     let mut sheet = Sheet::default();
     for Finding { subject, gravity, words } in &findings {
         let flag = match gravity {
@@ -43,8 +43,8 @@ pub async fn doctor(dir: &Path, rules: RulesId) -> ExitCode {
     u8::from(findings.iter().any(|finding| finding.gravity == Gravity::Problem)).into()
 }
 
-async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
-    let profile = store::read_profile(dir, rules)?.with_context(|| crate::host::no_world(dir))?;
+async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
+    let profile = store::read_profile(dir, game)?.with_context(|| crate::host::no_world(dir))?;
     store::read_identity(dir)?
         .context("the key is gone. Restore it from a backup, or join afresh in another folder")?;
     Options::in_folder(dir)?;
@@ -56,7 +56,7 @@ async fn examine(dir: &Path, rules: RulesId) -> Result<Vec<Finding>> {
     let written = dir.join(store::LOG_FILE).metadata().and_then(|log| log.modified());
     let set_back = written.ok().and_then(|written| written.duration_since(SystemTime::now()).ok());
 
-    let mut findings = vec![diagnosis::release(rules)];
+    let mut findings = vec![diagnosis::release(game.id())];
     findings.extend(diagnosis::disk(&storage));
     let (answer, damaged_log) = (ask(dir).await, dir.join(store::DAMAGED_LOG_FILE));
     findings.extend(damaged_log.exists().then(|| diagnosis::damage(dir, answer.as_ref().ok())));
