@@ -27,7 +27,7 @@ jobs:
           grep --fixed-strings --line-regexp "version = \"${GITHUB_REF_NAME#v}\"" Cargo.toml
           grep "^## ${GITHUB_REF_NAME#v} " CHANGELOG.md
       - run: .ci/run
-      - run: target/tools/cargo-deny-*/bin/cargo-deny check advisories
+      - run: cargo xtask advisories
       - run: cargo xtask package
 
   # What differs between systems, on the systems themselves.

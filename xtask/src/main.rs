@@ -1,5 +1,6 @@
 //! The two commands that do all set-up on a fresh machine.
 
+mod checks;
 mod cross;
 mod dist;
 mod launcher;
@@ -17,6 +18,8 @@ use std::process::{Command, ExitCode};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
+use crate::checks::Stage;
+
 type Client = client::Client<api::Driftmoor>;
 
 #[derive(Parser)]
@@ -24,12 +27,20 @@ type Client = client::Client<api::Driftmoor>;
 enum Task {
     /// Build, and start a local world in which bots keep you company
     Play(play::Options),
-    /// Check formatting, run clippy, and run every test
-    Test,
+    /// Run every linter and every test
+    Test {
+        /// Only these, and the builds that they need
+        stages: Vec<Stage>,
+    },
+    /// One stage by itself. `test` runs this, so that each has its own log and priority
+    #[command(hide = true)]
+    Stage { stage: Stage },
     /// Only check and test web/, in Node and in a browser
     TestWeb,
     /// Only build for Windows, and test that under Wine
     TestWindows,
+    /// Check the dependencies against RustSec's advisories. It needs the network
+    Advisories,
     /// Build target/release/driftmoor, with the game's page in it
     Build,
     /// Build the archives that players download, and their checksums, in target/dist
@@ -59,9 +70,11 @@ enum Task {
 fn main() -> ExitCode {
     let done = match Task::parse() {
         Task::Play(options) => play::play(options),
-        Task::Test => test(),
-        Task::TestWeb => web::test(),
-        Task::TestWindows => wine::test(),
+        Task::Test { stages } => checks::run(&stages),
+        Task::Stage { stage } => stage.run(),
+        Task::TestWeb => checks::run(&[Stage::WebLint, Stage::Web]),
+        Task::TestWindows => checks::run(&[Stage::Windows]),
+        Task::Advisories => tools::cargo_deny("advisories"),
         Task::Build => web::build().and_then(|()| build_peer()).map(|program| println!("{}", program.display())),
         Task::Dist(options) => dist::dist(options),
         Task::Package => package::package(),
@@ -74,38 +87,12 @@ fn main() -> ExitCode {
     done.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
-fn test() -> Result<()> {
-    for (tool, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
-        if !cargo(&format!("{tool} --version")).output().is_ok_and(|output| output.status.success()) {
-            run(Command::new("rustup").args(["component", "add", component]))?;
-        }
-    }
-    run(&mut cargo("fmt --all --check"))?;
-    run(Command::new(tools::cargo_deny()?)
-        .args("--locked check licenses bans sources".split(' '))
-        .current_dir(root()))?;
-    run(&mut cargo("clippy --workspace --all-targets --locked -- -D warnings"))?;
-    run(&mut cargo("test --workspace --locked --no-fail-fast"))?;
-    test_the_audits_checker()?;
-    web::test()?;
-    if cfg!(all(target_os = "linux", target_arch = "x86_64")) { wine::test() } else { Ok(()) }
-}
-
 /// Each record is written by the test that checks it, which refuses if its version has not been raised.
 fn renew_formats() -> Result<()> {
     let packages =
         ["wire", "rules", "link", "group", "peer", "store"].map(|name| format!("--package=driftmoor-{name}"));
     let mut tests = cargo("test --quiet --no-fail-fast --lib --test game formats");
     run(tests.args(packages).env("DRIFTMOOR_RENEW_FORMATS", "1"))
-}
-
-/// The audit itself is a command of its own, and the only part of the project that needs Python.
-fn test_the_audits_checker() -> Result<()> {
-    if Command::new("python3").arg("--version").output().is_err() {
-        eprintln!("There is no python3 here, so the audit's tests are not run.");
-        return Ok(());
-    }
-    run(Command::new("python3").args(["-B", "-m", "unittest"]).current_dir(root().join("audit")))
 }
 
 fn build_peer() -> Result<PathBuf> {

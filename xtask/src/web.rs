@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 
 use crate::tools::{need, on_path};
-use crate::{cargo, root, run, target_dir, typescript, without_package_variables};
+use crate::{root, run, target_dir, typescript, without_package_variables};
 
 /// The oldest Node that Vite runs on.
 const NODE: [u32; 2] = [20, 19];
@@ -27,15 +27,17 @@ pub fn build() -> Result<()> {
     Ok(())
 }
 
-pub fn test() -> Result<()> {
-    install()?;
-    run(&mut npm("run check"))?;
-    build()?;
-    run(&mut cargo("build --workspace --locked --bins --examples"))?;
-    run(npm("test").env("CHROMIUM", chromium()?).env("CARGO_TARGET_DIR", target_dir()))
+pub fn lint() -> Result<()> {
+    run(&mut npm("run check")).and(run(&mut npm("run lint")))
 }
 
-fn install() -> Result<()> {
+/// Runs so many files of tests at once, on programs that have been built.
+pub fn test(files: usize) -> Result<()> {
+    let mut vitest = npm(&format!("test -- --file-parallelism --max-workers={files} --reporter=verbose"));
+    run(vitest.env("CHROMIUM", chromium()?).env("CARGO_TARGET_DIR", target_dir()))
+}
+
+pub fn install() -> Result<()> {
     let version = Command::new("node").arg("--version").output().map(|output| output.stdout).unwrap_or_default();
     let version = String::from_utf8_lossy(&version);
     let version: Vec<u32> = version.trim_start_matches('v').split('.').map_while(|part| part.parse().ok()).collect();

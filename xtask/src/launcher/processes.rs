@@ -48,6 +48,8 @@ impl Processes {
         // The counters go when this world is deleted, and do not pile up in the home directory.
         process.arg("--state").arg(self.dir.join("state"));
         process.args(["--listen", &private.to_string(), "--advertise", &public.to_string()]);
+        // From this world's block too, so that no other world takes the port while the peer is down.
+        process.args(["--http", &public.to_string()]);
         let log = File::options().create(true).append(true).open(self.log(peer))?;
         let child = process.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).kill_on_drop(true).spawn()?;
         self.running.insert(peer, child);

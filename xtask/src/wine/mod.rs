@@ -7,24 +7,29 @@ use anyhow::Result;
 
 use crate::cross::{self, MINGW, WINDOWS};
 use crate::tools::{need, on_path};
-use crate::{cargo, root, run, target_dir, web};
+use crate::{cargo, root, run, target_dir};
+
+/// Both builds name the same packages and some tests, so that every library gets the same features, and is built once.
+const TESTED: &str = "--package=driftmoor-os --package=driftmoor-store --package=driftmoor --test=system --test=disk";
+
+pub fn build() -> Result<()> {
+    run(cross::cargo(None, "build", WINDOWS)?.args(TESTED.split(' ')).arg("--bins"))?;
+    run(unit_tests()?.arg("--no-run"))
+}
+
+fn unit_tests() -> Result<Command> {
+    let mut tests = cross::cargo(None, "test", WINDOWS)?;
+    tests.args(TESTED.split(' ')).arg("--lib").env("CARGO_TARGET_X86_64_PC_WINDOWS_GNU_RUNNER", "wine");
+    Ok(tests)
+}
 
 /// Runs the tests of the crates that touch the system as Windows programs, and then worlds of Windows and Linux peers.
 pub fn test() -> Result<()> {
-    web::build()?;
-    // Both builds name the same packages and some tests, so that every library gets the same features, and is built once.
-    let which =
-        "--package=driftmoor-os --package=driftmoor-store --package=driftmoor --test=system --test=disk".split(' ');
-    run(cross::cargo(None, "build", WINDOWS)?.args(which.clone()).arg("--bins"))?;
     let wine = Wine::prepare()?;
-    let mut tests = cross::cargo(None, "test", WINDOWS)?;
     // Each imitation of a router needs a loopback address of its own, and Wine has only one.
-    tests.args(which).args("--lib --no-fail-fast -- --skip port_mapping".split(' '));
-    run(wine.lend(&mut tests).env("CARGO_TARGET_X86_64_PC_WINDOWS_GNU_RUNNER", "wine"))?;
-
+    let units = run(wine.lend(&mut unit_tests()?).args("--no-fail-fast -- --skip port_mapping".split(' ')));
     let program = cross::output_dir().join(WINDOWS).join("debug/driftmoor.exe");
-    run(&mut cargo("clippy --locked --workspace --test windows -- -D warnings"))?;
-    run(wine.lend(&mut cargo("test --locked --workspace --test windows")).env("DRIFTMOOR_EXE", program))
+    units.and(run(wine.lend(&mut cargo("test --locked --workspace --test windows")).env("DRIFTMOOR_EXE", program)))
 }
 
 /// A Windows machine of our own, with no screen. It is switched off when this is dropped.

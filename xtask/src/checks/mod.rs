@@ -1,0 +1,110 @@
+//! `cargo xtask test`: runs the stages side by side, each as a process with its own log. See journal/quick-checks.md.
+
+mod report;
+mod stages;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::OnceLock;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+
+use self::report::Outcome;
+pub use self::stages::Stage;
+use crate::target_dir;
+
+/// With fewer cores, the stages that run in real time would starve each other, so all take turns.
+const SIDE_BY_SIDE_FROM: usize = 16;
+
+/// Runs these stages, or with none every stage. One that fails stops no other.
+pub fn run(chosen: &[Stage]) -> Result<()> {
+    fs::create_dir_all(output_dir())?;
+    // The build replaces this program's own file.
+    let program = output_dir().join("xtask");
+    fs::copy(std::env::current_exe()?, &program)?;
+    let start = Instant::now();
+    let outcomes = schedule(&with_needs(chosen), cores() >= SIDE_BY_SIDE_FROM, |stage| {
+        println!("==== {stage} begins");
+        let began = start.elapsed();
+        let (passed, log) = run_apart(&program, stage).unwrap_or_else(|error| (false, format!("error: {error:#}\n")));
+        println!("==== {stage} has ended\n{log}");
+        Outcome { stage, passed, began, ended: start.elapsed(), log }
+    });
+    println!("{}\nThe logs are in {}", report::summary(&outcomes), output_dir().display());
+    let failed = outcomes.iter().filter(|outcome| !outcome.passed).count();
+    ensure!(failed == 0, "{failed} of {} stages failed", outcomes.len());
+    Ok(())
+}
+
+fn with_needs(chosen: &[Stage]) -> BTreeSet<Stage> {
+    let mut stages = BTreeSet::from_iter(chosen.iter().copied());
+    for stage in Stage::value_variants().iter().rev() {
+        if stages.contains(stage) || chosen.is_empty() && stage.is_for_this_machine() {
+            stages.extend([stage].into_iter().chain(stage.needs()));
+        }
+    }
+    stages
+}
+
+/// Runs each stage once those that it needs have ended, however they ended.
+fn schedule<T: Send + Sync>(stages: &BTreeSet<Stage>, side_by_side: bool, run: impl Fn(Stage) -> T + Sync) -> Vec<T> {
+    let outcomes: BTreeMap<_, _> = stages.iter().map(|stage| (*stage, OnceLock::new())).collect();
+    let in_its_turn = &|stage: Stage| {
+        stage.needs().iter().for_each(|need| _ = outcomes[need].wait());
+        outcomes[&stage].get_or_init(|| run(stage));
+    };
+    thread::scope(|scope| {
+        for &stage in stages {
+            if side_by_side { _ = scope.spawn(move || in_its_turn(stage)) } else { in_its_turn(stage) }
+        }
+    });
+    outcomes.into_values().filter_map(OnceLock::into_inner).collect()
+}
+
+/// Whether it passed, and all that it printed.
+fn run_apart(program: &Path, stage: Stage) -> Result<(bool, String)> {
+    let path = output_dir().join(format!("{stage}.log"));
+    let log = File::create(&path)?;
+    let mut command = Command::new(program);
+    command.args(["stage", &stage.to_string()]).env("NO_COLOR", "1").env("CARGO_TERM_COLOR", "never");
+    let status = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).status()?;
+    Ok((status.success(), String::from_utf8_lossy(&fs::read(path)?).into_owned()))
+}
+
+fn output_dir() -> PathBuf {
+    target_dir().join("checks")
+}
+
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use super::*;
+
+    #[test]
+    fn a_chosen_stage_brings_all_that_it_needs_and_no_more() {
+        let stages = [Stage::Page, Stage::Build, Stage::WindowsBuild, Stage::Windows];
+        assert_eq!(with_needs(&[Stage::Windows]), stages.into());
+    }
+
+    #[test]
+    fn every_stage_runs_once_and_after_those_that_it_needs() {
+        for side_by_side in [false, true] {
+            let (stages, ended) = (with_needs(Stage::value_variants()), Mutex::new(BTreeSet::new()));
+            let in_turn = schedule(&stages, side_by_side, |stage| {
+                let mut ended = ended.lock().unwrap();
+                ended.insert(stage) && stage.needs().iter().all(|need| ended.contains(need))
+            });
+            assert_eq!(in_turn, vec![true; Stage::value_variants().len()]);
+        }
+    }
+}
