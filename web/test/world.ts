@@ -25,10 +25,12 @@ export class World {
     this.desk.on("message", (json) => (this.survey = JSON.parse(String(json))));
   }
 
-  static async start(peers: number, { sandbox = true } = {}): Promise<World> {
-    const dir = mkdtempSync(join(tmpdir(), "driftmoor-"));
+  static async start(
+    peers: number,
+    { sandbox = true, dir = mkdtempSync(join(tmpdir(), "driftmoor-")) } = {},
+  ): Promise<World> {
     const env = { ...process.env, DRIFTMOOR_MARKS: join(dir, "marks"), DRIFTMOOR_STATE: join(dir, "marks") };
-    mkdirSync(env.DRIFTMOOR_MARKS);
+    mkdirSync(env.DRIFTMOOR_MARKS, { recursive: true });
     const options = [
       "--name",
       "Ada",
@@ -85,9 +87,18 @@ export class World {
     await expect.poll(() => this.here && this.survey?.cells.filter(({ voters }) => voters.length !== 9)).toEqual([]);
   }
 
+  async restart(): Promise<World> {
+    await this.quit();
+    return World.start(this.survey!.peers.length, { dir: this.dir });
+  }
+
   async stop(): Promise<void> {
+    await this.quit();
+    rmSync(this.dir, { recursive: true });
+  }
+
+  private async quit(): Promise<void> {
     this.desk.close();
     if (this.launcher.kill()) await once(this.launcher, "exit");
-    rmSync(this.dir, { recursive: true });
   }
 }

@@ -72,7 +72,7 @@ impl Launcher {
         let ((order, orders), survey) = (mpsc::channel(8), watch::Sender::default());
         Ok(Self {
             processes: Processes::new(program, dir.to_owned(), switchboard.clone()),
-            desk: desk::open(listener, order, survey.subscribe())?,
+            desk: desk::open(dir, listener, order, survey.subscribe())?,
             switchboard,
             orders,
             survey,

@@ -1,0 +1,29 @@
+/** The atlas of a local world. */
+
+import { inFolder, isSaved } from "@driftmoor/client/node";
+import { expect, onTestFinished, test } from "vitest";
+import { button, launch, newPage } from "./browser";
+import { World } from "./world";
+
+test("it calls a homestead by its title, and can still break the world after a restart", async () => {
+  let world = await World.start(2);
+  const [browser, faults, client] = [await launch(), [], inFolder(world.folder(0))];
+  onTestFinished(async () => {
+    client.close();
+    await browser.close();
+    await world.stop();
+  });
+  const page = await newPage(browser, faults);
+  await page.goto(world.visit);
+  await page.locator(".place").waitFor();
+  await page.goto(new URL("/atlas", page.url()).href);
+  const cell = (await client.until()).cell + 1;
+  for (const action of [{ sail: { cell } }, { claim: { title: "Haven" } }])
+    await expect.poll(async () => isSaved(await client.act(action))).toBe(true);
+  await page.getByRole("heading", { name: `Haven cell ${cell}` }).waitFor();
+
+  world = await world.restart();
+  await button(page, "Heal").click();
+  await expect.poll(() => world.survey?.news).toMatch(/^Restarted/);
+  expect(faults).toEqual([]);
+});
